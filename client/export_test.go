@@ -1,10 +1,22 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // AdvanceClock has the effect that duration passes without a new head.
 func (c *Client) AdvanceClock(duration time.Duration) {
 	c.clock.mutex.Lock()
 	defer c.clock.mutex.Unlock()
 	c.clock.arrivalTime = c.clock.arrivalTime.Add(-duration)
+}
+
+// SetRoundPeriod changes the period from which the client derives its timeouts.
+func (c *Client) SetRoundPeriod(period time.Duration) {
+	cached := *c.config.Load()
+	cached.config = new(*cached.config)
+	cached.config.Parameters.RoundPeriod = protocol.NewMilliseconds(period)
+	c.config.Store(&cached)
 }

@@ -128,7 +128,7 @@ func (s *pollSet) prepareHedge() {
 	if !s.isFailover && len(s.idleSources) > 0 {
 		s.polls[0].cancel()
 		s.polls, s.idleSources = s.polls[1:], append(s.idleSources, s.polls[0].source)
-		s.hedgeInterval = min(2*s.hedgeInterval, maxWaitBackoff)
+		s.hedgeInterval = min(2*s.hedgeInterval, maxWaitBackoff, max(s.client.getRoundPeriod(), s.client.getFailoverTimeout()))
 	}
 }
 

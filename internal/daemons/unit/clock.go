@@ -6,6 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
@@ -17,48 +18,39 @@ type trainerSettings struct {
 	Config   string `json:"config"`
 }
 
-// ledgerClock is what the goroutine of the forecast knows about the network. It is immutable.
-type ledgerClock struct {
-	settings trainerSettings
-	// blockTime is that of the head that arrived at arrivalTime. Until the first one, both are
-	// zero, and the unit's own clock applies.
-	blockTime, arrivalTime time.Time
+// buildForecastRequest returns the time and the parameters of a forecast. Any goroutine may call it.
+func (d *Daemon) buildForecastRequest() *trainer.Request {
+	settings, now := d.forecastSettings.Load(), d.ledgerTime.getBounds().selectTime(time.Now())
+	return &trainer.Request{Config: settings.Config, Clock: trainer.Clock{Now: now, TimeZone: settings.TimeZone}}
 }
 
-func (c *ledgerClock) buildRequest() *trainer.Request {
-	now := time.Now()
-	if !c.arrivalTime.IsZero() {
-		now = c.blockTime.Add(now.Sub(c.arrivalTime))
+// checkOwnClock looks for a new block if the unit's clock is far ahead of the first head, because only
+// that tells a wrong clock from a stalled ledger before the next round.
+func (d *Daemon) checkOwnClock(ctx context.Context) {
+	for syncCount := 0; d.config.Source != nil && syncCount < maxClockCheckCount && notify.WaitForDuration(ctx, clockCheckInterval) == nil; {
+		bounds := d.ledgerTime.getBounds()
+		if bounds.earliest.IsZero() {
+			continue
+		} else if !bounds.latest.IsZero() || time.Since(bounds.earliest) < maxUncheckedClockLead {
+			return
+		}
+		if syncCount++; d.quota.hasCapacityFor(0) {
+			_, _ = d.client.Sync(ctx) // The observer records the head.
+			d.requestForecast()
+		}
 	}
-	return &trainer.Request{Config: c.settings.Config, Clock: trainer.Clock{Now: now, TimeZone: c.settings.TimeZone}}
 }
 
-// updateLedgerClock passes the time and the parameters of view to the forecast.
-func (d *Daemon) updateLedgerClock(ctx context.Context, view *client.View) {
+// updateTrainerSettings passes the settings for the installed model to the forecast. A failure leaves
+// the earlier ones in force until the next round.
+func (d *Daemon) updateTrainerSettings(ctx context.Context, view *client.View) {
 	if d.config.Source == nil {
 		return
 	}
-	d.updateTrainerSettings(ctx, view)
-	d.ledgerClock.Store(&ledgerClock{settings: d.state.Trainer, blockTime: view.GetWallTime().ToTime(), arrivalTime: time.Now()})
-}
-
-// updateTrainerSettings selects the settings for the installed model. A failure leaves the earlier
-// ones in force until the next round.
-func (d *Daemon) updateTrainerSettings(ctx context.Context, view *client.View) {
 	if current, trainerConfig, err := d.loadTrainerConfig(ctx, view, d.state.Model.Config); err == nil {
 		d.state.Trainer = trainerSettings{TimeZone: current.Parameters.TimeZone, Config: trainerConfig}
+		d.forecastSettings.Store(new(d.state.Trainer))
 	}
-}
-
-// announceModel passes the settings of a newly installed model to the forecast.
-func (d *Daemon) announceModel(ctx context.Context, view *client.View) {
-	if d.config.Source == nil {
-		return
-	}
-	d.updateTrainerSettings(ctx, view)
-	clock := *d.ledgerClock.Load()
-	clock.settings = d.state.Trainer
-	d.ledgerClock.Store(&clock)
 }
 
 // loadTrainerConfig returns the configuration of view, and the trainer_config for a model whose

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // The virtual clock starts in 2000, and the blocks are from 2027.
@@ -21,4 +24,34 @@ func TestUnitWithAWrongWallClockSavesUpdates(t *testing.T) {
 			})
 		})
 	}
+}
+
+// requireForecastFrom expects that the forecast starts with the hour that contains now.
+func (u *testUnit) requireForecastFrom(now time.Time) {
+	u.Helper()
+	testutil.RequireEqual(u.T, "first hour", u.waitForForecast("^ok,").Hours[0].Start, now.UTC().Truncate(time.Hour).Format(time.RFC3339))
+}
+
+func TestForecastAfterAStartDuringAStallFollowsTheOwnClock(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime().Add(5 * time.Hour)))
+		u.config.Source = &laggingSource{}
+		u.config.Trainer = crowding.NewTrainer(u.config.Source)
+		u.startDaemon()
+		time.Sleep(3 * time.Minute)
+		u.requireForecastFrom(time.Now())
+	})
+}
+
+func TestNewBlockCorrectsAClockThatIsAhead(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime().Add(5 * time.Hour)))
+		u.config.Source = &laggingSource{}
+		u.config.Trainer = crowding.NewTrainer(u.config.Source)
+		u.startDaemon()
+		u.waitForLog("round ended")
+		u.appendBlockAfter(time.Second)
+		time.Sleep(20 * time.Second)
+		u.requireForecastFrom(testchain.StartTime.ToTime())
+	})
 }

@@ -17,7 +17,7 @@
 // fetched again.
 //
 // One goroutine runs the rounds, one at a time, and between them the tasks that a sampled round
-// preempts. Another writes the forecast.
+// preempts. Others write the forecast and save the traffic count.
 package unit
 
 import (
@@ -39,7 +39,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
@@ -101,11 +100,17 @@ type Daemon struct {
 	scorer  training.Scorer
 	state   state
 
-	ledgerClock      atomic.Pointer[ledgerClock]
+	// lastState is the copy of state that other goroutines save.
+	lastState      state
+	lastStateMutex sync.Mutex
+
+	ledgerTime       ledgerTime
+	forecastSettings atomic.Pointer[trainerSettings]
 	forecastRequests chan struct{}
 
-	// downloadDuration and uploadDuration are the latest measurements.
-	downloadDuration, uploadDuration time.Duration
+	uploads uploadEstimator
+	// downloadDuration is that of the base model of the current round.
+	downloadDuration time.Duration
 	// downloadSize is the number of bytes received during downloadDuration.
 	downloadSize int
 	// modelConfig caches the configuration of a model, because the client caches only one.
@@ -169,7 +174,8 @@ func (d *Daemon) loadState() (err error) {
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
 	})
 	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
-	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
+	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.state)
+	d.lastState = d.state
 	return err
 }
 
@@ -182,6 +188,10 @@ func (d *Daemon) observeEvent(event client.Event) {
 		return
 	}
 	d.outages.observeEvent(d.logger, event)
+	if event.Kind == client.EventHead {
+		d.ledgerTime.observeHead(&event.Head.Last)
+	}
+	d.quota.observeTime(d.ledgerTime.getBounds().earliest)
 	d.quota.enforceLimit()
 	if event.Kind != client.EventFailure {
 		return
@@ -202,30 +212,37 @@ func (d *Daemon) Run(ctx context.Context) error {
 		d.logger.Warn("the last known protocol version is 1; if the depots still run release 0.1, this unit cannot train: upgrade the network to version 2 with release 0.2 first")
 	}
 	d.forecastRequests = make(chan struct{}, 1)
-	d.ledgerClock.Store(&ledgerClock{settings: d.state.Trainer})
-	var forecasts sync.WaitGroup
-	forecasts.Go(func() { d.writeForecasts(ctx) })
+	d.forecastSettings.Store(new(d.state.Trainer))
+	var tasks sync.WaitGroup
+	tasks.Go(func() { d.writeForecasts(ctx) })
+	tasks.Go(func() { d.checkOwnClock(ctx) })
+	tasks.Go(func() { d.watchUsage(ctx) })
 	afterRound, failureCount := uint64(0), 0
 	for ctx.Err() == nil {
+		if d.isAtMonthlyLimit() {
+			d.waitForNextMonth(ctx)
+			continue
+		}
 		stepContext, endStep := d.quota.startStep(ctx)
 		round, err := d.runNextRound(stepContext, afterRound)
 		endStep()
 		d.requestForecast()
 		d.saveState()
 		switch {
-		case ctx.Err() != nil:
-		case !d.quota.hasCapacityFor(0):
-			d.waitForNextMonth(ctx)
+		case ctx.Err() != nil || d.isAtMonthlyLimit():
 		case err != nil:
 			d.logger.Error("sync failed", "error", err)
-			_ = notify.WaitForDuration(ctx, syncBackoff.GetDelay(failureCount))
+			d.waitAfterSyncFailure(ctx, err, failureCount)
 			failureCount++
 		default:
 			d.logger.Debug("round ended", "round", round)
 			afterRound, failureCount = round, 0
 		}
 	}
-	forecasts.Wait()
+	tasks.Wait()
+	if d.config.MonthlyByteLimit > 0 {
+		_ = d.writeLastState(true) // After a failure, the saved count keeps its margin.
+	}
 	return errors.Join(d.client.Close(), d.lock.Close())
 }
 
@@ -236,12 +253,11 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 		return 0, err
 	}
 	view := result.View
-	d.quota.observeBlockTime(view.GetWallTime())
 	d.metrics.round.Set(float64(view.GetRound().Number))
-	if !d.quota.hasCapacityFor(0) {
+	if d.isAtMonthlyLimit() {
 		return 0, errMonthlyLimit
 	}
-	d.updateLedgerClock(ctx, view)
+	d.updateTrainerSettings(ctx, view)
 	hasPendingUpdate := d.resendPendingUpdate(ctx, view.GetRound().Number)
 	if round := view.GetRound(); round.IsSampled(d.GetPublicKey()) && !hasPendingUpdate && !d.files.hasReceipt(round.Number) {
 		d.recordOutcome(round.Number, d.contributeUpdate(ctx, view))
@@ -249,19 +265,4 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 	}
 	d.runBackgroundTasks(ctx, view.GetRound().Number)
 	return view.GetRound().Number, nil
-}
-
-func (d *Daemon) waitForNextMonth(ctx context.Context) {
-	pause := d.quota.getTimeUntilNextMonth()
-	d.logger.Warn("monthly byte limit reached; pausing", "limit_bytes", d.config.MonthlyByteLimit, "pause", pause)
-	d.client.CloseIdleConnections()
-	_ = notify.WaitForDuration(ctx, pause)
-}
-
-func (d *Daemon) saveState() {
-	d.state.Usage = d.quota.getUsage()
-	d.metrics.monthBytes.Set(float64(d.state.Usage.Bytes))
-	if err := d.files.writeState(&d.state); err != nil {
-		d.logger.Error("saving the state failed", "error", err)
-	}
 }

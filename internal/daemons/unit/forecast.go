@@ -118,7 +118,7 @@ func newEmptyForecast(err error) *forecastFile {
 }
 
 func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
-	config, request := &w.daemon.config, w.daemon.ledgerClock.Load().buildRequest()
+	config, request := &w.daemon.config, w.daemon.buildForecastRequest()
 	series, err := config.Source.LoadExactSeries(request.Clock)
 	if err != nil {
 		return newEmptyForecast(err)

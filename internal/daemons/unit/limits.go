@@ -22,6 +22,28 @@ const (
 	protocolOverheadBytes = 64 << 10
 	// maxCatchUpBytes limits the sync after a pause at the monthly limit: the summaries of a month.
 	maxCatchUpBytes = 4 << 20
+	// After maxUnpacedProbeBytes of syncs at the monthly limit without a new block, further ones get
+	// probeBytesPerSecond, but are at most maxProbeDelay apart.
+	maxUnpacedProbeBytes = 256 << 10
+	probeBytesPerSecond  = 10
+	maxProbeDelay        = time.Hour
+	// The saved traffic count is ahead by a fraction of the monthly limit, and at least minUsageMargin.
+	usageMarginDivisor = 1000
+	minUsageMargin     = 32 << 10
+	// usageCheckInterval limits the time for which traffic without a client event goes unnoticed.
+	usageCheckInterval = time.Minute
+	// A failed sync is repeated retriesPerPeriod times per round period, and at least every maxRetryDelay.
+	retriesPerPeriod = 10
+	maxRetryDelay    = time.Minute
+	// maxDriftRatio is the inverse of the assumed worst drift of the monotonic clock.
+	maxDriftRatio = 2000
+	// A clock that is over maxUncheckedClockLead ahead of the first head causes up to maxClockCheckCount
+	// syncs, clockCheckInterval apart.
+	maxUncheckedClockLead = time.Minute
+	maxClockCheckCount    = 3
+	clockCheckInterval    = 10 * time.Second
+	// minTrainingDivisor gives the least fraction of a round's remaining time that a trainer is offered.
+	minTrainingDivisor = 10
 	// maxUploadMargin limits the time before the deadline that is kept for replication and commit.
 	maxUploadMargin = 10 * time.Second
 	// maxEnvelopeSize limits the envelope in the file of a pending update.
@@ -35,5 +57,5 @@ const (
 	minOutcomeTimeout = 20 * time.Second
 )
 
-// syncBackoff follows a failed sync.
+// syncBackoff follows a failed sync whose cause a prompt retry cannot remove.
 var syncBackoff = flow.Backoff{Min: time.Second, Max: 10 * time.Minute}

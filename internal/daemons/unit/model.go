@@ -153,7 +153,7 @@ func (d *Daemon) installModel(ctx context.Context, view *client.View, file clien
 		}
 	}
 	d.recordModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
-	d.announceModel(ctx, view)
+	d.updateTrainerSettings(ctx, view)
 	d.saveState()
 	d.logger.Info("model installed", "round", d.state.Model.Round, "source", file.Hash, "path", d.config.ModelPath)
 	return nil

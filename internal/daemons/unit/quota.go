@@ -14,7 +14,7 @@ var errMonthlyLimit = errors.New("monthly byte limit would be exceeded")
 
 // Usage is the traffic of one UTC month.
 type Usage struct {
-	// BlockTime is the latest verified block time, which determines the month.
+	// BlockTime is the latest time that the ledger has certainly reached, which determines the month.
 	BlockTime protocol.Timestamp `json:"block_time_ms"`
 	Bytes     uint64             `json:"bytes"`
 }
@@ -33,6 +33,11 @@ type quota struct {
 	// usage includes countedBytes of the client's traffic.
 	usage        Usage
 	countedBytes uint64
+	// previousUsage is that of the month before the last change of the month.
+	previousUsage Usage
+	// savedBytes is the count that a power loss would leave. saveRequests tells that usage has passed it.
+	savedBytes   uint64
+	saveRequests chan struct{}
 	// reservedBytes is the expected traffic of the running transfers. It is saved as used
 	// beforehand, so that a power loss does not forget it.
 	reservedBytes uint64
@@ -41,8 +46,9 @@ type quota struct {
 	stepLimit  uint64
 }
 
-func (q *quota) initialize(lightClient *client.Client, limit uint64, usage Usage) {
-	q.client, q.limit, q.usage = lightClient, limit, usage
+func (q *quota) initialize(lightClient *client.Client, limit uint64, stored *state) {
+	q.client, q.limit, q.saveRequests = lightClient, limit, make(chan struct{}, 1)
+	q.usage, q.previousUsage, q.savedBytes = stored.Usage, stored.PreviousUsage, stored.Usage.Bytes
 }
 
 // updateUsage adds the client's new traffic. The caller holds mutex.
@@ -60,19 +66,39 @@ func (q *quota) getUsage() Usage {
 	return Usage{BlockTime: q.usage.BlockTime, Bytes: q.usage.Bytes + q.reservedBytes}
 }
 
-// observeBlockTime starts a new month if blockTime is in one.
-func (q *quota) observeBlockTime(blockTime protocol.Timestamp) {
+// copyUsageTo prepares stored for being saved. Unless it is final, it charges a margin in advance, so
+// that a power loss forgets no traffic.
+func (q *quota) copyUsageTo(stored *state, isFinal bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.usage.BlockTime > 0 && !blockTime.ToTime().Before(q.usage.getNextMonthStart()) {
-		q.usage.Bytes, q.stepLimit = 0, q.limit
+	q.updateUsage()
+	usedBytes := q.usage.Bytes + q.reservedBytes
+	if !isFinal && usedBytes < q.limit {
+		usedBytes = min(q.limit, usedBytes+max(minUsageMargin, q.limit/usageMarginDivisor))
 	}
-	q.usage.BlockTime = blockTime
+	stored.Usage, stored.PreviousUsage, q.savedBytes = Usage{BlockTime: q.usage.BlockTime, Bytes: usedBytes}, q.previousUsage, usedBytes
 }
 
-func (q *quota) getTimeUntilNextMonth() time.Duration {
-	usage := q.getUsage()
-	return max(syncBackoff.Min, usage.getNextMonthStart().Sub(usage.BlockTime.ToTime()))
+// observeTime changes the month if now, which may be zero, is in another one. The time returns to the
+// previous month when operators correct a jump of the ledger's time.
+func (q *quota) observeTime(now time.Time) {
+	if now.IsZero() {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.updateUsage()
+	current := Usage{BlockTime: protocol.NewTimestamp(now)}
+	switch order := current.getNextMonthStart().Compare(q.usage.getNextMonthStart()); {
+	case order > 0 && q.usage.BlockTime > 0:
+		q.previousUsage, q.usage.Bytes, q.stepLimit = q.usage, 0, q.limit
+	case order < 0 && current.getNextMonthStart().Equal(q.previousUsage.getNextMonthStart()):
+		q.previousUsage, q.usage.Bytes = Usage{}, q.usage.Bytes+q.previousUsage.Bytes
+	default:
+		q.usage.BlockTime = current.BlockTime
+		return
+	}
+	q.usage.BlockTime, q.savedBytes = current.BlockTime, 0
 }
 
 // hasCapacityFor reports whether payloadBytes and their overhead fit in the month.
@@ -108,11 +134,31 @@ func (q *quota) startStep(ctx context.Context) (context.Context, func()) {
 	}
 }
 
-// enforceLimit cancels the running step if it has passed its limit.
+// enforceLimit cancels the running step if it has passed its limit, and requests a save before the
+// traffic passes the saved count.
 func (q *quota) enforceLimit() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.updateUsage(); q.limit > 0 && q.usage.Bytes > q.stepLimit {
+	if q.updateUsage(); q.limit > 0 && q.usage.Bytes > q.stepLimit && q.cancelStep != nil {
 		q.cancelStep(errMonthlyLimit)
+	}
+	if q.savedBytes < q.limit && q.usage.Bytes+minUsageMargin/2 > q.savedBytes {
+		select {
+		case q.saveRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// watchUsage keeps the saved count current while a step waits through an outage, until ctx ends.
+func (d *Daemon) watchUsage(ctx context.Context) {
+	for d.config.MonthlyByteLimit > 0 && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-d.quota.saveRequests:
+			_ = d.writeLastState(false) // The end of the step logs a failure.
+		case <-time.After(usageCheckInterval):
+			d.quota.enforceLimit()
+		}
 	}
 }

@@ -71,6 +71,7 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	}
 	signed, err := d.trainUpdate(ctx, view, config, base)
 	if err != nil {
+		d.uploads = uploadEstimator{} // It may have left the trainer too little time, and only an upload would correct it.
 		return err
 	}
 	// The trainer has just run this model.
@@ -86,7 +87,14 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	if err := d.files.writePendingUpdate(signed); err != nil {
 		return fmt.Errorf("save the update before sending it: %w", err)
 	}
-	return d.submitPendingUpdate(ctx, signed)
+	startTime, timeLeft := time.Now(), d.client.GetTimeLeft()
+	err = d.submitPendingUpdate(ctx, signed)
+	if duration := min(time.Since(startTime), timeLeft); err == nil {
+		d.uploads.recordDuration(max(1, duration))
+	} else if errors.Is(err, client.ErrRoundClosed) { // The upload needs more than it had.
+		d.uploads.recordDuration(max(1, 2*duration))
+	}
+	return err
 }
 
 // checkFeasibility reserves the bytes of the round, unless the unit cannot finish it.
@@ -94,11 +102,8 @@ func (d *Daemon) checkFeasibility(view *client.View, config *protocol.Config) er
 	if state := view.GetState(); state.Units == d.refusingRegistry || cmp.Or(state.SampleUnits, state.Units) == d.refusingRegistry {
 		return errNotActive
 	}
-	timeLeft, transferDuration := d.client.GetTimeLeft(), d.downloadDuration+d.uploadDuration
-	if d.client.GetView().GetRound().Number != view.GetRound().Number || timeLeft <= transferDuration {
-		// The estimates decay, so that one slow round does not exclude the unit forever.
-		d.downloadDuration, d.uploadDuration = d.downloadDuration*3/4, d.uploadDuration*3/4
-		return fmt.Errorf("%w: %v, but the transfers need %v", errTooLittleTime, timeLeft, transferDuration)
+	if timeLeft := d.client.GetTimeLeft(); d.client.GetView().GetRound().Number != view.GetRound().Number || timeLeft <= getUploadMargin(config) {
+		return fmt.Errorf("%w: %v", errTooLittleTime, timeLeft)
 	}
 	_, quantizedSize, _ := aggregate.GetFileSizes(&config.Schema)
 	return d.reserveBytes(quantizedSize + config.Schema.GetBlobSize())
@@ -133,30 +138,25 @@ func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schem
 	})
 }
 
-// estimateUploadDuration assumes a symmetric link. A small download shows its latency, not its rate.
-func estimateUploadDuration(uploadSize, downloadSize int, downloadDuration time.Duration) time.Duration {
-	const minMeasuredSize = 64 << 10
-	return time.Duration(float64(downloadDuration) * float64(max(uploadSize, minMeasuredSize)) / float64(max(downloadSize, minMeasuredSize)))
+func getUploadMargin(config *protocol.Config) time.Duration {
+	return min(maxUploadMargin, config.Parameters.RoundPeriod.ToDuration()/10)
 }
 
 // trainUpdate runs the trainer for the time that the upload leaves, and signs the result.
 func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *protocol.Config, base *tensor.Model) (*client.Update, error) {
-	round, uploadDuration := view.GetRound(), d.uploadDuration
-	if uploadDuration == 0 { // An estimate takes at most half of the time, so it never prevents a measurement.
-		uploadDuration = min(estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration), d.client.GetTimeLeft()/2)
+	round, availableTime := view.GetRound(), d.client.GetTimeLeft()-getUploadMargin(config)
+	if availableTime <= 0 {
+		return nil, fmt.Errorf("%w: the upload needs %v", errTooLittleTime, getUploadMargin(config))
 	}
-	margin := min(maxUploadMargin, config.Parameters.RoundPeriod.ToDuration()/10)
-	timeLeft := d.client.GetTimeLeft() - uploadDuration - margin
-	if timeLeft <= 0 {
-		d.uploadDuration = d.uploadDuration * 3 / 4
-		return nil, fmt.Errorf("%w: the upload needs %v", errTooLittleTime, uploadDuration+margin)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeLeft)
+	request := training.NewRequest(view, config, base, 0)
+	request.TimeLeft, request.GracePeriod = d.uploads.getTrainingTime(availableTime,
+		estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration))
+	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft+request.GracePeriod)
 	defer cancel()
 	// Each stage leaves garbage of the size of the model. Releasing its pages between the stages
 	// keeps the peak at the live data of one stage, even if the next one cannot reuse them.
 	debug.FreeOSMemory()
-	result, err := d.config.Trainer.Train(ctx, training.NewRequest(view, config, base, timeLeft))
+	result, err := d.config.Trainer.Train(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
@@ -174,7 +174,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *pro
 
 // submitPendingUpdate submits the saved update, and deletes it once its outcome is known.
 func (d *Daemon) submitPendingUpdate(ctx context.Context, signed *client.Update) error {
-	view, startTime := d.client.GetView(), time.Now()
+	view := d.client.GetView()
 	var timeLeft time.Duration
 	if signed.Envelope.Envelope.Round == view.GetRound().Number {
 		timeLeft = d.client.GetTimeLeft()
@@ -184,13 +184,10 @@ func (d *Daemon) submitPendingUpdate(ctx context.Context, signed *client.Update)
 	receipt, err := d.client.Submit(ctx, d.config.Key, signed)
 	switch code := protocol.GetErrorCode(err); {
 	case err == nil:
-		d.uploadDuration = time.Since(startTime)
 		if err := d.files.writeReceipt(receipt); err != nil {
 			return fmt.Errorf("update is saved, but its receipt could not be stored: %w", err)
 		}
 	case errors.Is(err, client.ErrRoundClosed):
-		// The upload needs more than it had, so the next one starts earlier or not at all.
-		d.uploadDuration = max(d.uploadDuration, min(time.Since(startTime), timeLeft)*5/4)
 	case !errors.Is(err, client.ErrRefused):
 		return err
 	case code == protocol.CodeUnknownUnit || code == protocol.CodeRevokedUnit:

@@ -12,10 +12,12 @@ var stateFileNames = [...]string{"unit.json", "unit.backup.json"}
 
 // state is the content of stateFileNames.
 type state struct {
-	Version uint64          `json:"version"`
-	Usage   Usage           `json:"usage"`
-	Model   InstalledModel  `json:"model"`
-	Trainer trainerSettings `json:"trainer,omitzero"`
+	Version uint64 `json:"version"`
+	Usage   Usage  `json:"usage"`
+	// PreviousUsage is that of the month before the last change of the month.
+	PreviousUsage Usage           `json:"previous_usage,omitzero"`
+	Model         InstalledModel  `json:"model"`
+	Trainer       trainerSettings `json:"trainer,omitzero"`
 }
 
 // readState returns the content of the first intact state file, or else the state of a first boot.
@@ -44,4 +46,28 @@ func (d *directory) writeState(current *state) error {
 		}
 	}
 	return err
+}
+
+// saveState is writeState that logs a failure.
+func (d *Daemon) saveState() {
+	if err := d.writeState(); err != nil {
+		d.logger.Error("saving the state failed", "error", err)
+	}
+}
+
+// writeState saves d.state with the current usage.
+func (d *Daemon) writeState() error {
+	d.lastStateMutex.Lock()
+	d.lastState = d.state
+	d.lastStateMutex.Unlock()
+	return d.writeLastState(false)
+}
+
+// writeLastState saves the state of the last writeState with the current usage. Any goroutine may call it.
+func (d *Daemon) writeLastState(isFinal bool) error {
+	d.lastStateMutex.Lock()
+	defer d.lastStateMutex.Unlock()
+	d.quota.copyUsageTo(&d.lastState, isFinal)
+	d.metrics.monthBytes.Set(float64(d.quota.getUsage().Bytes))
+	return d.files.writeState(&d.lastState)
 }

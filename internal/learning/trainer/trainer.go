@@ -30,6 +30,8 @@ type Request struct {
 	Round uint64
 	// TimeLeft is the time within which the trainer must return.
 	TimeLeft time.Duration
+	// GracePeriod is the time after TimeLeft for which the caller still waits for a late trainer.
+	GracePeriod time.Duration
 	// Config is the trainer_config of the round.
 	Config string
 	Clock  Clock

@@ -172,8 +172,6 @@ func (t *Trainer) CanPredict() bool { return t.canPredict.Load() }
 
 // runTask runs the program, and calls readOutput with a valid result while its files exist.
 func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content *requestFile, readOutput func(result *resultFile, baseSize int) error) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft)
-	defer cancel()
 	if err := t.workLock.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("wait for the previous run of the trainer command: %w", err)
 	}
@@ -183,7 +181,9 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 		return err
 	}
 	defer func() { err = errors.Join(err, t.removeFiles()) }()
-	t.startOfferedServer(ctx)
+	startContext, cancelStart := context.WithTimeout(ctx, request.TimeLeft+request.GracePeriod)
+	defer cancelStart()
+	t.startOfferedServer(startContext)
 	if err := t.writeSeries(request.Clock, content); err != nil {
 		return err
 	}
@@ -191,13 +191,23 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	t.releaseMemory()
 	baseFile := request.Model.Encode()
 	baseSize := len(baseFile)
-	if err := t.writeInput(request, *content, baseFile); err != nil {
+	if err := errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700), os.WriteFile(content.BaseModelPath, baseFile, 0o600)); err != nil {
 		return fmt.Errorf("write the input of the trainer command: %w", err)
 	}
 	t.releaseMemory()
+	// The wait for the previous run and the preparation count only toward a deadline of ctx.
+	timeLeft := request.TimeLeft
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeLeft = max(0, min(timeLeft, time.Until(deadline)-request.GracePeriod))
+	}
+	if err := t.writeRequest(request, *content, timeLeft); err != nil {
+		return fmt.Errorf("write the input of the trainer command: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeLeft+request.GracePeriod)
+	defer cancel()
 	err = t.runProgram(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft.Round(time.Millisecond), err)
+		return fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", (timeLeft + request.GracePeriod).Round(time.Millisecond), err)
 	} else if err != nil {
 		return err
 	}
@@ -219,16 +229,13 @@ func (t *Trainer) removeFiles() error {
 		os.RemoveAll(t.template.TrainedModelPath), os.RemoveAll(t.template.ResultPath), t.removeSeries())
 }
 
-func (t *Trainer) writeInput(request *trainer.Request, content requestFile, baseFile []byte) error {
-	content.Round, content.SecondsLeft, content.Config, content.Seed = request.Round, request.TimeLeft.Seconds(), request.Config, request.Seed
+func (t *Trainer) writeRequest(request *trainer.Request, content requestFile, timeLeft time.Duration) error {
+	content.Round, content.SecondsLeft, content.Config, content.Seed = request.Round, timeLeft.Seconds(), request.Config, request.Seed
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(t.config.WorkDirectory, 0o700); err != nil {
-		return err
-	}
-	return errors.Join(os.WriteFile(content.BaseModelPath, baseFile, 0o600), os.WriteFile(t.requestPath, encoded, 0o600))
+	return os.WriteFile(t.requestPath, encoded, 0o600)
 }
 
 func (t *Trainer) readResult(task string) (*resultFile, error) {

@@ -1,12 +1,14 @@
 package command
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -53,4 +55,27 @@ func TestPredictionReturnsCounts(t *testing.T) {
 	if request.Version != 2 || request.Task != "predict" || request.HorizonHours != 3 {
 		t.Errorf("request is %+v, expected version 2, task predict and a horizon of 3 hours", request)
 	}
+}
+
+func TestSecondsLeftExcludesTheWaitForAnotherRun(t *testing.T) {
+	const waitDuration = 300 * time.Millisecond
+	scriptTrainer, directory := newScriptTrainer(t, `cp "$FEDLEDGER_REQUEST" "$0/request"; `+successScript, newModel("weight", 3, 4))
+	request := newRequest()
+	ctx, cancel := context.WithTimeout(t.Context(), request.TimeLeft)
+	defer cancel()
+	testutil.RequireNoError(t, scriptTrainer.workLock.Acquire(ctx, 1))
+	time.AfterFunc(waitDuration, func() { scriptTrainer.workLock.Release(1) })
+	testutil.RequireValue(scriptTrainer.Train(ctx, request))
+	var written requestFile
+	testutil.RequireNoError(t, json.Unmarshal(testutil.RequireValue(os.ReadFile(filepath.Join(directory, "request"))), &written))
+	if limit := (request.TimeLeft - waitDuration).Seconds(); written.SecondsLeft > limit {
+		t.Errorf("seconds_left is %v, expected at most %v", written.SecondsLeft, limit)
+	}
+}
+
+func TestLateCommandFinishesInItsGracePeriod(t *testing.T) {
+	scriptTrainer, _ := newScriptTrainer(t, "sleep 0.1; "+successScript, newModel("weight", 3, 4))
+	request := newRequest()
+	request.TimeLeft, request.GracePeriod = time.Millisecond, time.Minute
+	testutil.RequireValue(scriptTrainer.Train(t.Context(), request))
 }

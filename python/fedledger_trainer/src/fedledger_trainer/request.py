@@ -35,7 +35,7 @@ class Request:
     """Whether the caller accepts an offer to stay running between requests."""
 
     def get_seconds_left(self) -> float:
-        """Return the time until the unit kills the command."""
+        """Return the time within which the command must finish."""
         return self.deadline - time.monotonic()
 
     def parse_config(self) -> dict[str, Any]:

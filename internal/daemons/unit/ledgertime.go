@@ -1,0 +1,69 @@
+package unit
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ledgerTime bounds the current time of the validators' clocks, from verified heads and the monotonic
+// clock. One head gives only a lower bound, because the ledger may have stalled long before. It is
+// safe for concurrent use, and the zero value has no bounds.
+type ledgerTime struct {
+	mutex sync.Mutex
+	// height and offset belong to the head that was the latest at arrivalTime.
+	height      uint64
+	offset      protocol.Milliseconds
+	arrivalTime time.Time
+	// bounds held at arrivalTime.
+	bounds timeBounds
+}
+
+// timeBounds has a zero time for an unknown bound.
+type timeBounds struct{ earliest, latest time.Time }
+
+func (b timeBounds) addElapsed(elapsed time.Duration) timeBounds {
+	if !b.earliest.IsZero() {
+		b.earliest = b.earliest.Add(elapsed - elapsed/maxDriftRatio)
+	}
+	if !b.latest.IsZero() {
+		b.latest = b.latest.Add(elapsed + elapsed/maxDriftRatio)
+	}
+	return b
+}
+
+// selectTime returns localTime, unless the bounds show that the unit's clock is wrong.
+func (b timeBounds) selectTime(localTime time.Time) time.Time {
+	if localTime.Before(b.earliest) || !b.latest.IsZero() && localTime.After(b.latest) {
+		return b.earliest
+	}
+	return localTime
+}
+
+func (l *ledgerTime) getBounds() timeBounds {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.bounds.addElapsed(time.Since(l.arrivalTime))
+}
+
+// observeHead records that last is the latest block now.
+func (l *ledgerTime) observeHead(last *protocol.HeaderProof) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	elapsed, blockTime := time.Since(l.arrivalTime), last.State.ToWallTime(last.Header.Time).ToTime()
+	bounds := l.bounds.addElapsed(elapsed)
+	// A new block was committed after the previous head arrived.
+	if latest := blockTime.Add(elapsed); !l.arrivalTime.IsZero() && last.Header.Height > l.height {
+		if last.State.TimeOffset != l.offset || latest.Before(bounds.earliest) { // The earlier block times were wrong.
+			bounds = timeBounds{}
+		}
+		if bounds.latest.IsZero() || latest.Before(bounds.latest) || blockTime.After(bounds.latest) {
+			bounds.latest = latest
+		}
+	}
+	if blockTime.After(bounds.earliest) {
+		bounds.earliest = blockTime
+	}
+	l.height, l.offset, l.arrivalTime, l.bounds = last.Header.Height, last.State.TimeOffset, time.Now(), bounds
+}

@@ -1,0 +1,133 @@
+package unit
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// timedTrainer trains for the time that getDuration returns for Request.TimeLeft.
+type timedTrainer struct {
+	countingTrainer
+	getDuration func(timeLeft time.Duration) time.Duration
+}
+
+func (s *timedTrainer) Train(ctx context.Context, request *trainer.Request) (*trainer.Result, error) {
+	if err := notify.WaitForDuration(ctx, s.getDuration(request.TimeLeft)); err != nil {
+		return nil, err
+	}
+	return s.countingTrainer.Train(ctx, request)
+}
+
+// runRound lets the open round last one period, and reports whether it saved the update of the unit.
+func (u *testUnit) runRound() bool {
+	round := u.network.GetHead().Last.State.Round.Number
+	time.Sleep(mockstore.RoundPeriod)
+	u.network.FinishRounds(1)
+	return strings.Contains(u.getLog(), fmt.Sprintf(`"update saved" round=%d`+"\n", round))
+}
+
+// refuseUntil answers like an overloaded store until endTime.
+func refuseUntil(endTime time.Time) mockstore.Fault {
+	return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if time.Now().Before(endTime) {
+			mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}
+}
+
+func TestFirstRoundAfterAFaultIsSaved(t *testing.T) {
+	const period = mockstore.RoundPeriod
+	for name, fault := range map[string]struct {
+		path     string
+		duration time.Duration
+	}{
+		"no upload": {"/v1/uploads/", period}, "late receipt": {"/v1/receipts/", period - 20*time.Second}, "no download": {"/v1/models/", period},
+	} {
+		for _, trainingDuration := range []time.Duration{time.Second, period * 3 / 10, period * 8 / 10} {
+			for _, faultyRoundCount := range []int{1, 3} {
+				t.Run(fmt.Sprint(name, " ", trainingDuration, " ", faultyRoundCount), func(t *testing.T) {
+					runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+						u.config.Trainer = &timedTrainer{getDuration: func(time.Duration) time.Duration { return trainingDuration }}
+						u.startDaemon()
+						testutil.RequireEqual(t, "update before the fault", u.runRound(), true)
+						for range faultyRoundCount {
+							u.setFaults(refuseUntil(time.Now().Add(fault.duration)).RestrictTo(fault.path))
+							u.runRound()
+						}
+						u.setFaults(nil)
+						u.requireSavedRound()
+						u.requireSavedRound()
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestOneFailedUploadLeavesTheTrainerItsTime(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		var lastTimeLeft atomic.Int64
+		u.config.Trainer = &timedTrainer{getDuration: func(timeLeft time.Duration) time.Duration {
+			lastTimeLeft.Store(int64(timeLeft))
+			return time.Second
+		}}
+		u.setFaults(refuseUntil(time.Now().Add(mockstore.RoundPeriod)).RestrictTo("/v1/uploads/"))
+		u.startDaemon()
+		u.runRound()
+		if isSaved, timeLeft := u.runRound(), time.Duration(lastTimeLeft.Load()); !isSaved || timeLeft < mockstore.RoundPeriod*3/4 {
+			t.Fatalf("the trainer had %v, expected most of the period and a saved update; log:\n%s", timeLeft, u.getLog())
+		}
+	})
+}
+
+func TestTrainerThatUsesAllItsTimeAdaptsToASlowUpload(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &timedTrainer{getDuration: func(timeLeft time.Duration) time.Duration {
+			u.setFaults(refuseUntil(time.Now().Add(timeLeft + 100*time.Second)).RestrictTo("/v1/uploads/"))
+			return timeLeft - time.Second
+		}}
+		u.startDaemon()
+		for range 7 {
+			u.runRound()
+		}
+		savedCount := 0
+		for range 10 {
+			if u.runRound() {
+				savedCount++
+			}
+		}
+		testutil.RequireEqual(t, "saved updates", savedCount, 10)
+	})
+}
+
+func TestFirstRoundAfterInvalidResponsesIsSaved(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.setFaults(mockstore.RewriteBody(func([]byte) []byte { return []byte("<html>Captive portal</html>") }))
+		u.startDaemon()
+		for range 4 {
+			u.runRound()
+		}
+		u.setFaults(nil)
+		testutil.RequireEqual(t, "update after the fault", u.runRound(), true)
+	})
+}
+
+// appendBlockAfter commits a block that is duration later than the last one.
+func (u *testUnit) appendBlockAfter(duration time.Duration) {
+	blockTime := u.network.GetHead().Last.Header.Time.Add(protocol.NewMilliseconds(duration))
+	u.network.Modify(func(ledger *testchain.Ledger) { ledger.Append(blockTime) })
+}
