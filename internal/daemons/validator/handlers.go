@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,14 +25,16 @@ import (
 type depotLimits struct {
 	inputQuota, submissions, feeds *semaphore.Weighted
 	feedLimiter                    *feedLimiter
+	inputLimiter                   *inputLimiter
 }
 
 func newDepotLimits() depotLimits {
 	return depotLimits{
-		inputQuota:  semaphore.NewWeighted(maxInputQueueSize),
-		submissions: semaphore.NewWeighted(maxSubmissionsPerDepot),
-		feeds:       semaphore.NewWeighted(maxFeedsPerDepot),
-		feedLimiter: newFeedLimiter(),
+		inputQuota:   semaphore.NewWeighted(maxInputQueueSize),
+		submissions:  semaphore.NewWeighted(maxSubmissionsPerDepot),
+		feeds:        semaphore.NewWeighted(maxFeedsPerDepot),
+		feedLimiter:  newFeedLimiter(),
+		inputLimiter: newInputLimiter(storeBytesPerSecond),
 	}
 }
 
@@ -80,11 +83,20 @@ func (v *Validator) acceptEntryBatch(ctx context.Context, depotIndex int, sender
 		return errCanceled
 	}
 	defer limits.submissions.Release(1)
+	if limits.inputLimiter.waitForCredit(ctx) != nil {
+		return errCanceled
+	}
 	entries, size, err := readEntryBatch(reader)
 	if err != nil {
+		if protocol.GetErrorCode(err) != protocol.CodeTruncated {
+			limits.inputLimiter.addCost(malformedMessageCost)
+		}
 		return err
 	}
-	entries = v.verifier.filterSubmission(v.view.Load().snapshot, entries, v.readClocks().Wall)
+	limits.inputLimiter.addCost(max(size, minFrameCost))
+	accepted, hasForgery := v.verifier.filterSubmission(v.view.Load().snapshot, entries, v.readClocks().Wall)
+	limits.inputLimiter.addVerificationCost(entries, hasForgery)
+	entries = accepted
 	if len(entries) > 0 && v.enqueueInput(ctx, sender, &engine.Message{Entries: entries}, limits.inputQuota, size) != nil {
 		return errCanceled
 	}
@@ -136,9 +148,12 @@ func (s *frameStream) abortWhenDone(ctx context.Context) (stop func()) {
 	}
 }
 
+// writeFrame writes HTTP chunks of limited size, because the peer's stall timer sees only whole chunks.
 func (s *frameStream) writeFrame(frame []byte) {
-	if s.err == nil {
-		_, s.err = s.writer.Write(frame)
+	for chunk := range slices.Chunk(frame, maxChunkSize) {
+		if s.err == nil {
+			_, s.err = s.writer.Write(chunk)
+		}
 	}
 }
 

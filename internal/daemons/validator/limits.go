@@ -20,6 +20,8 @@ const (
 	// streamStallTimeout is the silence after which a peer stream is dialed again. It
 	// bounds the wait for TCP's retransmission timer after a partition.
 	streamStallTimeout = 2500 * time.Millisecond
+	// maxChunkSize limits one write to a peer stream or a feed.
+	maxChunkSize = 32 << 10
 	// streamKeepAliveInterval is the longest silence of a live peer stream. By default, heartbeats precede it.
 	streamKeepAliveInterval = 600 * time.Millisecond
 )
@@ -27,14 +29,32 @@ const (
 // Limits on queues. A full send queue drops messages, which the engine repeats; a full
 // input queue blocks only the connections of its own source.
 const (
+	// maxSendQueueLength and maxSendQueueSize limit the small messages for one peer. The queue
+	// also holds one large message of each kind.
 	maxSendQueueLength = 1024
-	maxSendQueueSize   = 3 * engine.MaxMessageSize
+	maxSendQueueSize   = 1 << 20
 	// maxInputQueueSize limits the decoded input of one source that awaits the engine. A
 	// message counts as at least minInputSize, which limits the work per source and step.
 	maxInputQueueSize = 2 * engine.MaxMessageSize
 	minInputSize      = maxInputQueueSize / 64
 	// inputQueueLength holds the full share of each peer and of each depot's stores.
 	inputQueueLength = 64 * 4 * protocol.DepotCount
+)
+
+// Limits on the input of one peer, and of the stores of one depot. They bound the CPU time of its
+// decoding and verification. A source that exceeds them is read more slowly, and loses nothing.
+const (
+	// peerBytesPerSecond is twice the rate at which a peer serves blocks by default.
+	peerBytesPerSecond = 4 << 20
+	// storeBytesPerSecond passes the certificates of the largest sample in two seconds.
+	storeBytesPerSecond = 8 << 20
+	inputBurstSize      = 4 * engine.MaxMessageSize
+	// A frame counts as at least minFrameCost bytes, and each governance proposal in it adds proposalCost.
+	minFrameCost = 512
+	proposalCost = 4 << 10
+	// invalidSignatureCost and malformedMessageCost are added for input that no honest source sends.
+	invalidSignatureCost = 64 << 10
+	malformedMessageCost = 2 * engine.MaxMessageSize
 )
 
 // Limits on entries.

@@ -1,11 +1,9 @@
 package validator
 
 import (
-	"bufio"
 	"context"
 	"net/http"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,6 +16,9 @@ import (
 // dials because only it can tell, by silence, that a connection is dead.
 const pathMessages = "/v1/messages"
 
+// queryFragments is present if the requester reassembles fragments.
+const queryFragments = "fragments"
+
 // link holds both directions of the connection to one peer.
 type link struct {
 	peer engine.Peer
@@ -28,41 +29,27 @@ type link struct {
 	outgoing atomic.Pointer[sendQueue]
 	// redial ends the delay before the next dial.
 	redial chan struct{}
+	// transfer is the progress of an incoming large message that the engine has not yet seen, or nil.
+	transfer atomic.Pointer[engine.Transfer]
+	// inputQuota and inputLimiter outlast the incoming streams.
+	inputQuota   *semaphore.Weighted
+	inputLimiter *inputLimiter
 }
 
-type sendQueue struct {
-	frames chan []byte
-	size   atomic.Int64
-	// wakeup tells the writer that frames is not empty.
-	wakeup chan struct{}
-	cancel context.CancelFunc
-}
-
-// enqueueFrame never blocks. It returns false if the queue of a connected peer is full.
-func (l *link) enqueueFrame(frame []byte) bool {
-	queue := l.outgoing.Load()
-	if queue == nil {
-		return true
-	}
-	if queue.size.Add(int64(len(frame))) <= maxSendQueueSize {
-		select {
-		case queue.frames <- frame:
-			return true
-		default:
-		}
-	}
-	queue.size.Add(-int64(len(frame)))
-	return false
-}
-
-// wakeWriters starts the transmission of the queued frames.
+// wakeWriters starts the transmission of the queued messages.
 func (v *Validator) wakeWriters() {
 	for _, peerLink := range *v.links.Load() {
-		if queue := peerLink.outgoing.Load(); queue != nil && len(queue.frames) > 0 {
-			select {
-			case queue.wakeup <- struct{}{}:
-			default:
-			}
+		if queue := peerLink.outgoing.Load(); queue != nil {
+			queue.wakeWriter()
+		}
+	}
+}
+
+// observeTransfers needs no wakeup of its own: a transfer only postpones timers.
+func (v *Validator) observeTransfers() {
+	for key, peerLink := range *v.links.Load() {
+		if transfer := peerLink.transfer.Swap(nil); transfer != nil {
+			v.engine.ObserveTransfer(key, *transfer)
 		}
 	}
 }
@@ -75,7 +62,10 @@ func (v *Validator) replaceLinks(ctx context.Context, peers []engine.Peer, start
 	for _, peer := range peers {
 		peerLink := v.findLink(peer.Key)
 		if peerLink == nil || peerLink.peer != peer {
-			peerLink = &link{peer: peer, redial: make(chan struct{}, 1)}
+			peerLink = &link{
+				peer: peer, redial: make(chan struct{}, 1),
+				inputQuota: semaphore.NewWeighted(maxInputQueueSize), inputLimiter: newInputLimiter(peerBytesPerSecond),
+			}
 			peerLink.ctx, peerLink.cancel = context.WithCancel(ctx)
 			startReceiver(peerLink)
 		}
@@ -98,7 +88,7 @@ func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Requ
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(peerLink.ctx, cancel)()
-	queue := &sendQueue{frames: make(chan []byte, maxSendQueueLength), wakeup: make(chan struct{}, 1), cancel: cancel}
+	queue := newSendQueue(request.URL.Query().Has(queryFragments), cancel)
 	if previous := peerLink.outgoing.Swap(queue); previous != nil {
 		previous.cancel()
 	}
@@ -112,86 +102,4 @@ func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Requ
 	defer stream.abortWhenDone(ctx)()
 	queue.writeFrames(ctx, stream)
 	return nil
-}
-
-// writeFrames returns when ctx ends or the connection fails.
-func (q *sendQueue) writeFrames(ctx context.Context, stream *frameStream) {
-	keepAlive := time.NewTimer(streamKeepAliveInterval)
-	defer keepAlive.Stop()
-	for stream.flushFrames() == nil {
-		keepAlive.Reset(streamKeepAliveInterval)
-		select {
-		case <-ctx.Done():
-			return
-		case <-keepAlive.C:
-			stream.writeFrame(protocol.AppendFrame(nil, nil))
-		case <-q.wakeup:
-		}
-		for range len(q.frames) {
-			frame := <-q.frames
-			stream.writeFrame(frame)
-			q.size.Add(-int64(len(frame)))
-		}
-	}
-}
-
-// receiveFromPeer keeps a stream from the peer open until its link ends.
-func (v *Validator) receiveFromPeer(client *transport.Client, peerLink *link) {
-	quota := semaphore.NewWeighted(maxInputQueueSize)
-	for failureIndex := 0; peerLink.ctx.Err() == nil; failureIndex++ {
-		startTime := time.Now()
-		err := v.readMessages(client, peerLink, quota)
-		v.config.Logger.Debug("peer stream ended", "address", peerLink.peer.Address, "error", err)
-		if time.Since(startTime) > redialBackoff.Max {
-			failureIndex = 0
-		}
-		select {
-		case <-peerLink.ctx.Done():
-		case <-peerLink.redial:
-		case <-time.After(redialBackoff.GetDelay(failureIndex)):
-		}
-	}
-}
-
-// readMessages returns the reason why one stream ended.
-func (v *Validator) readMessages(client *transport.Client, peerLink *link, quota *semaphore.Weighted) error {
-	peer := peerLink.peer
-	response, err := client.Send(peerLink.ctx, transport.NewPinnedTarget(peer.Address, peer.Key), transport.Request{Path: pathMessages})
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	for reader := bufio.NewReader(response.Body); ; {
-		frame, err := protocol.ReadFrame(reader, engine.MaxMessageSize)
-		if err != nil {
-			return err
-		}
-		if len(frame) == 0 {
-			continue
-		}
-		message, err := engine.DecodeMessage(frame)
-		if err != nil {
-			v.metrics.malformedMessages.Inc()
-			return err
-		}
-		v.verifyMessageEntries(message)
-		if err := v.enqueueInput(peerLink.ctx, peer.Key, message, quota, len(frame)); err != nil {
-			return err
-		}
-	}
-}
-
-// verifyMessageEntries fills the verification cache, so that the engine need not verify.
-func (v *Validator) verifyMessageEntries(message *engine.Message) {
-	snapshot, now := v.view.Load().snapshot, v.readClocks().Wall
-	if len(message.Entries) > 0 {
-		oldest := message.Entries[0]
-		// The engine ignores a known update unverified, but learns that the sender finds it overdue.
-		message.Entries = v.verifier.filterSubmission(snapshot, message.Entries, now)
-		if v.verifier.isUpdateKnown(&oldest) {
-			message.Entries = append(message.Entries, oldest)
-		}
-	} else if message.Consensus != nil && message.Consensus.Proposal != nil && message.Consensus.GetHeight() > snapshot.Header.Height {
-		v.verifier.verifyBlockEntries(snapshot, &message.Consensus.Proposal.Block, now)
-	}
 }

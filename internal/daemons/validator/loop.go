@@ -44,6 +44,7 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) er
 	defer timer.Stop()
 	var sends []engine.Send
 	for {
+		v.observeTransfers()
 		ready, err := v.engine.Step(v.readClocks())
 		if err == nil {
 			err = v.persistWrites(ready)
@@ -154,10 +155,12 @@ func (v *Validator) transmitSends(sends []engine.Send) {
 }
 
 func (v *Validator) enqueueMessage(message *engine.Message, recipients ...protocol.PublicKey) {
-	frame := protocol.AppendFrame(nil, protocol.Encode(message))
+	outgoing := newOutgoingMessage(message)
 	for _, recipient := range recipients {
-		if peerLink := v.findLink(recipient); peerLink != nil && !peerLink.enqueueFrame(frame) {
-			v.metrics.droppedMessages.Inc()
+		if peerLink := v.findLink(recipient); peerLink != nil {
+			if queue := peerLink.outgoing.Load(); queue != nil && !queue.enqueueMessage(outgoing) {
+				v.metrics.droppedMessages.Inc()
+			}
 		}
 	}
 }

@@ -7,8 +7,8 @@
 // on their own goroutines.
 //
 // Each validator requests pathMessages from each peer over mutual TLS. The response is an
-// endless sequence of frames (protocol.AppendFrame) that each hold one engine.Message; an
-// empty frame is a keepalive.
+// endless sequence of frames (protocol.AppendFrame) that each hold one engine.Message or a
+// fragment of a large one; an empty frame is a keepalive.
 package validator
 
 import (

@@ -85,8 +85,8 @@ func (v *entryVerifier) verifyOnce(key verificationKey, verify func() error) err
 // checkEntry applies the checks that need only snapshot, the cheap ones first.
 func (v *entryVerifier) checkEntry(snapshot *chain.Snapshot, entry *protocol.Entry, now protocol.Timestamp) error {
 	if entry.Proposal != nil {
-		// CheckProposal may copy the unit list, and each peer forwards a pending proposal several
-		// times a second, ahead of its votes. The key omits now, which the engine checks again.
+		// CheckProposal may copy the unit list, and each peer and store sends a pending
+		// proposal. The key omits now, which the engine checks again.
 		return v.verifyOnce(verificationKey{hash: protocol.HashValue([]any{snapshot.BlockHash, entry})}, func() error {
 			return snapshot.CheckProposal(entry.Proposal, now)
 		})
@@ -117,9 +117,9 @@ func (v *entryVerifier) clearCaches() {
 
 // filterSubmission returns the entries that may be valid after snapshot and are not known.
 // A unit that fails over has several certificates, of which one suffices.
-func (v *entryVerifier) filterSubmission(snapshot *chain.Snapshot, entries []protocol.Entry, now protocol.Timestamp) (accepted []protocol.Entry) {
+func (v *entryVerifier) filterSubmission(snapshot *chain.Snapshot, entries []protocol.Entry, now protocol.Timestamp) (accepted []protocol.Entry, hasForgery bool) {
 	isAccepted := make([]bool, len(entries))
-	checkInParallel(len(entries), func(index int) error {
+	hasForgery = checkInParallel(len(entries), func(index int) error {
 		v.submissionSlots <- struct{}{}
 		defer func() { <-v.submissionSlots }()
 		if v.isUpdateKnown(&entries[index]) {
@@ -134,25 +134,27 @@ func (v *entryVerifier) filterSubmission(snapshot *chain.Snapshot, entries []pro
 			accepted = append(accepted, entries[index])
 		}
 	}
-	return accepted
+	return accepted, hasForgery
 }
 
 // verifyBlockEntries fills the cache for a proposed block. It does not queue behind
 // submissions, because the view timer runs.
-func (v *entryVerifier) verifyBlockEntries(snapshot *chain.Snapshot, block *protocol.Block, now protocol.Timestamp) {
-	checkInParallel(min(len(block.Entries), protocol.MaxBlockEntries), func(index int) error {
+func (v *entryVerifier) verifyBlockEntries(snapshot *chain.Snapshot, block *protocol.Block, now protocol.Timestamp) (hasForgery bool) {
+	return checkInParallel(min(len(block.Entries), protocol.MaxBlockEntries), func(index int) error {
 		return v.checkEntry(snapshot, &block.Entries[index], now)
 	})
 }
 
 // checkInParallel calls check for the indexes below count. Only a faulty depot sends an
 // invalid signature, so the first one ends the work.
-func checkInParallel(count int, check func(index int) error) {
+func checkInParallel(count int, check func(index int) error) (hasForgery bool) {
 	var nextIndex atomic.Int64
+	var isForged atomic.Bool
 	checkRemaining := func() {
 		for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
 			if protocol.GetErrorCode(check(int(index))) == protocol.CodeInvalidSignature {
 				nextIndex.Store(int64(count))
+				isForged.Store(true)
 			}
 		}
 	}
@@ -162,4 +164,5 @@ func checkInParallel(count int, check func(index int) error) {
 	}
 	checkRemaining()
 	workers.Wait()
+	return isForged.Load()
 }

@@ -146,13 +146,12 @@ func (in *Instance) leaveView(certificate *protocol.VoteCertificate) {
 // only if this validator votes in that view or needs the block.
 func (in *Instance) receiveProposal(sender int, proposal *Proposal) {
 	vote := &proposal.Signed.Vote
-	if vote.Type != protocol.VoteProposal || sender != in.computeLeader(vote.View) ||
-		!in.isNewValidVote(sender, &proposal.Signed) {
+	if vote.Type != protocol.VoteProposal || sender != in.computeLeader(vote.View) {
 		return
 	}
 	// A valid justification moves this instance to the view of the proposal or beyond.
 	isValid := in.receiveJustification(proposal) && proposal.Block.Header.ComputeHash() == vote.Block
-	if !in.isInWindow(vote.View) {
+	if !in.isInWindow(vote.View) || !in.isNewValidVote(sender, &proposal.Signed) {
 		return
 	}
 	state := in.getViewState(vote.View)

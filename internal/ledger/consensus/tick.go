@@ -18,6 +18,17 @@ type Conditions struct {
 	// StaleLeaders holds the validators whose views time out at once.
 	StaleLeaders protocol.DepotSet
 	ShortTimer   ShortTimer
+	// TransferTimes holds, for each validator, the time that the block which it is sending may need.
+	TransferTimes [protocol.DepotCount]time.Duration
+}
+
+// getTransferTime returns the time by which both timers of the current view are extended. The first
+// views have none, so a hostile leader gains it only after an honest one has failed.
+func (in *Instance) getTransferTime(conditions *Conditions) time.Duration {
+	if in.view <= protocol.MaxFaultyDepots {
+		return 0
+	}
+	return conditions.TransferTimes[in.GetLeader()]
 }
 
 // ShortTimer ends views before their view timer while clients wait for a block. It only adds
@@ -124,7 +135,7 @@ func (in *Instance) applyVotingRules(conditions *Conditions) {
 	if in.timers.proposalView != view && in.getViewState(view).proposal != nil {
 		in.timers.proposalView, in.timers.proposalTime = view, conditions.Now.Monotonic
 	}
-	in.prepareProposal(conditions.Now)
+	in.prepareProposal(conditions.Now, in.getTransferTime(conditions))
 	if in.view == view {
 		in.castTimeoutVotes(conditions)
 	}
@@ -202,7 +213,7 @@ func (in *Instance) proposeBlock(conditions *Conditions) {
 	in.sendMessage(in.peers, message)
 }
 
-func (in *Instance) prepareProposal(now Instant) {
+func (in *Instance) prepareProposal(now Instant, transferTime time.Duration) {
 	state := in.getViewState(in.view)
 	proposal := state.proposal
 	if proposal == nil || in.signer.getVote(in.view, protocol.VotePrepare) != nil {
@@ -210,7 +221,7 @@ func (in *Instance) prepareProposal(now Instant) {
 	}
 	isNewBlock := proposal.Prepared == nil
 	if isNewBlock {
-		validFrom, isTimely := in.checkBlockTime(proposal.Block.Header.Time, now)
+		validFrom, isTimely := in.checkBlockTime(proposal.Block.Header.Time, now, transferTime)
 		if !isTimely {
 			state.isProposalInvalid = true
 			return
@@ -234,10 +245,10 @@ func (in *Instance) prepareProposal(now Instant) {
 
 // checkBlockTime returns the monotonic time from which blockTime is within the upper
 // bound. isTimely is false if that is more than a view timeout away, or if blockTime is
-// below the lower bound, which widens with the view.
-func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant) (validFrom time.Duration, isTimely bool) {
+// below the lower bound, which widens with the view and with transferTime.
+func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant, transferTime time.Duration) (validFrom time.Duration, isTimely bool) {
 	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(in.config.ViewTimeout<<min((in.view-1)/viewsPerDoubling, maxDoublings))*protocol.Milliseconds(in.view)
-	if blockTime < now.Wall.Add(-maxAge) {
+	if blockTime < now.Wall.Add(-maxAge-protocol.NewMilliseconds(transferTime)) {
 		return Never, false
 	}
 	if blockTime <= in.config.Parent.Time+1 {
@@ -260,8 +271,11 @@ func (in *Instance) castTimeoutVotes(conditions *Conditions) {
 		in.timers.expiry = now + in.GetTimeout()
 	}
 	timeoutVoters := state.listVoters(protocol.Vote{Type: protocol.VoteTimeout, Height: in.height, View: view})
-	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum ||
-		in.hasElapsed(now, min(in.timers.expiry, in.computeShortExpiry(&conditions.ShortTimer))) {
+	expiry := min(in.timers.expiry, in.computeShortExpiry(&conditions.ShortTimer))
+	if expiry != Never {
+		expiry += in.getTransferTime(conditions)
+	}
+	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum || in.hasElapsed(now, expiry) {
 		in.castVote(protocol.VoteTimeout, view, protocol.Hash{})
 	}
 	// Consecutive stale leaders are skipped together, in one message delay.

@@ -52,6 +52,12 @@ const (
 	submitTimeout = 20 * time.Second
 	// resendCheckInterval is the resolution of resendBackoff.
 	resendCheckInterval = 250 * time.Millisecond
+	// repeatBytesPerSecond limits the entries that are repeated to validators which have received them.
+	// Six copies take 15% of 10 Mbit/s.
+	repeatBytesPerSecond = 32 << 10
+	repeatBurstSize      = 128 << 10
+	// maxTransferTimesPerRepeat is the longest gap between two such copies of one entry, in its transfer times.
+	maxTransferTimesPerRepeat = 4
 	// maxProposalsPerAuthority limits the pending proposals of the operators' quorum, and of
 	// each key that signs alone. Updates are bounded by the sample.
 	maxProposalsPerAuthority = 4

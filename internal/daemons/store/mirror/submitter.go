@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -21,6 +22,9 @@ import (
 // Submitter sends entries to all validators until the mirror shows them committed or
 // obsolete. Each validator has its own queue and connection, so a slow one delays no other.
 // Batches to a validator are a fraction of min_block_interval apart, so they grow with the load.
+//
+// A validator whose request failed gets its entries again at once. The others drop an entry only
+// if they lag, so repetitions for them are limited to a small part of the thinnest link.
 type Submitter struct {
 	mirror *Mirror
 	// wakeups signals the sender of each depot that its queue may have entries.
@@ -30,6 +34,8 @@ type Submitter struct {
 	mutex   sync.Mutex
 	pending map[protocol.Hash]*pendingEntry
 	queues  [protocol.DepotCount][]*pendingEntry
+	// repeatLimiter limits the repetitions of entries that were delivered.
+	repeatLimiter *rate.Limiter
 }
 
 type pendingEntry struct {
@@ -38,14 +44,17 @@ type pendingEntry struct {
 	encoded []byte
 
 	// The submitter's mutex guards the remaining fields.
-	queuedFor  protocol.DepotSet
-	resendTime time.Time
-	sendCount  int
+	queuedFor protocol.DepotSet
+	// deliveredTo holds the depots that were sent the entry and have failed no request since.
+	deliveredTo protocol.DepotSet
+	// resendTime is that of the next check. No depot of deliveredTo gets a copy before repeatTime.
+	resendTime, repeatTime time.Time
+	sendCount              int
 }
 
 // NewSubmitter returns a submitter that sends with the key and the stack of mirror.
 func NewSubmitter(mirror *Mirror) *Submitter {
-	s := &Submitter{mirror: mirror, pending: map[protocol.Hash]*pendingEntry{}}
+	s := &Submitter{mirror: mirror, pending: map[protocol.Hash]*pendingEntry{}, repeatLimiter: rate.NewLimiter(repeatBytesPerSecond, repeatBurstSize)}
 	for depotIndex := range s.wakeups {
 		s.wakeups[depotIndex] = make(chan struct{}, 1)
 	}
@@ -121,11 +130,28 @@ func (s *Submitter) enqueueEntry(pending *pendingEntry) {
 	batchDuration := engine.ComputeMaxBatchDuration(&s.mirror.GetSnapshot().Config.Parameters)
 	pending.resendTime = time.Now().Add(batchDuration + resendBackoff.GetDelay(pending.sendCount))
 	pending.sendCount++
-	for depotIndex := range (protocol.AllDepots &^ pending.queuedFor).All() {
+	recipients := protocol.AllDepots &^ pending.queuedFor
+	// repeatTime alone spaces the copies of a large proposal, which would otherwise never fit the burst.
+	if recipients&pending.deliveredTo != 0 && (time.Now().Before(pending.repeatTime) ||
+		!s.repeatLimiter.AllowN(time.Now(), min(len(pending.encoded), engine.MaxSmallMessageSize))) {
+		recipients &^= pending.deliveredTo
+	} else if recipients&pending.deliveredTo != 0 || pending.sendCount == 1 {
+		pending.repeatTime = time.Now().Add(time.Duration(min(pending.sendCount, maxTransferTimesPerRepeat)) * engine.ComputeTransferTime(len(pending.encoded)))
+	}
+	for depotIndex := range recipients.All() {
 		s.queues[depotIndex] = append(s.queues[depotIndex], pending)
 		s.wakeSender(depotIndex)
 	}
-	pending.queuedFor = protocol.AllDepots
+	pending.queuedFor |= recipients
+}
+
+// forgetDeliveries runs after a failed request, because the validator may have restarted.
+func (s *Submitter) forgetDeliveries(depotIndex int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, pending := range s.pending {
+		pending.deliveredTo = pending.deliveredTo.Remove(depotIndex)
+	}
 }
 
 func (s *Submitter) wakeSender(depotIndex int) {
@@ -214,6 +240,7 @@ func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, dep
 		if err != nil || bodyContext.Err() == nil {
 			s.mirror.options.Logger.Debug("submission failed or ended early", "depot", depotIndex, "error", err)
 			s.takeBatch(depotIndex) // The queue of a dead validator would grow.
+			s.forgetDeliveries(depotIndex)
 			nextTime = time.Now().Add(reconnectDelay)
 		}
 		endBody()
@@ -253,6 +280,7 @@ func (s *Submitter) takeBatch(depotIndex int) (batch []byte) {
 		pending.queuedFor = pending.queuedFor.Remove(depotIndex)
 		if s.pending[pending.id] == pending {
 			batch = protocol.AppendFrame(batch, pending.encoded)
+			pending.deliveredTo = pending.deliveredTo.Add(depotIndex)
 		}
 	}
 	s.queues[depotIndex] = queue

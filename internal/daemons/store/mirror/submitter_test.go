@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -106,5 +107,37 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 		time.Sleep(interval / 4)
 		testutil.RequireEqual(t, "requests after the burst", requestCount.Load(), 1)
 		testutil.RequireEqual(t, "submitted bytes", receivedSize.Load(), int64(expectedSize))
+	})
+}
+
+func TestRepetitionsOfDeliveredEntriesUseLittleOfAThinLink(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 0b1)
+		var receivedSize atomic.Int64
+		network.StartServer(network.Network.Genesis.Depots[1].Endpoints.ValidatorAddress, transport.ServerOptions{
+			Key: network.ValidatorKeys[1],
+			Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				size, _ := io.Copy(io.Discard, request.Body) // A failed request has still used the link.
+				receivedSize.Add(size)
+			}),
+		})
+		follower := startMirror(t, network, crashfs.New())
+		network.PublishTo(follower)
+		submitter := mirror.NewSubmitter(follower)
+		testutil.RunUntilCleanup(t, submitter.Run)
+		// The mirror has not seen the round of these updates, so they stay pending.
+		for index := range 2000 {
+			update := &protocol.AvailabilityCertificate{SquaredNorms: make([]uint64, 300)}
+			update.Envelope.Envelope.Round, update.Envelope.Envelope.Unit = 1000, protocol.PublicKey(protocol.HashValue(index))
+			testutil.RequireNoError(t, submitter.Submit(protocol.Entry{Update: update}))
+		}
+		time.Sleep(5 * time.Second)
+		firstSize := receivedSize.Load()
+		const duration, maxBytesPerSecond = 30, 40 << 10
+		time.Sleep(duration * time.Second)
+		if repeatedSize := receivedSize.Load() - firstSize; repeatedSize == 0 || repeatedSize > duration*maxBytesPerSecond {
+			t.Errorf("store repeated %d bytes in %d s, expected 1 to %d", repeatedSize, duration, duration*maxBytesPerSecond)
+		}
 	})
 }

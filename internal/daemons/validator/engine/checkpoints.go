@@ -117,7 +117,7 @@ func (e *Engine) receiveCheckpoint(source *peer, received *protocol.SignedCheckp
 		if merged.Signatures.Signers.Contains(depotIndex) {
 			continue
 		}
-		if merged.Signatures.Signers.Len() == protocol.Quorum || !e.config.Scheme.Verify(keys[depotIndex], message, signature) {
+		if merged.Signatures.Signers.Len() == protocol.Quorum || !e.verifier.Scheme.Verify(keys[depotIndex], message, signature) {
 			break
 		}
 		merged.Signatures = merged.Signatures.Add(depotIndex, signature)

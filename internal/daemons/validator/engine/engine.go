@@ -72,7 +72,8 @@ type Engine struct {
 	restart       restartState
 	checkpoints   checkpointState
 	// missedViewCounts holds the number of failed views of each leader since its last block.
-	missedViewCounts [protocol.DepotCount]int
+	missedViewCounts      [protocol.DepotCount]int
+	invalidSignatureCount int
 
 	ready Ready
 	// err is the first failure of Storage or of an invariant. It ends the engine.
@@ -88,7 +89,6 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 	snapshot := loadedChain.GetSnapshot()
 	e := &Engine{
 		config:        config,
-		verifier:      consensus.Verifier{NetworkID: snapshot.NetworkID, Scheme: config.Scheme},
 		chain:         loadedChain,
 		clockReading:  now,
 		now:           now,
@@ -97,6 +97,7 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		restart:       restartState{record: config.SigningRecord},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
 	}
+	e.verifier = consensus.Verifier{NetworkID: snapshot.NetworkID, Scheme: countingScheme{config.Scheme, &e.invalidSignatureCount}}
 	lastBlock, err := readBlock(config.Storage, e.durableHeight)
 	if err != nil {
 		return nil, err
@@ -138,12 +139,12 @@ func (e *Engine) Receive(now consensus.Instant, sender protocol.PublicKey, messa
 	case message.SyncRequest > 0:
 		source.requestedHeight = message.SyncRequest
 	case len(message.Blocks) > 0:
-		e.receiveBlocks(source, message.Blocks)
+		e.limitForgeries(source, KindBlocks, func() { e.receiveBlocks(source, message) })
 	case message.CheckpointRequest > 0 && source.responseBudget.GetDelay(now.Monotonic) == 0:
 		e.answerCheckpointRequest(source, message.CheckpointRequest)
 	case message.Checkpoint != nil:
-		source.height = max(source.height, max(message.Checkpoint.Checkpoint.Size, 1)-1)
-		e.receiveCheckpoint(source, message.Checkpoint)
+		source.height = max(source.height, message.GetSenderHeight())
+		e.limitForgeries(source, KindCheckpoint, func() { e.receiveCheckpoint(source, message.Checkpoint) })
 	case message.RestartRequest != nil && source.responseBudget.GetDelay(now.Monotonic) == 0:
 		e.answerRestartRequest(source, *message.RestartRequest)
 	case message.RestartResponse != nil:
@@ -162,7 +163,7 @@ func (e *Engine) receiveConsensusMessage(source *peer, message *consensus.Messag
 		source.bufferFutureMessage(message)
 	case height == nextHeight:
 		if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(source.Key); isMember {
-			e.instance.Receive(depotIndex, message)
+			e.limitForgeries(source, (&Message{Consensus: message}).GetKind(), func() { e.instance.Receive(depotIndex, message) })
 		}
 	case message.BlockRequest != nil:
 		source.requestedHeight = height
@@ -202,12 +203,13 @@ func (e *Engine) runConsensus() {
 		e.advanceStart()
 		proposeTime, dueTime := e.computeSchedule()
 		wakeup := e.instance.Tick(consensus.Conditions{
-			Now:          e.now,
-			CanSign:      e.getMode() == ModeVoting,
-			ProposeTime:  proposeTime,
-			DueTime:      dueTime,
-			StaleLeaders: e.listSkippedLeaders(),
-			ShortTimer:   e.computeShortTimer(),
+			Now:           e.now,
+			CanSign:       e.getMode() == ModeVoting,
+			ProposeTime:   proposeTime,
+			DueTime:       dueTime,
+			StaleLeaders:  e.listSkippedLeaders(),
+			ShortTimer:    e.computeShortTimer(),
+			TransferTimes: e.listTransferTimes(),
 		})
 		e.collectOutput()
 		committed := e.instance.GetCommitted()
@@ -254,6 +256,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 		return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil
 	})
 	for _, source := range e.peers.list {
+		source.transferSize = 0
 		for _, message := range source.takeFutureMessages(e.getHeight() + 1) {
 			e.receiveConsensusMessage(source, message)
 		}
@@ -334,6 +337,8 @@ type application struct {
 	engine *Engine
 	// results holds the result of each valid block, by block hash.
 	results map[protocol.Hash]*chain.Result
+	// largestBlockSize covers the blocks that were validated after the first view.
+	largestBlockSize int
 }
 
 func (a *application) BuildBlock(blockTime protocol.Timestamp, proposer int) *protocol.Block {
@@ -352,8 +357,12 @@ func (a *application) ValidateBlock(block *protocol.Block, isCertified bool) err
 		verifyEntry = chain.TrustEntrySignatures
 	}
 	result, err := a.engine.chain.Verify(block, verifyEntry)
-	if err == nil {
-		a.results[result.Snapshot.BlockHash] = result
+	if err != nil {
+		return err
 	}
-	return err
+	a.results[result.Snapshot.BlockHash] = result
+	if a.engine.instance.GetView() > 1 {
+		a.largestBlockSize = max(a.largestBlockSize, len(protocol.Encode(block)))
+	}
+	return nil
 }

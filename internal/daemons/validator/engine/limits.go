@@ -13,6 +13,8 @@ const (
 	MaxMessageSize = protocol.MaxBlockSize + 512<<10
 	// maxControlMessageSize limits every other message.
 	maxControlMessageSize = 4 << 10
+	// MaxSmallMessageSize is the size above which a message is a Transfer.
+	MaxSmallMessageSize = 8 << 10
 	// maxSyncBlockCount limits the blocks of one sync response. A response ends with the
 	// block that brings it to syncBatchSize bytes.
 	maxSyncBlockCount = 128
@@ -29,6 +31,12 @@ const (
 	// at most maxFutureProposals hold a block. The oldest are dropped first.
 	maxFutureMessages  = 64
 	maxFutureProposals = 2
+	// minPeerBytesPerSecond is a twentieth of the thinnest supported link, 10 Mbit/s, which carries
+	// a leader's block and its store's entries to six peers each, and two feeds.
+	minPeerBytesPerSecond = 64 << 10
+	// maxSyncWaitTime limits the wait for requested blocks whose bytes are arriving, before another
+	// peer is asked too. It covers one copy of the largest block on that link.
+	maxSyncWaitTime = 2 * time.Second
 	// maxFutureCheckpoints limits the buffered signatures of sizes beyond the local log.
 	maxFutureCheckpoints = 8
 	// syncBytesPerHeartbeat limits the blocks served per heartbeat interval. Each block

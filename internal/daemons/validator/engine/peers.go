@@ -20,6 +20,11 @@ type peer struct {
 	Peer
 	lastMessageTime time.Duration
 	heartbeat       Heartbeat
+	// progressTime is that of the latest Transfer, and transferSize that of the largest at this height.
+	progressTime time.Duration
+	transferSize int
+	// ignoreEndTimes holds the time until which messages of each kind are ignored.
+	ignoreEndTimes [kindCount]time.Duration
 	// height is the committed height that the peer claims.
 	height uint64
 	// votes holds the latest votes that the peer sent, as evidence for its restart.
@@ -36,6 +41,8 @@ type peer struct {
 	blockBudget, responseBudget Budget
 	// syncDuration is the time spent waiting for blocks from this peer.
 	syncDuration time.Duration
+	// hasFailedSync is true from an expired request until the peer supplies a new block.
+	hasFailedSync bool
 }
 
 // appendBounded appends element and drops the oldest elements beyond maxLength.

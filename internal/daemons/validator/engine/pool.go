@@ -33,6 +33,8 @@ type pendingEntry struct {
 	// source is the index of the depot that submitted or forwarded the entry.
 	source      int
 	arrivalTime time.Duration
+	// size is that of the encoded entry.
+	size int
 }
 
 // pool holds the valid entries that are not committed, in order of arrival. No depot can
@@ -48,6 +50,8 @@ type pool struct {
 	overdueKeys map[entryKey]bool
 	// proposalCounts is indexed by source.
 	proposalCounts [protocol.DepotCount]int
+	// size is the sum of the sizes of the entries.
+	size int
 }
 
 func newPool() pool { return pool{keys: map[entryKey]bool{}, overdueKeys: map[entryKey]bool{}} }
@@ -59,7 +63,7 @@ func (p *pool) canAdd(pending *pendingEntry) bool {
 }
 
 func (p *pool) addEntry(pending pendingEntry) {
-	p.keys[pending.key] = true
+	p.keys[pending.key], p.size = true, p.size+pending.size
 	if pending.entry.Update != nil {
 		p.updates = append(p.updates, pending)
 		p.arrivals.recordArrival(pending.key.round, pending.arrivalTime)
@@ -84,6 +88,7 @@ func (p *pool) removeEntries(isObsolete func(*protocol.Entry) bool) {
 		if !isObsolete(&pending.entry) {
 			return false
 		}
+		p.size -= pending.size
 		delete(p.keys, pending.key)
 		delete(p.overdueKeys, pending.key)
 		if pending.entry.Proposal != nil {
@@ -120,6 +125,7 @@ func (e *Engine) Submit(now consensus.Instant, source int, entries []protocol.En
 		pending := pendingEntry{entry: *entry, key: computeEntryKey(entry), source: source, arrivalTime: now.Monotonic}
 		if e.pool.canAdd(&pending) && e.chain.CheckEntry(entry, e.getNextBlockTime()) == nil &&
 			e.config.VerifyEntry(e.snapshot.NetworkID, e.snapshot.StoreKeys, entry) == nil {
+			pending.size = len(protocol.Encode(entry))
 			e.pool.addEntry(pending)
 		}
 	}

@@ -70,6 +70,11 @@ func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse)
 	if response.Nonce != e.config.Nonce || e.restart.isFinished && source.restartResponse != nil {
 		return
 	}
+	if previous := source.restartResponse; previous != nil && e.now.Monotonic < source.ignoreEndTimes[KindRestartResponse] {
+		return // Requests are a heartbeat interval apart, and each vote of a response costs a verification.
+	} else if previous != nil {
+		source.ignoreEndTimes[KindRestartResponse] = e.now.Monotonic + e.heartbeatInterval/2
+	}
 	source.restartResponse = response
 	source.height = max(source.height, response.Commit.Vote.Height)
 	votes := slices.Clone(response.Votes)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
@@ -68,23 +69,35 @@ func (e *Engine) forwardEntries() {
 	if isRetry && !e.hasElapsed(e.forwarding.retryTime) {
 		return
 	}
-	e.forwarding = forwarding{height: e.getHeight(), view: e.instance.GetView(), retryTime: e.now.Monotonic + e.getRetryInterval()}
+	entries := e.listOverdueEntries()
+	// A retry sends the oldest entry to all peers, which must not displace the leader's block from their links.
+	retryDelay := e.getRetryInterval() + ComputeTransferTime(len(protocol.Encode(&entries[0])))
+	e.forwarding = forwarding{height: e.getHeight(), view: e.instance.GetView(), retryTime: e.now.Monotonic + retryDelay}
 	e.scheduleWakeup(e.forwarding.retryTime)
 	if !isRetry && e.instance.HasCandidate() {
 		return // The leader can add no entry at this height.
 	}
-	arrivalLimit := e.now.Monotonic - e.getForwardDelay()
-	entries := e.pool.listEntries(maxForwardedEntries, arrivalLimit, arrivalLimit-e.snapshot.Config.Parameters.MinBlockInterval.ToDuration())
-	size := 0
+	leaderKey := e.snapshot.Validators.Keys[leader]
+	e.sendMessage(leaderKey, &Message{Entries: entries})
+	if isRetry {
+		others := slices.DeleteFunc(slices.Clone(e.peers.keys), func(key protocol.PublicKey) bool { return key == leaderKey })
+		e.ready.Sends = append(e.ready.Sends, Send{To: others, Message: &Message{Entries: entries[:1]}})
+	}
+}
+
+// listOverdueEntries requires that computeForwardTime has elapsed, and returns at least one entry.
+func (e *Engine) listOverdueEntries() []protocol.Entry {
+	urgentLimit := e.now.Monotonic - e.getForwardDelay()
+	updateLimit := urgentLimit - e.snapshot.Config.Parameters.MinBlockInterval.ToDuration()
+	if batchEnd := e.computeBatchEnd(); batchEnd <= urgentLimit {
+		// A batch may end before its oldest update is min_block_interval old.
+		updateLimit = max(updateLimit, e.pool.updates[0].arrivalTime)
+	}
+	entries, size := e.pool.listEntries(maxForwardedEntries, urgentLimit, updateLimit), 0
 	for index := range entries {
-		size += len(protocol.Encode(&entries[index]))
-		if size > protocol.MaxBlockEntriesSize {
-			entries = entries[:index]
-			break
+		if size += len(protocol.Encode(&entries[index])); size > protocol.MaxBlockEntriesSize && index > 0 {
+			return entries[:index]
 		}
 	}
-	e.sendMessage(e.snapshot.Validators.Keys[leader], &Message{Entries: entries})
-	if isRetry {
-		e.broadcastMessage(&Message{Entries: entries[:1]})
-	}
+	return entries
 }

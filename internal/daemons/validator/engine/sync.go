@@ -18,10 +18,13 @@ type syncState struct {
 // picks the peer for which it has waited the least: Byzantine or slow peers get no more than
 // an equal share of the time.
 func (e *Engine) requestBlocks() {
-	if e.sync.source != nil && !e.hasElapsed(e.sync.requestTime+e.getRetryInterval()) {
-		return
+	if source := e.sync.source; source != nil {
+		if !e.hasElapsed(e.computeSyncExpiry()) {
+			return
+		}
+		source.hasFailedSync = true
+		e.finishSyncRequest()
 	}
-	e.finishSyncRequest()
 	// Consensus normally delivers the next block, so a lead of one height counts only
 	// after a heartbeat interval.
 	isWaitingForConsensus := func() bool { return e.restart.isFinished && !e.hasElapsed(e.heightStart+e.heartbeatInterval) }
@@ -45,6 +48,16 @@ func (e *Engine) requestBlocks() {
 	e.scheduleWakeup(e.now.Monotonic + e.getRetryInterval())
 }
 
+// computeSyncExpiry returns the end of the outstanding request. Arriving bytes postpone it, unless
+// the previous request to that peer expired.
+func (e *Engine) computeSyncExpiry() time.Duration {
+	startTime := e.sync.requestTime
+	if source := e.sync.source; !source.hasFailedSync {
+		startTime = min(max(startTime, source.progressTime), startTime+maxSyncWaitTime)
+	}
+	return startTime + e.getRetryInterval()
+}
+
 func (e *Engine) finishSyncRequest() {
 	if e.sync.source != nil {
 		e.sync.source.syncDuration += e.now.Monotonic - e.sync.requestTime
@@ -54,12 +67,12 @@ func (e *Engine) finishSyncRequest() {
 
 // receiveBlocks commits the blocks that extend the chain, from any peer. It stops at the
 // first invalid one.
-func (e *Engine) receiveBlocks(source *peer, encodedBlocks [][]byte) {
-	for _, data := range encodedBlocks {
-		committed, err := protocol.Decode[protocol.CommittedBlock](data)
-		if err != nil {
-			return
-		}
+func (e *Engine) receiveBlocks(source *peer, message *Message) {
+	blocks := message.decodedBlocks
+	if blocks == nil {
+		blocks, _ = decodeBlocks(message.Blocks, e.getHeight()) // The blocks before a malformed one count.
+	}
+	for _, committed := range blocks {
 		header, certificate := &committed.Block.Header, &committed.Certificate
 		if header.Height <= e.getHeight() {
 			continue
@@ -73,7 +86,7 @@ func (e *Engine) receiveBlocks(source *peer, encodedBlocks [][]byte) {
 			return
 		}
 		e.commitBlock(result, certificate)
-		if source == e.sync.source {
+		if source.hasFailedSync = false; source == e.sync.source {
 			e.finishSyncRequest()
 		}
 	}
