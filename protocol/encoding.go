@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -73,7 +74,14 @@ func Decode[T any](data []byte) (*T, error) {
 			return nil, err
 		}
 	}
-	if err := mode.Unmarshal(data, value); GetNewerVersion(err) > 0 {
+	err := mode.Wellformed(data)
+	if err == nil {
+		_, err = getShape(reflect.TypeFor[T]()).skipValue(data)
+	}
+	if err == nil {
+		err = mode.Unmarshal(data, value)
+	}
+	if GetNewerVersion(err) > 0 {
 		return nil, err
 	} else if err != nil {
 		return nil, Errorf(CodeMalformed, "decode %T: %v", *value, err)
