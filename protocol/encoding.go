@@ -136,7 +136,13 @@ func ReadFrameInto(buffer []byte, reader io.Reader, maxSize int) ([]byte, error)
 	if int64(size) > int64(maxSize) {
 		return nil, Errorf(CodeTooLarge, "frame has %d bytes, limit is %d", size, maxSize)
 	}
-	if buffer == nil || cap(buffer) < int(size) {
+	if cap(buffer) < int(size) && size > maxPreallocatedFrameSize {
+		payload, err := io.ReadAll(io.LimitReader(reader, int64(size)))
+		if err == nil && len(payload) < int(size) {
+			return nil, io.ErrUnexpectedEOF
+		}
+		return payload, err
+	} else if buffer == nil || cap(buffer) < int(size) {
 		buffer = make([]byte, size)
 	}
 	payload := buffer[:size]

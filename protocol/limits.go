@@ -39,6 +39,8 @@ const (
 	MaxArrayLength = MaxSampleSize + 1
 	// MaxMapLength limits every CBOR map.
 	MaxMapLength = 23
+	// maxPreallocatedFrameSize limits the memory of a frame before its bytes arrive.
+	maxPreallocatedFrameSize = 64 << 10
 	// MaxBlockEntries limits the entries of one block.
 	MaxBlockEntries = 2048
 	// MaxBlockEntriesSize limits the total encoded size of the entries of one block.

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
@@ -132,4 +134,15 @@ func FuzzDecodeAllocatesInProportionToItsInput(f *testing.F) {
 		_ = format.decode(data) // It fills the caches of the type.
 		checkAllocation(t, format, data)
 	})
+}
+
+func TestTruncatedFrameAllocatesInProportionToItsBytes(t *testing.T) {
+	readFrame := func(data []byte) error {
+		_, err := ReadFrame(bytes.NewReader(data), MaxBlockSize)
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("error is %v, expected %v", err, io.ErrUnexpectedEOF)
+		}
+		return err
+	}
+	checkAllocation(t, decodedFormat{reflect.TypeFor[[]byte](), readFrame}, AppendFrame(nil, make([]byte, MaxBlockSize))[:100])
 }

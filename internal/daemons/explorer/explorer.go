@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -62,6 +61,6 @@ func serveAsset(writer http.ResponseWriter, request *http.Request, name string) 
 	header.Set("Content-Security-Policy", contentSecurityPolicy)
 	header.Set("Cache-Control", "no-cache")
 	header.Set("ETag", `"`+protocol.HashBytes(data).String()+`"`)
-	http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(data))
+	transport.ServeContent(writer, request, name, bytes.NewReader(data))
 	return nil
 }

@@ -51,6 +51,8 @@ type replica struct {
 	ackTime time.Time
 	// needsAnswer delays the segments until the depot has said how many it holds.
 	needsAnswer, hasAnswered bool
+	// hasEarlyAttestation is set if the depot has attested a blob that the entry store still receives.
+	hasEarlyAttestation bool
 	// isOvertaken is set once another depot has been selected in addition.
 	isOvertaken           bool
 	sentCount, ackedCount int
@@ -100,7 +102,7 @@ func (j *Job) getBacklog(depotIndex int) int {
 
 // getDiskBacklog returns the size of the blob, unless a selected depot waits for a slow unit.
 func (j *Job) getDiskBacklog(depotIndex int) int {
-	if j.getBacklog(depotIndex) > 0 || j.replicas[depotIndex].ackedCount == j.SegmentCount {
+	if sent := &j.replicas[depotIndex]; j.getBacklog(depotIndex) > 0 || sent.ackedCount == j.SegmentCount && !sent.hasEarlyAttestation {
 		return j.getSize()
 	}
 	return 0

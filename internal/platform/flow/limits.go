@@ -99,6 +99,9 @@ const (
 	// maxWaitingDownloads have a write that waits.
 	downloadGain        = 1.1
 	maxWaitingDownloads = 4
+	// maxPrepaidDuration is the link time that a download is charged before it has sent anything. It
+	// exceeds the credit of an idle link, so large downloads start one at a time.
+	maxPrepaidDuration = AdvanceInterval * 5 / 4
 	// maxSparseWriteSize limits a write of ClassControl that does not wait for the link.
 	maxSparseWriteSize = 4 << 10
 	// MaxWriteSize limits a write of a response, and so the time for which it delays another share.

@@ -29,6 +29,8 @@ type Link struct {
 	// downloadTime is when the next download may start. A new connection takes only its socket buffer,
 	// so a short pause of the others would otherwise start seconds of work.
 	downloadTime time.Time
+	// downloadRate, in bytes per second, is that at which the latest download was admitted.
+	downloadRate float64
 	// spareTime is when the next write outside the open round may go, at spareFraction of the link.
 	// While the capacity is overestimated, the transfers of the round wait for TCP and not here, so
 	// weights alone would leave the link to whoever has the most connections.
@@ -75,7 +77,8 @@ func (l *Link) StartRound(modelSize int) {
 func (l *Link) CloseRound() { l.isPublishing = true }
 
 // TryStartDownload reports whether the running downloads leave room for one of size bytes. The caller
-// tries again within AdvanceInterval.
+// tries again within AdvanceInterval. Only the start of a download is charged here, and the rest as it is
+// sent, so a unit that stalls delays the others by at most maxPrepaidDuration.
 func (l *Link) TryStartDownload(now time.Time, size int, hasWaitingUploads bool) bool {
 	if l.downloadTime.After(now) || len(l.shares[downloadShare].writes) >= maxWaitingDownloads {
 		return false
@@ -84,8 +87,20 @@ func (l *Link) TryStartDownload(now time.Time, size int, hasWaitingUploads bool)
 	if hasWaitingUploads {
 		gain = downloadFraction
 	}
-	l.downloadTime = now.Add(max(l.downloadTime.Sub(now), -AdvanceInterval) + computeDuration(size, gain*l.GetCapacity()))
+	l.downloadRate = gain * l.GetCapacity()
+	l.chargeDownload(now, l.getPrepaidSize(size))
 	return true
+}
+
+func (l *Link) getPrepaidSize(size int) int {
+	return min(size, int(l.GetCapacity()*maxPrepaidDuration.Seconds()))
+}
+
+// chargeDownload postpones the next download for size bytes.
+func (l *Link) chargeDownload(now time.Time, size int) {
+	if l.downloadRate > 0 {
+		l.downloadTime = now.Add(max(l.downloadTime.Sub(now), -AdvanceInterval) + computeDuration(size, l.downloadRate))
+	}
 }
 
 // CountRoundBacklog returns the number of writes of the open round that wait for the link.
@@ -98,6 +113,9 @@ func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 	l.transferCount++
 	opened, shareIndex := &Transfer{spec: spec, sequence: l.transferCount}, getShareIndex(spec.Class, spec.DepotIndex)
 	l.shares[shareIndex].addTransfer(opened)
+	if spec.Class == ClassDownload {
+		opened.prepaidSize = l.getPrepaidSize(spec.Size)
+	}
 	if shareIndex == publicationShare {
 		l.publications[opened] = true
 	} else if spec.Class.isOpenRound() {
@@ -106,10 +124,13 @@ func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 	return opened
 }
 
-// CloseTransfer ends closed.
+// CloseTransfer ends closed, and refunds what a download was charged but has not sent.
 func (l *Link) CloseTransfer(closed *Transfer) {
 	closed.share.removeTransfer(closed)
 	delete(l.publications, closed)
+	if closed.prepaidSize > 0 && l.downloadRate > 0 {
+		l.downloadTime = l.downloadTime.Add(-computeDuration(closed.prepaidSize, l.downloadRate))
+	}
 	if closed.spec.Class.isOpenRound() {
 		l.roundTransferCount--
 	}
@@ -222,6 +243,10 @@ func (l *Link) chargeBytes(now time.Time, granted *Write) {
 		l.idleTime = now
 	}
 	transfer.hasStarted = true
+	if transfer.spec.Class == ClassDownload {
+		l.chargeDownload(now, max(0, granted.Size-transfer.prepaidSize))
+		transfer.prepaidSize = max(0, transfer.prepaidSize-granted.Size)
+	}
 	share.addressSize += float64(granted.Size) / float64(max(1, len(share.addressLoads)))
 	l.traffic.size += granted.Size
 	l.traffic.isSpare = l.traffic.isSpare && !granted.Transfer.spec.Class.isOpenRound()

@@ -96,6 +96,18 @@ func (r *Replication) RecordAck(now time.Time, job *Job, depotIndex, segmentCoun
 	})
 }
 
+// RecordUnverifiedAttestation records an attestation whose verification needs the whole blob. If the
+// unit has yet to send that, the depot got it from another store. It then waits for the unit, so the
+// replica counts toward none of its windows. The caller calls EndOffer after the verification.
+func (r *Replication) RecordUnverifiedAttestation(now time.Time, job *Job, depotIndex int) {
+	if attesting := &job.replicas[depotIndex]; job.receivedCount < job.SegmentCount {
+		r.changeJob(now, job, func() {
+			attesting.ackedCount, attesting.sentCount = job.SegmentCount, job.SegmentCount
+			attesting.hasAnswered, attesting.hasEarlyAttestation = true, true
+		})
+	}
+}
+
 // Outcome is how the offer of a replica ended.
 type Outcome string
 
@@ -116,7 +128,7 @@ func (r *Replication) EndOffer(now time.Time, job *Job, depotIndex int, outcome 
 	switch {
 	case outcome == OutcomeAttested:
 		attested, other.attestationTime, job.attestationTime = attested.Add(depotIndex), now, cmp.Or(job.attestationTime, now)
-		if ended.ackedCount == job.SegmentCount && !ended.ackTime.IsZero() {
+		if ended.ackedCount == job.SegmentCount && !ended.ackTime.IsZero() && !ended.hasEarlyAttestation {
 			other.disk.recordAttestation(job.getSize(), now.Sub(ended.ackTime))
 		}
 		if ended.isSelected && !ended.isOvertaken {

@@ -25,6 +25,8 @@ type Transfer struct {
 	rank       float64
 	sequence   uint64
 	hasStarted bool
+	// prepaidSize is the number of unsent bytes of a download for which its admission was charged.
+	prepaidSize int
 }
 
 // hasAllowance is false for the repair reads of a depot, which would use up that of its sums.

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,18 +13,21 @@ type trackedBuffer struct {
 	// identity is the first byte of a buffer that may be shared, or nil.
 	identity *byte
 	size     int
-	// addressBucket is that of the first holder.
-	addressBucket *addressBucket
-	holders       map[*serverConnection]struct{}
+	// holders has the connections of each address bucket, and holderCount is their total.
+	holders     map[*addressBucket]map[*serverConnection]struct{}
+	holderCount int
 }
 
 // bufferTable limits the memory that slow clients hold. Like connectionTable it evicts, and for
-// the same reason: the victim is a buffer of the addresses that hold the most bytes.
+// the same reason: the victims are connections of the addresses that hold the most bytes. Those
+// of other addresses keep a buffer that they share with them.
 type bufferTable struct {
 	mutex sync.Mutex
 	// buffers is in order of arrival, and size is the sum of their sizes.
 	buffers []*trackedBuffer
 	size    int
+	// bucketSizes counts a shared buffer in full for each bucket that holds it.
+	bucketSizes map[*addressBucket]int
 }
 
 // TrackResponseBuffer counts data, which the handler is about to write, against the memory limit
@@ -35,10 +40,62 @@ func TrackResponseBuffer(request *http.Request, data []byte) (release func()) {
 	return trackBuffer(request, &data[0], len(data))
 }
 
-// TrackRequestBuffer is TrackResponseBuffer for a handler that reads up to maxSize bytes of the
-// request body into memory.
-func TrackRequestBuffer(request *http.Request, maxSize int) (release func()) {
-	return trackBuffer(request, nil, maxSize)
+// CachedBuffer stands for memory that a cache shares with responses. The limit of the cache covers
+// it until its eviction, and that of the server afterwards. It is safe for concurrent use.
+type CachedBuffer struct {
+	identity    byte
+	size        int
+	eviction    context.Context
+	markEvicted context.CancelFunc
+}
+
+// NewCachedBuffer returns the CachedBuffer for size bytes that a cache holds.
+func NewCachedBuffer(size int) *CachedBuffer {
+	b := &CachedBuffer{size: size}
+	b.eviction, b.markEvicted = context.WithCancel(context.Background())
+	return b
+}
+
+// MarkEvicted records that the cache no longer holds the memory.
+func (b *CachedBuffer) MarkEvicted() { b.markEvicted() }
+
+// Track is TrackResponseBuffer from the eviction of b.
+func (b *CachedBuffer) Track(request *http.Request) (release func()) {
+	releases := make(chan func(), 1)
+	stop := context.AfterFunc(b.eviction, func() { releases <- trackBuffer(request, &b.identity, b.size) })
+	return func() {
+		if !stop() {
+			(<-releases)()
+		}
+	}
+}
+
+// trackedBody counts twice the bytes that were read from it, which covers a growing buffer.
+type trackedBody struct {
+	request               *http.Request
+	readSize, trackedSize int
+	releases              []func()
+}
+
+// TrackRequestBody is TrackResponseBuffer for a handler that keeps what it reads from body, which
+// is that of request. A client is charged for the bytes that it has sent, not for those that it announces.
+func TrackRequestBody(request *http.Request) (body io.Reader, release func()) {
+	tracked := &trackedBody{request: request}
+	return tracked, func() {
+		for _, release := range tracked.releases {
+			release()
+		}
+	}
+}
+
+func (b *trackedBody) Read(buffer []byte) (int, error) {
+	size, err := b.request.Body.Read(buffer)
+	b.readSize += size
+	// A body above the whole limit must not evict itself.
+	if addedSize := min(2*b.readSize, maxTrackedBytes/2) - b.trackedSize; b.readSize > b.trackedSize && addedSize >= minTrackedBufferSize {
+		b.releases, b.trackedSize = append(b.releases, trackBuffer(b.request, nil, addedSize)), b.trackedSize+addedSize
+	}
+	return size, err
 }
 
 func trackBuffer(request *http.Request, identity *byte, size int) (release func()) {
@@ -47,59 +104,74 @@ func trackBuffer(request *http.Request, identity *byte, size int) (release func(
 		return func() {}
 	}
 	table := &holder.table.buffers
-	buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: size, addressBucket: holder.bucket})
+	buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: size})
 	closeConnections(victims...)
 	return func() { table.removeHolder(holder, buffer) }
 }
 
 // addHolder returns the buffer with the identity of added, and the connections to close for it.
-func (t *bufferTable) addHolder(holder *serverConnection, added *trackedBuffer) (_ *trackedBuffer, victims []*serverConnection) {
+func (t *bufferTable) addHolder(holder *serverConnection, added *trackedBuffer) (buffer *trackedBuffer, victims []*serverConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, buffer := range t.buffers {
-		if added.identity != nil && buffer.identity == added.identity {
-			buffer.holders[holder] = struct{}{}
-			return buffer, nil
+	if index := slices.IndexFunc(t.buffers, func(other *trackedBuffer) bool { return added.identity != nil && other.identity == added.identity }); index >= 0 {
+		buffer = t.buffers[index]
+	} else {
+		for len(t.buffers) > 0 && t.size+added.size > maxTrackedBytes {
+			evicted, bucket := t.selectVictims()
+			for victim := range evicted.holders[bucket] {
+				victims = append(victims, victim)
+				t.unlinkHolder(victim, evicted)
+			}
 		}
+		buffer, added.holders = added, map[*addressBucket]map[*serverConnection]struct{}{}
+		t.buffers, t.size = append(t.buffers, added), t.size+added.size
 	}
-	for len(t.buffers) > 0 && t.size+added.size > maxTrackedBytes {
-		evicted := t.selectVictim()
-		t.removeBuffer(evicted)
-		for victim := range evicted.holders {
-			victims = append(victims, victim)
-		}
+	if t.bucketSizes == nil {
+		t.bucketSizes = map[*addressBucket]int{}
 	}
-	added.holders = map[*serverConnection]struct{}{holder: {}}
-	t.buffers, t.size = append(t.buffers, added), t.size+added.size
-	return added, victims
+	if buffer.holders[holder.bucket] == nil {
+		buffer.holders[holder.bucket] = map[*serverConnection]struct{}{}
+		t.bucketSizes[holder.bucket] += buffer.size
+	}
+	if _, isHolder := buffer.holders[holder.bucket][holder]; !isHolder {
+		buffer.holders[holder.bucket][holder] = struct{}{}
+		buffer.holderCount++
+	}
+	return buffer, victims
 }
 
-// selectVictim returns the oldest of the least shared buffers of the largest address bucket.
-func (t *bufferTable) selectVictim() *trackedBuffer {
-	sizes := map[*addressBucket]int{}
-	for _, buffer := range t.buffers {
-		sizes[buffer.addressBucket] += buffer.size
-	}
-	return slices.MinFunc(t.buffers, func(a, b *trackedBuffer) int {
-		if a.addressBucket == b.addressBucket {
-			return len(a.holders) - len(b.holders)
+// selectVictims returns the largest address bucket, and the oldest of its least shared buffers.
+func (t *bufferTable) selectVictims() (selected *trackedBuffer, largest *addressBucket) {
+	for bucket, size := range t.bucketSizes {
+		if size > t.bucketSizes[largest] {
+			largest = bucket
 		}
-		return sizes[b.addressBucket] - sizes[a.addressBucket]
-	})
+	}
+	for _, buffer := range t.buffers {
+		if buffer.holders[largest] != nil && (selected == nil || buffer.holderCount < selected.holderCount) {
+			selected = buffer
+		}
+	}
+	return selected, largest
 }
 
 func (t *bufferTable) removeHolder(holder *serverConnection, buffer *trackedBuffer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(buffer.holders, holder)
-	if len(buffer.holders) == 0 {
-		t.removeBuffer(buffer)
-	}
+	t.unlinkHolder(holder, buffer)
 }
 
-// removeBuffer does nothing if buffer was evicted before.
-func (t *bufferTable) removeBuffer(buffer *trackedBuffer) {
-	if index := slices.Index(t.buffers, buffer); index >= 0 {
-		t.buffers, t.size = slices.Delete(t.buffers, index, index+1), t.size-buffer.size
+// unlinkHolder does nothing if holder was evicted before. It requires the mutex.
+func (t *bufferTable) unlinkHolder(holder *serverConnection, buffer *trackedBuffer) {
+	siblings := buffer.holders[holder.bucket]
+	if _, isHolder := siblings[holder]; !isHolder {
+		return
+	}
+	if delete(siblings, holder); len(siblings) == 0 {
+		delete(buffer.holders, holder.bucket)
+		t.bucketSizes[holder.bucket] -= buffer.size
+	}
+	if buffer.holderCount--; buffer.holderCount == 0 {
+		t.buffers, t.size = slices.DeleteFunc(t.buffers, func(other *trackedBuffer) bool { return other == buffer }), t.size-buffer.size
 	}
 }

@@ -1,16 +1,21 @@
 package transport
 
 import (
+	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestBufferTableEvictsUnsharedBuffersOfTheLargestAddressBucket(t *testing.T) {
 	var table bufferTable
 	var honestBucket, floodBucket addressBucket
 	addHolder := func(identity *byte, bucket *addressBucket) (*serverConnection, *trackedBuffer, []*serverConnection) {
-		holder := &serverConnection{}
-		buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: maxTrackedBytes / 4, addressBucket: bucket})
+		holder := &serverConnection{bucket: bucket}
+		buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: maxTrackedBytes / 4})
 		return holder, buffer, victims
 	}
 	addHolder(nil, &honestBucket)
@@ -30,5 +35,38 @@ func TestBufferTableEvictsUnsharedBuffersOfTheLargestAddressBucket(t *testing.T)
 	table.removeHolder(newest, newestBuffer)
 	if expected := maxTrackedBytes / 4 * 3; table.size != expected {
 		t.Fatalf("table counts %d bytes, expected %d", table.size, expected)
+	}
+}
+
+func TestFloodLosesOnlyItsOwnConnectionsToASharedBuffer(t *testing.T) {
+	var table bufferTable
+	var floodBucket, unitBucket addressBucket
+	unit := &serverConnection{bucket: &unitBucket}
+	for index := range 20 {
+		identity := new(byte)
+		_, victims := table.addHolder(&serverConnection{bucket: &floodBucket}, &trackedBuffer{identity: identity, size: maxTrackedBytes / 4})
+		if index == 0 {
+			table.addHolder(unit, &trackedBuffer{identity: identity, size: maxTrackedBytes / 4})
+		} else {
+			for range 5 { // The buffer of the unit is the least shared.
+				table.addHolder(&serverConnection{bucket: &floodBucket}, &trackedBuffer{identity: identity, size: maxTrackedBytes / 4})
+			}
+		}
+		if slices.Contains(victims, unit) || table.size > maxTrackedBytes {
+			t.Fatalf("buffer %d evicted the unit, or the table counts %d bytes", index, table.size)
+		}
+	}
+}
+
+func TestBodiesThatNoHandlerReadsTimeOut(t *testing.T) {
+	for _, header := range []string{"OPTIONS * HTTP/1.1\r\n", "POST / HTTP/1.1\r\nExpect: x\r\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			connection := startLimitedServer(t).openConnection()
+			testutil.RequireValue(io.WriteString(connection, header+"Host: store\r\nContent-Length: 10\r\n\r\n"))
+			testutil.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(requestHeaderTimeout+defaultStallTimeout+time.Second)))
+			if _, err := io.ReadAll(connection); err != nil {
+				t.Errorf("the server has not closed the connection of %q: %v", header, err)
+			}
+		})
 	}
 }

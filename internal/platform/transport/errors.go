@@ -80,6 +80,10 @@ func WriteError(writer http.ResponseWriter, err error) {
 	default:
 		body = protocol.Error{Code: protocol.CodeInternal, Message: "internal error; see the log of the server"}
 	}
+	writeErrorBody(writer, httpapi.GetHTTPStatus(body.Code), body)
+}
+
+func writeErrorBody(writer http.ResponseWriter, status int, body protocol.Error) {
 	encoded, _ := json.Marshal(body) // Two strings always encode.
 	header := writer.Header()
 	header.Set("Content-Length", strconv.Itoa(len(encoded)+1))
@@ -87,7 +91,7 @@ func WriteError(writer http.ResponseWriter, err error) {
 	header.Set("Cache-Control", CacheNever)
 	header.Set(httpapi.HeaderErrorCode, string(body.Code))
 	header.Set(httpapi.HeaderErrorMessage, body.Message)
-	writer.WriteHeader(httpapi.GetHTTPStatus(body.Code))
+	writer.WriteHeader(status)
 	_, _ = writer.Write(append(encoded, '\n')) // The client has disconnected if this fails.
 }
 

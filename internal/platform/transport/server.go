@@ -160,13 +160,16 @@ func newHTTPServer(ctx context.Context, handler http.Handler, logger *slog.Logge
 	// unusedConnections maps each to the function that cancels this.
 	var unusedConnections sync.Map
 	return &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: requestHeaderTimeout,
-		IdleTimeout:       serverIdleTimeout,
-		MaxHeaderBytes:    httpapi.MaxHeaderSize,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       addConnection,
+		// ReadTimeout ends the bodies that net/http reads without a handler. A stallReader replaces it.
+		ReadTimeout:                  requestHeaderTimeout + defaultStallTimeout,
+		DisableGeneralOptionsHandler: true,
+		Handler:                      handler,
+		ReadHeaderTimeout:            requestHeaderTimeout,
+		IdleTimeout:                  serverIdleTimeout,
+		MaxHeaderBytes:               httpapi.MaxHeaderSize,
+		ErrorLog:                     slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		BaseContext:                  func(net.Listener) context.Context { return ctx },
+		ConnContext:                  addConnection,
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			if cancelClose, isUnused := unusedConnections.LoadAndDelete(connection); isUnused {
 				cancelClose.(func() bool)()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // ErrStalled means that a transfer made no progress for its stall timeout.
@@ -185,6 +186,8 @@ func (r *stallReader) Read(buffer []byte) (size int, _ error) {
 	}
 	if errors.Is(r.err, os.ErrDeadlineExceeded) {
 		r.err = ErrStalled
+	} else if r.err != nil && !errors.Is(r.err, io.EOF) && !isInterrupted(r.err) {
+		r.err = protocol.Errorf(protocol.CodeMalformed, "request body: %v", r.err)
 	}
 	return size, r.err
 }

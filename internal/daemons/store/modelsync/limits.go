@@ -12,7 +12,7 @@ const (
 	recomputationDelay = 2 * time.Second
 )
 
-// maxConcurrentStagings limits the replacement models that are held in memory.
+// maxConcurrentStagings limits the replacement models whose other files are derived at once.
 const maxConcurrentStagings = 2
 
 const (

@@ -10,8 +10,8 @@ import (
 )
 
 // StageModel returns the attestation that this store keeps the model with hash that signed installs.
-// It derives the missing files of a replacement from the safetensors file in content. Three operators
-// must have signed, or the model must be pending or current, so nobody else can make it keep a file.
+// It derives the missing files of a replacement from the safetensors file in content. The caller has
+// checked the signatures of three operators. The proposal must be valid, or its model pending or current.
 func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash, content io.Reader) (*protocol.Signature, error) {
 	model := signed.Proposal.Action.GetInstalledModel()
 	if model == nil || model.Model != hash {
@@ -66,10 +66,6 @@ func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashe
 	if schema == nil {
 		return errMissing
 	}
-	defer s.stagingCount.Add(-1)
-	if s.stagingCount.Add(1) > maxConcurrentStagings {
-		return protocol.Errorf(protocol.CodeOverloaded, "store is already receiving %d models", maxConcurrentStagings)
-	}
 	modelSize, _, _ := aggregate.GetFileSizes(schema)
 	safetensors, err := transport.ReadLimited(content, modelSize)
 	if err != nil {
@@ -77,6 +73,14 @@ func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashe
 	}
 	if len(safetensors) == 0 {
 		return errMissing
+	}
+	// Anyone can repeat a signed proposal, so only a sender of the right file takes a slot, and only once it is complete.
+	if err := protocol.CheckHash("model file", protocol.HashBytes(safetensors), model.Model); err != nil {
+		return err
+	}
+	defer s.stagingCount.Add(-1)
+	if s.stagingCount.Add(1) > maxConcurrentStagings {
+		return protocol.Errorf(protocol.CodeOverloaded, "store is already writing %d models", maxConcurrentStagings)
 	}
 	files, err := deriveModelFiles(schema, safetensors, model)
 	if err != nil {

@@ -209,6 +209,7 @@ func (r *Replicator) handleReport(now time.Time, offer *outboundOffer, report *R
 		r.endOffer(now, offer, flow.OutcomeRefused, nil)
 	case report.Attestation != nil:
 		delete(offer.stream.offers, offer.id)
+		r.scheduler.RecordUnverifiedAttestation(now, &job.state, depotIndex)
 		r.tasks.Go(func() { r.verifyAttestation(offer, report.Attestation) })
 	default:
 		if report.Proof != nil {

@@ -68,7 +68,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	if err := waitForLink(writer, round.blobSize); err != nil {
 		return err
 	}
-	return h.relayBlob(request.Context(), key, update.Holders, round.blobSize, writeContent)
+	return h.relayBlob(request, key, update.Holders, round.blobSize, writeContent)
 }
 
 // findRequestedUpdate fails with protocol.CodeNotFound only if the ledger proves that the
@@ -100,18 +100,20 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound,
 	return round, update, nil
 }
 
-func (h *BlobHandlers) relayBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int, writeContent func(io.ReadSeeker)) error {
-	waitContext, cancel := context.WithTimeout(ctx, relayWaitTimeout)
+// relayBlob holds h.relayMemory only during the fetch, whose duration the reader does not control.
+func (h *BlobHandlers) relayBlob(request *http.Request, key blobfiles.Key, holders protocol.DepotSet, size int, writeContent func(io.ReadSeeker)) error {
+	waitContext, cancel := context.WithTimeout(request.Context(), relayWaitTimeout)
 	defer cancel()
 	weight := min(int64(size), maxRelayBytes)
 	if h.relayMemory.Acquire(waitContext, weight) != nil {
 		return protocol.Errorf(protocol.CodeOverloaded, "store has no replica of the blob and is relaying others; ask one of its holders")
 	}
-	defer h.relayMemory.Release(weight)
 	buffer := make([]byte, size)
-	if err := h.options.Peers.FetchBlob(ctx, key, holders, buffer); err != nil {
+	err := h.options.Peers.FetchBlob(request.Context(), key, holders, buffer)
+	if h.relayMemory.Release(weight); err != nil {
 		return err
 	}
+	defer transport.TrackResponseBuffer(request, buffer)()
 	writeContent(bytes.NewReader(buffer))
 	return nil
 }

@@ -13,6 +13,7 @@ type loadingCache[Key comparable, Value any] struct {
 }
 
 // getValue returns the cached result of load for key. It keeps the last maxCount successful results.
+// It calls the method MarkEvicted of an evicted one, as that of transport.CachedBuffer.
 func (c *loadingCache[Key, Value]) getValue(key Key, maxCount int, load func() (Value, error)) (Value, error) {
 	if value, isCached := c.values.Load(key); isCached {
 		return value.(Value), nil
@@ -28,7 +29,10 @@ func (c *loadingCache[Key, Value]) getValue(key Key, maxCount int, load func() (
 	}
 	c.values.Store(key, value)
 	if c.keys = append(c.keys, key); len(c.keys) > maxCount {
-		c.values.Delete(c.keys[0])
+		evicted, _ := c.values.LoadAndDelete(c.keys[0])
+		if shared, isShared := evicted.(interface{ MarkEvicted() }); isShared {
+			shared.MarkEvicted()
+		}
 		c.keys = c.keys[1:]
 	}
 	return value, nil

@@ -9,11 +9,12 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// maxCachedCopies covers the copies of the base model, and one of a release.
-const maxCachedCopies = 2 + protocol.DitheredCopyCount
+// maxCachedCopies covers the copies of the base model, the released model and the candidate.
+const maxCachedCopies = 3 * (1 + protocol.DitheredCopyCount)
 
 // usedCopy is a copy that units download now. A dithered one is not on disk: the store derives it
 // from source, the hash of the 8-bit copy.
@@ -60,24 +61,29 @@ func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) err
 }
 
 // loadCopy returns the schema and the verified content of used, which all requests share.
-func (h *ModelHandlers) loadCopy(used usedCopy) (*protocol.Schema, []byte, error) {
+func (h *ModelHandlers) loadCopy(used usedCopy) (loadedCopy, error) {
 	loaded, err := h.copies.getValue(used, maxCachedCopies, func() (loadedCopy, error) {
 		config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), used.config)
 		if err != nil {
 			return loadedCopy{}, err
 		}
 		content, err := h.readCopy(nil, &config.Schema, used.source, used.variant)
-		return loadedCopy{&config.Schema, content}, err
+		return newLoadedCopy(&config.Schema, content), err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		err = h.explainMissingFile(used.source)
 	}
-	return loaded.schema, loaded.content, err
+	return loaded, err
 }
 
 type loadedCopy struct {
+	*transport.CachedBuffer
 	schema  *protocol.Schema
 	content []byte
+}
+
+func newLoadedCopy(schema *protocol.Schema, content []byte) loadedCopy {
+	return loadedCopy{transport.NewCachedBuffer(len(content)), schema, content}
 }
 
 // readCopy overwrites buffer with a variant of the 8-bit copy that has the hash source.

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -29,6 +28,7 @@ type LedgerHandlers struct {
 	formatGenesisFile func() ([]byte, error)
 	extensions        *lru.Cache[extensionKey, string]
 	transitions       loadingCache[uint64, *protocol.Transition]
+	proposals         proposalDecoder
 }
 
 // NewLedgerHandlers returns the handlers of the ledger in source.
@@ -118,7 +118,7 @@ func (h *LedgerHandlers) serveTile(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	writeTrackedBody(writer, request, contentTypeBinary, data)
+	writeTrackedBody(writer, request, contentTypeBinary, transport.CacheImmutable, data)
 	return nil
 }
 
@@ -180,7 +180,7 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 		slices.Reverse(summaries)
 	}
 	if err == nil {
-		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, protocol.Encode(summaries))
+		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, selectCacheControl(request, transport.CacheImmutable), protocol.Encode(summaries))
 	}
 	return err
 }
@@ -216,7 +216,7 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 	chargePartialRead(request, len(data))
 	writer.Header().Set("Content-Type", httpapi.ContentTypeCBOR)
 	writer.Header().Set("Cache-Control", transport.CacheImmutable)
-	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(data))
+	transport.ServeContent(writer, request, "", bytes.NewReader(data))
 	return nil
 }
 
@@ -249,10 +249,10 @@ func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.R
 	return nil
 }
 
-// writeTrackedBody writes an immutable body that may be large, within the server's memory limit.
-func writeTrackedBody(writer http.ResponseWriter, request *http.Request, contentType string, body []byte) {
+// writeTrackedBody writes a body that may be large, within the server's memory limit.
+func writeTrackedBody(writer http.ResponseWriter, request *http.Request, contentType, cacheControl string, body []byte) {
 	defer transport.TrackResponseBuffer(request, body)()
-	transport.WriteBody(writer, contentType, transport.CacheImmutable, body)
+	transport.WriteBody(writer, contentType, cacheControl, body)
 }
 
 // writeImmutableValue writes value, unless computing it failed with err.
@@ -261,24 +261,4 @@ func writeImmutableValue(writer http.ResponseWriter, value any, err error) error
 		transport.WriteValue(writer, transport.CacheImmutable, value)
 	}
 	return err
-}
-
-func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *http.Request) error {
-	defer transport.TrackRequestBuffer(request, protocol.MaxProposalSize)()
-	body, err := transport.ReadLimited(request.Body, protocol.MaxProposalSize)
-	if err != nil {
-		return err
-	}
-	proposal, err := protocol.Decode[protocol.SignedProposal](body)
-	if err != nil {
-		return err
-	}
-	if err := h.mirror.CheckProposal(proposal); err != nil {
-		return err
-	}
-	if err := h.submitter.Submit(protocol.Entry{Proposal: proposal}); err != nil {
-		return err
-	}
-	writer.WriteHeader(http.StatusAccepted)
-	return nil
 }

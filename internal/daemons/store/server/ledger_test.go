@@ -205,7 +205,8 @@ func TestStalledProposalsAreEvictedAtTheMemoryLimit(t *testing.T) {
 			_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: store\r\nContent-Length: %d\r\n\r\n", httpapi.PathProposals, protocol.MaxProposalSize)
 			testutil.RequireNoError(t, err)
 			go func() {
-				size, _ := io.Copy(io.Discard, connection) // An eviction may reset the connection.
+				_, _ = connection.Write(make([]byte, protocol.MaxProposalSize-1)) // An eviction interrupts it.
+				size, _ := io.Copy(io.Discard, connection)                        // An eviction may reset the connection.
 				responseSizes <- size
 			}()
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
@@ -38,6 +37,7 @@ type ModelHandlers struct {
 	copies        loadingCache[usedCopy, loadedCopy]
 	patches       patchCache
 	forecast      patchForecast
+	proposals     proposalDecoder
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
@@ -94,14 +94,14 @@ func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Re
 	return h.serveFile(writer, request, hash, transport.CacheImmutable)
 }
 
-// serveFile streams a verified file from the page cache or h.copies, so a slow reader holds no copy of its own.
+// serveFile streams a verified file from the page cache or h.copies.
 func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) error {
 	if used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash); used.variant != protocol.PlainCopy {
-		_, content, err := h.loadCopy(used)
+		loaded, err := h.loadCopy(used)
 		if err != nil {
 			return err
 		}
-		return h.serveContent(writer, request, hash, cacheControl, bytes.NewReader(content), int64(len(content)))
+		return h.serveCopy(writer, request, hash, cacheControl, loaded)
 	}
 	file, size, err := h.Models.OpenFile(hash)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -111,6 +111,11 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	}
 	defer file.Close()
 	return h.serveContent(writer, request, hash, cacheControl, file, size)
+}
+
+func (h *ModelHandlers) serveCopy(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string, loaded loadedCopy) error {
+	defer loaded.Track(request)()
+	return h.serveContent(writer, request, hash, cacheControl, bytes.NewReader(loaded.content), int64(len(loaded.content)))
 }
 
 func (h *ModelHandlers) serveContent(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string, file io.ReaderAt, size int64) error {
@@ -125,7 +130,7 @@ func (h *ModelHandlers) serveContent(writer http.ResponseWriter, request *http.R
 		return transport.ServeSegments(writer, request, chain, file)
 	}
 	header.Set("Etag", `"`+hash.String()+`"`)
-	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(file, 0, size))
+	transport.ServeContent(writer, request, "", io.NewSectionReader(file, 0, size))
 	return nil
 }
 
@@ -156,38 +161,4 @@ func (h *ModelHandlers) explainMissingFile(hash protocol.Hash) error {
 	default:
 		return protocol.Errorf(protocol.CodeNotFound, "ledger does not refer to model file %s", hash)
 	}
-}
-
-func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	release := transport.TrackRequestBuffer(request, protocol.MaxProposalSize)
-	frame, err := protocol.ReadFrame(request.Body, protocol.MaxProposalSize)
-	release()
-	if err != nil && protocol.GetErrorCode(err) == "" {
-		return protocol.Errorf(protocol.CodeTruncated, "body does not start with a complete proposal frame: %v", err)
-	} else if err != nil {
-		return err
-	}
-	proposal, err := protocol.Decode[protocol.SignedProposal](frame)
-	if err != nil {
-		return err
-	}
-	attestation, err := h.ModelSyncer.StageModel(proposal, hash, stagedContent{request, hash})
-	if attestation != nil {
-		transport.WriteValue(writer, transport.CacheNever, attestation)
-	} else if err == nil {
-		writer.WriteHeader(http.StatusNoContent)
-	}
-	return err
-}
-
-// stagedContent is the rest of a request of stageModel, which StageModel reads only after it has
-// verified the proposal. A model then arrives without the rate limit of anonymous clients.
-type stagedContent struct {
-	request *http.Request
-	hash    protocol.Hash
-}
-
-func (c stagedContent) Read(buffer []byte) (int, error) {
-	transport.ProtectConnection(c.request, protocol.PublicKey(c.hash))
-	return c.request.Body.Read(buffer)
 }

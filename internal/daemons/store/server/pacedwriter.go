@@ -150,7 +150,9 @@ var errQueueTimeout = protocol.Errorf(protocol.CodeOverloaded, "link of the stor
 
 func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 	for part := range slices.Chunk(data, flow.MaxWriteSize) {
-		if !w.hasSentHeader || w.headerErr != nil {
+		if w.request.Method == http.MethodHead { // The link must not count bytes that net/http discards.
+			err = w.sendHeader(0)
+		} else if !w.hasSentHeader || w.headerErr != nil {
 			err = w.sendHeader(len(part))
 		} else {
 			err = w.transfer.WaitForWrite(w.request.Context(), len(part))

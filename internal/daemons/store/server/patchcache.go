@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
 const (
@@ -39,6 +40,8 @@ type encodedPatch struct {
 	records     [][]byte
 	// cacheLimit is the size of the cache in bytes when this patch is added.
 	cacheLimit int
+	// memory is set when the patch is added.
+	memory *transport.CachedBuffer
 }
 
 // patchCache encodes each patch once, when it is first requested. The zero value is ready.
@@ -61,6 +64,7 @@ func (c *patchCache) initialize() {
 	c.publicBudget = rate.NewLimiter(publicPatchCoreShare*rate.Limit(time.Second.Microseconds()), int(publicPatchBurst.Microseconds()))
 	c.patches, _ = simplelru.NewLRU(maxCachedPatches, func(_ patchKey, evicted *encodedPatch) { // The size is positive.
 		c.cachedBytes -= patch.SumRecordSizes(evicted.records)
+		evicted.memory.MarkEvicted()
 	})
 }
 
@@ -109,6 +113,8 @@ func (c *patchCache) findPatch(key patchKey) *encodedPatch {
 func (c *patchCache) addPatch(key patchKey, encoded *encodedPatch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.patches.Remove(key) // Add would replace it without the callback.
+	encoded.memory = transport.NewCachedBuffer(patch.SumRecordSizes(encoded.records))
 	c.patches.Add(key, encoded)
 	c.cachedBytes += patch.SumRecordSizes(encoded.records)
 	for c.cachedBytes > encoded.cacheLimit {

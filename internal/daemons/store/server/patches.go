@@ -21,7 +21,7 @@ func (h *ModelHandlers) servePatchPath(writer http.ResponseWriter, request *http
 // queries would serve it in place of the plain file.
 func selectCacheControl(request *http.Request, cacheControl string) string {
 	query := request.URL.Query()
-	if request.PathValue("base") == "" && (query.Has(httpapi.QuerySegment) || query.Has(httpapi.QueryBase)) {
+	if request.PathValue("base") == "" && (query.Has(httpapi.QuerySegment) || query.Has(httpapi.QueryBase) || query.Has(httpapi.QueryNewestFirst)) {
 		return transport.CacheNever
 	}
 	return cacheControl
@@ -47,8 +47,13 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if encoded == nil {
 		return h.serveFile(writer, request, target, cacheMissingPatch)
 	}
+	return writePatch(writer, request, base, encoded)
+}
+
+func writePatch(writer http.ResponseWriter, request *http.Request, base protocol.Hash, encoded *encodedPatch) error {
 	writer.Header().Set("Content-Type", contentTypeBinary)
 	writer.Header().Set("Cache-Control", selectCacheControl(request, transport.CacheImmutable))
+	defer encoded.memory.Track(request)()
 	return transport.ServePatch(writer, request, base, encoded.contentSize, encoded.records)
 }
 
@@ -66,11 +71,11 @@ func (h *ModelHandlers) findPatchKey(name protocol.Hash, target usedCopy) (key p
 }
 
 func (h *ModelHandlers) encodePatch(key patchKey) (*encodedPatch, error) {
-	schema, target, err := h.loadCopy(key.target)
+	target, err := h.loadCopy(key.target)
 	if err != nil {
 		return nil, err
 	}
-	return h.encodeRecords(schema, key, target)
+	return h.encodeRecords(target.schema, key, target.content)
 }
 
 var baseBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -125,7 +125,7 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 		h.patches.preparePatches(keys, func() bool { return ctx.Err() != nil || h.forecast.hasPending() }, func(key patchKey) (*encodedPatch, error) {
 			schema := &next.snapshot.Config.Schema
 			target, _ := h.copies.getValue(key.target, maxCachedCopies, func() (loadedCopy, error) { // It cannot fail.
-				return loadedCopy{schema, aggregate.DeriveCopy(schema, next.files.Quantized, key.target.source, key.target.variant)}, nil
+				return newLoadedCopy(schema, aggregate.DeriveCopy(schema, next.files.Quantized, key.target.source, key.target.variant)), nil
 			})
 			return h.encodeRecords(schema, key, target.content)
 		})

@@ -77,8 +77,12 @@ func (h QueryHandlers) serveOverview(writer http.ResponseWriter, _ *http.Request
 	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Service.GetOverview())
 }
 
-func (h QueryHandlers) serveDepots(writer http.ResponseWriter, _ *http.Request) error {
-	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Health.GetReport().Depots)
+func (h QueryHandlers) serveDepots(writer http.ResponseWriter, request *http.Request) error {
+	body, err := json.Marshal(h.Health.GetReport().Depots)
+	if err == nil {
+		writeTrackedBody(writer, request, "application/json", transport.CacheOneSecond, append(body, '\n'))
+	}
+	return err
 }
 
 func (h QueryHandlers) serveHealth(writer http.ResponseWriter, _ *http.Request) error {
@@ -100,8 +104,7 @@ func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
 		if err != nil {
 			return err
 		}
-		defer transport.TrackResponseBuffer(request, body)()
-		transport.WriteBody(writer, "application/json", transport.CacheOneSecond, body)
+		writeTrackedBody(writer, request, "application/json", transport.CacheOneSecond, body)
 		return nil
 	}
 }

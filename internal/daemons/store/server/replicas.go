@@ -5,7 +5,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -68,5 +67,5 @@ func writeBlob(writer http.ResponseWriter, request *http.Request, cacheControl s
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Cache-Control", cacheControl)
 	header.Set("ETag", `"`+key.Blob.String()+`"`)
-	http.ServeContent(writer, request, "", time.Time{}, content)
+	transport.ServeContent(writer, request, "", content)
 }

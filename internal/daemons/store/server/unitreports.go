@@ -62,7 +62,7 @@ func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, reques
 func (h UnitReportHandlers) serveChanges(writer http.ResponseWriter, request *http.Request) error {
 	cursor, err := transport.ParsePathUint(request, "cursor")
 	if err == nil {
-		transport.WriteValue(writer, transport.CacheNever, h.Registry.GetPage(cursor))
+		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, transport.CacheNever, protocol.Encode(h.Registry.GetPage(cursor)))
 	}
 	return err
 }

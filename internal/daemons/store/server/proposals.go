@@ -1,0 +1,91 @@
+package server
+
+import (
+	"io"
+	"net/http"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// proposalDecoder admits the proposals of anonymous clients one at a time, because a decoded one
+// takes several times the memory of its encoding. The zero value is ready.
+type proposalDecoder struct {
+	initialization sync.Once
+	slot           *semaphore.Weighted
+}
+
+// decodeProposal returns the proposal in data. The caller calls release, any number of times, once it
+// has checked the signatures or has dropped the proposal.
+func (d *proposalDecoder) decodeProposal(request *http.Request, data []byte) (_ *protocol.SignedProposal, release func(), _ error) {
+	d.initialization.Do(func() { d.slot = semaphore.NewWeighted(1) })
+	if err := d.slot.Acquire(request.Context(), 1); err != nil {
+		return nil, func() {}, err
+	}
+	proposal, err := protocol.Decode[protocol.SignedProposal](data)
+	return proposal, sync.OnceFunc(func() { d.slot.Release(1) }), err
+}
+
+func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *http.Request) error {
+	body, releaseBody := transport.TrackRequestBody(request)
+	defer releaseBody()
+	data, err := transport.ReadLimited(body, protocol.MaxProposalSize)
+	if err != nil {
+		return err
+	}
+	proposal, release, err := h.proposals.decodeProposal(request, data)
+	defer release()
+	if err != nil {
+		return err
+	}
+	if err := h.mirror.CheckProposal(proposal); err != nil {
+		return err
+	}
+	if err := h.submitter.Submit(protocol.Entry{Proposal: proposal}); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	body, releaseBody := transport.TrackRequestBody(request)
+	defer releaseBody()
+	frame, err := protocol.ReadFrame(body, protocol.MaxProposalSize)
+	if err != nil && protocol.GetErrorCode(err) == "" {
+		return protocol.Errorf(protocol.CodeTruncated, "body does not start with a complete proposal frame: %v", err)
+	} else if err != nil {
+		return err
+	}
+	proposal, release, err := h.proposals.decodeProposal(request, frame)
+	defer release()
+	if err == nil {
+		err = h.Mirror.GetSnapshot().CheckStagingSignatures(proposal)
+	}
+	if release(); err != nil {
+		return err
+	}
+	attestation, err := h.ModelSyncer.StageModel(proposal, hash, stagedContent{body, request, hash})
+	if attestation != nil {
+		transport.WriteValue(writer, transport.CacheNever, attestation)
+	} else if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// stagedContent is the rest of a request of stageModel, whose proposal is verified. A model arrives
+// without the rate limit of anonymous clients.
+type stagedContent struct {
+	body    io.Reader
+	request *http.Request
+	hash    protocol.Hash
+}
+
+func (c stagedContent) Read(buffer []byte) (int, error) {
+	transport.ProtectConnection(c.request, protocol.PublicKey(c.hash))
+	return c.body.Read(buffer)
+}

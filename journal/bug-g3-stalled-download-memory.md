@@ -1,0 +1,16 @@
+# G3: stalled downloads exhausted a store's memory
+
+**Found by** a model tester of overload.
+
+**Symptom.** 1,200 unread downloads of dithered copies took a store to 2.6 GB in 15 s. Patches did the same more slowly.
+
+**Cause.** A response kept its buffer after the cache had evicted it, and nothing counted that. The cache held four of up to
+nine copies in use, so each request could derive a new one.
+
+**Fix.** A `transport.CachedBuffer` counts toward the listener's 128 MiB from its eviction. It does not count earlier, because the
+patches of a large fleet exceed that limit by themselves. The cache holds all nine copies. At the limit, the listener closes only
+the connections of the largest address, so a client cannot end a unit's download by sharing its buffer.
+
+**Tests.** `TestStalledDownloadsHoldBoundedMemory`, `TestFloodLosesOnlyItsOwnConnectionsToASharedBuffer`.
+
+**Cost.** Up to five more cached copies, 10 MB at full size.
