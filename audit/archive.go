@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -30,6 +31,8 @@ type archiveIndex struct {
 	HasTail bool `json:"has_unfinished_round,omitzero"`
 	// IsContinuous is true for an archive of FollowExport, which has no expired round.
 	IsContinuous bool `json:"continuous,omitzero"`
+	// WriterTime is zero, unless the head of a continuous archive was ahead of this time of its writer's clock.
+	WriterTime protocol.Timestamp `json:"writer_time_ms,omitzero"`
 	// Checksum exposes damage that would shorten the audit. Release 0.1 wrote none.
 	Checksum protocol.Hash `json:"checksum,omitzero"`
 }
@@ -64,7 +67,12 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 		if a.source.archive, err = openArchiveWriter(&archive.Directory{FS: durable.OS, Path: directory}, lightClient.GetNetwork(), false); err != nil {
 			return err
 		}
+		defer a.source.archive.close()
 		selected, err := a.auditSelection(ctx, &a.options)
+		for attemptCount := 1; errors.Is(err, errOutdatedHead) && attemptCount < maxExportAttemptCount; attemptCount++ {
+			a.setView(lightClient.GetView())
+			selected, err = a.auditSelection(ctx, &a.options)
+		}
 		if err != nil {
 			return err
 		}
@@ -138,6 +146,11 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 	if err := source.recordHeadFiles(ctx); err != nil {
 		return err
 	}
+	if len(selected) > 0 { // This writes the pages that the audit of a time range needs after a time offset.
+		if _, err := source.summaries.findEarliestSummary(ctx, selected[0]); err != nil {
+			return err
+		}
+	}
 	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID), HasTail: hasTail}
 	for _, summary := range selected {
 		index.Summaries = index.Summaries.addIndex(summary.Index)
@@ -176,34 +189,72 @@ func fetchArchiveIndex(ctx context.Context, source *source, summaryCount uint64)
 // methods of a nil writer do nothing.
 type archiveWriter struct {
 	directory *archive.Directory
+	lock      io.Closer
 	// isContinuous discards the responses that a reader derives from other files.
 	isContinuous bool
 }
 
+// openArchiveWriter locks directory until the result is closed.
 func openArchiveWriter(directory *archive.Directory, network *protocol.Network, isContinuous bool) (*archiveWriter, error) {
 	if err := network.CheckUnitList(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
-	}
-	if _, err := os.Stat(directory.GetFilePath(archiveIndexPath)); err == nil {
-		return nil, fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory.Path)
-	}
-	if _, err := os.Stat(directory.GetFilePath(archive.PathIndex)); err == nil && !isContinuous {
-		return nil, fmt.Errorf("%w: directory %s holds a continuous archive, which only following extends", ErrInvalidOptions, directory.Path)
-	}
-	if hasFiles(directory.Path) {
-		data, _ := durable.ReadFile(durable.OS, directory.GetFilePath(httpapi.PathGenesis), protocol.MaxGenesisSize)
-		if existing, err := protocol.ParseNetwork(data); err != nil || existing.ID != network.ID {
-			return nil, fmt.Errorf("%w: directory %s is neither empty nor an archive of this network", ErrInvalidOptions, directory.Path)
-		}
 	}
 	genesisFile, err := network.FormatFile()
 	if err != nil {
 		return nil, err
 	}
-	return &archiveWriter{directory: directory, isContinuous: isContinuous}, directory.WriteFile(httpapi.PathGenesis, genesisFile)
+	// The first check keeps the lock file out of a refused directory, and the second one decides.
+	w := &archiveWriter{directory: directory, isContinuous: isContinuous}
+	if err := w.checkDirectory(network); err != nil {
+		return nil, err
+	}
+	if w.lock, err = directory.Lock(); err != nil {
+		return nil, err
+	}
+	if err = w.checkDirectory(network); err == nil {
+		err = directory.WriteFile(httpapi.PathGenesis, genesisFile)
+	}
+	if err == nil && isContinuous { // Readers would prefer the head of an interrupted export to the index.
+		err = directory.RemoveFile(httpapi.PathHead)
+	}
+	if err != nil {
+		w.close()
+		return nil, err
+	}
+	return w, nil
 }
 
-// hasFiles reports whether the directory at path holds more than a new filesystem and an interrupted
+func (w *archiveWriter) checkDirectory(network *protocol.Network) error {
+	directory := w.directory
+	if w.hasFile(archiveIndexPath) {
+		return fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory.Path)
+	}
+	if w.hasFile(archive.PathIndex) && !w.isContinuous {
+		return fmt.Errorf("%w: directory %s holds a continuous archive, which only following extends", ErrInvalidOptions, directory.Path)
+	}
+	if hasFiles(directory.Path) {
+		data, _ := durable.ReadFile(durable.OS, directory.GetFilePath(httpapi.PathGenesis), protocol.MaxGenesisSize)
+		if existing, err := protocol.ParseNetwork(data); err != nil || existing.ID != network.ID {
+			return fmt.Errorf("%w: directory %s is neither empty nor an archive of this network", ErrInvalidOptions, directory.Path)
+		}
+	}
+	return nil
+}
+
+func (w *archiveWriter) hasFile(urlPath string) bool {
+	_, err := os.Stat(w.directory.GetFilePath(urlPath))
+	return err == nil
+}
+
+// close releases the lock. A complete export refuses every writer, so it keeps no lock file.
+func (w *archiveWriter) close() {
+	if w.hasFile(archiveIndexPath) {
+		_ = w.directory.RemoveFile(archive.PathLock) // Readers ignore a file that remains.
+	}
+	_ = w.lock.Close() // The file is empty.
+}
+
+// hasFiles reports whether the directory at path holds more than a new filesystem, the lock and an interrupted
 // write of the genesis file leave. The first write reports an unusable path.
 func hasFiles(path string) bool {
 	entries, _ := os.ReadDir(path)
@@ -211,7 +262,7 @@ func hasFiles(path string) bool {
 		if entry.Name() == "v1" {
 			return hasFiles(filepath.Join(path, entry.Name()))
 		}
-		return entry.Name() != "lost+found" && entry.Name() != "genesis"+durable.TemporarySuffix
+		return entry.Name() != "lost+found" && "/"+entry.Name() != archive.PathLock && entry.Name() != "genesis"+durable.TemporarySuffix
 	})
 }
 
@@ -250,4 +301,31 @@ func (w *archiveWriter) readExisting(urlPath string, hash protocol.Hash, buffer 
 	}
 	_, err = io.ReadFull(file, buffer)
 	return err == nil && protocol.HashBytes(buffer) == hash
+}
+
+// readExistingModel returns the content of a model file that the export has written, or nil.
+func (w *archiveWriter) readExistingModel(hash protocol.Hash) []byte {
+	if !w.holdsResponses() {
+		return nil
+	}
+	data, err := durable.ReadFile(w.directory.FS, w.directory.GetFilePath(httpapi.FormatModelPath(hash)), protocol.MaxModelFileSize)
+	if err != nil || protocol.HashBytes(data) != hash {
+		return nil
+	}
+	return data
+}
+
+// FindArchivedSummary returns the summary that covers round in the archive that lightClient reads. An export
+// has no file for each number of a skipped range, which client.Client.GetSummary would request.
+func FindArchivedSummary(ctx context.Context, lightClient *client.Client, round uint64) (*protocol.Summary, error) {
+	a := newAuditor(lightClient, Options{IsArchive: true, IsLedgerOnly: true, FirstRound: round, LastRound: round})
+	var selected []*protocol.Summary
+	_, err := a.execute(ctx, func(ctx context.Context) (err error) {
+		selected, err = a.selectRounds(ctx, a.source.summaries, &a.options)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return selected[0], nil
 }

@@ -20,7 +20,7 @@ func exportArchive(t *testing.T, history *testhistory.History, directory string,
 	t.Helper()
 	lightClient := openClient(t, history, client.Options{Mirrors: []string{history.StartServer(t, filter)}})
 	defer lightClient.Close()
-	_, err := Export(t.Context(), lightClient, directory, options)
+	_, err := Export(t.Context(), lightClient, directory, addTestClock(options))
 	return err
 }
 

@@ -34,7 +34,7 @@ import (
 // The report is never nil, and after an error it covers the work that was completed. If the
 // content of a round that options or the export of an archive selected has expired, Run audits the other rounds and then fails
 // with client.ErrExpired. So does, once, an audit with Options.StateDirectory for the rounds
-// that have expired unchecked since the directory's first checkpoint. Other expired rounds are
+// that finished after the directory's first checkpoint and have expired unchecked. Other expired rounds are
 // only reported.
 func Run(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
 	a := newAuditor(lightClient, options)
@@ -43,14 +43,15 @@ func Run(ctx context.Context, lightClient *client.Client, options Options) (*Rep
 
 // Follow audits each round as soon as it finishes, so that a short retention does not
 // expire its content first. It returns after options.LastRound, on an error, or when ctx
-// ends. It waits for a stalled ledger without limit, and for unavailable data for five
-// minutes. It fails with client.ErrExpired as soon as it is too late for a round. It supports
+// ends. It waits for a stalled or unreachable network without limit, and for five minutes for data that
+// reachable sources lack. It fails with client.ErrExpired as soon as it is too late for a round. It supports
 // no selection other than FirstRound and LastRound.
 func Follow(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
 	a := newAuditor(lightClient, options)
 	if options.SampleSize > 0 || options.hasTimeRange() || options.IsArchive {
 		return &Report{}, fmt.Errorf("%w: Follow selects rounds only by FirstRound and LastRound", ErrInvalidOptions)
 	}
+	a.isFollowing = true
 	return a.execute(ctx, a.followHead)
 }
 
@@ -61,6 +62,8 @@ type auditor struct {
 	progress *progressFile
 	replayer *replayer
 	content  *contentAuditor
+	// isFollowing is true in Follow and FollowExport.
+	isFollowing bool
 	// appender is nil except in FollowExport.
 	appender *appender
 	// tracker is nil unless options.FindsSuspects.
@@ -81,6 +84,9 @@ type auditor struct {
 }
 
 func newAuditor(lightClient *client.Client, options Options) *auditor {
+	if options.getLocalTime == nil {
+		options.getLocalTime = time.Now
+	}
 	a := &auditor{options: options, source: &source{client: lightClient, isArchive: options.IsArchive}}
 	a.replayer = &replayer{source: a.source}
 	a.content = &contentAuditor{source: a.source, onBlob: a.countBlob, skipsModelDownloads: options.SkipsModelDownloads}
@@ -101,13 +107,14 @@ func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context)
 	if a.progress, err = loadProgressFile(&a.options, a.source.client); err != nil {
 		return &a.report, err
 	}
-	result, err := a.source.client.SyncAll(ctx)
-	if err != nil {
-		return &a.report, fmt.Errorf("verify the head: %w", err)
+	if a.isFollowing {
+		err = a.retryUntilAvailable(ctx, func() error { return a.syncFirstView(ctx) })
+	} else {
+		err = a.syncFirstView(ctx)
 	}
-	a.report.ComparedCount = result.ComparedCount
-	a.progress.setFirstState(result.View.GetState())
-	a.setView(result.View)
+	if err != nil {
+		return &a.report, err
+	}
 
 	if err = auditRounds(ctx); err == nil {
 		err = a.checkExpiry()
@@ -119,6 +126,17 @@ func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context)
 		a.report.Suspects = listSuspects(a.tracker, a.replayer.chain.GetSnapshot().Units)
 	}
 	return &a.report, err
+}
+
+func (a *auditor) syncFirstView(ctx context.Context) error {
+	result, err := a.source.client.SyncAll(ctx)
+	if err != nil {
+		return fmt.Errorf("verify the head: %w", err)
+	}
+	a.report.ComparedCount = result.ComparedCount
+	a.progress.setFirstView(result.View)
+	a.setView(result.View)
+	return nil
 }
 
 // checkExpiry fails if content that the caller relies on this audit to verify has expired.
@@ -136,7 +154,7 @@ func (a *auditor) checkExpiry() error {
 }
 
 func (a *auditor) setView(view *client.View) {
-	a.source.view = view
+	a.source.view, a.source.viewTime = view, a.options.getLocalTime()
 	a.source.summaries = newSummaryLog(a.source)
 	a.report.Checkpoint = view.Head.Checkpoint.Checkpoint
 }
@@ -147,69 +165,6 @@ func (a *auditor) auditToHead(ctx context.Context) error {
 		a.progress.finishSample()
 	}
 	return err
-}
-
-func (a *auditor) followHead(ctx context.Context) error {
-	a.nextRound, a.progress.isContinuous = max(a.options.FirstRound, 1), true
-	return a.followRounds(ctx)
-}
-
-// waitForRound advances the view until round has finished.
-func (a *auditor) waitForRound(ctx context.Context, round uint64) error {
-	if a.source.view.GetRound().Number > round {
-		return nil
-	}
-	result, err := a.source.client.WaitForRound(ctx, round)
-	if err != nil {
-		return fmt.Errorf("wait for the end of round %d: %w", round, err)
-	}
-	a.setView(result.View)
-	return nil
-}
-
-// followRounds audits the rounds from a.nextRound as they finish.
-func (a *auditor) followRounds(ctx context.Context) error {
-	for {
-		lastRound, err := a.findLastRound(ctx)
-		if err != nil || a.nextRound > lastRound {
-			return err
-		}
-		if openRound := a.source.view.GetRound().Number; openRound <= a.nextRound {
-			err = a.waitForRound(ctx, a.nextRound)
-		} else {
-			err = a.auditThroughOutage(ctx, min(openRound-1, lastRound))
-		}
-		if err != nil {
-			return err
-		}
-		if err := a.checkExpiry(); err != nil {
-			return err
-		}
-	}
-}
-
-// auditThroughOutage audits the rounds from a.nextRound to lastRound. It retries unavailable data
-// until no round has been reported for maxOutageDuration.
-func (a *auditor) auditThroughOutage(ctx context.Context, lastRound uint64) error {
-	retryContext, stopRetries := context.WithCancelCause(ctx)
-	defer stopRetries(nil)
-	var outageStartTime time.Time
-	return client.RetryWhileUnavailable(retryContext, func() error {
-		selection := Options{FirstRound: a.nextRound, LastRound: lastRound}
-		_, err := a.auditSelection(ctx, &selection)
-		if err == nil {
-			a.nextRound = max(a.nextRound, lastRound+1)
-			return nil
-		}
-		if outageStartTime.IsZero() || a.nextRound != selection.FirstRound {
-			outageStartTime = time.Now()
-		} else if time.Since(outageStartTime) > maxOutageDuration {
-			stopRetries(fmt.Errorf("no round was verified for %s", maxOutageDuration))
-		}
-		// The replay may have passed blocks whose checks did not finish.
-		a.replayer = &replayer{source: a.source}
-		return err
-	})
 }
 
 // auditSelection audits the rounds that selection names in the current view, and returns
@@ -230,6 +185,11 @@ func (a *auditor) auditSelection(ctx context.Context, selection *Options) ([]*pr
 			return nil, err
 		}
 		a.options.OnPlan(plan)
+	}
+	if a.source.archive.holdsResponses() && a.isWholeLedger(selection) {
+		if err := a.prefetchContent(ctx, selected); err != nil {
+			return nil, err
+		}
 	}
 	return selected, a.runSteps(ctx, steps)
 }

@@ -89,13 +89,17 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 		return err
 	}
 	// A result that a rollback or replacement superseded may expire before the blobs.
-	if errors.Is(servedErr, client.ErrExpired) {
+	hasExpired := errors.Is(servedErr, client.ErrExpired)
+	if hasExpired {
 		servedErr = c.source.recordModel(ctx, location{summary.Round, summary.Height}, result)
 	}
 	if servedErr != nil {
 		return servedErr
 	}
-	c.latest = result
+	// Stores must serve such a result if it is the next base model. An archive already has its files.
+	if c.latest = result; hasExpired && c.source.archive == nil && !c.source.isArchive {
+		c.latest = nil
+	}
 	if c.tracker != nil {
 		c.tracker.AddSketches(blobs.sketches)
 	}
@@ -186,9 +190,13 @@ type blobAuditor struct {
 	sketcher *suspect.Sketcher
 }
 
+func countBlobWorkers(schema *protocol.Schema, manifest *protocol.Manifest) int {
+	return min(maxBlobWorkers, max(maxBlobBufferBytes/schema.GetBlobSize(), 1), len(manifest.Updates))
+}
+
 func newBlobAuditor(content *contentAuditor, round *replayedStep, readBlob blobReader) *blobAuditor {
 	schema := &round.config.Schema
-	workerCount := min(maxBlobWorkers, max(maxBlobBufferBytes/schema.GetBlobSize(), 1), len(round.manifest.Updates))
+	workerCount := countBlobWorkers(schema, round.manifest)
 	b := &blobAuditor{contentAuditor: content, round: round, readBlob: readBlob, workerCount: workerCount}
 	b.sums = make(chan *aggregate.Sum, max(min(workerCount, 2*runtime.GOMAXPROCS(0))/workersPerSum, 1))
 	for range cap(b.sums) {

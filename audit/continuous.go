@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -21,8 +22,9 @@ import (
 //
 // A new archive starts at options.FirstRound or StartTime, or else at the oldest retained round. An
 // existing one continues after its last round. The call returns after options.LastRound, or after the
-// first round that finishes at or after EndTime. It fails with client.ErrExpired at the first round whose
-// content has expired, so an archive has no gap.
+// first round that finishes at or after EndTime, once the local clock agrees. It fails with client.ErrExpired at
+// the first round whose content has expired, so an archive has no gap. It fails at the start if it
+// could begin only after retained rounds, because later void rounds have expired.
 func FollowExport(ctx context.Context, lightClient *client.Client, directory string, options Options) (*Report, error) {
 	return followExport(ctx, lightClient, &archive.Directory{FS: durable.OS, Path: directory}, options)
 }
@@ -32,18 +34,19 @@ func followExport(ctx context.Context, lightClient *client.Client, directory *ar
 		return &Report{}, fmt.Errorf("%w: FollowExport takes no StateDirectory, SampleSize or IsArchive", ErrInvalidOptions)
 	}
 	a := newAuditor(lightClient, options)
+	a.isFollowing = true
 	return a.execute(ctx, func(ctx context.Context) (err error) {
 		a.source.isContinuous = true
 		if a.source.archive, err = openArchiveWriter(directory, lightClient.GetNetwork(), true); err != nil {
 			return err
 		}
+		defer a.source.archive.close()
 		writer, err := archive.OpenWriter(directory, lightClient.GetNetwork().ID, options.IsLedgerOnly)
 		if err != nil {
 			return err
 		}
-		defer writer.Close()
 		a.appender = &appender{source: a.source, writer: writer}
-		if err := a.findArchiveStart(ctx); err != nil {
+		if err := a.retryThroughOutage(ctx, func() error { return a.findArchiveStart(ctx) }); err != nil {
 			return err
 		}
 		return a.followRounds(ctx)
@@ -56,16 +59,17 @@ func (a *auditor) findArchiveStart(ctx context.Context) error {
 	if index.IsLedgerOnly != a.options.IsLedgerOnly {
 		return fmt.Errorf("%w: ledger-only is %t, but the archive was created with %t", ErrInvalidOptions, a.options.IsLedgerOnly, index.IsLedgerOnly)
 	}
-	for round := uint64(0); round == 0 && !a.options.StartTime.IsZero(); firstRound = max(firstRound, round) {
-		var err error
-		if round, err = a.findRoundAt(ctx, a.options.StartTime); err == nil && round == 0 {
-			err = a.waitForRound(ctx, a.source.view.GetRound().Number)
-		}
+	if err := a.appender.linkHeads(ctx); err != nil {
+		return err
+	}
+	if !a.options.StartTime.IsZero() {
+		round, err := a.waitForStartTime(ctx)
 		if err != nil {
 			return err
 		}
+		firstRound = max(firstRound, round)
 	}
-	switch state := a.source.view.GetState(); {
+	switch {
 	case index.LastRound > 0:
 		if firstRound != 0 && (firstRound < index.FirstRound || firstRound > index.LastRound+1) {
 			return fmt.Errorf("%w: the selection starts at round %d, but the archive holds rounds %d to %d; use a new directory",
@@ -75,7 +79,11 @@ func (a *auditor) findArchiveStart(ctx context.Context) error {
 	case firstRound > 0 || a.options.IsLedgerOnly:
 		a.nextRound = max(firstRound, 1)
 	default:
-		a.nextRound, a.appender.skipsExpiredStart = max(state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom, 1), !a.options.hasEnd()
+		round, err := a.findOldestRetainedRound(ctx)
+		if err != nil {
+			return err
+		}
+		a.nextRound, a.appender.skipsExpiredStart = round, !a.options.hasEnd()
 	}
 	lastRound, err := a.findLastRound(ctx)
 	firstRound = cmp.Or(index.FirstRound, a.nextRound)
@@ -83,6 +91,59 @@ func (a *auditor) findArchiveStart(ctx context.Context) error {
 		return fmt.Errorf("%w: the archive starts at round %d, but the selection ends at round %d", ErrInvalidOptions, firstRound, lastRound)
 	}
 	return err
+}
+
+// waitForStartTime returns the round with which a.options.StartTime begins the archive.
+func (a *auditor) waitForStartTime(ctx context.Context) (uint64, error) {
+	for index := a.appender.writer.GetIndex(); ; {
+		round, err := a.findRoundAt(ctx, a.options.StartTime)
+		if err != nil {
+			return 0, err
+		}
+		// Wrong clocks may have started the archive early. It continues, although a time offset has moved the start.
+		if summaries := a.source.summaries; index.LastRound > 0 && index.StartIndex < summaries.count && (round == 0 || round > index.FirstRound) {
+			if first, err := summaries.getSummary(ctx, index.StartIndex); err != nil || !first.GetWallTime().ToTime().Before(a.options.StartTime) {
+				return index.FirstRound, err
+			}
+		}
+		if round > 0 {
+			return round, nil
+		}
+		if err := a.waitForRound(ctx, a.source.view.GetRound().Number); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// findOldestRetainedRound returns the round from which no content has expired. It fails if an earlier
+// round is retained, which happens when void rounds outnumber the retention.
+func (a *auditor) findOldestRetainedRound(ctx context.Context) (uint64, error) {
+	state, summaries := a.source.view.GetState(), a.source.summaries
+	startRound := max(state.BlobsRetainedFrom, 1)
+	if state.VoidBlobsRetainedFrom <= startRound {
+		return startRound, nil
+	}
+	indexes, err := findRange(ctx, summaries, indexSet{{End: summaries.count}}, &Options{FirstRound: startRound, LastRound: state.VoidBlobsRetainedFrom - 1})
+	if err != nil {
+		return 0, err
+	}
+	candidates, err := summaries.listSummaries(ctx, indexes)
+	if err != nil {
+		return 0, err
+	}
+	var retainedRound uint64
+	for _, summary := range candidates {
+		if !state.HasExpiredBlobs(summary) {
+			retainedRound = cmp.Or(retainedRound, summary.Round)
+		} else if summary.Reason != protocol.ReasonSkipped {
+			startRound = summary.Round + 1
+		}
+	}
+	if retainedRound != 0 && retainedRound < startRound {
+		return 0, fmt.Errorf("%w: round %d is retained, but the later void round %d has expired, and a continuous archive has no gap; "+
+			"export the retained rounds without a selection, and start this archive at round %d or later", client.ErrExpired, retainedRound, startRound-1, startRound)
+	}
+	return startRound, nil
 }
 
 // findRoundAt returns the first round that finished at or after limit, or zero if the view has none.
@@ -102,21 +163,59 @@ func (a *auditor) findRoundAt(ctx context.Context, limit time.Time) (uint64, err
 // findLastRound returns the round after which following ends, or math.MaxUint64 if none is known yet.
 func (a *auditor) findLastRound(ctx context.Context) (lastRound uint64, err error) {
 	last := a.source.view.LastSummary
-	if !a.options.EndTime.IsZero() && last != nil && !last.GetWallTime().ToTime().Before(a.options.EndTime) {
-		lastRound, err = a.findRoundAt(ctx, a.options.EndTime)
+	if end := a.options.EndTime; !end.IsZero() && last != nil && !last.GetWallTime().ToTime().Before(end) && !a.source.getHeadTime().Before(end) {
+		lastRound, err = a.findRoundAt(ctx, end)
 	}
 	return min(cmp.Or(lastRound, math.MaxUint64), cmp.Or(a.options.LastRound, math.MaxUint64)), err
+}
+
+// extendLastRound returns lastRound, or a.nextRound if the head of the archive does not yet show its readers
+// that the time range has ended. Wrong clocks make that head later than lastRound.
+func (a *auditor) extendLastRound(lastRound uint64) uint64 {
+	if end := a.options.EndTime; end.IsZero() || !a.appender.writer.GetHeadTime().ToTime().Before(end) {
+		return lastRound
+	}
+	return min(max(lastRound, a.nextRound), cmp.Or(a.options.LastRound, math.MaxUint64))
 }
 
 // appender commits replayed rounds to a continuous archive.
 type appender struct {
 	source *source
 	writer *archive.Writer
+	// isLinked is true once the view and the head of the archive are known to belong to one log. No round is written before.
+	isLinked bool
 	// skipsExpiredStart is true if the caller asked for no particular round, so that an empty archive
 	// may start later than planned.
 	skipsExpiredStart bool
 	// leading holds the blocks of the last step that was not committed, which precede the first round of an archive.
 	leading *archive.Blocks
+}
+
+// linkHeads sets p.isLinked, unless the sources are behind the head of the archive. It fails with a
+// *client.ConflictError if the network has forked from the archive.
+func (p *appender) linkHeads(ctx context.Context) error {
+	head, directory := &p.writer.GetIndex().Head, p.source.archive.directory
+	if p.isLinked = p.isLinked || head.Checkpoint.Checkpoint.Size == 0; p.isLinked {
+		return nil
+	}
+	archived := &client.View{Head: *head, Checkpoint: head.Checkpoint}
+	for epoch := uint64(1); epoch <= head.Last.Header.Epoch; epoch++ {
+		path := directory.GetFilePath(httpapi.FormatTransitionPath(epoch))
+		data, err := durable.ReadFile(directory.FS, path, httpapi.MaxProofSize)
+		if err != nil {
+			return err
+		}
+		transition, err := protocol.Decode[protocol.Transition](data)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		archived.Transitions = append(archived.Transitions, *transition)
+	}
+	err := p.source.client.CompareViews(ctx, archived, p.source.view)
+	if p.isLinked = err == nil; err == nil || errors.Is(err, client.ErrUnavailable) && p.source.view.GetHeight() < archived.GetHeight() {
+		return nil
+	}
+	return fmt.Errorf("compare the network with the head of the archive: %w", err)
 }
 
 // omitExpiredRound fails unless the archive may start after the round of replayed.
@@ -147,6 +246,9 @@ func (p *appender) appendRound(ctx context.Context, replayed *replayedStep) erro
 			return err
 		}
 		addition.Head = &p.source.view.Head
+		if p.source.isHeadAhead() {
+			addition.WriterTime = protocol.NewTimestamp(p.source.viewTime)
+		}
 	}
 	log := addition.Head.Checkpoint.Checkpoint
 	_, err := p.source.client.Fetch(ctx, httpapi.FormatHeaderProofPath(replayed.lastHeight, log.Size), httpapi.MaxProofSize, func(body []byte) error {

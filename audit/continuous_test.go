@@ -41,7 +41,7 @@ func appendToArchive(t *testing.T, history *testhistory.History, directory *arch
 			onRound(round)
 		}
 	}
-	result.Report, result.err = followExport(t.Context(), lightClient, &archive.Directory{FS: directory.FS, Path: directory.Path}, options)
+	result.Report, result.err = followExport(t.Context(), lightClient, &archive.Directory{FS: directory.FS, Path: directory.Path}, addTestClock(options))
 	return result
 }
 

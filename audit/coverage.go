@@ -19,6 +19,9 @@ func checkCoverage(ctx context.Context, summaries *summaryLog, indexes []uint64,
 	if len(indexes) == 0 {
 		return errNoRound
 	}
+	if err := checkHeadTime(summaries.source, selection); err != nil {
+		return err
+	}
 	// Only an archive omits summaries, and it has those next to its rounds.
 	for position := 0; summaries.source.isArchive && position < len(indexes); position++ {
 		index := indexes[position]
@@ -40,7 +43,13 @@ func checkCoverage(ctx context.Context, summaries *summaryLog, indexes []uint64,
 			if err != nil {
 				return err
 			}
-			if selection.EndTime.IsZero() || next.GetWallTime().ToTime().Before(selection.EndTime) {
+			earliest := next
+			if !selection.EndTime.IsZero() {
+				if earliest, err = summaries.findEarliestSummary(ctx, next); err != nil {
+					return err
+				}
+			}
+			if selection.EndTime.IsZero() || earliest.GetWallTime().ToTime().Before(selection.EndTime) {
 				return newMissingRoundError(next.FirstRound)
 			}
 		}
@@ -66,4 +75,23 @@ func checkRangeHasEnded(view *client.View, selection *Options) error {
 	default:
 		return nil
 	}
+}
+
+// checkHeadTime fails if the head, whose wall time has reached the end of selection, may be older than that.
+func checkHeadTime(source *source, selection *Options) error {
+	endTime := selection.EndTime
+	if endTime.IsZero() || selection.LastRound != 0 && selection.LastRound < source.view.GetRound().Number {
+		return nil
+	}
+	headTime, clockName, clockTime := source.view.GetWallTime().ToTime(), "this computer", source.viewTime
+	// The age of an archived head is unknown if its time is wrong.
+	hasUnknownAge := source.isArchive && source.writerTime == 0 && headTime.After(clockTime.Add(maxArchivedHeadLead))
+	if !hasUnknownAge && !source.getHeadTime().Before(endTime) {
+		return nil
+	}
+	if source.writerTime != 0 {
+		clockName, clockTime = "the archive's writer", source.writerTime.ToTime()
+	}
+	return fmt.Errorf("%w: the selected range ends at %s and may have later rounds, because the last block has the time %s, but the clock of %s was at %s",
+		client.ErrUnavailable, endTime.UTC().Format(time.RFC3339), headTime.UTC().Format(time.RFC3339), clockName, clockTime.UTC().Format(time.RFC3339))
 }

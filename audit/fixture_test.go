@@ -71,6 +71,14 @@ func openClient(t testing.TB, history *testhistory.History, options client.Optio
 	return lightClient
 }
 
+// addTestClock gives options a local clock that is later than every history, unless it has one.
+func addTestClock(options Options) Options {
+	if options.getLocalTime == nil {
+		options.getLocalTime = func() time.Time { return testchain.StartTime.ToTime().AddDate(10, 0, 0) }
+	}
+	return options
+}
+
 type auditResult struct {
 	*Report
 	rounds []RoundReport
@@ -86,6 +94,7 @@ func runAudit(t testing.TB, history *testhistory.History, options Options, mirro
 
 func runAuditWithClient(t testing.TB, history *testhistory.History, options Options, clientOptions client.Options) auditResult {
 	t.Helper()
+	options = addTestClock(options)
 	var result auditResult
 	var faults FaultLog
 	clientOptions.StateDirectory, clientOptions.Observer = options.StateDirectory, faults.ObserveEvent

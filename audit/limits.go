@@ -33,6 +33,8 @@ const (
 	// maxSelectedRounds limits the summaries in the range of one audit, which stay in memory.
 	// At a period of 300 s, they span 40 years.
 	maxSelectedRounds = 1 << 22
+	// maxExportAttemptCount limits the heads that an export tries while content expires during its download.
+	maxExportAttemptCount = 10
 	// maxArchiveIndexSize limits the index of an archive.
 	maxArchiveIndexSize = 64 << 20
 )
@@ -44,6 +46,11 @@ const (
 	// saveInterval is the least time between two writes of the progress file. It limits both
 	// the rate of fsyncs and the work that a crash repeats.
 	saveInterval = time.Second
-	// maxOutageDuration is how long Follow retries unavailable data.
+	// maxOutageDuration is how long Follow retries data that is unavailable although a head is.
 	maxOutageDuration = 5 * time.Minute
+	// maxHeadLead is how far a head may be ahead of the local clock before its time is distrusted.
+	maxHeadLead = 5 * time.Second
+	// maxArchivedHeadLead is maxHeadLead for an archive whose writer recorded no lead. Such a head fails
+	// the audit, so the limit allows for a worse local clock.
+	maxArchivedHeadLead = time.Minute
 )

@@ -24,7 +24,8 @@ type Options struct {
 	FirstRound, LastRound uint64
 	// StartTime and EndTime select the rounds that finished at or after StartTime and before
 	// EndTime, by block time. The zero time leaves that end open. An audit fails with
-	// client.ErrUnavailable if its source has not reached the end, or lacks a round of the range.
+	// client.ErrUnavailable if its source or the local clock has not reached the end, or if the
+	// source lacks a round of the range.
 	StartTime, EndTime time.Time
 	// SampleSize, if positive, selects that many rounds of the range at random. Skipped rounds
 	// are never drawn, nor expired ones unless IsLedgerOnly. An explicit range that has expired
@@ -37,7 +38,8 @@ type Options struct {
 	// StateDirectory, if set, must be the client's state directory. The audit records its
 	// progress there and omits the rounds of a range that it has verified before. Without a
 	// selection, it audits everything since the checkpoint that the directory held before
-	// its first audit.
+	// its first audit. A source that is older than that checkpoint is stale, so archives whose
+	// heads differ need a directory each.
 	StateDirectory string
 	// IsArchive restricts the audit to the rounds of the archive that the client reads.
 	IsArchive bool
@@ -56,6 +58,11 @@ type Options struct {
 	OnRound func(RoundReport)
 	// OnProgress receives the counts so far, once per second.
 	OnProgress func(Counts)
+	// OnOutage receives the first error of each outage through which Follow or FollowExport waits.
+	OnOutage func(error)
+
+	// getLocalTime is time.Now, except in tests.
+	getLocalTime func() time.Time
 }
 
 // Validate returns an error that matches ErrInvalidOptions if the options are contradictory.

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -52,28 +51,39 @@ type progressRecord struct {
 	fileHeader
 	// FirstIndex is the number of summaries at the checkpoint before the first audit.
 	FirstIndex uint64 `json:"first_index"`
-	// Ledger holds the summaries whose blocks are verified. Content holds those whose content
-	// is verified too, and Expired those whose content was reported as expired.
+	// Ledger holds the summaries whose blocks are verified. Content holds those whose blobs and recomputed
+	// model are verified too, and Models those whose model files were also read. Releases up to 0.3
+	// did not record Models. Expired holds those whose content was reported as expired.
 	Ledger  indexSet `json:"ledger"`
 	Content indexSet `json:"content"`
+	Models  indexSet `json:"models"`
 	Expired indexSet `json:"expired"`
-	// FirstRetainedRound is the first round whose blobs were retained at the directory's first checkpoint.
+	// FirstRetainedRound is the first round that must not expire unchecked: the open one at the directory's
+	// first checkpoint. The oldest earlier ones may expire while the first audit replays the ledger.
 	FirstRetainedRound uint64 `json:"first_retained_round,omitzero"`
-	// FirstRetainedVoidRound is the further limit for void rounds at that checkpoint.
+	// FirstRetainedVoidRound is a further limit for void rounds, which only releases up to 0.3 set.
 	FirstRetainedVoidRound uint64 `json:"first_retained_void_round,omitzero"`
+	// IsAwaitingView is true until FirstRetainedRound is set.
+	IsAwaitingView bool `json:"awaiting_view,omitzero"`
 	// MissedCount counts the rounds retained there that joined Expired, until an audit fails for them.
 	MissedCount uint64 `json:"missed_count,omitzero"`
 	// SampleSeed is the seed of an unfinished sample, or zero.
 	SampleSeed uint64 `json:"sample_seed,string"`
 }
 
-func decodeProgressRecord(data []byte, networkID protocol.Hash) (progressRecord, error) {
-	var record progressRecord
+// decodeProgressRecord decodes the record of a log with summaryCount summaries.
+func decodeProgressRecord(data []byte, networkID protocol.Hash, summaryCount uint64) (record progressRecord, err error) {
+	if err := durable.ParseChecksummedJSON("the file", data, fileVersion, &record); err != nil {
+		return record, err
+	}
 	if err := decodeFile(data, networkID, &record); err != nil {
 		return record, err
 	}
-	return record, errors.Join(record.Ledger.validate(math.MaxUint64), record.Content.validate(math.MaxUint64),
-		record.Expired.validate(math.MaxUint64))
+	if record.FirstIndex > summaryCount {
+		return record, fmt.Errorf("first_index is %d, but the stored checkpoint has %d summaries", record.FirstIndex, summaryCount)
+	}
+	return record, errors.Join(record.Ledger.validate(summaryCount), record.Content.validate(summaryCount),
+		record.Models.validate(summaryCount), record.Expired.validate(summaryCount))
 }
 
 // progressFile records which rounds are verified, so that a later audit resumes.
@@ -81,19 +91,19 @@ type progressFile struct {
 	// path is empty without a state directory.
 	path         string
 	isLedgerOnly bool
-	record       progressRecord
-	saveTime     time.Time
-	// isAwaitingState is true until the state directory has its first checkpoint.
-	isAwaitingState bool
+	// readsModels is true if the audit checks that the model files are served.
+	readsModels bool
+	record      progressRecord
+	saveTime    time.Time
 	// isContinuous is true if the caller relies on audits to verify each round before it expires.
 	isContinuous bool
 }
 
 func loadProgressFile(options *Options, lightClient *client.Client) (*progressFile, error) {
 	networkID, view := lightClient.GetNetwork().ID, lightClient.GetView()
-	p := &progressFile{isLedgerOnly: options.IsLedgerOnly, record: progressRecord{fileHeader: newFileHeader(networkID)}}
+	p := &progressFile{isLedgerOnly: options.IsLedgerOnly, readsModels: !options.IsLedgerOnly && !options.SkipsModelDownloads, record: progressRecord{fileHeader: newFileHeader(networkID)}}
 	if options.StateDirectory == "" {
-		p.isAwaitingState = true
+		p.record.IsAwaitingView = true
 		return p, nil
 	}
 	p.path, p.isContinuous = filepath.Join(options.StateDirectory, progressFileName), !options.IsArchive
@@ -101,7 +111,7 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 		p.path = filepath.Join(options.StateDirectory, fmt.Sprintf("archive-%.16s-%s", protocol.HashBytes([]byte(options.ArchiveName)).String(), progressFileName))
 	}
 	if view == nil { // Without its checkpoint, an existing record could describe another log.
-		p.isAwaitingState = true
+		p.record.IsAwaitingView = true
 		return p, p.save()
 	}
 	data, err := durable.ReadFile(durable.OS, p.path, client.MaxStateSize)
@@ -112,19 +122,21 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 		return p, p.save()
 	}
 	if err == nil {
-		p.record, err = decodeProgressRecord(data, networkID)
+		p.record, err = decodeProgressRecord(data, networkID, view.GetState().SummaryCount)
 	}
-	if err != nil {
+	if durable.IsDamage(err) {
+		return nil, fmt.Errorf("read %s: %w; delete the file, and audit again from the first round", p.path, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("read %s: %w", p.path, err)
 	}
+	p.setFirstView(view) // The first audit may have been killed after it stored this view.
 	return p, nil
 }
 
-// setFirstState records state if it belongs to the first checkpoint of the state directory.
-func (p *progressFile) setFirstState(state *protocol.State) {
-	if p.isAwaitingState {
-		p.record.FirstRetainedRound, p.record.FirstRetainedVoidRound = state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom
-		p.isAwaitingState = false
+// setFirstView records view if it is the first one of the state directory.
+func (p *progressFile) setFirstView(view *client.View) {
+	if p.record.IsAwaitingView {
+		p.record.FirstRetainedRound, p.record.IsAwaitingView = view.GetRound().Number, false
 	}
 }
 
@@ -138,7 +150,14 @@ func (p *progressFile) takeMissedCount() (missedCount uint64) {
 
 // isVerified reports whether the summary with index is verified at the level of this audit.
 func (p *progressFile) isVerified(index uint64) bool {
-	return p.record.Content.containsIndex(index) || p.isLedgerOnly && p.record.Ledger.containsIndex(index)
+	switch {
+	case p.isLedgerOnly:
+		return p.record.Ledger.containsIndex(index)
+	case p.readsModels:
+		return p.record.Models.containsIndex(index)
+	default:
+		return p.record.Content.containsIndex(index)
+	}
 }
 
 // isCovered reports whether an audit without a selection omits the summary with index.
@@ -170,9 +189,12 @@ func (p *progressFile) recordRound(round *RoundReport) error {
 	switch round.Content {
 	case ContentVerified, ContentNone:
 		record.Content = record.Content.addIndex(round.Index)
+		if p.readsModels || round.Content == ContentNone {
+			record.Models = record.Models.addIndex(round.Index)
+		}
 	case ContentExpired:
 		wasRetained := round.Round >= record.FirstRetainedRound && (round.Outcome != protocol.OutcomeVoid || round.Round >= record.FirstRetainedVoidRound)
-		if wasRetained && !p.isCovered(round.Index) {
+		if wasRetained && !p.isCovered(round.Index) && !record.Content.containsIndex(round.Index) {
 			record.MissedCount++
 		}
 		record.Expired = record.Expired.addIndex(round.Index)
@@ -188,10 +210,10 @@ func (p *progressFile) save() error {
 	if p.path == "" {
 		return nil
 	}
-	data, err := json.Marshal(&p.record)
+	data, err := durable.FormatChecksummedJSON(&p.record)
 	if err != nil {
 		return err
 	}
 	p.saveTime = time.Now()
-	return durable.WriteFile(durable.OS, p.path, append(data, '\n'))
+	return durable.WriteFile(durable.OS, p.path, data)
 }

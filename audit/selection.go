@@ -85,7 +85,7 @@ func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (inde
 	}
 	a.isPartialArchive = !index.isWholeLedger(a.source.view.GetState())
 	if index.IsContinuous {
-		a.source.isContinuous, a.source.archivedIndexes = true, index.Summaries
+		a.source.isContinuous, a.source.archivedIndexes, a.source.writerTime = true, index.Summaries, index.WriterTime
 	}
 	return index.Summaries, a.source.checkArchiveHead(ctx)
 }

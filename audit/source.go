@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -17,6 +18,10 @@ type source struct {
 	client *client.Client
 	// view is the head that the audit covers. The client's own view may advance past it.
 	view *client.View
+	// viewTime is the local time at the arrival of view.
+	viewTime time.Time
+	// writerTime is archiveIndex.WriterTime of the archive that client reads.
+	writerTime protocol.Timestamp
 	// summaries holds the summaries of view.
 	summaries *summaryLog
 	// archive is nil except in an export.
@@ -120,6 +125,9 @@ func (s *source) fetchBlob(ctx context.Context, round uint64, update *protocol.C
 }
 
 func (s *source) fetchModelFile(ctx context.Context, file client.ModelFile) ([]byte, error) {
+	if data := s.archive.readExistingModel(file.Hash); data != nil {
+		return data, nil
+	}
 	data, err := s.client.GetModel(ctx, file)
 	if err != nil {
 		return nil, err

@@ -45,7 +45,7 @@ func FuzzDecodeFiles(f *testing.F) {
 				t.Errorf("accepted index lists %v, expected at most %d ascending indexes", indexes, summaryCount)
 			}
 		}
-		if record, err := decodeProgressRecord(data, header.NetworkID); err == nil && !record.Ledger.addIndex(5).containsIndex(5) {
+		if record, err := decodeProgressRecord(data, header.NetworkID, 1<<62); err == nil && !record.Ledger.addIndex(5).containsIndex(5) {
 			t.Errorf("accepted record %+v lacks index 5 after it was added", record)
 		}
 	})

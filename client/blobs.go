@@ -80,9 +80,10 @@ func (c *Client) readBlob(ctx context.Context, store source, limits *timeouts, p
 }
 
 // convertExpiry replaces err, the result of a read of path, with ErrExpired if isExpired accepts a
-// verified state. isClaimed tells whether a source said so, which is not enough.
+// verified state. isClaimed tells whether a source said so, which is not enough. Invalid data is no sign of
+// expiry, so its error stands unless faulty depots explain it.
 func (c *Client) convertExpiry(ctx context.Context, path string, err error, isClaimed bool, isExpired func(*protocol.State) bool) error {
-	if err == nil || isFatal(err) || ctx.Err() != nil {
+	if err == nil || isFatal(err) || ctx.Err() != nil || errors.Is(err, ErrVerification) && !isOutage(err) {
 		return err
 	}
 	view := c.GetView()

@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -43,6 +44,35 @@ func (v *View) getStatement() *Statement {
 		return newHeadStatement(&v.Head, v.Transitions)
 	}
 	return &Statement{Checkpoint: v.Checkpoint, Transitions: v.Transitions}
+}
+
+// CompareViews makes the sources of c prove that two views, such as those of other clients, belong to one
+// log. Only their checkpoints, heads and transitions matter. The error is a *ConflictError if they
+// conflict, and matches ErrUnavailable if no source has the larger log and its proof.
+func (c *Client) CompareViews(ctx context.Context, first, second *View) error {
+	older, newer := first.getStatement(), second.getStatement()
+	for _, statement := range []*Statement{older, newer} {
+		if _, err := statement.verify(c.network); err != nil {
+			return markInvalid(err)
+		}
+	}
+	if older.Checkpoint.Checkpoint.Size > newer.Checkpoint.Checkpoint.Size {
+		older, newer = newer, older
+	}
+	// A source that lacks the larger log must not hide a conflict that another one can prove.
+	var failures []error
+	for _, prover := range c.sources.listForRead() {
+		proofContext, cancel := notify.WithActiveTimeout(ctx, c.retryDuration+c.getFailoverTimeout())
+		err := c.proveExtension(proofContext, []source{prover}, c.newTimeouts(), older, newer, nil)
+		cancel()
+		if err == nil || isFatal(err) {
+			return err
+		} else if ctx.Err() != nil {
+			return newCancellationError(ctx, "compare checkpoints")
+		}
+		failures = append(failures, &SourceError{URL: prover.target.URL, DepotIndex: prover.depotIndex, Err: err})
+	}
+	return summarizeFailures(fmt.Sprintf("compare the checkpoints of sizes %d and %d", older.Checkpoint.Checkpoint.Size, newer.Checkpoint.Checkpoint.Size), failures)
 }
 
 // fetchHead requests a head from source and verifies it.

@@ -24,7 +24,7 @@ Repeat an interrupted export with the same directory; it keeps the blobs that it
 With --follow, the archive is continuous: each round is appended as it finishes, in a few files.
 It starts at --first-round, at --since or at the oldest retained round, and ends after --last-round
 or with the first round after --until. Repeat the command to continue after a stop or a crash.
-It exits with 4 if a round expired before it was archived.`,
+It waits through outages, and exits with 4 if a round expired before it was archived.`,
 		Example: "  fedledger archive --since 2027-01-01 --until 2027-01-31 --output january\n  fedledger archive --follow --output history",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

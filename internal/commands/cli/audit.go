@@ -24,7 +24,8 @@ The ledger audit checks every block, signature, seed, sample, cutoff and exclusi
 invalid history even if five validators signed it. Unless --ledger-only is given, the audit also
 checks the hash and norms of every blob and recomputes every model bit for bit.
 
-Without a selection it covers all rounds, or with --state those since the stored checkpoint.
+Without a selection it covers the whole ledger and the content that the network still retains, and
+counts the expired rounds. With --state it covers the rounds since the stored checkpoint.
 A depot that fails is reported, and the audit continues with the others.`
 
 const auditExamples = `  fedledger audit --round 1200
@@ -62,6 +63,14 @@ func newAuditCommand() *cobra.Command {
 			runAudit := auditFunction(audit.Run)
 			if isFollowing {
 				runAudit = audit.Follow
+			}
+			if options.IsArchive && options.StateDirectory != "" {
+				state, err := openArchiveState(command, &flags, options.StateDirectory, options.ArchiveName)
+				if err != nil {
+					return err
+				}
+				defer state.root.Close()
+				options.StateDirectory, runAudit = state.copyDirectory, state.addComparison(runAudit)
 			}
 			if suspectsPath != "" {
 				if err := checkAbsent(suspectsPath); err != nil {

@@ -55,6 +55,7 @@ func reportAudit(command *cobra.Command, flags *readerFlags, options audit.Optio
 	output := &auditOutput{NetworkID: lightClient.GetNetwork().ID, Rounds: []audit.RoundReport{}}
 	progress := &progressPrinter{writer: command.ErrOrStderr(), startTime: time.Now()}
 	options.OnPlan, options.OnProgress = progress.printPlan, progress.printProgress
+	options.OnOutage = func(err error) { printLine(command.ErrOrStderr(), "warning: retrying after: %v", err) }
 	var lastSummary protocol.Summary
 	options.OnRound = func(round audit.RoundReport) {
 		lastSummary = round.Summary

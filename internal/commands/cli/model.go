@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -117,6 +119,11 @@ func downloadModel(command *cobra.Command, lightClient *client.Client, round *ui
 	switch training := result.View.GetTrainingModel(); {
 	case round != nil:
 		model, err = lightClient.GetRoundModel(ctx, *round)
+		if errors.Is(err, client.ErrUnavailable) && *round < result.View.GetRound().Number && command.Flags().Changed("store") {
+			if summary, findErr := audit.FindArchivedSummary(ctx, lightClient, *round); findErr == nil {
+				model, err = protocol.RoundModel{Round: *round, Model: summary.Model, Config: summary.Config}, nil
+			}
+		}
 	case isTraining:
 		model = training
 	case model.Round == 0 && training.Round > 0:

@@ -33,6 +33,8 @@ type readerFlags struct {
 	failoverTimeout time.Duration
 	// acceptsSingleHead is client.Options.AcceptSingleHead.
 	acceptsSingleHead bool
+	// network is nil until loadNetwork.
+	network *protocol.Network
 	// faults holds the failed sources of the client from openClient.
 	faults readerFaultLog
 }
@@ -49,12 +51,16 @@ func (f *readerFlags) registerOffline(command *cobra.Command) {
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 }
 
-// loadNetwork reads the genesis file and prints its fingerprint on standard error.
+// loadNetwork reads the genesis file and prints its fingerprint on standard error, once.
 func (f *readerFlags) loadNetwork(command *cobra.Command) (*protocol.Network, error) {
+	if f.network != nil {
+		return f.network, nil
+	}
 	network, err := readNetworkFile(f.genesisPath)
 	if err != nil {
 		return nil, err
 	}
+	f.network = network
 	printLine(command.ErrOrStderr(), "network %s, fingerprint %s", network.Genesis.Name, network.ID)
 	return network, nil
 }

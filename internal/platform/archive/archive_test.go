@@ -83,3 +83,23 @@ func FuzzBuildResponse(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeSegmentIsReadOnce(t *testing.T) {
+	index := &Index{LastHeight: 5}
+	index.Head.Checkpoint.Checkpoint.Size, index.Head.Last.State.SummaryCount = 6, 1
+	files, readCounts := map[string][]byte{
+		formatPagePath(0): encodeFile([]protocol.Summary{{Round: 1, OpenHeight: 1, Height: 5}}),
+		formatSegmentPath(1): encodeFile(&Segment{
+			Headers: []protocol.HeaderProof{{Header: protocol.Header{Height: 1}}, {Header: protocol.Header{Height: 3}}, {Header: protocol.Header{Height: 5}}},
+			Ranges:  [][]byte{make([]byte, maxCachedBytes), {1}},
+		}),
+	}, map[string]int{}
+	r := &reader{index: index, markInvalid: func(err error) error { return err }, fetchFile: func(_ context.Context, path string, _ int) ([]byte, error) {
+		readCounts[path]++
+		return files[path], nil
+	}}
+	for _, path := range []string{"/v1/blocks/2/4", "/v1/blocks/4/6"} {
+		testutil.RequireValue(r.buildResponse(t.Context(), path))
+	}
+	testutil.RequireEqual(t, "read counts", readCounts, map[string]int{formatPagePath(0): 1, formatSegmentPath(1): 1})
+}

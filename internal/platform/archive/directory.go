@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -14,6 +15,9 @@ import (
 
 // directoryMode lets a web server of another user read an archive.
 const directoryMode = 0o755
+
+// PathLock is the file that excludes a second writer of either kind.
+const PathLock = "/lock"
 
 // Directory writes the files of an archive of either kind, each durably and atomically. It is
 // safe for concurrent use.
@@ -29,6 +33,29 @@ type Directory struct {
 // GetFilePath returns the location of the file for urlPath.
 func (d *Directory) GetFilePath(urlPath string) string {
 	return filepath.Join(d.Path, filepath.FromSlash(urlPath))
+}
+
+// Lock creates the directory if needed, and excludes other writers until the result is closed.
+func (d *Directory) Lock() (io.Closer, error) {
+	if err := d.makeDirectory(filepath.Clean(d.Path)); err != nil {
+		return nil, err
+	}
+	lock, err := d.FS.Lock(d.GetFilePath(PathLock))
+	if err != nil {
+		return nil, fmt.Errorf("lock archive %s, which another process may be writing: %w", d.Path, err)
+	}
+	return lock, nil
+}
+
+// RemoveFile durably removes the file for urlPath, if it exists.
+func (d *Directory) RemoveFile(urlPath string) error {
+	path := d.GetFilePath(urlPath)
+	if err := d.FS.Remove(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDirectory(d.FS, filepath.Dir(path))
 }
 
 // WriteFile replaces the file for urlPath.

@@ -9,6 +9,7 @@
 //	/v1/pages/N          []protocol.Summary from index N*PageLength
 //	/v1/tiles/N          the log's hashes from tlog.StoredHashIndex N*tileLength, as []protocol.Hash
 //	/v1/packs/ROUND      the blobs of the round's manifest, concatenated
+//	/v1/clocks/SIZE      the writer's clock, only if the head with SIZE is ahead of it
 //
 // All but packs hold the canonical encoding of the value and then its SHA-256. The genesis,
 // transitions, objects and models are plain files at their paths of the API. Only the index, the last
@@ -67,6 +68,10 @@ func FormatPackPath(round uint64) string { return fmt.Sprintf("/v1/packs/%d", ro
 func formatSegmentPath(openHeight uint64) string { return fmt.Sprintf("/v1/segments/%d", openHeight) }
 
 func formatPagePath(number uint64) string { return fmt.Sprintf("/v1/pages/%d", number) }
+
+func formatClockPath(head *protocol.Head) string {
+	return fmt.Sprintf("/v1/clocks/%d", head.Checkpoint.Checkpoint.Size)
+}
 
 func formatTilePath(number uint64) string { return fmt.Sprintf("/v1/tiles/%d", number) }
 

@@ -2,12 +2,12 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"sort"
 	"strings"
-	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -20,28 +20,16 @@ type reader struct {
 	fetchFile   func(ctx context.Context, path string, maxSize int) ([]byte, error)
 	markInvalid func(error) error
 
-	mutex       sync.Mutex
-	files       map[string]*cachedFile
-	cachedBytes int
-}
-
-// cachedFile is locked during its download, so that concurrent requests share it.
-type cachedFile struct {
-	sync.Mutex
-	value any
+	// Each kind has its own cache, so that a large segment does not evict the files that lead to it.
+	records, segments fileCache
 }
 
 func loadFile[T any](ctx context.Context, r *reader, path string, maxSize int) (value T, err error) {
-	r.mutex.Lock()
-	if r.files == nil || r.cachedBytes > maxCachedBytes {
-		r.files, r.cachedBytes = map[string]*cachedFile{}, 0
+	cache := &r.records
+	if maxSize > maxRecordSize {
+		cache = &r.segments
 	}
-	if r.files[path] == nil {
-		r.files[path] = &cachedFile{}
-	}
-	file := r.files[path]
-	r.mutex.Unlock()
-
+	file := cache.getFile(path)
 	file.Lock()
 	defer file.Unlock()
 	if value, isLoaded := file.value.(T); isLoaded {
@@ -55,9 +43,8 @@ func loadFile[T any](ctx context.Context, r *reader, path string, maxSize int) (
 	if err != nil {
 		return value, r.markInvalid(err)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	file.value, r.cachedBytes = *decoded, r.cachedBytes+len(data)
+	file.value = *decoded
+	cache.recordSize(path, len(data))
 	return *decoded, nil
 }
 
@@ -78,8 +65,12 @@ func (r *reader) buildResponse(ctx context.Context, path string) ([]byte, error)
 	case path == httpapi.PathHead:
 		return protocol.Encode(&index.Head), nil
 	case path == PathRounds:
-		return fmt.Appendf(nil, `{"version":1,"network_id":"%s","summaries":[{"start":%d,"end":%d}],"continuous":true}`,
-			index.NetworkID, index.StartIndex, index.EndIndex), nil
+		writerTime, err := loadFile[protocol.Timestamp](ctx, r, formatClockPath(&index.Head), maxRecordSize)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		return fmt.Appendf(nil, `{"version":1,"network_id":"%s","summaries":[{"start":%d,"end":%d}],"continuous":true,"writer_time_ms":%d}`,
+			index.NetworkID, index.StartIndex, index.EndIndex, writerTime), nil
 	case isMatch("/v1/consistency/%d/%d") && 0 < first && first < second && second == size:
 		return encodeResult(log.proveConsistency(first, second))
 	case isMatch("/v1/summaries/%d/%d") && second-first <= httpapi.MaxSummariesPerRequest:

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -76,7 +77,7 @@ func (t *Transport) fetchFile(ctx context.Context, base url.URL, path string, ma
 	if err != nil {
 		return nil, err
 	}
-	response, err := t.Next.RoundTrip(request)
+	response, err := transport.FollowRedirects(t.Next, request)
 	if err != nil {
 		return nil, err
 	}

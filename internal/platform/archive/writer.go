@@ -1,11 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"path/filepath"
 
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
@@ -13,10 +12,10 @@ import (
 
 // Writer appends rounds to a continuous archive. It is not safe for concurrent use.
 type Writer struct {
-	// Closer releases the lock of the archive.
-	io.Closer
 	directory *Directory
 	index     Index
+	// writerTime is the Addition.WriterTime of index.Head.
+	writerTime protocol.Timestamp
 }
 
 // Blocks is a segment with the hashes that it adds to the log.
@@ -44,24 +43,26 @@ type Addition struct {
 	Blocks []*Blocks
 	// Head is the head of the archive if it reaches Summary.Height, and otherwise a later one.
 	Head *protocol.Head
+	// WriterTime is zero, unless Head is new and its wall time was ahead of this local time at its arrival.
+	WriterTime protocol.Timestamp
 	// Proof is the inclusion proof of Summary.Height in Head.
 	Proof []protocol.Hash
 }
 
-// OpenWriter locks the archive in directory, which must exist. isLedgerOnly applies to a new archive.
+// OpenWriter opens the archive in directory, which the caller has locked. isLedgerOnly applies to a new archive.
 func OpenWriter(directory *Directory, networkID protocol.Hash, isLedgerOnly bool) (*Writer, error) {
-	lock, err := directory.FS.Lock(filepath.Join(directory.Path, "lock"))
-	if err != nil {
-		return nil, fmt.Errorf("lock archive %s, which another process may be writing: %w", directory.Path, err)
-	}
-	w := &Writer{Closer: lock, directory: directory, index: Index{Version: formatVersion, NetworkID: networkID, IsLedgerOnly: isLedgerOnly}}
+	w := &Writer{directory: directory, index: Index{Version: formatVersion, NetworkID: networkID, IsLedgerOnly: isLedgerOnly}}
 	index, err := readFile[Index](directory, PathIndex)
-	if errors.Is(err, fs.ErrNotExist) {
-		return w, nil
-	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("archive %s: %w", directory.Path, err), lock.Close())
+	if err == nil {
+		w.index = *index
+		var writerTime *protocol.Timestamp
+		if writerTime, err = readFile[protocol.Timestamp](directory, formatClockPath(&index.Head)); err == nil {
+			w.writerTime = *writerTime
+		}
 	}
-	w.index = *index
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("archive %s: %w", directory.Path, err)
+	}
 	return w, nil
 }
 
@@ -75,6 +76,12 @@ func readFile[T any](directory *Directory, path string) (*T, error) {
 
 // GetIndex returns the committed index, whose LastRound is zero for an empty archive.
 func (w *Writer) GetIndex() *Index { return &w.index }
+
+// GetHeadTime returns the time up to which the head of the archive holds every finished round.
+func (w *Writer) GetHeadTime() protocol.Timestamp {
+	last := &w.index.Head.Last
+	return cmp.Or(w.writerTime, last.State.ToWallTime(last.Header.Time))
+}
 
 // WritePage writes the page that starts with the first of summaries. The pages must reach a head
 // before it is passed to Commit.
@@ -121,7 +128,21 @@ func (w *Writer) Commit(addition *Addition) error {
 			}
 		}
 	}
-	return w.writeFiles(&index, addition.Blocks, tiles)
+	if index.Head.Checkpoint.Checkpoint == w.index.Head.Checkpoint.Checkpoint {
+		return w.writeFiles(&index, addition.Blocks, tiles)
+	}
+	if addition.WriterTime != 0 {
+		if err := w.directory.WriteFile(formatClockPath(&index.Head), encodeFile(addition.WriterTime)); err != nil {
+			return err
+		}
+	}
+	previousClockPath := formatClockPath(&w.index.Head)
+	if err := w.writeFiles(&index, addition.Blocks, tiles); err != nil {
+		return err
+	}
+	w.writerTime = addition.WriterTime
+	_ = w.directory.RemoveFile(previousClockPath) // No reader of the new index opens it.
+	return nil
 }
 
 func (w *Writer) writeFiles(index *Index, segments []*Blocks, tiles *tileBuffer) error {

@@ -48,8 +48,12 @@ func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock 
 }
 
 // ModifyDataDirectory calls modify, unless a daemon has the directory at path open. It creates
-// no lock file, which a daemon that runs as another user could not open.
+// no lock file, which a daemon that runs as another user could not open. For the same reason, the
+// files that root creates there get the owner of the directory.
 func ModifyDataDirectory(fs FS, path string, modify func() error) error {
+	if fs == OS && os.Geteuid() == 0 {
+		modify = addOwnerInheritance(path, modify)
+	}
 	if _, err := fs.Stat(filepath.Join(path, lockFileName)); errors.Is(err, os.ErrNotExist) {
 		return modify()
 	}

@@ -35,7 +35,8 @@ type FS interface {
 	Open(path string) (File, error)
 	OpenDir(path string) (File, error)
 	// CreateReplacement creates an empty file at targetPath+TemporarySuffix. targetPath is the
-	// regular file that path names after following symbolic links, and need not exist.
+	// regular file that path names after following symbolic links, and need not exist. On OS, another
+	// replacement of targetPath waits until file is closed.
 	CreateReplacement(path string) (file File, targetPath string, err error)
 	Stat(path string) (os.FileInfo, error)
 	Chmod(path string, mode os.FileMode) error
@@ -92,11 +93,13 @@ func WriteAtomicAt(fs FS, path string, writeContent func(io.WriterAt) error) err
 	if err = writeContent(file); err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	if err == nil {
 		err = fs.Rename(targetPath+TemporarySuffix, targetPath)
 	}
 	if err != nil {
 		_ = fs.Remove(targetPath + TemporarySuffix) // The next write of path replaces a file that remains.
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(fs, filepath.Dir(targetPath))

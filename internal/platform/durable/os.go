@@ -7,11 +7,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// OS is the filesystem of the operating system. A replaced file keeps its permissions.
+// OS is the filesystem of the operating system. A replaced file keeps its permissions, and its owner
+// if the process may set that.
 var OS FS = systemFS{}
 
 type systemFS struct{}
@@ -33,12 +36,59 @@ func (systemFS) CreateReplacement(path string) (File, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	_ = os.Remove(targetPath + TemporarySuffix) // O_EXCL reports a file that remains.
-	file, err := os.OpenFile(targetPath+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err := createLockedFile(targetPath + TemporarySuffix)
 	if err == nil && statErr == nil {
-		_ = file.Chmod(existing.Mode().Perm()) // A filesystem such as FAT has no permissions to keep.
+		// A filesystem such as FAT has no owner and permissions to keep, and only root may give a file away.
+		if status, isUnix := existing.Sys().(*syscall.Stat_t); isUnix && file.Chown(int(status.Uid), int(status.Gid)) != nil {
+			_ = file.Chown(-1, int(status.Gid))
+		}
+		_ = file.Chmod(existing.Mode().Perm())
 	}
 	return file, targetPath, err
+}
+
+// createLockedFile creates the file at path, and locks it until it is closed. It waits for the writer of an
+// existing file, and removes one that a killed writer left. Only the holder of the lock may rename or remove path.
+func createLockedFile(path string) (*os.File, error) {
+	for {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		switch {
+		case errors.Is(err, os.ErrExist):
+			if err := removeUnlockedFile(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return nil, err
+			}
+		case err != nil || waitForLock(file):
+			return file, err
+		default: // Another writer took the file for a leftover.
+			_ = file.Close()
+		}
+	}
+}
+
+func removeUnlockedFile(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if errors.Is(err, os.ErrNotExist) || IsResourceError(err) {
+		return err
+	} else if err == nil {
+		defer file.Close()
+		if !waitForLock(file) {
+			return nil
+		}
+	}
+	return os.Remove(path)
+}
+
+// waitForLock locks file if its filesystem has locks, and reports whether it then still has its name.
+func waitForLock(file *os.File) bool {
+	for errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX), unix.EINTR) {
+		continue
+	}
+	opened, err := file.Stat()
+	named, nameErr := os.Lstat(file.Name())
+	if err != nil || nameErr != nil {
+		return !errors.Is(nameErr, os.ErrNotExist)
+	}
+	return os.SameFile(opened, named)
 }
 
 func (systemFS) Lock(path string) (io.Closer, error) {
@@ -72,4 +122,25 @@ func ResolveLinks(path string) (string, error) {
 		}
 	}
 	return "", unix.ELOOP
+}
+
+// addOwnerInheritance makes modify give the entries that it creates in directory the owner of directory.
+func addOwnerInheritance(directory string, modify func() error) func() error {
+	return func() error {
+		previous, _ := os.ReadDir(directory) // modify creates a missing directory.
+		if err := modify(); err != nil {
+			return err
+		}
+		var status unix.Stat_t
+		entries, err := os.ReadDir(directory)
+		if err != nil || unix.Stat(directory, &status) != nil || status.Uid == 0 {
+			return nil //nolint:nilerr // The directory is missing or belongs to root.
+		}
+		for _, entry := range entries {
+			if !slices.ContainsFunc(previous, func(other os.DirEntry) bool { return other.Name() == entry.Name() }) {
+				err = errors.Join(err, os.Lchown(filepath.Join(directory, entry.Name()), int(status.Uid), int(status.Gid)))
+			}
+		}
+		return err
+	}
 }

@@ -233,7 +233,7 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 	}
 	sendRequest := http.RoundTripper.RoundTrip
 	if target.FollowsRedirects && httpRequest.Method == http.MethodGet {
-		sendRequest = followRedirects
+		sendRequest = FollowRedirects
 	}
 	response, err := sendRequest(c.getRoundTripper(target.Key), httpRequest)
 	if err != nil {

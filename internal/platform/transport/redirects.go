@@ -6,8 +6,8 @@ import (
 	"net/http"
 )
 
-// followRedirects sends request to a mirror, which may name another http or https URL.
-func followRedirects(roundTripper http.RoundTripper, request *http.Request) (*http.Response, error) {
+// FollowRedirects sends request to a mirror, which may name another http or https URL.
+func FollowRedirects(roundTripper http.RoundTripper, request *http.Request) (*http.Response, error) {
 	response, err := (&http.Client{Transport: roundTripper, CheckRedirect: checkRedirect}).Do(request)
 	return response, errors.Unwrap(err) // The *url.Error repeats the method and the URL.
 }

@@ -1,0 +1,138 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/archive"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// clockJumpHistory has rounds 1 and 2 at the true time. Then the validators' clocks jump ahead by clockLead,
+// and they finish round 3, a skipped range and one more round.
+type clockJumpHistory struct {
+	*testhistory.History
+	// trueTime is in Unix milliseconds.
+	trueTime atomic.Int64
+}
+
+const clockLead protocol.Milliseconds = 3_600_000
+
+func newClockJumpHistory() *clockJumpHistory {
+	h := &clockJumpHistory{History: newHistory(2)}
+	h.AppendRound(testhistory.Round{PublicationDelay: clockLead})
+	h.AppendRounds(1)
+	h.trueTime.Store(int64(h.getLastSummary().Time.Add(-clockLead)))
+	return h
+}
+
+func (h *clockJumpHistory) getLastSummary() *protocol.Summary {
+	return &h.Summaries[len(h.Summaries)-1]
+}
+
+func (h *clockJumpHistory) getTrueTime() time.Time { return time.UnixMilli(h.trueTime.Load()) }
+
+// appendCorrectedRounds commits the time offset, unless the ledger has it, and count rounds.
+func (h *clockJumpHistory) appendCorrectedRounds(count int) {
+	for range count {
+		var round testhistory.Round
+		if h.getLastSummary().TimeOffset == 0 {
+			round.Proposals = []protocol.Action{{SetTimeOffset: &protocol.SetTimeOffset{Offset: clockLead}}}
+		}
+		summary := h.AppendRound(round)
+		h.trueTime.Store(int64(summary.GetWallTime()))
+	}
+}
+
+// appendUntilRound runs a writer until it returns, or else interrupts it after lastRound.
+func (h *clockJumpHistory) appendUntilRound(t *testing.T, directory *archive.Directory, options Options, lastRound uint64) error {
+	ctx, cancel := notify.WithActiveTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	lightClient := openClient(t, h.History, client.Options{Mirrors: []string{h.StartServer(t, nil)}})
+	defer lightClient.Close()
+	options.getLocalTime, options.OnRound = h.getTrueTime, func(round RoundReport) {
+		if round.Round == lastRound {
+			cancel()
+		}
+	}
+	_, err := followExport(ctx, lightClient, directory, options)
+	return err
+}
+
+func TestFutureBlockTimeDoesNotEndAContinuousArchive(t *testing.T) {
+	history, directory := newClockJumpHistory(), newArchiveDirectory(t)
+	options := Options{StartTime: testchain.StartTime.ToTime(), EndTime: history.getTrueTime().Add(25 * time.Second)}
+	if err := history.appendUntilRound(t, directory, options, history.getLastSummary().Round); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error is %v, expected the writer to run until its interruption", err)
+	}
+	// The check fails while the writer is behind, also once the true time has passed the wrong one.
+	history.appendCorrectedRounds(4)
+	check := options
+	check.IsArchive = true
+	for _, getLocalTime := range []func() time.Time{history.getTrueTime, nil} {
+		check.getLocalTime = getLocalTime
+		runAudit(t, history.History, check, directory.Path).requireClass(t, client.ErrUnavailable)
+	}
+	testutil.RequireNoError(t, history.appendUntilRound(t, directory, options, 0))
+	expected := runAudit(t, history.History, options, history.StartServer(t, nil)).listRoundNumbers()
+	testutil.RequireEqual(t, "round count", len(expected), 7)
+	runAudit(t, history.History, check, directory.Path).requireRounds(t, expected...)
+}
+
+// Release 0.3 recorded no time of the writer, like one whose own clock is ahead.
+func TestArchivedHeadInTheFutureEndsNoRange(t *testing.T) {
+	history, directory := newClockJumpHistory(), newArchiveDirectory(t)
+	testutil.RequireNoError(t, appendToArchive(t, history.History, directory, Options{LastRound: 3}).err)
+	history.appendCorrectedRounds(3)
+	check := Options{IsArchive: true, EndTime: history.getTrueTime(), getLocalTime: history.getTrueTime}
+	runAudit(t, history.History, check, directory.Path).requireClass(t, client.ErrUnavailable)
+}
+
+func TestNextRoundWithAWrongTimeEndsNoRange(t *testing.T) {
+	history, directory := newClockJumpHistory(), newArchiveDirectory(t)
+	history.appendCorrectedRounds(3)
+	testutil.RequireNoError(t, appendToArchive(t, history.History, directory, Options{LastRound: 2}).err)
+	for _, path := range []string{directory.Path, createArchive(t, history.History, Options{LastRound: 2})} {
+		runAudit(t, history.History, Options{IsArchive: true, EndTime: history.getTrueTime()}, path).requireClass(t, client.ErrUnavailable)
+		runAudit(t, history.History, Options{IsArchive: true, EndTime: history.Summaries[1].Time.Add(1).ToTime()}, path).requireRounds(t, 1, 2)
+	}
+}
+
+func TestFutureBlockTimeEndsNoRangeAtTheDepots(t *testing.T) {
+	history := newClockJumpHistory()
+	url, options := history.StartServer(t, nil), Options{EndTime: history.getTrueTime(), getLocalTime: history.getTrueTime}
+	runAudit(t, history.History, options, url).requireRounds(t, 1, 2)
+	options.EndTime = options.EndTime.Add(time.Minute)
+	runAudit(t, history.History, options, url).requireClass(t, client.ErrUnavailable)
+}
+
+func TestArchiveThatEndsDuringWrongClocksPassesItsCheck(t *testing.T) {
+	history, directory := newClockJumpHistory(), newArchiveDirectory(t)
+	options := Options{EndTime: history.getTrueTime().Add(5 * time.Second)}
+	testutil.RequireEqual(t, "interruption", errors.Is(history.appendUntilRound(t, directory, options, history.getLastSummary().Round), context.Canceled), true)
+	history.AppendRounds(1)
+	history.trueTime.Add(10_000)
+	testutil.RequireNoError(t, history.appendUntilRound(t, directory, options, 0))
+	options.IsArchive, options.getLocalTime = true, history.getTrueTime
+	runAudit(t, history.History, options, directory.Path).requireRounds(t, 1, 2)
+}
+
+func TestWriterThatWrongClocksStartedEarlyContinues(t *testing.T) {
+	for _, correctedCount := range []int{2, 5} { // The restart precedes or follows the start time.
+		history, directory := newClockJumpHistory(), newArchiveDirectory(t)
+		options := Options{StartTime: history.getTrueTime().Add(35 * time.Second), LastRound: history.getLastSummary().Round}
+		testutil.RequireNoError(t, history.appendUntilRound(t, directory, options, 0))
+		history.appendCorrectedRounds(correctedCount)
+		options.LastRound = history.getLastSummary().Round
+		testutil.RequireNoError(t, history.appendUntilRound(t, directory, options, 0))
+		testutil.RequireEqual(t, "archived rounds", len(runAudit(t, history.History, Options{IsArchive: true}, directory.Path).rounds), 3+correctedCount)
+	}
+}

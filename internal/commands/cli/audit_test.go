@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+func TestCopiesWithDifferentHeadsShareAStateDirectory(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f := newReaderFixture(t)
+		for _, site := range []string{"first", "second"} {
+			f.runReader(t, exitSuccess, "", "archive", "--follow", "--first-round", "3", "--last-round", "4", "--output", site)
+			f.AppendRounds(1)
+		}
+		for _, expectedText := range []string{"auditing 2 rounds", "an earlier audit verified 2 rounds"} {
+			for _, site := range []string{"first", "second"} {
+				f.runReader(t, exitSuccess, expectedText, "audit", "--archive", site, "--state", "state")
+			}
+		}
+
+		// A copy still may neither shrink nor conflict with another one.
+		testutil.RequireNoError(t, os.RemoveAll("second"))
+		testutil.RequireNoError(t, os.CopyFS("second", os.DirFS("first")))
+		f.runReader(t, exitUnavailable, "stale head", "audit", "--archive", "second", "--state", "state")
+		fork := newReaderFixture(t)
+		fork.AppendRound(testhistory.Round{UpdateCount: 7})
+		fork.runReader(t, exitSuccess, "", "archive", "--follow", "--first-round", "3", "--last-round", "5", "--output", "fork")
+		fork.runReader(t, exitFailure, "evidence saved to", "audit", "--archive", "fork", "--state", "state")
+	})
+}
+
+func TestArchiveIsComparedWithTheCheckpointOfTheNetwork(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f, fork := newReaderFixture(t), newReaderFixture(t)
+		f.AppendRounds(1)
+		f.runReader(t, exitSuccess, "", "sync", "--state", "state")
+		fork.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "4", "--output", "older")
+		f.AppendRounds(1)
+		f.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "6", "--output", "newer")
+		fork.AppendNext()
+		fork.AppendRounds(2)
+		fork.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "6", "--output", "fork")
+		f.runReader(t, exitSuccess, "audit passed", "audit", "--archive", "newer", "--state", "state")
+		f.runReader(t, exitUnavailable, "through the depots", "audit", "--archive", "older", "--state", "state")
+		f.runReader(t, exitFailure, "evidence saved to", "audit", "--archive", "fork", "--state", "state")
+	})
+}
+
+func TestDepotsProveThatAnOlderArchiveBelongsToTheCheckpoint(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		setDialContext(t, network.DialContext)
+		testutil.RequireNoError(t, replaceFile("genesis.json", testutil.RequireValue(network.Network.FormatFile())))
+		network.FinishRounds(1)
+		requireOutput(t, exitSuccess, "", "archive --ledger-only --output archive")
+		network.FinishRounds(1)
+		requireOutput(t, exitSuccess, "", "sync --state state")
+		requireOutput(t, exitSuccess, "", "audit --ledger-only --archive archive --state state")
+	})
+}
+
+func TestFollowingWaitsThroughEveryOutage(t *testing.T) {
+	// The outage begins before the command, or at its first request for a blob.
+	for _, prefix := range []string{"/", "/v1/blobs/"} {
+		for _, command := range []string{"audit", "archive --output archive"} {
+			runInVirtualTime(t, func(t *testing.T) {
+				t.Chdir(t.TempDir())
+				f := newReaderFixture(t)
+				var endTime atomic.Pointer[time.Time]
+				handler := f.NewHandler(nil)
+				url := memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if strings.HasPrefix(request.URL.Path, prefix) {
+						endTime.CompareAndSwap(nil, new(time.Now().Add(8*time.Minute)))
+					}
+					if end := endTime.Load(); end != nil && time.Now().Before(*end) {
+						http.NotFound(writer, request)
+					} else {
+						handler.ServeHTTP(writer, request)
+					}
+				}))
+				f.runReader(t, exitSuccess, "warning: retrying after", append(strings.Fields(command), "--follow", "--first-round", "4", "--last-round", "4", "--store", url)...)
+			})
+		}
+	}
+}
+
+func TestFollowingEndsIfReachableSourcesLackARound(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newReaderFixture(t)
+		f.runReader(t, exitUnavailable, "no round was verified for 5m", "audit", "--follow", "--first-round", "4", "--store", f.startMirror(t, testhistory.OmitPaths("/v1/blobs/")))
+	})
+}
+
+func TestModelGetReadsSkippedRoundsOfAnExport(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		history := testhistory.New(testchain.Options{})
+		history.AppendRound(testhistory.Round{PublicationDelay: 15_000}) // Skips rounds 2 and 3.
+		history.AppendRounds(1)
+		f := serveHistory(t, history)
+		f.runReader(t, exitSuccess, "", "archive", "--output", "export")
+		for _, round := range []string{"2", "3"} {
+			f.runReader(t, exitSuccess, history.Summaries[0].Model.Model.String(), "model", "get", "--round", round, "--store", "export", "--output", "model")
+		}
+	})
+}
+
+func TestModelGetReportsADamagedArchiveAfterTheRetention(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f := newReaderFixture(t)
+		for _, lastRound := range []string{"4", "7", "10"} {
+			f.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", lastRound, "--output", "archive")
+			f.AppendRounds(3)
+		}
+		path := filepath.Join("archive", httpapi.FormatModelPath(f.Summaries[2].Model.Model))
+		testutil.RequireNoError(t, os.WriteFile(path, testhistory.FlipByte("", 90)("", testutil.RequireValue(os.ReadFile(path))), 0o600))
+		f.runReader(t, exitFailure, "has hash", "model", "get", "--round", "3", "--store", "archive", "--output", "model")
+	})
+}

@@ -1,0 +1,12 @@
+# V5: with a retention, exports and audits failed on a healthy network
+
+**Found** by a model tester of audits and archives. Once the replay of the ledger took longer than a round period, every export and `audit --follow` without a selection exited with 4, and `fedledger-audit` with 3.
+
+**Cause.** The oldest retained round expired during the replay of the earlier blocks. An export must hold all that its head retains. A following or periodic audit counted that round as missed. The Python auditor judged expiry only by its first head.
+
+**Fix.** - An export of the whole ledger downloads the content first, in the order of its expiry. If a round expires even so, it takes a newer head and keeps what it has.
+- Only rounds that finish after the first checkpoint count as missed. Earlier ones are reported as expired, as by an audit without `--state`.
+
+**Test.** `TestWholeLedgerExportOutlastsExpiry` and `TestRoundThatExpiresDuringTheFirstReplayIsNotMissed`.
+
+**Cost.** Such an export reads its content again from disk, and each manifest twice from the network.

@@ -1,0 +1,11 @@
+# V7: the daily check of two sites failed for an intact copy
+
+**Found** by a model tester of audits and archives. With the one `--state` of the manual, the copy with the older head exited with 3 ("stale head") forever.
+
+**Cause.** Progress was kept per location, but the checkpoint was shared, and the head of a finished archive never advances.
+
+**Fix.** Each location has a subdirectory with its checkpoint and progress. Its log is still compared with the other checkpoints of the directory. Against another copy, only a proven conflict fails, because neither need have the hashes of a proof. Against a checkpoint of the network a proof is required, and the depots supply it if the archive cannot.
+
+**Test.** `TestCopiesWithDifferentHeadsShareAStateDirectory`, `TestArchiveIsComparedWithTheCheckpointOfTheNetwork` and `TestDepotsProveThatAnOlderArchiveBelongsToTheCheckpoint`.
+
+**Cost.** The first audit of a location after the upgrade repeats its rounds. A checkpoint in a directory where 0.3.0 audited an archive counts as that of another copy.
