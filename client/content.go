@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,12 +25,21 @@ type ModelFile struct {
 	Variant protocol.CopyVariant
 	// Base, unless nil, is another copy, from which stores send a patch if they can.
 	Base PatchBase
+	// Partial, unless nil, lets GetModel continue an interrupted call. DownloadModel ignores it.
+	Partial *PartialDownload
 }
 
 // GetModel returns the verified content of file.
 func (c *Client) GetModel(ctx context.Context, file ModelFile) ([]byte, error) {
-	var content memoryFile
-	size, err := c.DownloadModel(ctx, file, &content)
+	partial := cmp.Or(file.Partial, &PartialDownload{})
+	if !partial.HasContentOf(file.Hash) {
+		*partial = PartialDownload{}
+	}
+	size, err := c.downloadModel(ctx, file, &partial.content, partial)
+	content := partial.content
+	if partial.transfer == nil {
+		partial.content = nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -40,6 +50,10 @@ func (c *Client) GetModel(ctx context.Context, file ModelFile) ([]byte, error) {
 // first size bytes verified; a corrupt source may have left more, which the caller truncates.
 // If destination is nil, the content is verified and discarded.
 func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination io.WriterAt) (size int64, err error) {
+	return c.downloadModel(ctx, file, destination, &PartialDownload{})
+}
+
+func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination io.WriterAt, partial *PartialDownload) (size int64, err error) {
 	config, err := c.GetConfig(ctx, file.Config)
 	if err != nil {
 		return 0, err
@@ -70,16 +84,19 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		}
 	}
 	if c.downloadInStripes(ctx, transfer, modelSize, optimizerSize) {
+		partial.recordTransfer(transfer, nil)
 		c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})
 		return transfer.size, nil
 	}
+	partial.resumeTransfer(transfer)
 	err = transfer.run(ctx, c.listSourcesForRound(file.Round), func(state *protocol.State) bool {
 		return file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
 	})
+	partial.recordTransfer(transfer, err)
 	// A static mirror has no patches, and a base may have been built for another schema.
 	if file.Base != nil && errors.Is(err, ErrVerification) && !isFatal(err) {
 		file.Base = nil
-		return c.DownloadModel(ctx, file, destination)
+		return c.downloadModel(ctx, file, destination, partial)
 	} else if err != nil {
 		return 0, err
 	}

@@ -59,7 +59,9 @@ type download struct {
 func (d *download) run(ctx context.Context, sources []source, isExpired func(*protocol.State) bool) error {
 	c, config := d.client, d.client.getDelayedRaceConfig()
 	config.LimitTargetDuration(d.maxSize)
-	d.hasher = sha256.New()
+	if d.hasher == nil {
+		d.hasher = sha256.New()
+	}
 	if d.hasPriority {
 		config = c.getRaceConfig(c.downlinkRate.Load())
 		config.IsResumableDownload = true

@@ -41,9 +41,11 @@ func (d *Daemon) runBackgroundTasks(stepContext context.Context, round uint64) {
 	})
 }
 
-// downloadInBackground calls download with the context that the next sampled round cancels.
-func (d *Daemon) downloadInBackground(download func(context.Context) ([]byte, error)) ([]byte, error) {
-	data, err := download(d.background.downloadContext)
+// downloadInBackground calls download with the context that the next sampled round cancels. The next
+// call for file continues where that stopped.
+func (d *Daemon) downloadInBackground(file client.ModelFile, download func(context.Context, client.ModelFile) ([]byte, error)) ([]byte, error) {
+	file.Partial = &d.partialDownload
+	data, err := download(d.background.downloadContext, file)
 	if err != nil && errors.Is(context.Cause(d.background.downloadContext), client.ErrPreempted) {
 		d.background.isDownloadPreempted = true
 		d.logger.Info("model download postponed for a sampled round")

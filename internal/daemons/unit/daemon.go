@@ -122,6 +122,10 @@ type Daemon struct {
 	reporter      reporter
 	installRetry  installRetry
 	background    background
+	// partialDownload is the download that a sampled round preempted last.
+	partialDownload client.PartialDownload
+	// unsavedFiles holds, by hash, the verified downloads that are still needed and are not on the disk.
+	unsavedFiles map[protocol.Hash][]byte
 	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last.
 	checkedGovernance protocol.Hash
 }
@@ -142,7 +146,7 @@ func New(config Config) (*Daemon, error) {
 		return nil, err
 	}
 	d := &Daemon{config: config, files: files, lock: lock, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
-	d.metrics = newMetrics(config.Registerer)
+	d.metrics, d.unsavedFiles = newMetrics(config.Registerer), map[protocol.Hash][]byte{}
 	if err := d.loadState(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}

@@ -56,6 +56,8 @@ type testUnit struct {
 	trainer countingTrainer
 	config  Config
 	stop    func()
+	// isFull, unless nil, selects the files that the daemon cannot write.
+	isFull func(path string) bool
 
 	mutex sync.Mutex
 	log   bytes.Buffer
@@ -91,6 +93,9 @@ func (u *testUnit) getLog() string {
 
 func (u *testUnit) startDaemon() {
 	u.config.FS = u.fs
+	if u.isFull != nil {
+		u.config.FS = fullFS{u.fs, u.isFull}
+	}
 	daemon, err := New(u.config)
 	testutil.RequireNoError(u, err)
 	ctx, cancel := context.WithCancel(u.Context())

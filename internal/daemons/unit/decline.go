@@ -11,33 +11,134 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
-// compareRelease applies release.CompareLocally to the released model, in content. If the losses
-// cannot be measured, the verdict on the ledger stands, unless the trainer fails only on that model.
+var (
+	// errNotCompared reports a local comparison that could not run, and is repeated.
+	errNotCompared = errors.New("the release could not be compared with the installed model")
+	// errNoEvaluation reports a unit that has no trainer or data for any comparison.
+	errNoEvaluation = errors.New("the unit cannot evaluate models")
+)
+
+// comparisonState is what the local comparison must remember across restarts.
+type comparisonState struct {
+	// CanEvaluate tells that the trainer has declared that task, and HasEvaluated that it had held-out data.
+	CanEvaluate  bool `json:"can_evaluate,omitzero"`
+	HasEvaluated bool `json:"has_evaluated,omitzero"`
+	// PostponedRounds is the wait since the last comparison or installation. InstalledFailureCount
+	// counts the attempts in it in which the trainer failed only on the installed model.
+	PostponedRounds       uint64 `json:"postponed_rounds,omitzero"`
+	InstalledFailureCount int    `json:"installed_failure_count,omitzero"`
+}
+
+func (c *comparisonState) endPostponement() { c.PostponedRounds, c.InstalledFailureCount = 0, 0 }
+
+// taskDeclarer is a trainer whose tasks are unknown until its first result.
+type taskDeclarer interface{ HasDeclaredTasks() bool }
+
+func (d *Daemon) hasDeclaredTasks() bool {
+	declarer, isDeclarer := d.config.Trainer.(taskDeclarer)
+	return !isDeclarer || declarer.HasDeclaredTasks()
+}
+
+// recordDeclaredTasks keeps the declaration of the trainer for the time after a restart.
+func (d *Daemon) recordDeclaredTasks() {
+	if d.hasDeclaredTasks() {
+		_, canEvaluate := d.scorer.GetEvaluator()
+		d.state.Comparison.CanEvaluate = canEvaluate
+	}
+}
+
+// compareRelease applies release.CompareLocally to the released model, in content. It fails with
+// errCannotRun if the trainer fails only on that model, and with errNotCompared until the losses can be
+// measured. The verdict on the ledger stands for a unit that cannot evaluate, and after maxPostponedRounds.
 func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content []byte) (lossRatio float64, isAccepted bool, err error) {
-	// After a restart, LossRatio shows that a trainer command has declared the task before.
-	lossRatio = d.state.Model.LossRatio
-	if evaluator, canEvaluate := d.scorer.GetEvaluator(); evaluator == nil || !canEvaluate && lossRatio == 0 {
-		return 0, true, nil
+	comparison, lossRatio := &d.state.Comparison, d.state.Model.LossRatio
+	installedLoss, releasedLoss, err := d.measureLosses(ctx, view, content)
+	switch {
+	case err == nil:
+		comparison.HasEvaluated = true
+		comparison.endPostponement()
+		lossRatio, isAccepted = release.CompareLocally(lossRatio, installedLoss, releasedLoss)
+		return lossRatio, isAccepted, nil
+	case ctx.Err() != nil || errors.Is(err, errCannotRun):
+		return 0, false, err
+	case errors.Is(err, errNoEvaluation) || errors.Is(err, trainer.ErrNoData) && !d.expectsHeldOutData():
+		d.logger.Info("release not compared with the installed model", "cause", err)
+	case comparison.PostponedRounds < maxPostponedRounds && comparison.InstalledFailureCount < maxInstalledFailureCount:
+		return 0, false, fmt.Errorf("%w: %w", errNotCompared, err)
+	default:
+		comparison.HasEvaluated = false
+		d.logger.Warn("release not compared with the installed model, after repeated attempts", "cause", err)
 	}
-	var releasedLoss, installedLoss float64
+	return lossRatio, true, nil
+}
+
+// expectsHeldOutData reports whether a lack of data is a fault, and not that of a new stop.
+func (d *Daemon) expectsHeldOutData() bool {
+	if d.state.Comparison.HasEvaluated {
+		return true
+	} else if rounds, _ := d.files.listReceiptRounds(); d.config.Source == nil || len(rounds) == 0 {
+		return false
+	}
+	_, err := d.config.Source.LoadExactSeries(d.buildForecastRequest().Clock)
+	return err != nil
+}
+
+// measureLosses evaluates the installed model and the released one, in content.
+func (d *Daemon) measureLosses(ctx context.Context, view *client.View, content []byte) (installedLoss, releasedLoss float64, err error) {
+	if err := d.checkEvaluator(ctx, view, content); err != nil {
+		return 0, 0, err
+	}
 	installed, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
-	if err == nil {
-		installedLoss, err = d.evaluateFile(ctx, view, installed, d.state.Model.Config)
+	if err != nil {
+		return 0, 0, err
 	}
-	if err == nil {
-		releasedLoss, err = d.evaluateFile(ctx, view, content, view.GetReleasedModel().Config)
-		if err != nil && !errors.Is(err, trainer.ErrNoData) {
-			return 0, false, fmt.Errorf("%w: %w", errCannotRun, err)
+	installedConfig, releasedConfig := d.state.Model.Config, view.GetReleasedModel().Config
+	installedLoss, installedErr := d.evaluateFile(ctx, view, installed, installedConfig)
+	if errors.Is(installedErr, trainer.ErrNoData) {
+		return 0, 0, installedErr
+	}
+	releasedLoss, err = d.evaluateFile(ctx, view, content, releasedConfig)
+	switch {
+	case err != nil && installedErr == nil && !errors.Is(err, trainer.ErrNoData):
+		return 0, 0, fmt.Errorf("%w: %w", errCannotRun, err)
+	case err != nil || installedErr == nil:
+		return installedLoss, releasedLoss, err
+	}
+	// The trainer works, so a second failure is probably caused by the installed model.
+	if installedLoss, err = d.evaluateFile(ctx, view, installed, installedConfig); err != nil && ctx.Err() == nil && !errors.Is(err, trainer.ErrNoData) {
+		if d.state.Comparison.InstalledFailureCount++; d.hasOtherArchitecture(ctx, releasedConfig) {
+			return 0, 0, fmt.Errorf("%w of the replaced architecture: %w", errNoEvaluation, err)
 		}
 	}
-	if err != nil {
-		d.logger.Info("release not compared with the installed model", "cause", err)
-		return lossRatio, true, nil
+	return installedLoss, releasedLoss, err
+}
+
+// checkEvaluator fails with errNoEvaluation if the trainer lacks that task. A trainer command whose
+// tasks are unknown first trains on content, the released model, and its result is discarded.
+func (d *Daemon) checkEvaluator(ctx context.Context, view *client.View, content []byte) error {
+	evaluator, canEvaluate := d.scorer.GetEvaluator()
+	// A state file of release 0.3.0 shows an earlier declaration only by LossRatio.
+	_, isDeclarer := d.config.Trainer.(taskDeclarer)
+	isDeclarationCurrent := isDeclarer && d.hasDeclaredTasks()
+	if canEvaluate || evaluator != nil && !isDeclarationCurrent && (d.state.Comparison.CanEvaluate || d.state.Model.LossRatio > 0) {
+		return nil
+	} else if evaluator == nil || d.hasDeclaredTasks() {
+		return errNoEvaluation
 	}
-	lossRatio, isAccepted = release.CompareLocally(lossRatio, installedLoss, releasedLoss)
-	return lossRatio, isAccepted, nil
+	config, trainerConfig, configErr := d.loadTrainerConfig(ctx, view, view.GetReleasedModel().Config)
+	model, parseErr := tensor.Parse(content)
+	if err := errors.Join(configErr, parseErr); err != nil {
+		return err
+	}
+	request := training.NewRequest(view, config, model, forecastTimeout)
+	request.Config, request.GracePeriod = trainerConfig, config.Parameters.RoundPeriod.ToDuration()
+	if _, err := d.config.Trainer.Train(ctx, request); !d.hasDeclaredTasks() {
+		return fmt.Errorf("trainer command has not declared its tasks: %w", err)
+	}
+	return d.checkEvaluator(ctx, view, content)
 }
 
 // evaluateFile uses the readings that a forecast does. A model can tell exact ones from noisy ones,

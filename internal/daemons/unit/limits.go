@@ -15,6 +15,12 @@ const (
 	refreshJitterDivisor = 4
 	// maxInstallRetryRounds limits the wait before a model that the trainer failed on is tried again.
 	maxInstallRetryRounds = 64
+	// A local comparison that could not run is repeated at least every maxComparisonRetryRounds. The
+	// release is installed without it after maxPostponedRounds, a day at full size, or after
+	// maxInstalledFailureCount attempts in which the trainer failed only on the installed model.
+	maxComparisonRetryRounds = 8
+	maxPostponedRounds       = 288
+	maxInstalledFailureCount = 3
 	// maxSavedReceipts limits the receipts directory: about a month of sampled rounds, in 4 MB.
 	maxSavedReceipts = 1000
 	// protocolOverheadBytes is reserved from the monthly limit for the proofs and handshakes of

@@ -39,10 +39,15 @@ func (d *Daemon) isModelExact() bool { return d.config.IsModelExact || d.config.
 
 // refreshModel installs the selected model if the installed one is due, damaged or another pin.
 func (d *Daemon) refreshModel(ctx context.Context) error {
-	view, installed, pinnedRound := d.client.GetView(), d.state.Model, d.config.PinnedRound
+	view, pinnedRound := d.client.GetView(), d.config.PinnedRound
 	fileHash := d.hashFile(d.config.ModelPath)
+	if fileHash != (protocol.Hash{}) && fileHash == d.state.NextModel.FileHash {
+		d.finishInstallation(ctx, view)
+	}
+	installed := d.state.Model
 	isIntact := fileHash != protocol.Hash{} && fileHash == installed.FileHash
-	if !isIntact && installed.FileHash != (protocol.Hash{}) {
+	isDamaged := !isIntact && installed.FileHash != protocol.Hash{}
+	if isDamaged {
 		d.reportDamage(fmt.Errorf("%s has hash %s, expected %s", d.config.ModelPath, fileHash, installed.FileHash))
 	}
 	if pinnedRound != nil {
@@ -57,6 +62,19 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
+	release, isDue := &view.GetState().Release, d.installRetry.isDue(view, file)
+	isComparable := release.Released.Round > installed.Round && release.OverrideRound == installed.OverrideRound
+	if isDamaged && pinnedRound == nil && !installed.IsPinned && file.Hash != installed.Source && (isComparable || file.Config != installed.Config) {
+		if isSelected, err = d.restoreKeptModel(ctx, isDue || fileHash != protocol.Hash{}); err != nil {
+			return err
+		} else if isSelected {
+			fileHash = installed.FileHash
+		} else if fileHash != (protocol.Hash{}) {
+			d.removeFile(d.config.ModelPath)
+			isDue = true
+		}
+	}
 	if isSelected && !installed.HasExactFrozenTensors && !d.isModelExact() {
 		config, err := d.client.GetConfig(ctx, file.Config)
 		if err != nil {
@@ -65,21 +83,28 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		isSelected = len(config.Schema.ListQuantizedFrozenTensors()) == 0
 	}
 	if isSelected && file.Hash == installed.Source {
-		d.recordModel(ctx, view, file, fileHash, installed.LossRatio)
+		d.recordModel(d.describeModel(ctx, view, file, fileHash, installed.LossRatio))
 		return nil
 	}
-	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
-	release := &view.GetState().Release
-	canDecline := isSelected && release.Released.Round > installed.Round && release.OverrideRound == installed.OverrideRound
-	if view.GetRound().Number < d.installRetry.dueRound || canDecline && installed.DeclinedRound == release.Released.Round || isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
+	canDecline := isSelected && isComparable
+	if !isDue || canDecline && installed.DeclinedRound == release.Released.Round {
+		d.backUpKeptModel()
+		return nil
+	} else if isSelected && hasReleases && !d.waitForInstallSlot(ctx, view, file.Hash) {
 		return nil
 	}
-	content, err := d.downloadModel(ctx, file)
+	return d.replaceModel(ctx, view, file, canDecline)
+}
+
+// replaceModel installs file, unless the trainer cannot run it or, with canDecline, the comparison fails.
+func (d *Daemon) replaceModel(ctx context.Context, view *client.View, file client.ModelFile, canDecline bool) error {
+	content, err := d.downloadModel(ctx, view, file)
 	if err != nil {
 		return err
 	}
-	lossRatio, isAccepted := min(installed.LossRatio, 1), true // The operators' choice is the new reference.
+	lossRatio, isAccepted := min(d.state.Model.LossRatio, 1), true // The operators' choice is the new reference.
 	err = d.checkInstallable(ctx, view, file, content)
+	isArchitectureRefused := err != nil
 	if err == nil && canDecline {
 		lossRatio, isAccepted, err = d.compareRelease(ctx, view, content)
 	}
@@ -87,18 +112,27 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	case ctx.Err() != nil && (canDecline || err != nil): // An interrupted run of the trainer is repeated.
 		return ctx.Err()
 	case errors.Is(err, errCannotRun):
-		d.installRetry.scheduleRetry(view.GetRound().Number)
+		d.installRetry.scheduleRetry(view, file, isArchitectureRefused, maxInstallRetryRounds)
 		d.logger.Warn("model not installed", "source", file.Hash, "retry_round", d.installRetry.dueRound, "cause", err)
-		return nil
+	case errors.Is(err, errNotCompared):
+		d.installRetry.scheduleRetry(view, file, false, maxComparisonRetryRounds)
+		d.state.Comparison.PostponedRounds += d.installRetry.intervalRounds
+		d.logger.Warn("release postponed", "source", file.Hash, "retry_round", d.installRetry.dueRound, "cause", err)
 	case err != nil:
 		return err
 	case !isAccepted:
-		d.state.Model.DeclinedRound = release.Released.Round
-		d.logger.Info("release declined, because it is worse on this stop's held-out data", "round", release.Released.Round, "installed_round", installed.Round)
-		return nil
+		d.state.Model.DeclinedRound = view.GetReleasedModel().Round
+		delete(d.unsavedFiles, file.Hash)
+		d.logger.Info("release declined, because it is worse on this stop's held-out data", "round", d.state.Model.DeclinedRound, "installed_round", d.state.Model.Round)
 	default:
-		return d.installModel(ctx, view, file, content, lossRatio)
+		err = d.installModel(ctx, view, file, content, lossRatio)
+		if err != nil && view.GetState().Version == protocol.Version1 { // Each attempt downloads another model.
+			d.installRetry.scheduleRetry(view, file, true, maxInstallRetryRounds)
+		}
+		return err
 	}
+	d.backUpKeptModel()
+	return nil
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
@@ -114,7 +148,7 @@ func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client
 }
 
 // downloadModel returns file as safetensors with the tensors of the schema.
-func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]byte, error) {
+func (d *Daemon) downloadModel(ctx context.Context, view *client.View, file client.ModelFile) ([]byte, error) {
 	config, err := d.client.GetConfig(ctx, file.Config)
 	if err != nil {
 		return nil, err
@@ -131,35 +165,64 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 		}
 		return model.Encode(), nil
 	}
+	if content := d.unsavedFiles[file.Hash]; content != nil {
+		return content, nil
+	}
 	size, _, _ := aggregate.GetFileSizes(&config.Schema)
 	if err := d.reserveBytes(size); err != nil {
 		return nil, err
 	}
-	return d.downloadInBackground(func(ctx context.Context) ([]byte, error) { return d.client.GetModel(ctx, file) })
+	content, err := d.downloadInBackground(file, d.client.GetModel)
+	if err == nil && (view.GetState().Version != protocol.Version1 || d.config.PinnedRound != nil) {
+		d.unsavedFiles[file.Hash] = content
+	}
+	return content, err
 }
 
-func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
-	// After a power loss between the two files, an empty record causes a refresh, whereas the
-	// old record would describe a model that is gone.
-	d.state.Model, d.installRetry = InstalledModel{}, installRetry{}
-	d.saveState()
+func (d *Daemon) writeModelFile(content []byte) error {
 	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
 		return err
 	}
 	d.addPermissions(d.config.ModelPath, modelPermissions)
-	if d.config.PinnedRound != nil { // A pin can outlast the retention of its model at the stores.
-		if err := d.files.WriteFile(pinnedModelFileName, content); err != nil {
-			return err
-		}
-	}
-	d.recordModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
-	d.updateTrainerSettings(ctx, view)
-	d.saveState()
-	d.logger.Info("model installed", "round", d.state.Model.Round, "source", file.Hash, "path", d.config.ModelPath)
 	return nil
 }
 
-func (d *Daemon) recordModel(ctx context.Context, view *client.View, file client.ModelFile, fileHash protocol.Hash, lossRatio float64) {
+// installModel saves the new record beside the old one before it replaces the file. After a failure or
+// a power loss, one of them describes the file, so the next release is still compared.
+func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
+	d.state.NextModel = d.describeModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
+	if err := d.writeState(); err != nil {
+		return err
+	}
+	if err := d.writeModelFile(content); err != nil {
+		return err
+	}
+	var err error
+	if d.config.PinnedRound != nil { // A pin can outlast the retention of its model at the stores.
+		err = d.files.WriteFile(pinnedModelFileName, content)
+	}
+	d.finishInstallation(ctx, view)
+	return err
+}
+
+// finishInstallation records that ModelPath holds NextModel.
+func (d *Daemon) finishInstallation(ctx context.Context, view *client.View) {
+	d.recordModel(d.state.NextModel)
+	d.state.NextModel, d.installRetry = InstalledModel{}, installRetry{}
+	d.state.Comparison.endPostponement()
+	d.updateTrainerSettings(ctx, view)
+	d.saveState()
+	d.removeFile(d.files.GetPath(keptModelFileName))
+	delete(d.unsavedFiles, d.state.Model.FileHash)
+	d.logger.Info("model installed", "round", d.state.Model.Round, "source", d.state.Model.Source, "path", d.config.ModelPath)
+}
+
+func (d *Daemon) recordModel(model InstalledModel) {
+	d.state.Model = model
+	d.metrics.modelRound.Set(float64(model.Round))
+}
+
+func (d *Daemon) describeModel(ctx context.Context, view *client.View, file client.ModelFile, fileHash protocol.Hash, lossRatio float64) InstalledModel {
 	round := view.GetReleasedModel().Round
 	if d.config.PinnedRound != nil {
 		round = *d.config.PinnedRound
@@ -170,10 +233,9 @@ func (d *Daemon) recordModel(ctx context.Context, view *client.View, file client
 	}
 	interval := d.config.ModelRefreshInterval
 	interval -= rand.N(interval/refreshJitterDivisor + 1)
-	d.state.Model = InstalledModel{
+	return InstalledModel{
 		Source: file.Hash, FileHash: fileHash, Config: file.Config, Round: round, IsPinned: d.config.PinnedRound != nil,
 		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)), LossRatio: lossRatio,
 		OverrideRound: view.GetState().Release.OverrideRound, HasExactFrozenTensors: true,
 	}
-	d.metrics.modelRound.Set(float64(round))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -38,11 +39,14 @@ func (d *Daemon) loadCopy(_ context.Context, file client.ModelFile, schema *prot
 		return nil, err
 	}
 	return d.decodeCopy(view, file.Hash, schema, data, func(exactFile client.ModelFile) ([]byte, error) {
-		return d.downloadInBackground(func(ctx context.Context) ([]byte, error) { return d.client.GetModel(ctx, exactFile) })
+		return d.downloadInBackground(exactFile, d.client.GetModel)
 	})
 }
 
 func (d *Daemon) readOrDownloadCopy(file client.ModelFile, schema *protocol.Schema) ([]byte, error) {
+	if data := d.unsavedFiles[file.Hash]; data != nil {
+		return data, nil
+	}
 	_, size, _ := aggregate.GetFileSizes(schema)
 	name := d.getCopyName(file.Hash)
 	data, err := d.files.readLimitedFile(name, int64(size))
@@ -54,12 +58,15 @@ func (d *Daemon) readOrDownloadCopy(file client.ModelFile, schema *protocol.Sche
 	if err := d.reserveBytes(size); err != nil {
 		return nil, err
 	}
-	data, err = d.downloadInBackground(func(ctx context.Context) ([]byte, error) { return d.downloadCopy(ctx, file, schema) })
+	data, err = d.downloadInBackground(file, func(ctx context.Context, file client.ModelFile) ([]byte, error) {
+		return d.downloadCopy(ctx, file, schema)
+	})
 	if err != nil {
 		return nil, err
 	}
 	if d.client.GetView().GetState().Version != protocol.Version1 {
 		if err := errors.Join(vfs.MakeDirectory(d.config.FS, d.files.GetPath(copyDirectoryName)), d.files.WriteFile(name, data)); err != nil {
+			d.unsavedFiles[file.Hash] = data
 			d.logger.Warn("saving a model copy failed", "error", err)
 		}
 	}
@@ -68,6 +75,11 @@ func (d *Daemon) readOrDownloadCopy(file client.ModelFile, schema *protocol.Sche
 
 // deleteUnusedCopies keeps only the copies that state names.
 func (d *Daemon) deleteUnusedCopies(state *protocol.Release) error {
+	maps.DeleteFunc(d.unsavedFiles, func(hash protocol.Hash, _ []byte) bool {
+		return hash != d.state.Model.FileHash && hash != d.state.NextModel.FileHash && !slices.ContainsFunc(state.ListModels(), func(model protocol.RoundModel) bool {
+			return model.Model.Quantized == hash || model.Model.Model == hash
+		})
+	})
 	path := d.files.GetPath(copyDirectoryName)
 	names, err := d.config.FS.List(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -84,7 +96,8 @@ func (d *Daemon) deleteUnusedCopies(state *protocol.Release) error {
 // waitForDownloadSlot reports whether the unit downloads model now, with remainingRounds left to
 // do so. The downloads of a fleet then avoid the start of a round, which belongs to its sample.
 func (d *Daemon) waitForDownloadSlot(ctx context.Context, view *client.View, model *protocol.RoundModel, remainingRounds uint32) bool {
-	if !release.IsDownloadDue(d.GetPublicKey(), model, remainingRounds) {
+	hasStarted := d.partialDownload.HasContentOf(model.Model.Model) || d.partialDownload.HasContentOf(model.Model.Quantized)
+	if !hasStarted && !release.IsDownloadDue(d.GetPublicKey(), model, remainingRounds) {
 		return false
 	} else if view.GetRound().IsSampled(d.GetPublicKey()) {
 		return true // The unit's upload has ended.
@@ -100,11 +113,11 @@ func (d *Daemon) waitForDownloadSlot(ctx context.Context, view *client.View, mod
 	return err != nil
 }
 
-// waitForInstallSlot reports whether the unit replaces an intact model with the released one now.
-func (d *Daemon) waitForInstallSlot(ctx context.Context, view *client.View) bool {
+// waitForInstallSlot reports whether the unit replaces an intact model with the released one, whose
+// file has hash, now.
+func (d *Daemon) waitForInstallSlot(ctx context.Context, view *client.View, hash protocol.Hash) bool {
 	state := &view.GetState().Release
-	hash := state.Released.Model.Quantized
-	isLocal := !d.isModelExact() && d.hashFile(d.files.GetPath(d.getCopyName(hash))) == hash
+	isLocal := d.unsavedFiles[hash] != nil || !d.isModelExact() && d.hashFile(d.files.GetPath(d.getCopyName(hash))) == hash
 	return isLocal || d.waitForDownloadSlot(ctx, view, &state.Released, min(state.DownloadRounds, maxInstallRounds))
 }
 
@@ -117,12 +130,30 @@ func (d *Daemon) scoreCandidate(ctx context.Context) error {
 		return deleteErr
 	}
 	defer debug.FreeOSMemory()
-	err := d.scorer.ComputeScore(ctx, view)
+	err := d.downloadScoredModels(ctx, &view.GetState().Release)
 	if err == nil {
+		err = d.scorer.ComputeScore(ctx, view)
+	}
+	if err == nil {
+		d.state.Comparison.HasEvaluated = true
 		d.logger.Info("candidate scored", "round", candidate.Model.Round)
 	} else if errors.Is(err, trainer.ErrNoData) || errors.Is(err, errMonthlyLimit) {
 		d.logger.Info("candidate not scored", "round", candidate.Model.Round, "cause", err)
 		return deleteErr
 	}
 	return errors.Join(err, deleteErr)
+}
+
+// downloadScoredModels precedes the evaluations, which may outlast the time that downloads have.
+func (d *Daemon) downloadScoredModels(ctx context.Context, state *protocol.Release) error {
+	for _, model := range []protocol.RoundModel{state.Candidate.Model, state.Released} {
+		config, err := d.client.GetConfig(ctx, model.Config)
+		if err == nil {
+			_, err = d.loadCopy(ctx, client.GetCopyFile(model), &config.Schema)
+		}
+		if err != nil {
+			return fmt.Errorf("download the model of round %d: %w", model.Round, err)
+		}
+	}
+	return nil
 }

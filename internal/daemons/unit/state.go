@@ -15,9 +15,12 @@ type state struct {
 	Version uint64 `json:"version"`
 	Usage   Usage  `json:"usage"`
 	// PreviousUsage is that of the month before the last change of the month.
-	PreviousUsage Usage           `json:"previous_usage,omitzero"`
-	Model         InstalledModel  `json:"model"`
-	Trainer       trainerSettings `json:"trainer,omitzero"`
+	PreviousUsage Usage          `json:"previous_usage,omitzero"`
+	Model         InstalledModel `json:"model"`
+	// NextModel describes the file that is replacing that of Model, if any.
+	NextModel  InstalledModel  `json:"next_model,omitzero"`
+	Comparison comparisonState `json:"comparison,omitzero"`
+	Trainer    trainerSettings `json:"trainer,omitzero"`
 }
 
 // readState returns the content of the first intact state file, or else the state of a first boot.
@@ -57,6 +60,7 @@ func (d *Daemon) saveState() {
 
 // writeState saves d.state with the current usage.
 func (d *Daemon) writeState() error {
+	d.recordDeclaredTasks()
 	d.lastStateMutex.Lock()
 	d.lastState = d.state
 	d.lastStateMutex.Unlock()

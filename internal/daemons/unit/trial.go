@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
 
@@ -46,7 +47,8 @@ func (d *Daemon) checkInstallable(ctx context.Context, view *client.View, file c
 	isDeclared := slices.Contains(declared, architecture)
 	data, _ := vfs.ReadFile(d.config.FS, d.config.ModelPath) // A missing or damaged file is no model.
 	installed, err := tensor.Parse(data)
-	if err == nil && trainer.GetArchitecture(installed) == architecture || err != nil && (isDeclared || len(declared) == 0) {
+	if err == nil && trainer.GetArchitecture(installed) == architecture ||
+		err != nil && (isDeclared || len(declared) == 0) && !d.hasOtherArchitecture(ctx, file.Config) {
 		return nil
 	}
 	current, trainerConfig, err := d.loadTrainerConfig(ctx, view, file.Config)
@@ -77,10 +79,43 @@ func (d *Daemon) tryModel(ctx context.Context, request *trainer.Request) error {
 	return err
 }
 
-// installRetry spaces the attempts to install a model that the trainer has failed on.
-type installRetry struct{ dueRound, intervalRounds uint64 }
+// hasOtherArchitecture reports whether the recorded model, if any, differs in architecture from the
+// configuration with configHash. It returns false if a configuration is unavailable.
+func (d *Daemon) hasOtherArchitecture(ctx context.Context, configHash protocol.Hash) bool {
+	if recorded := d.state.Model.Config; recorded == configHash || recorded == (protocol.Hash{}) {
+		return false
+	}
+	installed, installedErr := d.client.GetConfig(ctx, d.state.Model.Config)
+	other, otherErr := d.client.GetConfig(ctx, configHash)
+	return errors.Join(installedErr, otherErr) == nil && installed.Schema.GetArchitecture() != other.Schema.GetArchitecture()
+}
 
-func (r *installRetry) scheduleRetry(round uint64) {
-	r.intervalRounds = min(max(1, 2*r.intervalRounds), maxInstallRetryRounds)
-	r.dueRound = round + r.intervalRounds
+// installRetry spaces the attempts to install a model.
+type installRetry struct {
+	subject                  installSubject
+	dueRound, intervalRounds uint64
+}
+
+// installSubject names a model file or a configuration. An override by the operators ends its delay.
+type installSubject struct {
+	hash          protocol.Hash
+	overrideRound uint64
+}
+
+func (r *installRetry) isDue(view *client.View, file client.ModelFile) bool {
+	isSubject := (r.subject.hash == file.Hash || r.subject.hash == file.Config) && r.subject.overrideRound == view.GetState().Release.OverrideRound
+	return !isSubject || view.GetRound().Number >= r.dueRound
+}
+
+// scheduleRetry delays file, or with isConfigAffected all models of its configuration.
+func (r *installRetry) scheduleRetry(view *client.View, file client.ModelFile, isConfigAffected bool, maxIntervalRounds uint64) {
+	subject := installSubject{hash: file.Hash, overrideRound: view.GetState().Release.OverrideRound}
+	if isConfigAffected {
+		subject.hash = file.Config
+	}
+	if subject != r.subject {
+		*r = installRetry{subject: subject}
+	}
+	r.intervalRounds = min(max(1, 2*r.intervalRounds), maxIntervalRounds)
+	r.dueRound = view.GetRound().Number + r.intervalRounds
 }

@@ -153,6 +153,9 @@ func (t *Trainer) ListArchitectures() []protocol.Architecture {
 	return nil
 }
 
+// HasDeclaredTasks reports whether the program has returned a result, before which its tasks are unknown.
+func (t *Trainer) HasDeclaredTasks() bool { return t.architectures.Load() != nil }
+
 // CanEvaluate implements trainer.Evaluator.
 func (t *Trainer) CanEvaluate() bool { return t.canEvaluate.Load() }
 
@@ -248,9 +251,9 @@ func (t *Trainer) readResult(task string) (*resultFile, error) {
 		return nil, err
 	}
 	t.hasOffered = result.CanStayRunning && t.config.MayStayRunning
-	t.architectures.Store(new(result.Architectures))
 	t.canEvaluate.Store(slices.Contains(result.Tasks, taskEvaluate))
 	t.canPredict.Store(slices.Contains(result.Tasks, taskPredict))
+	t.architectures.Store(new(result.Architectures)) // It comes last, because HasDeclaredTasks reads it.
 	if result.HasNoData {
 		return nil, trainer.ErrNoData
 	}

@@ -1,0 +1,87 @@
+package unit
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
+)
+
+// keptModelFileName is a copy of an installed model that the stop keeps in place of the released one.
+// Such a model can outlast its retention at the stores.
+const keptModelFileName = "model.backup.safetensors"
+
+// backUpKeptModel ensures that keptModelFileName has the installed model, if that is intact.
+func (d *Daemon) backUpKeptModel() {
+	expectedHash := d.state.Model.FileHash
+	if d.hashFile(d.files.GetPath(keptModelFileName)) == expectedHash {
+		return
+	}
+	content, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
+	if err == nil && protocol.HashBytes(content) == expectedHash {
+		if err := d.files.WriteFile(keptModelFileName, content); err != nil {
+			d.logger.Warn("saving a copy of the installed model failed", "error", err)
+		}
+	}
+}
+
+// restoreKeptModel replaces the damaged file at ModelPath with the model of the record, and reports
+// whether that model was available. mayDownload allows requests to the stores.
+func (d *Daemon) restoreKeptModel(ctx context.Context, mayDownload bool) (bool, error) {
+	installed := d.state.Model
+	content, _ := d.files.readLimitedFile(keptModelFileName, protocol.MaxModelFileSize) // The hash covers a failure.
+	if protocol.HashBytes(content) != installed.FileHash && mayDownload {
+		var err error
+		if content, err = d.downloadKeptModel(ctx); err != nil && d.background.downloadContext.Err() != nil {
+			return false, err
+		} else if err != nil {
+			d.logger.Warn("the damaged model is not available", "round", installed.Round, "error", err)
+		}
+	}
+	if protocol.HashBytes(content) != installed.FileHash {
+		return false, nil
+	}
+	if err := d.writeModelFile(content); err != nil {
+		d.unsavedFiles[installed.FileHash] = content
+		return false, err
+	}
+	d.logger.Info("model restored", "round", installed.Round)
+	return true, nil
+}
+
+func (d *Daemon) downloadKeptModel(ctx context.Context) ([]byte, error) {
+	installed := d.state.Model
+	if content := d.unsavedFiles[installed.FileHash]; content != nil {
+		return content, nil
+	}
+	config, err := d.client.GetConfig(ctx, installed.Config)
+	if err != nil {
+		return nil, err
+	}
+	modelSize, copySize, _ := aggregate.GetFileSizes(&config.Schema)
+	isExact := installed.Source == installed.FileHash
+	if err := d.reserveBytes(map[bool]int{true: modelSize, false: copySize}[isExact]); err != nil {
+		return nil, err
+	}
+	data, err := d.downloadInBackground(client.ModelFile{Hash: installed.Source, Round: installed.Round, Config: installed.Config}, d.client.GetModel)
+	if err != nil || isExact {
+		return data, err
+	}
+	model, err := training.DecodeModel(&config.Schema, data)
+	if err != nil {
+		return nil, err
+	}
+	return model.Encode(), nil
+}
+
+// removeFile deletes the file at path, which may be missing.
+func (d *Daemon) removeFile(path string) {
+	if err := d.config.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.logger.Warn("deleting a file failed", "error", err)
+	}
+}
