@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -93,6 +94,9 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 	return acceptedCount, summarizeFailures(fmt.Sprintf("%d of the required %d depots accepted", acceptedCount, quorum), failures)
 }
 
+// broadcastRequest returns the response of each store. Once five depots have accepted a request that is
+// no GET, the others have as long again, and at least stallTimeout, so two slow depots cause no timeout.
+// They keep that time because two of the five may have lied.
 func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duration, newRequest func() transport.Request) []StoreStatus {
 	roster := &c.network.Genesis.Depots
 	if view := c.GetView(); view != nil {
@@ -101,7 +105,19 @@ func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duratio
 	sources := c.sources.listForRead()
 	slices.SortStableFunc(sources, func(a, b source) int { return a.depotIndex - b.depotIndex })
 	responses := make([]StoreStatus, len(sources))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var group sync.WaitGroup
+	var mutex sync.Mutex
+	var accepted []source
+	var graceTimer *notify.ActiveTimer
+	recordAcceptance := func(acceptor source, duration time.Duration) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if accepted = append(accepted, acceptor); graceTimer == nil && countGroups(accepted) >= protocol.Quorum {
+			graceTimer = notify.StartActiveTimer(max(duration, stallTimeout), cancel)
+		}
+	}
 	for index, source := range sources {
 		response := &responses[index]
 		response.DepotIndex, response.URL = source.depotIndex, source.target.URL
@@ -114,8 +130,13 @@ func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duratio
 			defer cancel()
 			response.Body, response.Err = c.requestBody(ctx, source, &timeouts{stall: stallTimeout}, request, httpapi.MaxProofSize)
 			response.Latency = time.Since(startTime)
+			if response.Err == nil && cmp.Or(request.Method, http.MethodGet) != http.MethodGet {
+				recordAcceptance(source, response.Latency)
+			}
 		})
 	}
-	group.Wait()
+	if group.Wait(); graceTimer != nil {
+		graceTimer.Stop()
+	}
 	return responses
 }

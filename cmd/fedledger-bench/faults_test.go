@@ -35,8 +35,8 @@ func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	return report
 }
 
-// runScenarioFile runs a file in scenarios/ with all its checks. It reduces a large fleet to 100 units,
-// and lifts the limits of recovery time, which are for a machine that runs nothing else.
+// runScenarioFile runs a file in scenarios/ with all its checks. It reduces a large fleet to 100 units, and
+// lifts the limits of recovery time, which TestScenariosAtTheirStatedLimits checks on free cores.
 func runScenarioFile(t *testing.T, fileName string) *scenario.Report {
 	t.Helper()
 	const maxUnitCount, reducedUnitCount, reducedSampleSize, maxRecoverySeconds = 200, 100, 60, 120
@@ -80,6 +80,17 @@ func TestExternalFaultScenarios(t *testing.T) {
 			t.Error("every round after the third has updates, expected none while the disks are full")
 		}
 	})
+}
+
+// TestScenariosAtTheirStatedLimits runs the files unchanged. Each needs about eight free cores, so its name keeps it out of CI.
+func TestScenariosAtTheirStatedLimits(t *testing.T) {
+	paths := testutil.RequireValue(filepath.Glob("../../scenarios/faults/*.toml"))
+	for _, path := range append(paths, "../../scenarios/byzantine.toml") {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			requireNoViolation(t, testutil.RequireValue(os.ReadFile(path)))
+		})
+	}
 }
 
 // TestEachBehaviorAlone also requires 99% saved updates and no void round. That depends on

@@ -103,9 +103,10 @@ func TestEveryFailureHasTheDocumentedForm(t *testing.T) {
 			expectedStatuses["POST "+path+" HTTP/1.1\r\nHost: store\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"] = http.StatusBadRequest
 		}
 		for text, expected := range expectedStatuses {
-			response := testutil.RequireValue(http.ReadResponse(bufio.NewReader(sendRawRequest(t, cluster, cluster.Nodes[0], text)), nil))
+			response, err := http.ReadResponse(bufio.NewReader(sendRawRequest(t, cluster, cluster.Nodes[0], text)), nil)
+			testutil.RequireNoError(t, err)
 			var body protocol.Error
-			err := errors.Join(json.NewDecoder(response.Body).Decode(&body), response.Body.Close())
+			err = errors.Join(json.NewDecoder(response.Body).Decode(&body), response.Body.Close())
 			if err != nil || response.StatusCode != expected || body.Code == "" || response.Header.Get(httpapi.HeaderErrorCode) != string(body.Code) || response.Header.Get("Cache-Control") != transport.CacheNever {
 				t.Errorf("%q has status %d, header %v and body error %v, expected an uncacheable error of status %d", text, response.StatusCode, response.Header, err, expected)
 			}
