@@ -77,7 +77,7 @@ paths:
       operationId: listSummaries
       summary: An array of at most 1,024 Summary values, by summary index
       parameters:
-        - {name: newest_first, in: query, description: Reverses the array if present, schema: {type: string}}
+        - {name: newest_first, in: query, description: Reverses the array and makes the response uncacheable if present, schema: {type: string}}
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
       responses:
@@ -116,7 +116,7 @@ paths:
   /v1/models/{hash}:
     get:
       operationId: getModelFile
-      summary: A model, its 8-bit or dithered copy, or an optimizer state
+      summary: A model, its 8-bit or dithered copy, or an optimizer state; not cacheable with a query
       parameters:
         - {name: segment, in: query, description: Serves the frames from this index instead of the plain file, schema: {type: integer}}
         - {name: segment_count, in: query, description: Limits the number of those frames, schema: {type: integer}}
@@ -273,6 +273,7 @@ paths:
       operationId: listExplorerRounds
       summary: Round outcomes, newest first
       parameters:
+        - {name: end, in: query, description: Counts the offset from this position instead of the newest, schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/offset"
       responses:
         "200": {$ref: "#/components/responses/JSON"}

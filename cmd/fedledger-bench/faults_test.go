@@ -22,6 +22,15 @@ type table = map[string]any
 // requireNoViolation runs the scenario with text.
 func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	t.Helper()
+	report := runScenarioText(t, text)
+	if report.ViolationCount > 0 {
+		t.Fatalf("report has %d violations", report.ViolationCount)
+	}
+	return report
+}
+
+func runScenarioText(t *testing.T, text []byte) *scenario.Report {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.toml")
 	testutil.RequireNoError(t, os.WriteFile(path, text, 0o600))
 	settings, err := scenario.Load(path)
@@ -29,9 +38,6 @@ func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	report, err := scenario.RunLocally(t.Context(), settings, scenario.LocalOptions{ScenarioPath: path, Executable: os.Args[0], Progress: t.Output()})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, report.WriteText(t.Output()))
-	if report.ViolationCount > 0 {
-		t.Fatalf("report has %d violations", report.ViolationCount)
-	}
 	return report
 }
 

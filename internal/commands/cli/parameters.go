@@ -18,7 +18,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.Var((*millisecondsValue)(&p.RoundPeriod), "round-period", "time between deadlines; also resets the three parameters that scale with it")
 	flags.Var((*millisecondsValue)(&p.MinRoundDuration), "min-round-duration", "shortest time from opening to deadline (0.8 periods)")
-	flags.Var((*millisecondsValue)(&p.MinBlockInterval), "min-block-interval", "shortest time for which a leader batches updates (150ms, at most 0.1 periods)")
+	flags.Var((*millisecondsValue)(&p.MinBlockInterval), "min-block-interval", "shortest time for which a leader batches updates (default 150ms or 0.1 periods if less; at most 5s and 0.25 periods)")
 	flags.Var((*millisecondsValue)(&p.MaxClockSkew), "max-clock-skew", "how far a block time may be ahead (2s, at most 0.05 periods)")
 	flags.Uint32Var(&p.SampleSize, "sample-size", p.SampleSize, "units sampled per round")
 	flags.Uint32Var(&p.MinUpdates, "min-updates", p.MinUpdates, "committed updates below which a round is void")
@@ -30,7 +30,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
 	flags.BoolVar(&p.IsPretrained, "pretrained", p.IsPretrained, "keep the initial model until a candidate scores no worse; give --pretrained=false for random weights (new networks: true with --model)")
 	flags.BoolVar(&p.HasDitheredCopies, "dithered-copies", p.HasDitheredCopies, "let units train on coarser copies, whose patches are smaller (new networks: true with a sliced encoding)")
-	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots can lose it")
+	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots and two that are down can lose it")
 	flags.Var((*millisecondsValue)(&p.ViewTimeout), "view-timeout", "initial consensus timeout")
 	flags.Var((*millisecondsValue)(&p.RepairDelay), "repair-delay", "outage after which a holder's replicas are rebuilt elsewhere")
 	flags.Var((*timeZoneValue)(&p.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago")

@@ -18,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -475,4 +476,21 @@ func TestFullListenerSkipsConnectionsThatWaitedTooLong(t *testing.T) {
 	accepted := testutil.RequireValue(listener.acceptSocket())
 	defer accepted.Close()
 	testutil.RequireEqual(t, "accepted address", accepted.RemoteAddr().String(), recent.LocalAddr().String())
+}
+
+func TestReconnectingPlainClientHasABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, headerSize = 1000, 4000
+		server, startTime := startLimitedServer(t), time.Now()
+		for range requestCount {
+			socket := testutil.RequireValue(server.network.OpenConnection(t.Context(), "tcp", server.address))
+			testutil.RequireNoError(t, errors.Join(sendRawRequest(socket, "/plain", "Padding: "+strings.Repeat("x", headerSize)+"\r\n", 0), socket.Close()))
+		}
+		knownissue.ExpectFailure(t, "connections without TLS have no rate per address", func() error {
+			if time.Since(startTime) == 0 {
+				return fmt.Errorf("one address sent %d bytes in %d connections without a delay", requestCount*headerSize, requestCount)
+			}
+			return nil
+		})
+	})
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // releaseCommits maps N to the commit of release 0.N.0, which creates networks of protocol version N.
-var releaseCommits = map[uint64]string{protocol.Version1: "a0b99a2", protocol.Version2: "591f6ec"}
+var releaseCommits = map[uint64]string{protocol.Version1: "a0b99a2", protocol.Version2: "591f6ec", protocol.Version3: "25645d94"}
 
 // The early unit and simulator get the new release before the depots do, and the late ones keep
 // the old release until after the activation. Each simulator alone supplies min_updates.
@@ -171,20 +171,20 @@ func (u *upgradeTest) upgradeEarlyUnits() {
 	u.runCommand("audit")
 }
 
-func (u *upgradeTest) replaceDepots() {
+func (u *upgradeTest) replaceDepots(depotIndexes ...int) {
 	var processes []*devnet.Process
-	for _, node := range u.listNodes(allDepots) {
+	for _, node := range u.listNodes(depotIndexes) {
 		processes = append(processes, u.cluster.FindProcess(node.String()))
 	}
 	devnet.StopProcesses(processes)
 	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
-	u.startDepots(allDepots...)
+	u.startDepots(depotIndexes...)
 }
 
 func (u *upgradeTest) upgradeDepotsOfVersion1() {
 	u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
 	u.runCommand("audit")
-	u.replaceDepots()
+	u.replaceDepots(allDepots...)
 	u.waitForLog(lateUnit, `msg="no update saved"`)
 	requireText(u.t, u.runCommand("status"), "accept no updates from older units")
 }
@@ -197,7 +197,7 @@ func (u *upgradeTest) upgradeUnitsOfVersion1() {
 }
 
 func (u *upgradeTest) upgradeDepots() {
-	u.replaceDepots()
+	u.replaceDepots(allDepots...)
 	u.runCommand("status --wait 2m")
 	u.firstRound = u.finishRound() + 1
 	u.waitForLog(lateUnit, `msg="update saved"`)

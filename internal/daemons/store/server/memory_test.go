@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -54,7 +55,7 @@ func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var patches patchCache
 		actual := countStalledResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-			return writePatch(writer, request, hash, patches.getPatch(patchKey{base: patchBase{hash: hash}}, true, func() (*encodedPatch, error) {
+			return writePatch(writer, request, hash, patches.getPatch(patchKey{base: patchBase{hash: hash}}, netip.Prefix{}, true, func() (*encodedPatch, error) {
 				return &encodedPatch{contentSize: bodySize, records: [][]byte{body}, cacheLimit: cachedPatchCount * bodySize}, nil
 			}))
 		})

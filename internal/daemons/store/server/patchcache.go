@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
@@ -22,9 +23,12 @@ const (
 	maxCachedPatchBytes = 512 << 20
 	maxCachedPatches    = 4096
 	maxPatchWorkers     = 8
-	// publicPatchCoreShare and publicPatchBurst limit the time spent on patches for anonymous readers.
-	publicPatchCoreShare = 0.1
-	publicPatchBurst     = 2 * time.Second
+	// publicPatchCoreShare and publicPatchBurst limit the time spent on patches for the anonymous readers
+	// of one address. All addresses get publicAddressShareCount times that, so one cannot exhaust it.
+	publicAddressShareCount = 4
+	maxPatchBudgets         = 1024
+	publicPatchCoreShare    = 0.1
+	publicPatchBurst        = 2 * time.Second
 	// cacheMissingPatch lets a proxy absorb the whole files sent for a patch, and later get the patch.
 	cacheMissingPatch = "public, max-age=60"
 )
@@ -50,9 +54,10 @@ type patchCache struct {
 	encodings      singleflight.Group
 	// workerSlots bounds the memory of the running encoders, which hold two copies each.
 	workerSlots chan struct{}
-	// publicMutex admits one anonymous reader's encoder. publicBudget counts its microseconds.
-	publicMutex  sync.Mutex
-	publicBudget *rate.Limiter
+	// publicMutex admits one anonymous reader's encoder, and guards addressBudgets. The budgets count its microseconds.
+	publicMutex    sync.Mutex
+	publicBudget   *rate.Limiter
+	addressBudgets *simplelru.LRU[netip.Prefix, *rate.Limiter]
 
 	mutex       sync.Mutex
 	patches     *simplelru.LRU[patchKey, *encodedPatch]
@@ -61,16 +66,21 @@ type patchCache struct {
 
 func (c *patchCache) initialize() {
 	c.workerSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0), maxPatchWorkers))
-	c.publicBudget = rate.NewLimiter(publicPatchCoreShare*rate.Limit(time.Second.Microseconds()), int(publicPatchBurst.Microseconds()))
+	c.publicBudget = newPatchBudget(publicAddressShareCount)
+	c.addressBudgets, _ = simplelru.NewLRU[netip.Prefix, *rate.Limiter](maxPatchBudgets, nil)   // The size is positive.
 	c.patches, _ = simplelru.NewLRU(maxCachedPatches, func(_ patchKey, evicted *encodedPatch) { // The size is positive.
 		c.cachedBytes -= patch.SumRecordSizes(evicted.records)
 		evicted.memory.MarkEvicted()
 	})
 }
 
+func newPatchBudget(shareCount int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(shareCount)*publicPatchCoreShare*rate.Limit(time.Second.Microseconds()), shareCount*int(publicPatchBurst.Microseconds()))
+}
+
 // getPatch returns the cached result of encode. It is nil if encode fails, or if the request is not
-// exempt from the budget of anonymous readers and they have spent it.
-func (c *patchCache) getPatch(key patchKey, isExempt bool, encode func() (*encodedPatch, error)) *encodedPatch {
+// exempt from the budgets of anonymous readers and that of address or of all is spent.
+func (c *patchCache) getPatch(key patchKey, address netip.Prefix, isExempt bool, encode func() (*encodedPatch, error)) *encodedPatch {
 	c.initialization.Do(c.initialize)
 	if cached := c.findPatch(key); cached != nil {
 		return cached
@@ -78,11 +88,18 @@ func (c *patchCache) getPatch(key patchKey, isExempt bool, encode func() (*encod
 	if !isExempt {
 		c.publicMutex.Lock()
 		defer c.publicMutex.Unlock()
-		if c.publicBudget.Tokens() <= 0 {
+		addressBudget, hasBudget := c.addressBudgets.Get(address)
+		if !hasBudget {
+			addressBudget = newPatchBudget(1)
+			c.addressBudgets.Add(address, addressBudget)
+		}
+		if c.publicBudget.Tokens() <= 0 || addressBudget.Tokens() <= 0 {
 			return c.findPatch(key)
 		}
 		defer func(startTime time.Time) {
-			c.publicBudget.ReserveN(time.Now(), int(min(time.Since(startTime), publicPatchBurst).Microseconds()))
+			cost := int(min(time.Since(startTime), publicPatchBurst).Microseconds())
+			c.publicBudget.ReserveN(time.Now(), cost)
+			addressBudget.ReserveN(time.Now(), cost)
 		}(time.Now())
 	}
 	result, err, _ := c.encodings.Do(fmt.Sprint(key), func() (any, error) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 
 // requestPatch simulates an encoder that takes 10 ms for a patch of half the size of the copy.
 func requestPatch(cache *patchCache, baseIndex int, isExempt bool, encodingCount *atomic.Int32) bool {
-	return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}}, isExempt, func() (*encodedPatch, error) {
+	return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}}, netip.Prefix{}, isExempt, func() (*encodedPatch, error) {
 		encodingCount.Add(1)
 		time.Sleep(10 * time.Millisecond)
 		return newHalfSizePatch(), nil
@@ -64,7 +65,7 @@ func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
 		previous := protocol.HashValue(baseCount)
 		for baseIndex := range baseCount {
 			key := patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}, target: usedCopy{source: previous}}
-			cache.getPatch(key, true, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
+			cache.getPatch(key, netip.Prefix{}, true, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
 			for range baseIndex {
 				forecast.recordRequest(key)
 			}
@@ -97,7 +98,7 @@ func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
 	for range sampledCount / 5 {
 		age := 1 + int(random.ExpFloat64()*unitCount/sampledCount)
 		key := patchKey{base: patchBase{hash: protocol.HashValue(age)}, target: usedCopy{variant: protocol.CopyVariant(1 + random.IntN(protocol.DitheredCopyCount))}}
-		cache.getPatch(key, true, func() (*encodedPatch, error) {
+		cache.getPatch(key, netip.Prefix{}, true, func() (*encodedPatch, error) {
 			encodingCounts[key]++
 			records := [][]byte{patchBytes[:min(copySize, int(90_000*math.Sqrt(float64(age))))]}
 			return &encodedPatch{contentSize: copySize, records: records, cacheLimit: computePatchCacheLimit(copySize, unitCount, sampledCount)}, nil
@@ -109,4 +110,29 @@ func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
 
 func newHalfSizePatch() *encodedPatch {
 	return &encodedPatch{contentSize: 100, records: [][]byte{make([]byte, 50)}, cacheLimit: computePatchCacheLimit(100, 20_000, 2_000)}
+}
+
+func TestOneAddressCannotSpendThePatchBudgetOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache patchCache
+		encodingCount := 0
+		requestNewPatch := func(addressIndex byte) bool {
+			address := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, 0, 0, addressIndex}), 32)
+			return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(encodingCount)}}, address, false, func() (*encodedPatch, error) {
+				encodingCount++
+				time.Sleep(10 * time.Millisecond)
+				return newHalfSizePatch(), nil
+			})
+		}
+		for requestNewPatch(0) {
+		}
+		testutil.RequireEqual(t, "another address gets its patch", requestNewPatch(1), true)
+		for addressIndex := range byte(100) {
+			for requestNewPatch(addressIndex) {
+			}
+		}
+		if limit := publicAddressShareCount * 200 / (1 - publicAddressShareCount*publicPatchCoreShare); float64(encodingCount) > limit+1 {
+			t.Errorf("100 addresses caused %d encodings, expected at most %.0f", encodingCount, limit)
+		}
+	})
 }

@@ -39,7 +39,7 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
 		_, isBaseUsed := findUsedCopy(&snapshot.State, key.base.hash)
 		isExempt := isSampled || isBaseUsed
-		encoded = h.patches.getPatch(key, isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) })
+		encoded = h.patches.getPatch(key, transport.ParseAddressPrefix(request.RemoteAddr), isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) })
 		if encoded != nil && isSampled {
 			h.forecast.recordRequest(key)
 		}

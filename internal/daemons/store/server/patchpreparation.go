@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -153,7 +154,7 @@ func (c *patchCache) preparePatches(keys []patchKey, isObsolete func() bool, enc
 	for _, key := range keys {
 		workers.Go(func() error {
 			if !isObsolete() && c.hasCapacity(maxPreparationWorkers) {
-				c.getPatch(key, true, func() (*encodedPatch, error) { return encode(key) })
+				c.getPatch(key, netip.Prefix{}, true, func() (*encodedPatch, error) { return encode(key) })
 			}
 			return nil
 		})

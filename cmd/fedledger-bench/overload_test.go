@@ -1,0 +1,60 @@
+//go:build external
+
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// catchUpStorm has more returning units than its stores have descriptors.
+const catchUpStorm = `
+version = 2
+seed = 1
+rounds = { count = 2, warmup_count = 1, period_seconds = 15, sample_size = 100, min_updates = 10, retention = 0 }
+model = { parameters = 10_000 }
+fleet = { units = 200 }
+catchup = { units = 10_000, round = 1, missed_rounds = 150, download_model = false }
+limits = { process = "store", descriptors = 1024, cores = 1, shared_cores = true }
+`
+
+// Each scenario needs eight free cores. A violation other than the symptom of its bug fails the test.
+func TestOpenBugOverload(t *testing.T) {
+	const (
+		unsavedUpdates = `^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`
+		expiredAudits  = `^\d+ rounds passed the audit|expired`
+	)
+	readScenario := func(name string) string {
+		return string(testutil.RequireValue(os.ReadFile(filepath.Join("..", "..", "scenarios", name+".toml"))))
+	}
+	for _, test := range []struct{ name, text, symptom string }{
+		{"cpu-short", readScenario("overload/cpu-short"), unsavedUpdates},
+		{"memory", readScenario("overload/memory"), unsavedUpdates},
+		{"disk", readScenario("overload/disk"), unsavedUpdates},
+		{"descriptors", readScenario("overload/descriptors"), unsavedUpdates},
+		{"restart", readScenario("overload/restart"), unsavedUpdates},
+		{"link", readScenario("overload/link"), unsavedUpdates + "|" + expiredAudits},
+		{"short-period", readScenario("compact/short-period"), expiredAudits},
+		{"catch-up", catchUpStorm, unsavedUpdates + `|units caught up`},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			report := runScenarioText(t, []byte(test.text))
+			knownissue.ExpectIntermittentFailure(t, "overload outlasts its cause: "+test.name, func() (err error) {
+				for _, violation := range report.Violations {
+					if !regexp.MustCompile(test.symptom).MatchString(violation) {
+						t.Errorf("violation %q is no symptom of the known issue", violation)
+					}
+					err = errors.Join(err, errors.New(violation))
+				}
+				return err
+			})
+		})
+	}
+}
