@@ -47,7 +47,7 @@ func TestOpenBugRoundsAggregateDuringAnUpgradeFromSecondRelease(t *testing.T) {
 	u := createReleasedNetwork(t, protocol.Version2)
 	u.runOldRelease()
 	u.replaceDepots(0, 1, 2)
-	knownissue.ExpectFailure(t, "depots of releases 0.2 and 0.3 exchange no replicas", func() error {
+	knownissue.ExpectFailure(t, "rounds are void while three or four depots run release 0.2", func() error {
 		if summary := u.finishWholeRound(); summary.Outcome != protocol.OutcomeAggregated {
 			return fmt.Errorf("round %d is void with %d updates", summary.Round, summary.CommittedCount)
 		}
