@@ -6,7 +6,8 @@
 
 **Fix.** - An export of the whole ledger downloads the content first, in the order of its expiry. If a round expires even so, it takes a newer head and keeps what it has.
 - Only rounds that finish after the first checkpoint count as missed. Earlier ones are reported as expired, as by an audit without `--state`.
+- The Python auditor verifies a newer head when content is missing. Like the Go auditor, it now also accepts an expired result that a rollback superseded, and invalid copies of expired content at up to two depots.
 
-**Test.** `TestWholeLedgerExportOutlastsExpiry` and `TestRoundThatExpiresDuringTheFirstReplayIsNotMissed`.
+**Test.** `TestWholeLedgerExportOutlastsExpiry`, `TestRoundThatExpiresDuringTheFirstReplayIsNotMissed`, `TestExternalPythonAuditorAcceptsExpiryDuringItsAudit` and `TestExternalPythonAuditorNeedsOnlyRetainedModels`.
 
 **Cost.** Such an export reads its content again from disk, and each manifest twice from the network.

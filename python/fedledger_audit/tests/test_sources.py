@@ -1,12 +1,15 @@
 """Depots that misbehave beside an honest one."""
 
 import contextlib
+import io
 import itertools
 import random
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from http.client import HTTPResponse
 from socketserver import StreamRequestHandler, ThreadingTCPServer
+from unittest.mock import Mock
 
 import pytest
 
@@ -17,6 +20,7 @@ from fedledger_audit.codec import decode, encode
 from fedledger_audit.errors import AuditError, UnavailableError
 from fedledger_audit.ledger_records import Transition
 from fedledger_audit.sources import Sources
+from fedledger_audit.transfer import Budget, LimitedSocket, read_prefix
 from fedledger_audit.validation import parse_genesis_file
 
 ARCHIVE = GOLDEN_V2_DIRECTORY / "archive"
@@ -141,3 +145,31 @@ def test_mutated_responses_are_replaced(monkeypatch: pytest.MonkeyPatch) -> None
     monkeypatch.setattr(Sources, "read_path", read_mutation)
     options = Options(["mutated"] * 20 + ["intact"], is_ledger_only=True, last_round=3)
     assert [r.summary.round for r, _ in Auditor(GENESIS, options).verify_rounds()] == [1, 2, 3]
+
+
+def test_default_buffer_size_does_not_exceed_the_budget(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The first read of a pack with small blobs finds more bytes than its budget."""
+    reader_type = io.BufferedReader
+    # The default of Python 3.14.
+    monkeypatch.setattr(
+        io, "BufferedReader", lambda raw, buffer_size=1 << 17: reader_type(raw, buffer_size)
+    )
+    body = io.BytesIO(STATUS_OK + b"\r\n" + bytes(1 << 20))
+    connection = Mock(makefile=lambda *_, **__: body)
+    budget = Budget()
+    budget.allow_body(60, 1000)
+    response = HTTPResponse(LimitedSocket(connection, budget))
+    response.begin()
+    assert read_prefix(response, 1000) == bytes(1000)
+
+
+@pytest.mark.parametrize("reachable_count", [2, 3])
+def test_three_depots_must_serve_a_head(
+    reachable_count: int, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    groups = [[str(ARCHIVE)]] * reachable_count + [[str(ARCHIVE / "none")]] * (7 - reachable_count)
+    monkeypatch.setattr(Sources, "from_roster", lambda _: Sources(groups, follows_redirects=False))
+    expectation = pytest.raises(UnavailableError, match="2 of the required 3")
+    with expectation if reachable_count < 3 else contextlib.nullcontext():
+        Auditor(GENESIS, Options())
+    assert f"warning: {ARCHIVE / 'none'}" in caplog.text

@@ -3,10 +3,11 @@
 import functools
 from bisect import bisect_right
 from collections.abc import Generator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
-from fedledger_audit.codec import U64, Hash, decode, encode
+from fedledger_audit.codec import I64, U64, Hash, decode, encode
 from fedledger_audit.errors import UnavailableError, require
 from fedledger_audit.ledger_records import Head, HeaderProof, Summary
 from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
@@ -89,6 +90,19 @@ class ContinuousArchive(Sources):
                     raise UnavailableError(f"the pack of round {round_number} is unreadable")
                 return blob
         return super().read_path(location, path, max_size)
+
+    def finish_pack(self) -> None:
+        """Requires that the pack ends after the last blob that was read."""
+        if self.pack is not None:
+            pack, self.pack = self.pack, None
+            require(not next(pack, b""), f"pack {self.pack_round} does not end after its last blob")
+            pack.close()
+
+    def check_writer_time(self) -> None:
+        """Requires that the optional file with the writer's clock is intact."""
+        size = self.index.head.checkpoint.checkpoint.size
+        with suppress(UnavailableError):
+            self.load_file(I64, f"/v1/clocks/{size}", MAX_RECORD_SIZE)
 
     def _read_pack(self, round_number: str, blob_size: int) -> Generator[bytes, None, None]:
         address, budget = f"{self.location.rstrip('/')}/v1/packs/{round_number}", Budget()

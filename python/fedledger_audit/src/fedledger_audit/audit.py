@@ -1,15 +1,18 @@
 """The section "Audit procedure" of protocol.md."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 
 from fedledger_audit.archive import ContinuousArchive, open_archive
 from fedledger_audit.chain import Chain, RoundResult, start_chain
-from fedledger_audit.content import verify_content
+from fedledger_audit.content import fetch_model_files, verify_content
+from fedledger_audit.derived_files import DerivedFiles
 from fedledger_audit.errors import (
     ExpiredError,
+    FaultyCopyError,
     UnavailableError,
     VerificationError,
     require,
@@ -27,8 +30,9 @@ from fedledger_audit.ledger_records import (
 )
 from fedledger_audit.log import Log
 from fedledger_audit.merkle import extend_frontier, extract_frontier, hash_header, hash_value
+from fedledger_audit.model import Layout
 from fedledger_audit.proposal_records import Governance, RollBack, RoundModel, SignedProposal
-from fedledger_audit.reader import Reader
+from fedledger_audit.reader import MIN_HEAD_COUNT, Reader
 from fedledger_audit.rounds import UpdateSet, draw_sample
 from fedledger_audit.sources import Sources
 from fedledger_audit.units import load_units
@@ -44,6 +48,19 @@ class Options:
     last_round: int | None = None
 
 
+def has_expired_blobs(state: State, summary: Summary) -> bool:
+    is_void_expired = summary.outcome == "void" and summary.round < state.void_blobs_retained_from
+    return is_void_expired or summary.round < state.blobs_retained_from
+
+
+def has_expired_model(state: State, summary: Summary) -> bool:
+    models_in_use = [state.round.base_model]
+    if state.release:
+        models_in_use += [state.release.released.model, state.release.candidate.model.model]
+    is_in_use = any(model.model == summary.model.model for model in models_in_use)
+    return summary.round < state.models_retained_from and not is_in_use
+
+
 class Auditor:
     """One audit. Construction fetches and verifies the head."""
 
@@ -56,23 +73,37 @@ class Auditor:
         # If true, the audit covers every block, and only the content that the head retains.
         self.is_whole_ledger = not self.has_selection
         self.reader = self._open_reader(Log(genesis_file.network_id, (self.chain.validators,)))
+        # It has a later head than reader if content was missing, which may have expired meanwhile.
+        self.latest_reader = self.reader
+        self.derived_files = DerivedFiles(self.reader) if options.is_archive else None
 
     def _open_reader(self, log: Log) -> Reader:
         if self.options.is_archive:
             return Reader(open_archive(self.options.locations[0]), log)
         if self.options.locations:
             return Reader(Sources.from_mirrors(self.options.locations), log)
-        reader = Reader(Sources.from_roster(self.genesis.depots), log)
-        roster = reader.fetch_roster(reader.state.roster)
-        if roster == tuple(self.genesis.depots):
-            return reader
-        return Reader(Sources.from_roster(roster), reader.log)
+        roster = tuple(self.genesis.depots)
+        reader = Reader(Sources.from_roster(roster), log)
+        while reader.state.roster != hash_value(roster):  # Each repetition has a later head.
+            roster = reader.fetch_roster(reader.state.roster)
+            reader = Reader(Sources.from_roster(roster), reader.log, reader.head)
+        if reader.head_count < MIN_HEAD_COUNT:
+            raise UnavailableError(
+                f"{reader.head_count} of the required {MIN_HEAD_COUNT} depots served a valid head; "
+                "to audit the copy of one depot, name it with --store"
+            )
+        return reader
 
     def verify_rounds(self) -> Iterator[tuple[RoundResult, str]]:
         """Yields each verified round and the status of its content, or raises an AuditError."""
         results: dict[int, RoundResult] = {}
         expired_count = 0
-        for index in self._select_indexes():
+        indexes = self._select_indexes()
+        if self.derived_files:
+            sources = self.reader.sources
+            first_index = sources.index.start_index if isinstance(sources, ContinuousArchive) else 0
+            self.derived_files.check_head(covers_first_round=first_index in indexes[:1])
+        for index in indexes:
             summary = self.reader.get_summary(index)
             try:
                 if index not in results:
@@ -84,7 +115,10 @@ class Auditor:
             expired_count += content == "expired"
             yield results[index], content
         if self.is_whole_ledger:
-            self._apply_blocks(self.reader.checkpoint.size - 1)  # The unfinished round.
+            last_height = self.reader.checkpoint.size - 1
+            if self.chain.header.height == 0:  # An archive has block 1 as a range of its own.
+                self._apply_blocks(min(1, last_height))
+            self._apply_blocks(last_height)  # The unfinished round.
         elif expired_count:
             raise ExpiredError(f"the content of {expired_count} selected rounds has expired")
 
@@ -135,12 +169,17 @@ class Auditor:
         return self._apply_blocks(summary.height)
 
     def _apply_blocks(self, last_height: int) -> dict[int, RoundResult]:
-        results = {}
+        results: dict[int, RoundResult] = {}
+        if self.derived_files and self.chain.header.height == 0:
+            self.derived_files.check_block(self.chain, ())
         for block in self.reader.fetch_blocks(self.chain.header.height + 1, last_height + 1):
             extend_frontier(self.frontier, self.chain.header.height, hash_header(self.chain.header))
             try:
-                results.update({r.summary.index: r for r in self.chain.apply_block(block)})
+                finished = self.chain.apply_block(block)
+                results.update({result.summary.index: result for result in finished})
                 self._check_rollbacks(block)
+                if self.derived_files:
+                    self.derived_files.check_block(self.chain, finished)
             except VerificationError as error:
                 raise VerificationError(f"block {block.header.height}: {error}") from error
         is_logged = self.frontier == self._fetch_frontier(self.chain.header.height)[1]
@@ -198,6 +237,8 @@ class Auditor:
         self.chain.void_ranges.restore_pages(
             state, lambda digest: reader.fetch_object(VoidRangePage, digest)
         )
+        if self.derived_files:
+            self.derived_files.check_starting_point(self.chain)
 
     def _collect_replays(self, state: State) -> dict[bytes, int]:
         replays: dict[bytes, int] = {}
@@ -215,28 +256,48 @@ class Auditor:
 
     def _verify_round(self, result: RoundResult, served_summary: Summary) -> str:
         require_equal(served_summary, result.summary, "the served summary")
+        if self.derived_files:
+            self.derived_files.check_summary(result.summary)
         if result.manifest is None:
             return "none"
         self.reader.fetch_encoded_object(hash_value(result.manifest))
         if self.options.is_ledger_only:
             return "not_checked"
-        if isinstance(self.reader.sources, ContinuousArchive):  # It has no expired round.
-            verify_content(self.reader, result, result.manifest)
-            return "verified"
-        summary, state = result.summary, self.reader.state
-        is_void_expired = (
-            summary.outcome == "void" and summary.round < state.void_blobs_retained_from
-        )
-        is_expired = is_void_expired or summary.round < state.blobs_retained_from
+        summary = result.summary
+        is_expired = has_expired_blobs(self.reader.state, summary)
+        # A continuous archive has no expired round.
+        is_continuous = isinstance(self.reader.sources, ContinuousArchive)
         try:
-            if is_expired and not self._may_be_kept(summary):
+            if is_expired and not is_continuous and not self._may_be_kept(summary):
                 return "expired"
             verify_content(self.reader, result, result.manifest)
-        except UnavailableError:
-            if is_expired:
-                return "expired"
-            raise
+            self._check_result_files(result)
+        except (UnavailableError, FaultyCopyError):
+            if is_continuous or not self._proves_expiry(lambda s: has_expired_blobs(s, summary)):
+                raise
+            return "expired"
         return "verified"
+
+    def _check_result_files(self, result: RoundResult) -> None:
+        """A result that a rollback or replacement superseded may expire before the blobs."""
+        summary = result.summary
+        try:
+            if summary.outcome == "aggregated":
+                fetch_model_files(self.reader, Layout(result.config.schema), summary.model)
+        except (UnavailableError, FaultyCopyError):
+            # An archive has the files of each verified result, and later rounds read their base.
+            if self.options.is_archive or not self._proves_expiry(
+                lambda state: has_expired_model(state, summary)
+            ):
+                raise
+
+    def _proves_expiry(self, is_expired: Callable[[State], bool]) -> bool:
+        """Reports whether is_expired accepts a verified state. A store's answer proves nothing."""
+        reader = self.latest_reader
+        if not is_expired(reader.state) and not self.options.is_archive:
+            with suppress(UnavailableError, FaultyCopyError):
+                self.latest_reader = Reader(reader.sources, reader.log, reader.head)
+        return is_expired(self.latest_reader.state)
 
     def _may_be_kept(self, summary: Summary) -> bool:
         """Reports whether stores keep a round that only the rules of version 1 or 2 expire."""

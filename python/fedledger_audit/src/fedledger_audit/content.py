@@ -3,6 +3,7 @@
 import numpy as np
 
 from fedledger_audit.aggregation_rules import compute_bound_reduction
+from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.chain import RoundResult
 from fedledger_audit.encodings import compute_slice_byte
 from fedledger_audit.errors import require, require_equal
@@ -25,6 +26,7 @@ def fetch_model_files(reader: Reader, layout: Layout, hashes: ModelHashes) -> li
 
 
 def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> None:
+    """Verifies the base model and the blobs, and recomputes the result without fetching it."""
     layout = Layout(result.config.schema)
     model_file, quantized_file, optimizer_file = fetch_model_files(
         reader, layout, manifest.base_model
@@ -49,6 +51,8 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
         require_equal(update.squared_norms, norms, f"squared_norms of unit {update.unit.hex()}")
         if update.unit in included_units:
             np.add(total, steps, out=total)
+    if isinstance(reader.sources, ContinuousArchive):
+        reader.sources.finish_pack()
     if result.summary.outcome != "aggregated":
         return
     certified, reduction = result.summary.model, manifest.base_model.bound_reduction
@@ -67,4 +71,3 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
     for name, certified_hash, data in zip(FILE_NAMES, certified.list_files(), files, strict=True):
         require_equal(certified_hash, hash_bytes(data), f"the certified hash of the {name}")
     require_equal(certified.dithered, dithered, "the certified dithered copies")
-    fetch_model_files(reader, layout, result.summary.model)

@@ -9,6 +9,10 @@ class VerificationError(AuditError):
     """The data breaks a rule of the protocol."""
 
 
+class FaultyCopyError(VerificationError):
+    """Only depots that may be faulty served the data. It is invalid, and the others lack it."""
+
+
 class UnavailableError(AuditError):
     """The source is unreachable or does not have the data."""
 

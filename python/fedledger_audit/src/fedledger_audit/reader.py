@@ -1,13 +1,14 @@
 """Typed reads of the HTTP API, each verified against one signed head."""
 
+import logging
 from collections.abc import Iterator, Sequence
-from functools import partial
+from functools import partial, reduce
 from itertools import islice
 from typing import Any, TypeVar
 
 from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.codec import decode, decode_json
-from fedledger_audit.errors import require, require_equal
+from fedledger_audit.errors import UnavailableError, require, require_equal
 from fedledger_audit.genesis_records import ZERO, Roster
 from fedledger_audit.ledger_records import (
     ArchiveIndex,
@@ -19,10 +20,10 @@ from fedledger_audit.ledger_records import (
     Transition,
 )
 from fedledger_audit.log import Log, verify_header_proof
-from fedledger_audit.merkle import hash_bytes, hash_header, hash_value
+from fedledger_audit.merkle import extract_frontier, hash_bytes, hash_header, hash_node, hash_value
 from fedledger_audit.sources import Sources
 
-HEAD_COUNT = 3  # One of three depots is honest, so two cannot hide rounds with an old head.
+MIN_HEAD_COUNT = 3  # One of three depots is honest, so two cannot hide rounds with an old head.
 PAGE_LENGTH = 256
 BLOCK_RANGE_LENGTH = 64
 MAX_FRAME_SIZE = 4 + 2_162_688
@@ -30,6 +31,7 @@ MAX_RECORD_SIZE = 1 << 20  # A head, transition, header proof, archive index or 
 MAX_OBJECT_SIZE = 1 << 28  # Fits a registry of 2^20 units with the longest names.
 
 T = TypeVar("T")
+logger = logging.getLogger(__name__)
 
 
 def split_frames(data: bytes) -> Iterator[bytes]:
@@ -42,16 +44,47 @@ def split_frames(data: bytes) -> Iterator[bytes]:
 
 
 class Reader:
-    """Fetches and verifies the head on construction."""
+    """Fetches the heads of all sources on construction, and reads the log of the largest."""
 
-    def __init__(self, sources: Sources, log: Log) -> None:
+    def __init__(self, sources: Sources, log: Log, known_head: Head | None = None) -> None:
         self.sources = sources
         self.log = log
-        heads = sources.fetch_values("/v1/head", MAX_RECORD_SIZE, self._verify_head, HEAD_COUNT)
+        min_count = MIN_HEAD_COUNT if sources.is_roster else 1
+        heads = sources.fetch_values(
+            "/v1/head", MAX_RECORD_SIZE, self._verify_head, len(sources.groups), min_count
+        )
+        self.head_count = len(heads)
+        heads += [known_head] if known_head else []
         self.head = max(heads, key=lambda head: head.checkpoint.checkpoint.size)
         self.checkpoint = self.head.checkpoint.checkpoint
         self.state = self.head.last.state
         self.pages: dict[int, tuple[Summary, ...]] = {}
+        for head in {head.checkpoint.checkpoint: head for head in heads}.values():
+            self._compare_head(head)
+
+    def _compare_head(self, head: Head) -> None:
+        """Requires that the log of head is a prefix of that of self.head."""
+        older = head.checkpoint.checkpoint
+        message = (
+            f"the signed checkpoints of sizes {older.size} and {self.checkpoint.size} conflict"
+        )
+        if older.size == self.checkpoint.size:
+            require(older == self.checkpoint, message)
+            return
+        require(head.last.header.time_ms < self.head.last.header.time_ms, message)
+        try:
+            proof = self.fetch_header_proof(older.size - 1)
+        except UnavailableError as error:
+            if self.sources.is_roster:
+                raise
+            # A static mirror has the proofs of only some heights.
+            logger.warning("warning: the head of size %d is not compared: %s", older.size, error)
+            return
+        frontier = extract_frontier(older.size - 1, self.checkpoint.size, proof.proof)
+        root = reduce(
+            lambda right, left: hash_node(left, right), frontier[::-1], hash_header(proof.header)
+        )
+        require(root == older.root, message)
 
     def fetch_archive_indexes(self) -> tuple[Sequence[int], bool]:
         """Returns the summary indexes of the archive, and whether it has the whole ledger."""

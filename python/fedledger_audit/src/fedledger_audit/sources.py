@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
-from fedledger_audit.errors import AuditError, VerificationError
+from fedledger_audit.errors import AuditError, FaultyCopyError, UnavailableError, VerificationError
 from fedledger_audit.genesis_records import Roster
 from fedledger_audit.transfer import DeadlineError, RetryableError, read_file
 
@@ -15,6 +15,7 @@ INITIAL_TIMEOUT_SECONDS = 10.0
 MAX_TIMEOUT_SECONDS = 640.0
 TIMEOUT_FACTOR = 4
 ATTEMPT_COUNT = 4
+MAX_FAULTY_COUNT = 2
 RETRY_DELAY_SECONDS = 0.5
 # The initial costs of consecutive groups differ by this, so a short audit uses one source.
 COST_STEP_SECONDS = 5.0
@@ -32,6 +33,15 @@ class Group:
     cost: float
 
 
+def summarize_errors(errors: dict[tuple[Group, str], AuditError]) -> AuditError:
+    """Returns the error of a path that no source served intact. Invalid data comes first."""
+    invalid = {key: error for key, error in errors.items() if isinstance(error, VerificationError)}
+    first = next(iter((invalid or errors).values()))
+    if 0 < len({group for group, _ in invalid}) <= MAX_FAULTY_COUNT and len(invalid) < len(errors):
+        return FaultyCopyError(str(first))
+    return first
+
+
 class Sources:
     """Asks the group with the lowest cost first."""
 
@@ -39,6 +49,12 @@ class Sources:
         self.groups = [Group([*g], index * COST_STEP_SECONDS) for index, g in enumerate(groups)]
         self.follows_redirects = follows_redirects
         self.timeout = INITIAL_TIMEOUT_SECONDS
+        self.reported_locations: set[str] = set()
+
+    @property
+    def is_roster(self) -> bool:
+        """Reports whether the groups are the depots. Only a mirror may redirect."""
+        return not self.follows_redirects
 
     @classmethod
     def from_roster(cls, roster: Roster) -> "Sources":
@@ -54,22 +70,25 @@ class Sources:
         return self.fetch_values(path, max_size, verify, 1)[0]
 
     def fetch_values(
-        self, path: str, max_size: int, verify: Callable[[bytes], T], count: int
+        self, path: str, max_size: int, verify: Callable[[bytes], T], count: int, min_count: int = 1
     ) -> list[T]:
-        """Is fetch_value for count groups, or for as many as have a valid copy, at least one."""
+        """Is fetch_value for up to count groups. It retries until min_count have a valid copy."""
         errors: dict[tuple[Group, str], AuditError] = {}
         values: dict[Group, T] = {}
         candidates = self._list_candidates()
         for attempt in range(ATTEMPT_COUNT):
             time.sleep(attempt * RETRY_DELAY_SECONDS)
             for group, location in candidates:
-                if group not in values and len(values) < count:
+                # A faulty depot could list many slow stores, so only one of them delays a result.
+                is_spare = len(values) > MAX_FAULTY_COUNT and any(key[0] is group for key in errors)
+                if group not in values and len(values) < count and not is_spare:
                     try:
                         values[group] = self._request_value(group, location, path, max_size, verify)
                     except AuditError as error:
                         errors[group, location] = error
-            if values:
-                return [*values.values()]
+            if len(values) >= min_count:
+                break
+            candidates = [key for key in candidates if key[0] not in values]
             late_groups = {key[0] for key in candidates if isinstance(errors[key], DeadlineError)}
             retried_types: tuple[type, ...] = (RetryableError,)
             if 2 * len(late_groups) > len(self.groups):
@@ -78,7 +97,17 @@ class Sources:
             candidates = [key for key in candidates if isinstance(errors[key], retried_types)]
             if not candidates:
                 break
-        raise min(errors.values(), key=lambda error: error.exit_code)  # Invalid data comes first.
+        if not values:
+            raise summarize_errors(errors)
+        if count > 1:  # Other paths may be missing at an honest store.
+            self._report_unreachable({key: e for key, e in errors.items() if key[0] not in values})
+        return [*values.values()]
+
+    def _report_unreachable(self, errors: dict[tuple[Group, str], AuditError]) -> None:
+        for (_, location), error in errors.items():
+            if isinstance(error, UnavailableError) and location not in self.reported_locations:
+                self.reported_locations.add(location)
+                logger.warning("warning: %s", error)
 
     def read_path(self, location: str, path: str, max_size: int) -> bytes:
         address = location.rstrip("/") + path

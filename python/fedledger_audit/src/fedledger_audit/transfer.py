@@ -18,6 +18,8 @@ from typing import Any
 from fedledger_audit.errors import UnavailableError, require
 
 MAX_HEADER_SIZE = 1 << 16
+# What a buffer reads ahead is charged to the budget. The default of Python 3.14 would exceed it.
+BUFFER_SIZE = MAX_HEADER_SIZE // 8
 MAX_REDIRECT_COUNT = 5
 READ_SIZE = 1 << 20
 REDIRECT_STATUSES = (301, 302, 303, 307, 308)
@@ -63,7 +65,7 @@ class LimitedSocket(io.RawIOBase):
         self.stream = connection.makefile("rb", buffering=0)
 
     def makefile(self, _mode: str) -> io.BufferedReader:
-        return io.BufferedReader(self)
+        return io.BufferedReader(self, BUFFER_SIZE)
 
     def readable(self) -> bool:
         return True

@@ -15,6 +15,8 @@ class VoidRanges:
 
     def __init__(self) -> None:
         self.pages: list[VoidRangePage] = []
+        # The hashes of the pages that the last record_outcome created.
+        self.created_hashes: list[bytes] = []
 
     def restore_pages(self, state: State, fetch_page: Callable[[bytes], VoidRangePage]) -> None:
         starts = (state.blobs_retained_from, state.models_retained_from, state.round.replay_start)
@@ -39,9 +41,11 @@ class VoidRanges:
             self.pages.append(page)
             page = VoidRangePage((), hash_value(page))
         self.pages.append(replace(page, ranges=(*page.ranges, added)))
+        self.created_hashes.append(self.compute_hash())
 
     def record_outcome(self, finished: Summary, opened_number: int) -> None:
         """Records a finished round and the numbers that are skipped after it."""
+        self.created_hashes = []
         if finished.version > 1 and finished.outcome == "void":
             has_updates = finished.version > 2 and finished.committed_count > 0
             self.add_range(VoidRange(finished.round, finished.round, False, has_updates))
