@@ -472,10 +472,12 @@ components:
         saturated_resources: {type: array, items: {enum: [cpu, disk, link, memory, descriptors]}, description: Resources for which work waited during most of the last round period}
         disk_free_bytes: {type: integer}
         disk_total_bytes: {type: integer}
-        disk_days_left: {type: number, description: Absent if retention keeps the disk from filling}
+        disk_days_left: {type: number, description: Absent if the store has no estimate}
         missing_block_count: {type: integer, description: Older blocks that are still to be fetched after a snapshot}
         damaged_database_count: {type: integer, description: "Damaged ledger databases on the disk, in use or set aside"}
         validator_damaged_database_count: {type: integer, description: The same for the validator of the depot}
+        live_depots: {type: array, items: {type: integer}, description: Depots of which this store reaches a store}
+        unstored: {type: object, description: "`round`, `sequence` and `depot_sequences` of the last verified block, if the disk had no space for it"}
         handover:
           type: object
           description: Absent unless the depot has removed or replaced a store

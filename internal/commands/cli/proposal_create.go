@@ -57,7 +57,8 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		file := &proposalFile{NetworkID: ledger.network.ID}
 		proposal := &file.Proposal
 		proposal.Version, proposal.Sequence = ledger.view.GetState().Version, sequence
-		proposal.ExpiryRound = ledger.view.GetRound().Number + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
+		unstored := fetchUnstoredLedger(command.Context(), ledger.client)
+		proposal.ExpiryRound = max(ledger.view.GetRound().Number, unstored.Round) + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err
 		}
@@ -71,6 +72,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 			if proposal.Sequence, err = ledger.state.Record.GetNextSequence(&proposal.Action); err != nil {
 				return err
 			}
+			proposal.Sequence = max(proposal.Sequence, getUnstoredSequence(unstored, &proposal.Action))
 		}
 		if err := ledger.checkProposal(command.Context(), file); err != nil {
 			return err

@@ -224,7 +224,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 			rows.addRow(depot, store.URL, store.Health, "-", "-", "-", "-", "-")
 			continue
 		}
-		daysLeft := "no limit"
+		daysLeft := "unknown"
 		if status.DiskDaysLeft != nil {
 			daysLeft = fmt.Sprintf("%.1f", *status.DiskDaysLeft)
 		}

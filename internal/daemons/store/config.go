@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -67,6 +68,7 @@ func (c *Config) applyDefaults() error {
 		return errors.New("store configuration requires Network, Key, Name, Directory and Listener")
 	}
 	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.DiskReserveBytes = cmp.Or(c.DiskReserveBytes, blobfiles.DefaultReserveBytes)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Now == nil {
 		c.Now = time.Now

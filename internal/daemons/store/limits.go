@@ -1,5 +1,7 @@
 package store
 
+import "time"
+
 // maxPlainConnections limits the plain listener, so that it cannot take the descriptors of
 // the TLS listener.
 const maxPlainConnections = 2048
@@ -7,3 +9,14 @@ const maxPlainConnections = 2048
 // ledgerFloorRatio divides the disk reserve to give the free space below which the mirror stores
 // no block. The default of 32 MiB covers the logs and flushes of the memtables, also at a restart.
 const ledgerFloorRatio = 16
+
+const (
+	// ballastRatio divides the disk reserve to give the size of the ballast file: the floor of both daemons.
+	ballastRatio = ledgerFloorRatio / 2
+	// exhaustionRatio divides it to give the free space below which a database may fail to open or to write.
+	exhaustionRatio = 2 * ledgerFloorRatio
+	// startupRemainderRatio divides it to give the space that stays free when a store that needed the
+	// ballast to start allocates it again.
+	startupRemainderRatio = 8 * ledgerFloorRatio
+	ballastCheckInterval  = 10 * time.Second
+)

@@ -6,6 +6,7 @@
 //	ledger/   the ledger database
 //	blobs/    update blobs, by round
 //	models/   model files, by hash
+//	ballast   disk space for leaving an exhausted disk
 //	unit-reports.json
 //
 // All disk and network access passes through Config.FS and Config.Stack, so a test can
@@ -13,7 +14,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +52,7 @@ const (
 	BlobDirectoryName   = "blobs"
 	ModelDirectoryName  = "models"
 	UnitReportFileName  = "unit-reports.json"
+	BallastFileName     = "ballast"
 	// segmentFileName is unlinked as soon as it is open.
 	segmentFileName = "segments.tmp"
 )
@@ -62,6 +63,7 @@ type Store struct {
 	// closers holds what New opened, in that order.
 	closers []io.Closer
 
+	ballast    ballast
 	blobs      *blobfiles.Store
 	models     *modelfiles.Store
 	mirror     *mirror.Mirror
@@ -105,6 +107,10 @@ func (s *Store) openLedger() error {
 		return err
 	}
 	s.closers = append(s.closers, lock)
+	s.ballast.config, s.ballast.path = c, s.getPath(BallastFileName)
+	if s.ballast.releaseIfExhausted() {
+		defer s.ballast.allocate(c.DiskReserveBytes / startupRemainderRatio) // The validator would use it up before a proposal arrives.
+	}
 	db, err := ledgerdb.Open(c.FS, s.getPath(LedgerDirectoryName), c.Network, c.Logger)
 	if err != nil {
 		return err
@@ -112,8 +118,9 @@ func (s *Store) openLedger() error {
 	s.closers = append(s.closers, db)
 	s.mirror, err = mirror.New(mirror.Options{
 		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs, IsDiskFull: s.isLedgerDiskFull,
-		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
-		Now:           c.Now, Logger: c.Logger, Registerer: c.Registerer,
+		OnValidProposal: s.releaseBallastForProposal,
+		WriteEvidence:   func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
+		Now:             c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err == nil {
 		s.submitter = mirror.NewSubmitter(s.mirror)
@@ -125,7 +132,7 @@ func (s *Store) openLedger() error {
 // cannot report its usage is not full.
 func (s *Store) isLedgerDiskFull() bool {
 	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
-	return err == nil && usage.AvailBytes < cmp.Or(s.config.DiskReserveBytes, blobfiles.DefaultReserveBytes)/ledgerFloorRatio
+	return err == nil && usage.AvailBytes < s.config.DiskReserveBytes/ledgerFloorRatio
 }
 
 func (s *Store) openWritePath() (err error) {
@@ -137,7 +144,7 @@ func (s *Store) openWritePath() (err error) {
 		return err
 	}
 	s.peers = peers.NewPool(peers.Options{
-		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetSnapshot().Roster },
+		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetLatestSnapshot().Roster },
 		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.pacer = pacing.NewPacer(s.peers.GetQueueingDelay, c.Registerer)
@@ -172,7 +179,7 @@ func (s *Store) openPublication() (err error) {
 	c := &s.config
 	// Rounds continue while two stores are full. Their models must not displace the ledger, which
 	// has yet to receive the retention proposal that frees the disk.
-	ledgerReserveBytes := cmp.Or(c.DiskReserveBytes, blobfiles.DefaultReserveBytes) / 2
+	ledgerReserveBytes := c.DiskReserveBytes / 2
 	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), ledgerReserveBytes, c.Logger); err != nil {
 		return err
 	}
@@ -239,7 +246,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
 		s.queries.Service.Run, s.saturation.Run, s.modelHandlers.Run,
-		s.renewAllowances,
+		s.renewAllowances, s.ballast.maintain,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
@@ -302,6 +309,10 @@ func (s *Store) GetStatus() httpapi.Status {
 	database := s.mirror.GetDB().GetHealth()
 	self, _ := s.peers.GetSelf()
 	usage, _ := s.config.FS.GetDiskUsage(s.config.Directory) // Zero if the filesystem cannot report it.
+	var unstored *httpapi.UnstoredLedger
+	if latest := s.mirror.GetLatestSnapshot(); latest.Header.Height > s.mirror.GetSnapshot().Header.Height {
+		unstored = &httpapi.UnstoredLedger{Round: latest.State.Round.Number, Sequence: latest.Governance.Sequence, DepotSequences: latest.Governance.DepotSequences}
+	}
 	return httpapi.Status{
 		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
 		LatestVersion: protocol.LatestVersion, Validator: ledger.Validator,
@@ -312,6 +323,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		IsCatchingUp:                  database.MissingBlockCount > 0 || ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
 		MissingBlobCount: content.MissingBlobCount, MissingModelFileCount: content.MissingModelFileCount, UncheckedRoundCount: content.UncheckedRoundCount,
 		LostBlobCount: content.LostBlobCount, LostModelFileCount: content.LostModelFileCount, ListedStoreName: content.ListedName,
+		LiveDepots: s.peers.GetLiveDepots(), Unstored: unstored,
 		DiskDaysLeft: content.DiskDaysLeft, Handover: content.Handover,
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes, SaturatedResources: s.saturation.ListSaturatedResources(),
 		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -87,25 +88,25 @@ type Observation struct {
 // ComputeMedianTime returns the median of the depots' clocks. Any two depots cannot move the median
 // of five outside the honest values, so isKnown is false with fewer.
 func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
-	times := listDepotTimes(reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
+	times := listDepotValues(reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
 	if len(times) < protocol.Quorum {
 		return 0, false
 	}
 	return times[len(times)/2], true
 }
 
-// listDepotTimes returns, in descending order, one value for each depot that answered.
-func listDepotTimes(reports []StoreReport, getTime func(*httpapi.Status) protocol.Timestamp) []protocol.Timestamp {
-	var times []protocol.Timestamp
+// listDepotValues returns, in descending order, one value for each depot that answered.
+func listDepotValues[Value cmp.Ordered](reports []StoreReport, getValue func(*httpapi.Status) Value) []Value {
+	var values []Value
 	var depots protocol.DepotSet
 	for _, report := range reports {
 		if report.Status != nil && report.DepotIndex >= 0 && !depots.Contains(report.DepotIndex) {
-			depots, times = depots.Add(report.DepotIndex), append(times, getTime(report.Status))
+			depots, values = depots.Add(report.DepotIndex), append(values, getValue(report.Status))
 		}
 	}
-	slices.Sort(times)
-	slices.Reverse(times)
-	return times
+	slices.Sort(values)
+	slices.Reverse(values)
+	return values
 }
 
 // AssessNetwork returns the first verdict that applies. Signed blocks decide whether the ledger and
@@ -114,7 +115,7 @@ func listDepotTimes(reports []StoreReport, getTime func(*httpapi.Status) protoco
 func AssessNetwork(observation *Observation) NetworkHealth {
 	a := newAssessment(observation)
 	health := a.describeHealthy()
-	for _, check := range []func() *NetworkHealth{a.checkBlocks, a.checkBlockTime, a.checkStores, a.checkRounds, a.checkDepots} {
+	for _, check := range []func() *NetworkHealth{a.checkBlocks, a.checkBlockTime, a.checkStores, a.checkRounds, a.checkObserver, a.checkDepots} {
 		if finding := check(); finding != nil && (finding.State != NetworkDegraded || health.State == NetworkHealthy) {
 			health = finding
 			if finding.State != NetworkDegraded {
@@ -207,7 +208,7 @@ func (a *assessment) hasFutureBlockTime() bool {
 
 func (a *assessment) checkBlocks() *NetworkHealth {
 	blockTime, idleDuration := a.Header.Time, a.IdleDuration
-	claims := listDepotTimes(a.Reports, func(status *httpapi.Status) protocol.Timestamp { return status.BlockTime })
+	claims := listDepotValues(a.Reports, func(status *httpapi.Status) protocol.Timestamp { return status.BlockTime })
 	if len(claims) >= protocol.WeakQuorum && claims[protocol.WeakQuorum-1] > blockTime {
 		blockTime, idleDuration = claims[protocol.WeakQuorum-1], 0 // An honest depot has a block that is at least as late.
 	}
@@ -251,9 +252,36 @@ func (a *assessment) checkBlockTime() *NetworkHealth {
 		"the last block is %s ahead of the depots' clocks, so %s", formatDuration(protocol.Milliseconds(a.Header.Time-a.now)), effect)
 }
 
+// findDepotsReachedByOthers returns the depots that three depots, and so an honest one, report as live.
+func (a *assessment) findDepotsReachedByOthers() (reached protocol.DepotSet) {
+	for depotIndex := range protocol.DepotCount {
+		var witnesses protocol.DepotSet
+		for _, report := range a.Reports {
+			if report.Status != nil && report.DepotIndex >= 0 && report.Status.LiveDepots.Contains(depotIndex) {
+				witnesses = witnesses.Add(report.DepotIndex)
+			}
+		}
+		if witnesses.Len() >= protocol.WeakQuorum {
+			reached = reached.Add(depotIndex)
+		}
+	}
+	return reached
+}
+
+// checkObserver covers an observer that gets blocks, but too few statuses to tell whether the stores or its
+// own connections to them are at fault.
+func (a *assessment) checkObserver() *NetworkHealth {
+	if a.faulty == 0 || a.answering.Len() >= protocol.WeakQuorum {
+		return nil
+	}
+	return newHealth(NetworkUnknown, CauseDepotsUnreachable, "Check the link and the firewall of this machine. If they work, no update can be saved: start the other stores.",
+		"the ledger is current, but the stores of only %d of %d depots answer", a.answering.Len(), protocol.DepotCount)
+}
+
+// checkStores does not count a store that only the observer fails to reach.
 func (a *assessment) checkStores() *NetworkHealth {
-	unusable := a.faulty &^ a.stores
-	if protocol.DepotCount-unusable.Len() >= int(a.Parameters.WriteQuorum) {
+	unusable := a.faulty &^ a.stores &^ (a.findDepotsReachedByOthers() &^ a.answering)
+	if a.answering.Len() < protocol.WeakQuorum || protocol.DepotCount-unusable.Len() >= int(a.Parameters.WriteQuorum) {
 		return nil
 	}
 	return newHealth(NetworkStalled, CauseTooFewStores,

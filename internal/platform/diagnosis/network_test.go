@@ -90,6 +90,16 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.saturateDisks(0, 1)
 			f.LastSummary.Reason = protocol.ReasonTooFewUpdates
 		}},
+		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 1 of 7", func(f *healthFixture) { clear(f.statuses[1:]) }},
+		{0, CauseTooFewUpdates, "Stalled: round 7 was void", func(f *healthFixture) { clear(f.statuses[1:]); f.LastSummary = voidSummary }},
+		{0, CauseDepotFaults, "Degraded: 4 of 7", func(f *healthFixture) {
+			f.editStatuses(1, func(s *httpapi.Status) { s.LiveDepots = protocol.AllDepots })
+			clear(f.statuses[4:])
+		}},
+		{0, CauseTooFewStores, "Stalled: the stores of 4 of 7", func(f *healthFixture) {
+			f.editStatuses(2, func(s *httpapi.Status) { s.LiveDepots = protocol.AllDepots })
+			clear(f.statuses[4:])
+		}},
 		{0, CauseContentLost, "Degraded: no store has some saved updates or model files, according to depot-2", func(f *healthFixture) { f.statuses[2].LostModelFileCount = 1 }},
 		{0, CauseDamagedDatabase, "Degraded: a ledger database is damaged at depot-2", func(f *healthFixture) { f.statuses[2].DamagedDatabaseCount = 1 }},
 		{0, CauseDepotFaults, "Degraded: 5 of 7 depots are healthy (depot-1: validator unreachable; depot-6: unreachable)", func(f *healthFixture) {
@@ -142,4 +152,15 @@ func TestStalledLedgerDoesNotExcuseMissingContent(t *testing.T) {
 		actual, _ := AssessStatus(body, protocol.Hash{}, 1000)
 		testutil.RequireEqual(t, "health with "+field, actual, HealthCatchingUp)
 	}
+}
+
+func TestTwoDepotsCannotRaiseTheUnstoredSequence(t *testing.T) {
+	var reports []StoreReport
+	for depotIndex, value := range []uint64{900, 900, 2, 1} {
+		unstored := &httpapi.UnstoredLedger{Round: 10 * value, Sequence: value, DepotSequences: [protocol.DepotCount]uint64{6: value}}
+		report := StoreReport{DepotIndex: depotIndex, Status: &httpapi.Status{Unstored: unstored}}
+		reports = append(reports, report, report) // A depot may have several stores.
+	}
+	testutil.RequireEqual(t, "result of four depots", CombineUnstoredLedgers(reports), reports[4].Status.Unstored)
+	testutil.RequireEqual(t, "result of two depots", CombineUnstoredLedgers(reports[:4]), &httpapi.UnstoredLedger{})
 }

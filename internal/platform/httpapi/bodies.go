@@ -108,7 +108,7 @@ type Status struct {
 	ReplicationDelay protocol.Milliseconds `json:"replication_delay_ms"`
 	// IsDiskFull is true while the store refuses uploads for lack of space.
 	IsDiskFull bool `json:"disk_full"`
-	// DiskDaysLeft is absent if retention keeps the disk from filling at the current rate.
+	// DiskDaysLeft is absent if the store has no estimate.
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
 	// MissingBlockCount counts the older blocks that the store has yet to fetch after a snapshot.
 	MissingBlockCount uint64 `json:"missing_block_count"`
@@ -128,8 +128,20 @@ type Status struct {
 	LostModelFileCount uint64 `json:"lost_model_file_count"`
 	// ListedStoreName is absent unless the roster lists this store under another name than StoreName.
 	ListedStoreName string `json:"listed_store_name,omitempty"`
+	// LiveDepots holds the depots of which this store reaches a store.
+	LiveDepots protocol.DepotSet `json:"live_depots"`
+	// Unstored is absent unless the store has verified later blocks than its disk had space for.
+	Unstored *UnstoredLedger `json:"unstored,omitempty"`
 	// Handover is absent unless the depot has removed or replaced a store.
 	Handover *Handover `json:"handover,omitempty"`
+}
+
+// UnstoredLedger holds what a proposal must know of the blocks that a full store cannot serve.
+type UnstoredLedger struct {
+	Round uint64 `json:"round"`
+	// Sequence and DepotSequences are those of protocol.Governance.
+	Sequence       uint64                      `json:"sequence"`
+	DepotSequences [protocol.DepotCount]uint64 `json:"depot_sequences"`
 }
 
 // CheckReadiness returns the reason why the store is not ready, or nil.

@@ -63,14 +63,16 @@ func (s *Store) DeleteRound(round uint64) error {
 // CompactRound frees the space of the deleted blobs of a closed round. It appends the other blobs of
 // each sparse pack to a new one, and deletes the old pack once all of them are durable. A corrupt
 // record keeps its pack until it is replaced. waitForQuota precedes each copy. An overloaded disk
-// leaves the work to a later call.
+// leaves the work to a later call. Without space for the copies, it frees the unused records in place.
 func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota func(size int) error) error {
 	return s.accessIndex(round, func(index *roundIndex) error {
 		errs := []error{s.sealRound(index)}
 		for sparse, keys := range index.findSparsePacks() {
-			// Compaction is what frees a full disk, so it may use the half of the reserve that is for models.
-			if err := s.checkReserve(len(keys)*sparse.blobSize, s.reserveBytes/2); err != nil {
-				return err
+			if spaceErr := s.checkReserve(len(keys)*sparse.blobSize, s.reserveBytes/compactionReserveRatio); spaceErr != nil {
+				if err := s.punchUnusedRecords(index, sparse); err != nil {
+					errs = append(errs, spaceErr, err)
+				}
+				continue
 			}
 			var copies errgroup.Group
 			copies.SetLimit(maxConcurrentCopies)

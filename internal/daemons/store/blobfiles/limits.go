@@ -17,6 +17,9 @@ const (
 	minPackWriteSize = 3 << 20
 	// A pack is compacted once one of compactionDivisor records is unused.
 	compactionDivisor = 4
+	// compactionReserveRatio divides the reserve to give the space that a compaction leaves free. Model
+	// files take a full disk down to half of the reserve, and compaction is what frees it again.
+	compactionReserveRatio = 8
 	// maxConcurrentCopies limits the blobs that a compaction holds in memory.
 	maxConcurrentCopies = 8
 	// No compaction runs for compactionPause after an upload waited maxUploadWait for the disk. Overload

@@ -1,6 +1,7 @@
 package blobfiles
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -31,8 +32,11 @@ func (s *Store) Has(key Key) bool {
 	return err == nil
 }
 
-// OpenBlob opens the blob of key. The error for a missing blob wraps fs.ErrNotExist.
+// OpenBlob opens the blob of key. The error for a missing blob, and for one that IsCorrupt, wraps fs.ErrNotExist.
 func (s *Store) OpenBlob(key Key) (*Blob, error) {
+	if s.IsCorrupt(key) {
+		return nil, fmt.Errorf("blob of unit %s in round %d is corrupt: %w", key.Unit, key.Round, fs.ErrNotExist)
+	}
 	blob, _, err := s.openBlob(key)
 	return blob, err
 }
@@ -61,11 +65,28 @@ func (s *Store) openBlob(key Key) (*Blob, location, error) {
 	return blob, found, nil
 }
 
-// OpenSizedBlob is OpenBlob, but fails with protocol.CodeHashMismatch unless the blob has
-// size bytes.
-func (s *Store) OpenSizedBlob(key Key, size int) (*Blob, error) {
-	blob, _, err := s.openSizedBlob(key, size)
-	return blob, err
+// OpenSizedBlob reads the blob of key once, without holding it in memory, and opens it. It fails with
+// protocol.CodeHashMismatch unless the blob is intact and has size bytes.
+func (s *Store) OpenSizedBlob(key Key, size int) (_ *Blob, err error) {
+	defer func() { s.corruptions.recordResult(key, err) }()
+	blob, found, err := s.openSizedBlob(key, size)
+	if err != nil {
+		return nil, err
+	}
+	checksum := crc32.NewIEEE()
+	if found.pack != nil {
+		_, err = io.Copy(checksum, io.NewSectionReader(blob, 0, blob.Size()))
+	}
+	if err == nil && (found.pack == nil || found.checksum != checksum.Sum32()) {
+		hasher := sha256.New()
+		if _, err = io.Copy(hasher, io.NewSectionReader(blob, 0, blob.Size())); err == nil {
+			err = key.CheckHash(protocol.Hash(hasher.Sum(nil)))
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, blob.Close())
+	}
+	return blob, nil
 }
 
 func (s *Store) openSizedBlob(key Key, size int) (*Blob, location, error) {

@@ -171,6 +171,8 @@ func (m *Mirror) advanceChain(group []delivery, onCommit func(*chain.Result, *pr
 			m.rejectSource(item.source, err)
 			continue
 		}
+		previous := m.chain.GetSnapshot()
+		m.growth.addBlock(item.size, protocol.Milliseconds(result.Snapshot.Header.Time-previous.Header.Time), previous.Config.Parameters.RoundPeriod.ToDuration())
 		m.chain.Commit(result)
 		if err := m.retention.addBlock(result); err != nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
 			m.options.Logger.Warn("expiry of content is deferred", "error", err)

@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -11,14 +12,42 @@ import (
 
 var errSourceAhead = errors.New("source is ahead of the stored ledger")
 
-// GetUnstoredSnapshot returns the latest committed snapshot while the disk has no space for its
-// blocks, and nil otherwise.
-func (m *Mirror) GetUnstoredSnapshot() *chain.Snapshot { return m.unstoredSnapshot.Load() }
+// UnstoredLedger is the result of the committed blocks for which the disk has no space.
+type UnstoredLedger struct {
+	Snapshot *chain.Snapshot
+	Retained RetainedRounds
+	// ReusedModels maps each model that these blocks reinstall, as a rollback does, to the last round that
+	// starts from it. Their other rounds start from the stored base model or from a new result.
+	ReusedModels map[protocol.ModelHashes]uint64
+}
+
+// GetUnstoredLedger returns nil while the disk has space for the committed blocks.
+func (m *Mirror) GetUnstoredLedger() *UnstoredLedger { return m.unstored.Load() }
+
+// GetLatestSnapshot returns the snapshot of the highest committed block that the mirror has verified,
+// whether or not it is stored.
+func (m *Mirror) GetLatestSnapshot() *chain.Snapshot {
+	snapshot := m.GetSnapshot()
+	if unstored := m.lastUnstored.Load(); unstored != nil && unstored.Header.Height > snapshot.Header.Height {
+		return unstored
+	}
+	return snapshot
+}
+
+// recordBaseModel follows each block. It does not modify the map that l shares with its published copies.
+func (l *UnstoredLedger) recordBaseModel(result *chain.Result, _ *protocol.CommittedBlock) {
+	round := &result.Snapshot.State.Round
+	_, wasReused := l.ReusedModels[round.BaseModel]
+	if result.HasOpenedRound && (wasReused || len(result.Summaries) == 0 || result.Summaries[0].Model != round.BaseModel) {
+		l.ReusedModels = maps.Clone(l.ReusedModels)
+		l.ReusedModels[round.BaseModel] = round.Number
+	}
+}
 
 // getNextHeight returns the height of the first block that the mirror needs.
 func (m *Mirror) getNextHeight() uint64 {
-	if snapshot := m.GetUnstoredSnapshot(); snapshot != nil {
-		return snapshot.Header.Height + 1
+	if unstored := m.GetUnstoredLedger(); unstored != nil {
+		return unstored.Snapshot.Header.Height + 1
 	}
 	return m.options.DB.GetSize()
 }
@@ -30,10 +59,14 @@ func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) err
 	spaceChecks := time.NewTicker(spaceCheckInterval)
 	defer spaceChecks.Stop()
 	var lastSource *source
+	unstored := UnstoredLedger{ReusedModels: map[protocol.ModelHashes]uint64{}}
 	for isDiskFull := true; isDiskFull; isDiskFull = m.options.IsDiskFull() {
-		m.advanceChain(group, func(*chain.Result, *protocol.CommittedBlock) {})
-		m.unstoredRetainedRounds.Store(new(m.retention.RetainedRounds))
-		m.unstoredSnapshot.Store(m.chain.GetSnapshot())
+		m.advanceChain(group, unstored.recordBaseModel)
+		unstored.Snapshot, unstored.Retained = m.chain.GetSnapshot(), m.retention.RetainedRounds
+		if unstored.Snapshot.Header.Height > m.GetLatestSnapshot().Header.Height {
+			m.lastUnstored.Store(unstored.Snapshot)
+		}
+		m.unstored.Store(new(unstored))
 		for _, item := range group {
 			item.source.isAhead, lastSource = true, item.source
 		}
@@ -48,8 +81,7 @@ func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) err
 		}
 	}
 	m.options.Logger.Info("disk has space for the ledger again")
-	m.unstoredSnapshot.Store(nil)
-	m.unstoredRetainedRounds.Store(nil)
+	m.unstored.Store(nil)
 	lastSource.restart() // The other sources restart with their next item.
 	for _, item := range group {
 		item.source.restart()

@@ -39,6 +39,18 @@ const (
 	maxBlockAge = 15 * time.Second
 )
 
+// Estimates of the growth of the database.
+const (
+	// A block takes storedBytesPerEncodedByte times its encoded size, with the manifest and the indexes
+	// that derive from it, and storedBytesPerBlock for its state and log hashes.
+	storedBytesPerEncodedByte = 1.4
+	storedBytesPerBlock       = 600
+	// minBytesPerSecond is the growth with an empty block every 5 s.
+	minBytesPerSecond = 300
+	// minGrowthWindow is the least block time after which a measurement replaces the one before the last.
+	minGrowthWindow = time.Hour
+)
+
 // Limits on submitting entries.
 const (
 	// maxBatchSize is the size from which a batch takes no further entry.

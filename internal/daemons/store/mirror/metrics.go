@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -55,17 +57,25 @@ func (m *Mirror) toUnixSeconds(ledgerTime protocol.Timestamp) float64 {
 // observeVoidRounds exports block times and no counter, so that a store that replays old blocks
 // raises no alert.
 func observeVoidRounds(m *Mirror, factory promauto.Factory) {
-	times := factory.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last void round seen since the start, by reason, or 0.",
-	}, []string{"reason"})
 	for _, reason := range []protocol.VoidReason{protocol.ReasonTooFewUpdates, protocol.ReasonSkipped, protocol.ReasonAbandoned} {
-		times.WithLabelValues(string(reason))
-	}
-	m.Subscribe(func(result *chain.Result) {
-		for index := range result.Summaries {
-			if summary := &result.Summaries[index]; summary.Outcome == protocol.OutcomeVoid {
-				times.WithLabelValues(string(summary.Reason)).Set(float64(summary.GetWallTime()) / 1000)
+		var lastSummary atomic.Pointer[protocol.Summary]
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last void round seen since the start, by reason, or 0.",
+			ConstLabels: prometheus.Labels{"reason": string(reason)},
+		}, func() float64 {
+			summary := lastSummary.Load()
+			if summary == nil {
+				return 0
 			}
-		}
-	})
+			// A later time offset shows that the clocks were ahead when the round ended.
+			return min(float64(summary.GetWallTime())/1000, m.toUnixSeconds(summary.Time))
+		})
+		m.Subscribe(func(result *chain.Result) {
+			for _, summary := range result.Summaries {
+				if summary.Outcome == protocol.OutcomeVoid && summary.Reason == reason {
+					lastSummary.Store(&summary)
+				}
+			}
+		})
+	}
 }

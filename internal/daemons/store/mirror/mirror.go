@@ -47,6 +47,8 @@ type Options struct {
 	WriteEvidence func(name string, data []byte) error
 	// IsDiskFull reports whether DB must not grow. It may be nil.
 	IsDiskFull func() bool
+	// OnValidProposal receives the action of each proposal that passes CheckProposal. It may be nil.
+	OnValidProposal func(*protocol.Action)
 	// Now, Logger and Registerer may be nil.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -73,10 +75,12 @@ type Mirror struct {
 
 	view atomic.Pointer[View]
 	head atomic.Pointer[Head]
-	// unstoredSnapshot is nil unless the disk is full.
-	unstoredSnapshot atomic.Pointer[chain.Snapshot]
-	// These belong to the view and to unstoredSnapshot.
-	retainedRounds, unstoredRetainedRounds atomic.Pointer[RetainedRounds]
+	// retainedRounds belongs to the view.
+	retainedRounds atomic.Pointer[RetainedRounds]
+	// unstored is nil unless the disk is full, and lastUnstored is the highest snapshot that it has held.
+	unstored     atomic.Pointer[UnstoredLedger]
+	lastUnstored atomic.Pointer[chain.Snapshot]
+	growth       growthMeter
 
 	// publishMutex makes a subscription atomic with respect to a new view.
 	publishMutex sync.Mutex
@@ -170,7 +174,7 @@ type Status struct {
 // GetStatus returns the current status.
 func (m *Mirror) GetStatus() Status {
 	header, now := &m.GetSnapshot().Header, m.options.Now()
-	areFeedsIdle := m.GetUnstoredSnapshot() == nil
+	areFeedsIdle := m.GetUnstoredLedger() == nil
 	for feedIndex := range m.feeds {
 		idle := m.feeds[feedIndex].lastHeartbeat.Load()
 		areFeedsIdle = areFeedsIdle && idle != nil && idle.height == header.Height && now.Sub(idle.time) <= maxBlockAge

@@ -43,12 +43,9 @@ func (m *Mirror) HasExpiredBlobs(round uint64) bool {
 // GetRetainedRounds returns the retained rounds of the stored ledger. They never decrease.
 func (m *Mirror) GetRetainedRounds() RetainedRounds { return *m.retainedRounds.Load() }
 
-// GetUnstoredRetainedRounds returns the retained rounds of GetUnstoredSnapshot, or nil.
-func (m *Mirror) GetUnstoredRetainedRounds() *RetainedRounds { return m.unstoredRetainedRounds.Load() }
-
 // GetLedgerTime estimates the ledger time from the store's clock. No result may depend on it.
 func (m *Mirror) GetLedgerTime() time.Time {
-	snapshot := m.GetSnapshot()
+	snapshot := m.GetLatestSnapshot()
 	return max(protocol.NewTimestamp(m.options.Now()).Add(snapshot.State.TimeOffset), snapshot.Header.Time).ToTime()
 }
 

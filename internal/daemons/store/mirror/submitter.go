@@ -223,8 +223,11 @@ func (s *Submitter) isObsolete(entry *protocol.Entry) bool {
 
 // CheckProposal checks that proposal could commit in the next block.
 func (m *Mirror) CheckProposal(proposal *protocol.SignedProposal) error {
-	snapshot := m.GetSnapshot()
-	return snapshot.CheckProposal(proposal, protocol.NewTimestamp(m.GetLedgerTime()))
+	err := m.GetLatestSnapshot().CheckProposal(proposal, protocol.NewTimestamp(m.GetLedgerTime()))
+	if err == nil && m.options.OnValidProposal != nil {
+		m.options.OnValidProposal(&proposal.Proposal.Action)
+	}
+	return err
 }
 
 // sendQueue drops the batches of a failed request; resendEntries queues their entries again.

@@ -29,7 +29,8 @@ import (
 )
 
 // verificationLifetime is the time for which OpenFile relies on an earlier hash check of
-// an unmodified file. Thousands of downloads of one file then cost one check.
+// an unmodified file. Thousands of downloads of one file then cost one check. Reads compare
+// the checksums from that check, so they still return no changed byte.
 const verificationLifetime = time.Minute
 
 // Store is a directory of model files.
@@ -55,7 +56,11 @@ type Store struct {
 	pins     []Pin
 }
 
-type verification struct{ checkTime, modificationTime time.Time }
+type verification struct {
+	checkTime, modificationTime time.Time
+	size                        int64
+	checksums                   blockChecksums
+}
 
 // Open creates directory if necessary. It does not list the files. Model files leave
 // reserveBytes of the disk free.
@@ -174,24 +179,29 @@ func (s *Store) openVerifiedFile(hash protocol.Hash, maxCheckAge time.Duration) 
 	if err != nil {
 		return nil, 0, err
 	}
-	if !s.isVerified(hash, file.ModificationTime, maxCheckAge) {
-		_, err, _ = s.checks.Do(fmt.Sprint(hash, file.ModificationTime), func() (any, error) { return nil, s.checkContent(hash, file) })
-		if err == nil && maxCheckAge > 0 {
-			s.recordVerification(hash, file.ModificationTime)
+	checksums, isVerified := s.findVerification(hash, file, maxCheckAge)
+	if !isVerified {
+		result, err, _ := s.checks.Do(fmt.Sprint(hash, file.ModificationTime, file.Size()), func() (any, error) { return s.checkContent(hash, file) })
+		if err != nil {
+			return nil, 0, errors.Join(err, file.Close())
+		}
+		if checksums, _ = result.(blockChecksums); maxCheckAge > 0 {
+			s.recordVerification(hash, verification{time.Now(), file.ModificationTime, file.Size(), checksums})
 		}
 	}
-	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
-	}
+	// The hash decides about the deletion, because a repair may have replaced the file since.
+	checked := &checkedFile{file: file.SectionReader, hash: hash, checksums: checksums, onCorruption: func() { _, _ = s.VerifyFile(hash) }}
+	file.SectionReader = io.NewSectionReader(checked, 0, file.Size())
 	return file, file.Size(), nil
 }
 
-func (s *Store) checkContent(hash protocol.Hash, file *vfs.Reader) error {
+func (s *Store) checkContent(hash protocol.Hash, file *vfs.Reader) (blockChecksums, error) {
 	hasher := sha256.New()
-	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, file.Size())); err != nil {
-		return err
+	checksums, err := computeChecksums(file.SectionReader, hasher)
+	if err != nil {
+		return nil, err
 	}
-	return s.checkHash(hash, protocol.Hash(hasher.Sum(nil)))
+	return checksums, s.checkHash(hash, protocol.Hash(hasher.Sum(nil)))
 }
 
 func (s *Store) checkHash(expected, actual protocol.Hash) error {
@@ -202,20 +212,20 @@ func (s *Store) checkHash(expected, actual protocol.Hash) error {
 	return errors.Join(fmt.Errorf("model file %s had hash %s: %w", expected, actual, fs.ErrNotExist), s.DeleteFile(expected))
 }
 
-func (s *Store) isVerified(hash protocol.Hash, modificationTime time.Time, maxCheckAge time.Duration) bool {
+func (s *Store) findVerification(hash protocol.Hash, file *vfs.Reader, maxCheckAge time.Duration) (_ blockChecksums, isFound bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.verifications[hash]
-	return previous.modificationTime.Equal(modificationTime) && time.Since(previous.checkTime) < maxCheckAge
+	return previous.checksums, previous.modificationTime.Equal(file.ModificationTime) && previous.size == file.Size() && time.Since(previous.checkTime) < maxCheckAge
 }
 
-func (s *Store) recordVerification(hash protocol.Hash, modificationTime time.Time) {
+func (s *Store) recordVerification(hash protocol.Hash, added verification) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.verifications, func(_ protocol.Hash, previous verification) bool {
 		return time.Since(previous.checkTime) >= verificationLifetime
 	})
-	s.verifications[hash] = verification{checkTime: time.Now(), modificationTime: modificationTime}
+	s.verifications[hash] = added
 }
 
 // DeleteFile removes a file if it exists.
@@ -225,6 +235,17 @@ func (s *Store) DeleteFile(hash protocol.Hash) error {
 		return err
 	}
 	return nil
+}
+
+// ListFiles returns the hashes of the stored files.
+func (s *Store) ListFiles() (hashes []protocol.Hash, err error) {
+	names, err := s.fs.List(s.directory)
+	for _, name := range names {
+		if hash, err := protocol.ParseHash(name); err == nil {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes, err
 }
 
 // DeleteUnreferencedFiles removes the files, including the remains of interrupted writes,

@@ -35,6 +35,9 @@ func (r *Repairer) checkRounds(ctx context.Context) {
 		for _, round := range rounds {
 			r.checkRound(ctx, round)
 		}
+		if r.config.Mirror.GetUnstoredLedger() != nil { // The roster then changes without the view.
+			retryDelay = min(retryDelay, expiryRetryInterval)
+		}
 		if len(rounds) == 0 {
 			select {
 			case <-requested:

@@ -1,14 +1,22 @@
 package repair_test
 
 import (
+	"bytes"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -63,5 +71,194 @@ func TestFullStoreDownloadsNothing(t *testing.T) {
 		time.Sleep(30 * time.Second) // The first probe follows after a minute.
 		testutil.RequireEqual(t, "round of the full store", node.Daemon.GetStatus().Round.Number, 4)
 		testutil.RequireEqual(t, "downloads", downloadCount.Load(), 0)
+	})
+}
+
+// diskWithoutLedgerSpace is below the floor of the ledger, whatever is deleted.
+type diskWithoutLedgerSpace struct{ vfs.FS }
+
+func (d diskWithoutLedgerSpace) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	return pebblevfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 20 << 20}, nil
+}
+
+func restartWithoutLedgerSpace(t *testing.T, cluster *teststores.Cluster, node *teststores.Node) {
+	t.Helper()
+	waitForReadiness(t, cluster, node)
+	node.Stop()
+	node.WrapFS = func(fs vfs.FS) vfs.FS { return diskWithoutLedgerSpace{fs} }
+	node.Start()
+}
+
+func TestStoreWithoutSpaceForTheLedgerDeletesExpiredModelFiles(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		runRounds(cluster, 1)
+		target, node := cluster.Model, cluster.Nodes[0]
+		_, models := runRounds(cluster, 4)
+		restartWithoutLedgerSpace(t, cluster, node)
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
+			Round: 1, Model: target.Hashes, Schema: protocol.HashValue(&cluster.Chain.GetSnapshot().Config.Schema),
+		}}))
+		cluster.CloseRound()
+		cluster.Model = target
+		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(protocol.AllDepots.Remove(0), protocol.Quorum)...))
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+		waitForModelFiles(t, node, 0, models[:3]...)
+		time.Sleep(5 * time.Second)
+		testutil.RequireEqual(t, "files of the base model of the retained round", node.CountModelFiles(target.Hashes), 3)
+		testutil.RequireEqual(t, "files of the last stored model", node.CountModelFiles(models[3]), 3)
+	})
+}
+
+func TestStoreWithoutSpaceForTheLedgerHandsBlobsToAnAddedStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		blobs, _ := runRounds(cluster, 2)
+		restartWithoutLedgerSpace(t, cluster, cluster.Nodes[0])
+		endpoints := teststores.NewEndpoints(0, 0, 1)
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		cluster.AddNode(0, endpoints.Stores[1]).Start()
+		waitForPlacement(t, cluster, 0b1, blobs)
+	})
+}
+
+func submitProposal(node *teststores.Node, entry protocol.Entry) error {
+	_, err := node.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathProposals, Body: bytes.NewReader(protocol.Encode(entry.Proposal))})
+	return err
+}
+
+func TestStoreWithoutSpaceForTheLedgerAcceptsASecondProposal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		node := cluster.Nodes[0]
+		restartWithoutLedgerSpace(t, cluster, node)
+		first := cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 100}})
+		cluster.CommitEntries(first)
+		time.Sleep(2 * time.Second)
+		testchain.RequireCode(t, submitProposal(node, first), protocol.CodeProposalReplayed)
+		testutil.RequireNoError(t, submitProposal(node, cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}})))
+		testutil.RequireEqual(t, "reported ledger", node.Daemon.GetStatus().Unstored, &httpapi.UnstoredLedger{Round: 1, Sequence: 1})
+	})
+}
+
+const ballastPath = "data/ballast"
+
+// diskFilledToTheBallast creates no file and has no free byte while the ballast exists.
+type diskFilledToTheBallast struct{ vfs.FS }
+
+func hasBallast(fs vfs.FS) bool {
+	_, err := fs.Stat(ballastPath)
+	return err == nil
+}
+
+func (d diskFilledToTheBallast) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	if hasBallast(d.FS) {
+		return pebblevfs.DiskUsage{TotalBytes: 1 << 30}, nil
+	}
+	return pebblevfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 64 << 20}, nil
+}
+
+func (d diskFilledToTheBallast) Create(path string, category pebblevfs.DiskWriteCategory) (vfs.File, error) {
+	if hasBallast(d.FS) {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(path, category)
+}
+
+func TestStoreStartsWithoutAFreeByteAndMakesSpaceForARetentionProposal(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		node := cluster.Nodes[0]
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return spaciousDisk{fs} }
+		cluster.StartDepots(protocol.AllDepots)
+		blobs, _ := runRounds(cluster, 3)
+		node.Stop()
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return diskFilledToTheBallast{fs} }
+		node.Start()
+		testutil.RequireNoError(t, submitProposal(node, cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{
+			DepotIndex: 1, Endpoints: teststores.NewEndpoints(1, 1),
+		}})))
+		testutil.RequireEqual(t, "ballast after a restart and a proposal of another depot", hasBallast(node.FS), true)
+		retention := cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}})
+		testutil.RequireNoError(t, submitProposal(node, retention))
+		time.Sleep(time.Minute)
+		testutil.RequireEqual(t, "ballast after the retention proposal", hasBallast(node.FS), false)
+		cluster.CommitEntries(retention)
+		waitForBlobsFrom(t, node, blobs, 3)
+	})
+}
+
+// undeletableRound fails to delete the directory of round 2.
+type undeletableRound struct{ vfs.FS }
+
+func (d undeletableRound) RemoveAll(path string) error {
+	if path == teststores.BlobDirectory+"/2" {
+		return syscall.EROFS
+	}
+	return d.FS.RemoveAll(path)
+}
+
+func TestUndeletableRoundDoesNotStopExpiry(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}})
+		node := cluster.Nodes[0]
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return undeletableRound{fs} }
+		cluster.StartDepots(protocol.AllDepots)
+		blobs, models := runRounds(cluster, 5)
+		waitForBlobsFrom(t, node, slices.DeleteFunc(blobs, func(blob teststores.Blob) bool { return blob.Key.Round == 2 }), 5)
+		waitForModelFiles(t, node, 0, models[:3]...)
+	})
+}
+
+func TestFullStoreRelaysACorruptReplicaAndCountsItAsMissing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		blobs, node := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum)), cluster.Nodes[0]
+		waitForReadiness(t, cluster, node)
+		node.Stop()
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
+		node.Start()
+		for start, header := range []http.Header{nil, {"Range": {"bytes=1-"}}} {
+			corruptFile(t, node, getBlobPath(blobs[start]))
+			actual, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(1, blobs[start].Key.Unit), Header: header})
+			if err != nil || !bytes.Equal(actual, blobs[start].Data[start:]) {
+				t.Errorf("response from byte %d differs from the blob, with error %v", start, err)
+			}
+		}
+		testutil.WaitUntil(t, "both replicas count as missing", func() bool { return node.Daemon.GetStatus().MissingBlobCount == 2 })
+	})
+}
+
+// spaciousDisk has a terabyte free.
+type spaciousDisk struct{ vfs.FS }
+
+func (d spaciousDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	return pebblevfs.DiskUsage{TotalBytes: 1 << 41, AvailBytes: 1 << 40}, nil
+}
+
+func TestLedgerGrowthLimitsTheDaysLeftUnderARetention(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}})
+		node := cluster.Nodes[0]
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return spaciousDisk{fs} }
+		cluster.StartDepots(protocol.AllDepots)
+		runRounds(cluster, 3)
+		waitForReadiness(t, cluster, node)
+		var encodedSize int
+		for _, block := range cluster.Blocks[1:] {
+			encodedSize += len(protocol.Encode(block))
+		}
+		elapsed := protocol.Milliseconds(cluster.Chain.GetSnapshot().Header.Time - testchain.StartTime).ToDuration()
+		maxDays := (1 << 40) / float64(2*encodedSize) * elapsed.Hours() / 24 // Each of two databases holds at least the blocks.
+		if days := node.GetMetric("fedledger_repair_disk_days_left", ""); days > maxDays || days < maxDays/3 {
+			t.Fatalf("days left are %v, expected %v to %v", days, maxDays/3, maxDays)
+		}
 	})
 }

@@ -1,7 +1,9 @@
 package repair
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
@@ -20,20 +22,25 @@ func (r *Repairer) recordRoundSize(content *roundContent, localBlobCount int) {
 // growth is the disk space that one kind of content takes until retention balances it.
 type growth struct{ bytesPerRound, roundCount float64 }
 
-// countRoundsUntilFull returns +Inf if both kinds of content stop growing within freeBytes.
-func countRoundsUntilFull(freeBytes float64, first, second growth) float64 {
-	if first.roundCount > second.roundCount {
-		first, second = second, first
-	}
-	if roundCount := freeBytes / (first.bytesPerRound + second.bytesPerRound); roundCount < first.roundCount {
-		return roundCount
-	}
-	if roundCount := (freeBytes - first.bytesPerRound*first.roundCount) / second.bytesPerRound; roundCount < second.roundCount {
-		return roundCount
+// countRoundsUntilFull returns +Inf if all kinds of content stop growing within freeBytes.
+func countRoundsUntilFull(freeBytes float64, kinds ...growth) float64 {
+	slices.SortFunc(kinds, func(a, b growth) int { return cmp.Compare(a.roundCount, b.roundCount) })
+	for index, next := range kinds {
+		var bytesPerRound float64
+		for _, growing := range kinds[index:] {
+			bytesPerRound += growing.bytesPerRound
+		}
+		if roundCount := freeBytes / bytesPerRound; roundCount < next.roundCount {
+			return roundCount
+		}
+		if next.bytesPerRound > 0 {
+			freeBytes -= next.bytesPerRound * next.roundCount
+		}
 	}
 	return math.Inf(1)
 }
 
+// estimateDiskDaysLeft returns nil if the filesystem cannot report its usage.
 func (r *Repairer) estimateDiskDaysLeft() *float64 {
 	usage, err := r.config.FS.GetDiskUsage(r.config.BlobDirectory)
 	if err != nil {
@@ -54,9 +61,8 @@ func (r *Repairer) estimateDiskDaysLeft() *float64 {
 		float64(modelSize + quantizedSize + optimizerSize),
 		max(blobs.roundCount, countGrowthRounds(state.Retention.ModelRounds, state.ModelsRetainedFrom)),
 	}
-	roundCount := countRoundsUntilFull(max(float64(usage.AvailBytes)-float64(r.config.ReserveBytes), 0), blobs, models)
-	if math.IsInf(roundCount, 1) {
-		return nil
-	}
+	// The ledger never expires, and the validator usually keeps its copy on the same disk.
+	ledgers := growth{2 * r.config.Mirror.EstimateBytesPerRound(), math.Inf(1)}
+	roundCount := countRoundsUntilFull(max(float64(usage.AvailBytes)-float64(r.config.ReserveBytes), 0), blobs, models, ledgers)
 	return new(roundCount * float64(snapshot.Config.Parameters.RoundPeriod.ToDuration()) / float64(24*time.Hour))
 }

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -59,10 +59,25 @@ func (r *Repairer) advanceCursor(ctx context.Context, cursor *uint64, end uint64
 	return ctx.Err()
 }
 
+// skipPermanentErrors returns a visitor that logs the errors of deleteFiles, unless they are a lack of
+// resources. One undeletable file then does not stop a cursor, and scrubbing repeats the deletion.
+func (r *Repairer) skipPermanentErrors(ctx context.Context, message string, deleteFiles func(*roundContent) error) func(*roundContent) error {
+	return func(content *roundContent) error {
+		err := deleteFiles(content)
+		if vfs.IsResourceError(err) {
+			return err
+		}
+		r.logFailure(ctx, message, err, "round", content.summary.Round)
+		return nil
+	}
+}
+
 // pruneRounds deletes uncommitted blobs. Only a durable manifest, which lists all committed
 // updates of its round, decides what is uncommitted.
 func (r *Repairer) pruneRounds(ctx context.Context) {
-	pruneRound := func(content *roundContent) error { return r.config.Blobs.PruneRound(content.manifest) }
+	pruneRound := r.skipPermanentErrors(ctx, "uncommitted blobs were not deleted", func(content *roundContent) error {
+		return r.config.Blobs.PruneRound(content.manifest)
+	})
 	r.runOnLifecycleChange(ctx, func(snapshot *chain.Snapshot) bool {
 		err := r.advanceCursor(ctx, &r.progress.PrunedBelow, snapshot.State.Round.Number, pruneRound)
 		isAtGap := errors.Is(err, ledgerdb.ErrIncomplete)
@@ -82,22 +97,33 @@ func (r *Repairer) pruneRounds(ctx context.Context) {
 // expireContent deletes expired blobs and model files. It writes nothing, so it works on a
 // full disk.
 func (r *Repairer) expireContent(ctx context.Context) {
-	r.runOnLifecycleChange(ctx, func(*chain.Snapshot) bool {
+	deleteBlobs := r.skipPermanentErrors(ctx, "expired blobs were not deleted", func(content *roundContent) error {
+		r.metrics.expiredRounds.Inc()
+		return r.config.Blobs.DeleteRound(content.summary.Round)
+	})
+	deleteModels := r.skipPermanentErrors(ctx, "expired model files were not deleted", func(content *roundContent) error {
+		return r.deleteExpiredModelFiles(&content.summary.Model, &content.manifest.BaseModel)
+	})
+	var keptModels []protocol.RoundModel
+	r.runOnLifecycleChange(ctx, func(snapshot *chain.Snapshot) bool {
+		for _, kept := range keptModels { // The cursor may have passed a model while it was released or the candidate.
+			for _, hash := range listFileHashes(&kept.Model) {
+				r.logFailure(ctx, "expired model file was not deleted", r.deleteLeftoverModelFile(hash), "hash", hash)
+			}
+		}
+		keptModels = listKeptModels(snapshot)
 		retained := r.config.Mirror.GetRetainedRounds()
 		var blobErr error
 		if r.getBlobsDeletedBelow() < retained.BlobsFrom {
 			end := min(retained.BlobsFrom, r.queryAttestedRound(ctx, retained.BlobsFrom-1)+1)
-			blobErr = r.advanceCursor(ctx, &r.progress.BlobsDeletedBelow, end, func(content *roundContent) error {
-				r.metrics.expiredRounds.Inc()
-				return r.config.Blobs.DeleteRound(content.summary.Round)
-			})
+			blobErr = r.advanceCursor(ctx, &r.progress.BlobsDeletedBelow, end, deleteBlobs)
 		}
 		if errors.Is(blobErr, ledgerdb.ErrIncomplete) { // Models wait, because a missing block may refer to them.
 			r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, retained.BlobsFrom))
 			return false
 		}
 		blobsDeletedBelow := r.getBlobsDeletedBelow()
-		modelErr := r.advanceCursor(ctx, &r.progress.ModelsDeletedBelow, min(retained.ModelsFrom, blobsDeletedBelow), r.deleteExpiredModelFiles)
+		modelErr := r.advanceCursor(ctx, &r.progress.ModelsDeletedBelow, min(retained.ModelsFrom, blobsDeletedBelow), deleteModels)
 		err := errors.Join(blobErr, modelErr)
 		r.logFailure(ctx, "expired content was not deleted", err)
 		return err == nil && max(blobsDeletedBelow, 1) >= retained.BlobsFrom
@@ -132,15 +158,48 @@ func (r *Repairer) deleteExpiredVoidRounds(ctx context.Context, retained mirror.
 	return err == nil
 }
 
-// expireAheadOfLedger deletes the blobs that have expired in blocks for which the disk has no
+// expireAheadOfLedger deletes the content that has expired in blocks for which the disk has no
 // space. Otherwise a full store could never store the retention proposal that frees it.
 func (r *Repairer) expireAheadOfLedger(ctx context.Context) {
+	// The model files have been searched with these first retained rounds.
+	var searchedModelsFrom, searchedBlobsFrom uint64
 	for notify.WaitForDuration(ctx, expiryRetryInterval) == nil {
-		if retained := r.config.Mirror.GetUnstoredRetainedRounds(); retained != nil {
-			r.deleteExpiredVoidRounds(ctx, *retained)
-			r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, retained.BlobsFrom))
+		unstored := r.config.Mirror.GetUnstoredLedger()
+		if unstored == nil {
+			searchedModelsFrom, searchedBlobsFrom = 0, 0
+			continue
+		}
+		retained := unstored.Retained
+		r.deleteExpiredVoidRounds(ctx, retained)
+		r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, retained.BlobsFrom))
+		if retained.ModelsFrom == 0 || retained.BlobsFrom == 0 || retained.ModelsFrom == searchedModelsFrom && retained.BlobsFrom == searchedBlobsFrom {
+			continue
+		}
+		blobsFrom := min(retained.BlobsFrom, r.queryAttestedRound(ctx, retained.BlobsFrom-1)+1)
+		if retained.ModelsFrom != searchedModelsFrom || blobsFrom > searchedBlobsFrom {
+			searchedModelsFrom, searchedBlobsFrom = retained.ModelsFrom, blobsFrom
+			r.logFailure(ctx, "expired model files were not deleted", r.deleteModelFilesAheadOfLedger(unstored, blobsFrom))
 		}
 	}
+}
+
+// deleteModelFilesAheadOfLedger keeps what the stored or the unstored blocks use, and the base models of
+// the rounds from blobsFrom.
+func (r *Repairer) deleteModelFilesAheadOfLedger(unstored *mirror.UnstoredLedger, blobsFrom uint64) error {
+	modelsFrom := unstored.Retained.ModelsFrom
+	hashes, lastErr := r.config.Models.ListFiles()
+	for _, hash := range hashes {
+		isNeeded := r.isKept(unstored.Snapshot, hash)
+		for model, lastRound := range unstored.ReusedModels {
+			isNeeded = isNeeded || containsFile(&model, hash) && lastRound >= min(modelsFrom, blobsFrom)
+		}
+		status, err := r.applyModelRetention(hash, modelsFrom, blobsFrom)
+		if err == nil && status == ModelExpired && !isNeeded {
+			err = r.config.Models.DeleteFile(hash)
+		}
+		lastErr = cmp.Or(err, lastErr)
+	}
+	return lastErr
 }
 
 // deleteExpiredRounds applies the rule of expireContent to the round directories.
@@ -164,13 +223,13 @@ func (r *Repairer) getBlobsDeletedBelow() (round uint64) {
 	return round
 }
 
-func (r *Repairer) deleteExpiredModelFiles(content *roundContent) error {
-	for _, file := range content.listModelFiles() {
-		if err := r.deleteModelFileIfExpired(file.Hash); err != nil {
-			return err
+func (r *Repairer) deleteExpiredModelFiles(models ...*protocol.ModelHashes) (err error) {
+	for _, model := range models {
+		for _, hash := range listFileHashes(model) {
+			err = errors.Join(err, r.deleteModelFileIfExpired(hash))
 		}
 	}
-	return nil
+	return err
 }
 
 // deleteModelFileIfExpired also follows each download, during which the cursor may have passed the file.
@@ -179,60 +238,4 @@ func (r *Repairer) deleteModelFileIfExpired(hash protocol.Hash) error {
 		return err
 	}
 	return r.config.Models.DeleteFile(hash)
-}
-
-// ModelStatus tells whether a store keeps a model file.
-type ModelStatus int
-
-// Statuses of a model file.
-const (
-	// ModelUnknown means that this store's ledger does not refer to the file.
-	ModelUnknown ModelStatus = iota
-	ModelRetained
-	ModelExpired
-)
-
-// GetModelStatus applies the retention rules to the model file with hash.
-func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
-	retained := r.config.Mirror.GetRetainedRounds()
-	// The snapshot precedes the index. A pending model that it lacks has already opened its round,
-	// and the index then has it.
-	snapshot, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
-	if containsFile(&snapshot.State.Round.BaseModel, hash) || containsFile(snapshot.PendingModel, hash) ||
-		r.isPinned(snapshot, hash) {
-		return ModelRetained, nil
-	}
-	for _, model := range snapshot.ListReleaseModels() {
-		if containsFile(&model.Model, hash) {
-			return ModelRetained, nil
-		}
-	}
-	// lastRound has the file as its base model or its result.
-	lastRound, isFound, err := db.GetModelRound(hash)
-	retainedFrom := retained.ModelsFrom
-	switch {
-	case errors.Is(err, ledgerdb.ErrIncomplete):
-		return ModelRetained, nil
-	case err != nil || !isFound:
-		return ModelUnknown, err
-	case retainedFrom == 0 || lastRound > retainedFrom || lastRound >= min(r.getBlobsDeletedBelow(), retained.BlobsFrom):
-		return ModelRetained, nil
-	case lastRound < retainedFrom:
-		return ModelExpired, nil
-	}
-	summary, err := db.FindSummary(lastRound)
-	if err != nil || containsFile(&summary.Model, hash) {
-		return ModelRetained, err
-	}
-	return ModelExpired, nil
-}
-
-// isPinned reports whether the file belongs to the model of a proposal that can commit after snapshot.
-func (r *Repairer) isPinned(snapshot *chain.Snapshot, hash protocol.Hash) bool {
-	return slices.ContainsFunc(r.config.Models.ListPins(snapshot.Governance.Sequence, snapshot.State.Round.Number),
-		func(pin modelfiles.Pin) bool { return containsFile(&pin.Model, hash) })
-}
-
-func containsFile(model *protocol.ModelHashes, hash protocol.Hash) bool {
-	return model != nil && slices.Contains([]protocol.Hash{model.Model, model.Quantized, model.Optimizer}, hash)
 }

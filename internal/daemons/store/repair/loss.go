@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -22,6 +23,9 @@ type contentID struct {
 	modelFile protocol.Hash
 }
 
+// newRoundID returns the identifier that stands for all blobs of round.
+func newRoundID(round uint64) contentID { return contentID{blob: blobfiles.Key{Round: round}} }
+
 func (id contentID) isBlob() bool { return id.modelFile == protocol.Hash{} }
 
 // loss describes content that this store must hold, and that every store of the roster has denied having.
@@ -30,14 +34,17 @@ type loss struct {
 	round uint64
 	// isDeniedByFormerStores is true if the stores that this depot removed last have denied it too.
 	isDeniedByFormerStores bool
+	// hasExpiredInState is true if only this release retains the content. Releases before 0.3 deleted by the
+	// fields of the state, so its absence is no loss.
+	hasExpiredInState bool
 }
 
 // lossSet is kept in memory, so a restart asks the other stores again.
 type lossSet struct {
 	mutex  sync.Mutex
 	losses map[contentID]loss
-	// blobCount counts the blobs among losses.
-	blobCount int
+	// blobCount and modelFileCount count the losses without hasExpiredInState.
+	blobCount, modelFileCount int
 }
 
 func (s *lossSet) contains(id contentID) bool {
@@ -57,17 +64,36 @@ func (s *lossSet) addLoss(id contentID, added loss) (isNew bool) {
 	}
 	added.isDeniedByFormerStores = added.isDeniedByFormerStores || previous.isDeniedByFormerStores
 	s.losses[id] = added
-	if !isKnown && id.isBlob() {
-		s.blobCount++
+	if isKnown {
+		s.adjustCount(id, previous, -1)
 	}
+	s.adjustCount(id, added, 1)
 	return !isKnown
+}
+
+// adjustCount requires the mutex.
+func (s *lossSet) adjustCount(id contentID, entry loss, difference int) {
+	switch {
+	case entry.hasExpiredInState:
+	case id.isBlob():
+		s.blobCount += difference
+	default:
+		s.modelFileCount += difference
+	}
+}
+
+// hasExpiredInState reports whether id is recorded with that flag.
+func (s *lossSet) hasExpiredInState(id contentID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.losses[id].hasExpiredInState
 }
 
 func (s *lossSet) removeLoss(id contentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isKnown := s.losses[id]; isKnown && id.isBlob() {
-		s.blobCount--
+	if entry, isKnown := s.losses[id]; isKnown {
+		s.adjustCount(id, entry, -1)
 	}
 	delete(s.losses, id)
 }
@@ -81,7 +107,7 @@ func (s *lossSet) copyLosses() map[contentID]loss {
 func (s *lossSet) countLosses() (blobCount, modelFileCount uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return uint64(s.blobCount), uint64(len(s.losses) - s.blobCount)
+	return uint64(s.blobCount), uint64(s.modelFileCount)
 }
 
 // mayBeOnFormerStore reports whether a former store has not denied a lost model file, or a lost blob of
@@ -90,7 +116,7 @@ func (s *lossSet) mayBeOnFormerStore(lastRound uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, entry := range s.losses {
-		if !entry.isDeniedByFormerStores && (!id.isBlob() || entry.round <= lastRound) {
+		if !entry.isDeniedByFormerStores && !entry.hasExpiredInState && (!id.isBlob() || entry.round <= lastRound) {
 			return true
 		}
 	}
@@ -148,7 +174,31 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 		r.losses.removeLoss(id)
 		return false
 	}
-	return current == presenceDenied && r.losses.addLoss(id, loss{round: round, isDeniedByFormerStores: former == presenceDenied})
+	if current != presenceDenied {
+		return false
+	}
+	found := loss{round: round, isDeniedByFormerStores: former == presenceDenied, hasExpiredInState: r.isDeletedByEarlierReleases(id)}
+	if found.hasExpiredInState && id.isBlob() {
+		id = newRoundID(round)
+	}
+	return r.losses.addLoss(id, found) && !found.hasExpiredInState
+}
+
+// isDeletedByEarlierReleases reports whether the state has expired the content. For a blob, this store must
+// also lack its whole round, since that is what those releases deleted.
+func (r *Repairer) isDeletedByEarlierReleases(id contentID) bool {
+	state := &r.config.Mirror.GetSnapshot().State
+	if !id.isBlob() {
+		status, err := r.applyModelRetention(id.modelFile, state.ModelsRetainedFrom, state.BlobsRetainedFrom)
+		return err == nil && status == ModelExpired
+	}
+	summary, err := r.config.Mirror.GetDB().FindSummary(id.blob.Round)
+	retained := mirror.RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, VoidBlobsFrom: state.VoidBlobsRetainedFrom}
+	if err != nil || !retained.HasExpiredBlobs(summary) {
+		return false
+	}
+	localKeys, err := r.config.Blobs.ListBlobs(id.blob.Round)
+	return err == nil && len(localKeys) == 0
 }
 
 func (r *Repairer) hasContent(id contentID) bool {

@@ -29,7 +29,7 @@ func newMetrics(r *Repairer) *metrics {
 	addGauge("lost_stores", "Other stores that were unreachable or withheld a blob for repair_delay.",
 		func(status Status) uint64 { return status.LostStoreCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: prefix + "disk_days_left", Help: "Days until uploads are refused at the current rate, or +Inf.",
+		Name: prefix + "disk_days_left", Help: "Days until uploads are refused at the current rate, or +Inf if that is unknown.",
 	}, func() float64 {
 		if days := r.estimateDiskDaysLeft(); days != nil {
 			return *days

@@ -35,7 +35,7 @@ type placement struct {
 
 // getPlacement returns nil while the roster lacks this store's key.
 func (r *Repairer) getPlacement() *placement {
-	snapshot := r.config.Mirror.GetSnapshot()
+	snapshot := r.config.Mirror.GetLatestSnapshot() // A store without space for the ledger must still hand blobs over.
 	self, isMember := r.config.Peers.GetSelf()
 	if !isMember {
 		return nil
@@ -124,7 +124,7 @@ func (r *Repairer) handOverBlob(ctx context.Context, layout *placement, key blob
 	}
 	r.handoverMutex.Lock()
 	defer r.handoverMutex.Unlock()
-	if r.config.Mirror.GetSnapshot().State.Roster != layout.rosterHash {
+	if r.config.Mirror.GetLatestSnapshot().State.Roster != layout.rosterHash {
 		return fmt.Errorf("roster %s was replaced during a handover", layout.rosterHash)
 	}
 	r.metrics.handedOverBlobs.Inc()

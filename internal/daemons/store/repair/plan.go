@@ -47,11 +47,11 @@ func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repair
 		}
 		if status, err := r.GetModelStatus(file.Hash); err != nil {
 			return nil, err
-		} else if status == ModelRetained {
+		} else if status == ModelRetained && !r.losses.hasExpiredInState(contentID{modelFile: file.Hash}) {
 			r.addMissingModelFile(plan, file)
 		}
 	}
-	if r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) {
+	if r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) || r.losses.hasExpiredInState(newRoundID(plan.round)) {
 		return plan, nil
 	}
 	blobs := make([]committedBlob, len(content.manifest.Updates))

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -34,5 +35,19 @@ func TestReleasedModelOutlivesRetentionAndIsRepaired(t *testing.T) {
 		testutil.RequireNoError(t, node.FS.Remove(teststores.GetModelPath(released.Model.Quantized)))
 		waitForModelFiles(t, node, 3, released.Model)
 		testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatModelPath(released.Model.Quantized)}))
+	})
+}
+
+func TestFormerReleasedModelIsDeletedAtOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}})
+		former, node := releaseExpiredModel(cluster), cluster.Nodes[0]
+		state := cluster.Chain.GetSnapshot().State
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{ForceRelease: &protocol.RoundModel{Round: 5, Model: cluster.Model.Hashes, Config: state.Config}}))
+		waitForReadiness(t, cluster, node)
+		runRounds(cluster, 1)
+		time.Sleep(time.Second)
+		testutil.RequireEqual(t, "files of the former released model", node.CountModelFiles(former), 0)
 	})
 }

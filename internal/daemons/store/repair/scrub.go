@@ -61,6 +61,7 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 			r.requestCheck(content.summary.Round)
 		}
 	}
+	lastErr = cmp.Or(r.config.Blobs.PruneRound(content.manifest), lastErr)
 	return cmp.Or(r.compactRound(ctx, content.manifest.Round, r.scrubLimiter), lastErr)
 }
 
@@ -84,7 +85,7 @@ func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile)
 }
 
 // deleteLeftoverFiles deletes what the cursors cannot know about: model files that the ledger
-// never referred to, and expired content whose deletion a power loss has undone.
+// never referred to, and expired content whose deletion has failed, or was undone by a power loss.
 func (r *Repairer) deleteLeftoverFiles() error {
 	rounds, err := r.config.Blobs.ListRounds()
 	errs := []error{err}
@@ -94,10 +95,24 @@ func (r *Repairer) deleteLeftoverFiles() error {
 			errs = append(errs, r.config.Blobs.DeleteRound(round))
 		}
 	}
+	hashes, err := r.config.Models.ListFiles()
+	errs = append(errs, err)
+	for _, hash := range hashes {
+		errs = append(errs, r.deleteLeftoverModelFile(hash))
+	}
 	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file.
 	blockAge := max(r.config.Mirror.GetLedgerTime().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
 	errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime+blockAge, r.isModelFileNeeded))
 	return errors.Join(errs...)
+}
+
+// deleteLeftoverModelFile deletes an expired file that the cursor has passed, unless a block that this
+// store lacks, or the summary of the running aggregation, may refer to it again.
+func (r *Repairer) deleteLeftoverModelFile(hash protocol.Hash) error {
+	if r.config.Mirror.GetStatus().IsCatchingUp || r.config.Mirror.GetSnapshot().Manifest != nil {
+		return nil
+	}
+	return r.deleteModelFileIfExpired(hash)
 }
 
 // isModelFileNeeded holds for every file during an aggregation, so that not even a jump of the

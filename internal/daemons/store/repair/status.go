@@ -19,7 +19,7 @@ type Status struct {
 	ListedName string
 	// IsCatchingUp is true while a round is unchecked, or content is missing that is not lost.
 	IsCatchingUp bool
-	// DiskDaysLeft is nil if the disk does not fill at the current rate.
+	// DiskDaysLeft is nil if the filesystem cannot report its usage.
 	DiskDaysLeft *float64
 	// Handover is nil unless the depot has removed or replaced a store.
 	Handover *httpapi.Handover

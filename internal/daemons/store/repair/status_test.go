@@ -267,3 +267,45 @@ func TestRemovedModelDirectoryIsRestored(t *testing.T) {
 		waitForModelFiles(t, cluster.Nodes[0], 3, models...)
 	})
 }
+
+func TestRoundsThatEarlierReleasesDeletedAreNeitherMissingNorLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 2}})
+		_, models := runRounds(cluster, 2)
+		for range 3 { // In the state of version 1, void rounds expire the aggregated ones.
+			cluster.CloseRound()
+		}
+		for _, node := range cluster.Nodes {
+			waitForReadiness(t, cluster, node)
+		}
+		cluster.StopDepots(protocol.AllDepots)
+		for _, node := range cluster.Nodes {
+			testutil.RequireNoError(t, node.OpenBlobs().DeleteRound(1))
+			testutil.RequireNoError(t, node.FS.Remove(teststores.GetModelPath(models[0].Model)))
+		}
+		cluster.StartDepots(protocol.AllDepots)
+		node := cluster.Nodes[0]
+		rebuildStore(node)
+		waitForReadiness(t, cluster, node)
+		status := node.Daemon.GetStatus()
+		testutil.RequireEqual(t, "missing blobs and lost model files", status.MissingBlobCount+status.LostModelFileCount, 0)
+		if len(testutil.RequireValue(node.OpenBlobs().ListBlobs(2))) == 0 {
+			t.Fatal("store did not fetch the round that other stores still have")
+		}
+	})
+}
+
+func TestVoidRoundTimeFollowsALaterTimeOffset(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const name, offset = "fedledger_mirror_void_round_timestamp_seconds", 86_400
+		cluster := startCluster(t, teststores.Options{})
+		node := cluster.Nodes[0]
+		cluster.CloseRound()
+		testutil.WaitUntil(t, "the store has the void round", func() bool { return node.GetMetric(name, "") > 0 })
+		voidTime := node.GetMetric(name, "")
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetTimeOffset: &protocol.SetTimeOffset{Offset: offset * 1000}}))
+		testutil.WaitUntil(t, "the metric subtracts the offset", func() bool { return node.GetMetric(name, "") < voidTime-offset+1 })
+	})
+}

@@ -56,6 +56,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	disableQueueTimeout(writer) // The other depots are probably as busy.
 	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
 	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, transport.CacheImmutable, key, content) }
+	chargePartialRead(request, round.blobSize) // The whole blob is verified or fetched.
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()
 		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
@@ -64,7 +65,6 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 		return protocol.Errorf(protocol.CodeOverloaded, "store lacks the descriptors or memory to open the blob")
 	}
 	h.options.OnDamagedBlob(key)
-	chargePartialRead(request, round.blobSize)
 	if err := waitForLink(writer, round.blobSize); err != nil {
 		return err
 	}

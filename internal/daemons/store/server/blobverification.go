@@ -11,7 +11,7 @@ import (
 
 // verifyingReader hashes a replica while it is read from start to end. If the replica is
 // corrupt, the last read fails, so the receiver sees a truncated response and not a forged
-// one. A range that does not start at zero is not verified.
+// one. A range that does not start at zero relies on the check of blobfiles.Store.OpenSizedBlob.
 type verifyingReader struct {
 	file          io.ReaderAt
 	key           blobfiles.Key

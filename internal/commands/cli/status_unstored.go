@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// fetchUnstoredLedger returns what full stores know beyond the head that they serve. Stores that are
+// full serve no new block, so it asks only if the verified one is old.
+func fetchUnstoredLedger(ctx context.Context, lightClient *client.Client) *httpapi.UnstoredLedger {
+	view := lightClient.GetView()
+	if !diagnosis.IsOlderThanIdleInterval(view.GetState().ToWallTime(view.Head.Last.Header.Time), protocol.NewTimestamp(time.Now())) {
+		return &httpapi.UnstoredLedger{}
+	}
+	return diagnosis.CombineUnstoredLedgers(listStoreReports(fetchStoreOutputs(ctx, lightClient)))
+}
+
+// getUnstoredSequence returns the next sequence number for an action that can free a disk, and zero for
+// others, whose authors must see the current state.
+func getUnstoredSequence(unstored *httpapi.UnstoredLedger, action *protocol.Action) uint64 {
+	switch {
+	case action.SetRetention != nil:
+		return unstored.Sequence + 1
+	case action.SetEndpoints != nil:
+		return unstored.DepotSequences[action.SetEndpoints.DepotIndex] + 1
+	default:
+		return 0
+	}
+}

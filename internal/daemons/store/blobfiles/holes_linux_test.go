@@ -1,0 +1,70 @@
+package blobfiles
+
+import (
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// limitedDisk reports freeBytes, and creates no file while that is zero.
+type limitedDisk struct {
+	vfs.FS
+	freeBytes atomic.Uint64
+}
+
+func (d *limitedDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	return pebblevfs.DiskUsage{AvailBytes: d.freeBytes.Load()}, nil
+}
+
+func (d *limitedDisk) Create(path string, category pebblevfs.DiskWriteCategory) (vfs.File, error) {
+	if d.freeBytes.Load() == 0 {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(path, category)
+}
+
+func sumAllocatedBytes(t *testing.T, directory string) (size int64) {
+	for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(directory, "*", "*.pack"))) {
+		var info syscall.Stat_t
+		testutil.RequireNoError(t, syscall.Stat(path, &info))
+		size += info.Blocks * 512
+	}
+	return size
+}
+
+func TestCompactionFreesAFullDisk(t *testing.T) {
+	for _, freeBytes := range []uint64{DefaultReserveBytes / 4, 0} {
+		disk := &limitedDisk{FS: vfs.Default}
+		disk.freeBytes.Store(2 * DefaultReserveBytes)
+		options := Options{FS: disk, Directory: t.TempDir()}
+		store := testutil.RequireValue(Open(options))
+		keys := putBlobs(t, store, 40)
+		testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+		initialSize := sumAllocatedBytes(t, options.Directory)
+		disk.freeBytes.Store(freeBytes)
+		var remaining []Key
+		for index, key := range keys {
+			if index%10 == 3 {
+				remaining = append(remaining, key)
+			} else {
+				testutil.RequireNoError(t, store.DeleteBlob(key))
+			}
+		}
+		testutil.RequireNoError(t, compactRound(store))
+		if size := sumAllocatedBytes(t, options.Directory); size > initialSize/2 {
+			t.Errorf("with %d free bytes, packs take %d of formerly %d bytes", freeBytes, size, initialSize)
+		}
+		for _, reader := range []*Store{store, testutil.RequireValue(Open(options))} {
+			testutil.RequireEqual(t, "listed blobs", len(testutil.RequireValue(reader.ListBlobs(testRound))), len(remaining))
+			for _, key := range remaining {
+				testutil.RequireNoError(t, reader.ReadBlob(key, make([]byte, testBlobSize)))
+			}
+		}
+	}
+}

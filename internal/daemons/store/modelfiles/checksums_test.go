@@ -1,0 +1,48 @@
+package modelfiles
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestReadsReturnNoByteThatChangedAfterTheVerification(t *testing.T) {
+	content, directory := make([]byte, 150_001), t.TempDir()
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	hash, random := protocol.HashBytes(content), rand.New(rand.NewPCG(1, 2))
+	path := filepath.Join(directory, hash.String())
+	for _, damagedOffset := range []int{0, 4095, 4096, 70_000, len(content) - 1} {
+		store := testutil.RequireValue(Open(vfs.Default, directory, 0, slog.New(slog.DiscardHandler)))
+		testutil.RequireNoError(t, store.PutFile(hash, content))
+		file, _, err := store.OpenFile(hash)
+		testutil.RequireNoError(t, err)
+		for range 100 {
+			start := random.IntN(len(content))
+			buffer := make([]byte, 1+random.IntN(20_000))
+			size, _ := file.ReadAt(buffer, int64(start)) // The end of the file gives io.EOF.
+			if !bytes.Equal(buffer[:size], content[start:min(start+len(buffer), len(content))]) {
+				t.Fatalf("read of %d bytes at offset %d differs from the intact file", len(buffer), start)
+			}
+		}
+		testutil.RequireNoError(t, file.Close())
+
+		damaged := bytes.Clone(content)
+		damaged[damagedOffset] ^= 1
+		testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
+		testutil.RequireNoError(t, os.Chtimes(path, file.ModificationTime, file.ModificationTime)) // As when a disk flips a bit.
+		if file, _, err = store.OpenFile(hash); err == nil {
+			_, err = file.ReadAt(make([]byte, 1), int64(damagedOffset))
+			testutil.RequireNoError(t, file.Close())
+		}
+		if err == nil || store.HasFile(hash) {
+			t.Errorf("damage at offset %d gave the error %v, expected one and the deletion of the file", damagedOffset, err)
+		}
+	}
+}
