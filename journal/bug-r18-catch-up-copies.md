@@ -11,3 +11,12 @@ peer gains that time only after it has supplied a block. A sender drops queued b
 **Test.** `TestCatchUpOnThinLinksReceivesEachBlockAboutOnce`, which fails on 0.3.0.
 
 **Cost.** A hostile peer can delay a catch-up by 2 s for each response that it has served properly.
+
+## The second half of the lead: 8 KiB/s per peer
+
+A peer's budget exempts each recent block once. A validator that had synced any later block from that peer, as all do in
+ordinary operation, therefore rebuilt a ledger below the snapshot threshold at 8 KiB/s per peer after the burst. The exemption is now
+renewed once a day when a peer goes back and has spent half its burst. `TestRecentBlocksAreExemptAgainForOneRebuildPerDay` fails on 0.3.0.
+A hostile peer gains one more copy of the last 16,384 blocks per day.
+
+Blocks older than those still come at 8 KiB/s per peer. That matters only while no store address that the validator knows works, so that it cannot load a snapshot.

@@ -110,8 +110,11 @@ func initializeDepot(flags *depotInitFlags) (*protocol.Depot, error) {
 	if err := vfs.MakeDirectory(vfs.Default, flags.directory); err != nil {
 		return nil, err
 	}
+	// Only one of several simultaneous commands creates this file, and the others must write nothing.
+	if err := keyfile.Write(getPath(validatorConfig.KeyFile), validatorKey); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(
-		keyfile.Write(getPath(validatorConfig.KeyFile), validatorKey),
 		keyfile.Write(getPath(storeConfig.KeyFile), storeKey),
 		validator.Initialize(vfs.Default, getPath(validatorConfig.DataDirectory), depot.ValidatorKey),
 		config.Write(getPath(validatorConfigFileName), validatorConfig),

@@ -53,11 +53,6 @@ func RunValidator(ctx context.Context, settings *config.Validator, environment E
 		if err != nil {
 			return nil, err
 		}
-		return &service{run: instance.Run, checkReadiness: func() error {
-			if status := instance.GetStatus(); !status.IsReady {
-				return fmt.Errorf("validator is not ready: mode %s, height %d", status.Mode, status.Height)
-			}
-			return nil
-		}}, nil
+		return &service{run: instance.Run, checkReadiness: instance.CheckReadiness}, nil
 	})
 }

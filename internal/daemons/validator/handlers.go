@@ -43,7 +43,16 @@ func (v *Validator) newHandler() http.Handler {
 	mux.Handle("GET "+pathMessages, transport.HandlerFunc(v.serveMessages))
 	mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(v.serveEntries))
 	mux.Handle("GET "+httpapi.PathFeed, transport.HandlerFunc(v.serveFeed))
+	mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(v.serveReadiness))
 	return mux
+}
+
+func (v *Validator) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	if _, err := v.findCallerDepot(request); err != nil {
+		return err
+	}
+	writer.Header().Set("Cache-Control", transport.CacheNever)
+	return v.CheckReadiness()
 }
 
 // findCallerDepot returns the index of the depot whose store or validator sent request.

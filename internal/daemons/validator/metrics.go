@@ -32,7 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		height:            newGauge("height", "Height of the last committed block."),
 		view:              newGauge("view", "Consensus view of the next height."),
 		leader:            newGauge("leader", "Depot index of the leader of the current view."),
-		isReady:           newGauge("ready", "1 if this validator votes and a quorum is live."),
+		isReady:           newGauge("ready", "1 if this validator votes and exchanges messages with a quorum."),
 		isVoting:          newGauge("voting", "0 while this validator starts, recovers, abstains or observes."),
 		livePeers:         newGauge("live_peers", "Other validators that vote and are not stale."),
 		pendingEntries:    newGauge("pending_entries", "Valid entries that are not yet committed."),

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -15,10 +16,12 @@ import (
 
 // receiveFromPeer keeps a stream from the peer open until its link ends.
 func (v *Validator) receiveFromPeer(client *transport.Client, peerLink *link) {
+	address, otherAddress := peerLink.peer.Address, cmp.Or(peerLink.peer.RosterAddress, peerLink.peer.Address)
 	for failureIndex := 0; peerLink.ctx.Err() == nil; failureIndex++ {
 		startTime := time.Now()
-		err := v.readMessages(client, peerLink)
-		v.config.Logger.Debug("peer stream ended", "address", peerLink.peer.Address, "error", err)
+		err := v.readMessages(client, peerLink, address)
+		v.config.Logger.Debug("peer stream ended", "address", address, "error", err)
+		address, otherAddress = otherAddress, address
 		if time.Since(startTime) > redialBackoff.Max {
 			failureIndex = 0
 		}
@@ -32,7 +35,7 @@ func (v *Validator) receiveFromPeer(client *transport.Client, peerLink *link) {
 
 // readMessages returns the reason why one stream ended. A second goroutine decodes and
 // verifies the large messages, so that votes and heartbeats do not wait for that.
-func (v *Validator) readMessages(client *transport.Client, peerLink *link) error {
+func (v *Validator) readMessages(client *transport.Client, peerLink *link, address string) error {
 	group, ctx := errgroup.WithContext(peerLink.ctx)
 	largeMessages := make(chan []byte)
 	group.Go(func() error {
@@ -45,7 +48,7 @@ func (v *Validator) readMessages(client *transport.Client, peerLink *link) error
 	})
 	group.Go(func() error {
 		defer close(largeMessages)
-		target := transport.NewPinnedTarget(peerLink.peer.Address, peerLink.peer.Key)
+		target := transport.NewPinnedTarget(address, peerLink.peer.Key)
 		response, err := client.Send(ctx, target, transport.Request{Path: pathMessages + "?" + queryFragments})
 		if err != nil {
 			return err

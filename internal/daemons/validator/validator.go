@@ -215,6 +215,20 @@ func (v *Validator) Run(ctx context.Context) error {
 // GetStatus returns the state after the last durable step.
 func (v *Validator) GetStatus() Status { return *v.status.Load() }
 
+// CheckReadiness returns an error with the reason unless Status.IsReady is true.
+func (v *Validator) CheckReadiness() error {
+	switch status := v.GetStatus(); {
+	case status.IsReady:
+		return nil
+	case status.Mode != engine.ModeVoting:
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "validator is not ready: mode %s, height %d", status.Mode, status.Height)
+	default:
+		return protocol.Errorf(protocol.CodeNotYetAvailable,
+			"validator is not ready: mode %s, height %d; it hears %d voting peers, and %d of those hear it, expected at least %d",
+			status.Mode, status.Height, status.LivePeerCount, status.ReachedPeerCount, protocol.Quorum-1)
+	}
+}
+
 func (v *Validator) readClocks() consensus.Instant {
 	return consensus.Instant{Monotonic: time.Since(v.startTime), Wall: protocol.NewTimestamp(v.config.Now())}
 }

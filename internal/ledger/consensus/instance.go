@@ -96,6 +96,9 @@ type Instance struct {
 	// only after its entries were checked.
 	blocks map[protocol.Hash]*protocol.Block
 
+	// peerViews holds the view that the latest vote or certificate of each peer suggests.
+	peerViews [protocol.DepotCount]uint64
+
 	timers timers
 	output Output
 }
@@ -141,7 +144,7 @@ func (in *Instance) Restore(record *Message) error {
 		if err := in.addBlock(&proposal.Block, true); err != nil {
 			return fmt.Errorf("recorded proposal of view %d: %w", signed.Vote.View, err)
 		}
-		in.getViewState(signed.Vote.View).proposal = proposal
+		in.getViewState(signed.Vote.View).proposal = removeTimeouts(proposal)
 	}
 	in.output.Records = nil
 	return nil

@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 const (
 	// MaxFutureViews limits how far above the current view votes and timeout
 	// certificates are kept. It bounds the memory that a peer can occupy.
@@ -11,4 +13,15 @@ const (
 	proposedViewWeight = 3
 	// maxDoublings keeps the timeout and its multiples inside a time.Duration.
 	maxDoublings = 12
+)
+
+// Limits for a height at which views keep failing, as they do while three clocks are far off.
+const (
+	// MaxUnpacedViews views end as soon as they fail. Each later one lasts at least a quarter of the view
+	// timeout longer than the one before, up to maxViewPace, which bounds the growth of the records.
+	MaxUnpacedViews = 128
+	maxViewPace     = time.Minute
+	// maxAttachedTimeouts certificates fit a message beside the largest block. A proposal that needs
+	// more holds only the last MaxFutureViews, and its recipients must know the others.
+	maxAttachedTimeouts = 1024
 )

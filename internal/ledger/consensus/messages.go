@@ -22,7 +22,7 @@ type Proposal struct {
 	// Prepared is the prepare certificate of a re-proposed block, or nil for a new block.
 	Prepared *protocol.VoteCertificate
 	// Timeouts has one certificate for each view between Prepared and the proposal, in
-	// ascending order.
+	// ascending order, or the last of those if there are too many. It is empty in a record.
 	Timeouts protocol.List[protocol.VoteCertificate]
 }
 

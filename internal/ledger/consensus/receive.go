@@ -5,6 +5,7 @@ import "github.com/ciderlane/fedledger/protocol"
 // Receive verifies and stores a valid Message union from the authenticated validator
 // with index sender. It ignores invalid content and repetitions, and signs nothing.
 func (in *Instance) Receive(sender int, message *Message) {
+	in.notePeerView(sender, message)
 	switch {
 	case message.Proposal != nil:
 		in.receiveProposal(sender, message.Proposal)
@@ -28,6 +29,15 @@ func (in *Instance) Receive(sender int, message *Message) {
 			// A block whose entries do not match is dropped, and another signer is asked.
 			_ = in.addBlock(message.Block, true)
 		}
+	}
+}
+
+// notePeerView needs no verification, because it only selects the certificates that sender is sent.
+func (in *Instance) notePeerView(sender int, message *Message) {
+	if signed := message.GetSignedVote(); signed != nil && signed.Vote.Type != protocol.VoteCommit {
+		in.peerViews[sender] = signed.Vote.View
+	} else if message.Certificate != nil {
+		in.peerViews[sender] = message.Certificate.Vote.View + 1
 	}
 }
 
@@ -158,7 +168,7 @@ func (in *Instance) receiveProposal(sender int, proposal *Proposal) {
 	isFirst := state.proposal == nil && state.ballots[sender][protocol.VoteProposal] == nil
 	in.storeVote(sender, &proposal.Signed)
 	if isFirst && isValid {
-		state.proposal = proposal
+		state.proposal = removeTimeouts(proposal)
 	} else if isFirst {
 		state.isProposalInvalid = true
 	}
@@ -169,7 +179,7 @@ func (in *Instance) receiveProposal(sender int, proposal *Proposal) {
 func (in *Instance) receiveJustification(proposal *Proposal) bool {
 	vote := &proposal.Signed.Vote
 	preparedView := getPreparedView(proposal.Prepared)
-	if preparedView >= vote.View || uint64(len(proposal.Timeouts)) != vote.View-preparedView-1 {
+	if preparedView >= vote.View || !isAttachedCount(uint64(len(proposal.Timeouts)), vote.View-preparedView-1) {
 		return false
 	}
 	if prepared := proposal.Prepared; prepared == nil {
@@ -179,8 +189,12 @@ func (in *Instance) receiveJustification(proposal *Proposal) bool {
 	} else if prepared.Vote.Type != protocol.VotePrepare || prepared.Vote.Block != vote.Block || !in.receiveCertificate(prepared) {
 		return false
 	}
+	firstAttachedView := vote.View - uint64(len(proposal.Timeouts))
+	if firstAttachedView > preparedView+1 && !in.hasTimeouts(preparedView+1, firstAttachedView) {
+		return false
+	}
 	for index, timeout := range proposal.Timeouts {
-		if timeout.Vote.Type != protocol.VoteTimeout || timeout.Vote.View != preparedView+1+uint64(index) ||
+		if timeout.Vote.Type != protocol.VoteTimeout || timeout.Vote.View != firstAttachedView+uint64(index) ||
 			!in.receiveCertificate(&timeout) {
 			return false
 		}

@@ -204,13 +204,9 @@ func (in *Instance) proposeBlock(conditions *Conditions) {
 	in.blocks[blockHash] = block
 	signed := in.signer.signVote(protocol.Vote{Type: protocol.VoteProposal, Height: in.height, View: in.view, Block: blockHash})
 	proposal := &Proposal{Signed: *signed, Block: *block, Prepared: in.prepared}
-	for view := getPreparedView(in.prepared) + 1; view < in.view; view++ {
-		proposal.Timeouts = append(proposal.Timeouts, *in.findCertificate(view, protocol.VoteTimeout))
-	}
 	in.getViewState(in.view).proposal = proposal
-	message := &Message{Proposal: proposal}
-	in.appendRecord(message)
-	in.sendMessage(in.peers, message)
+	in.appendRecord(&Message{Proposal: proposal})
+	in.sendMessage(in.peers, &Message{Proposal: in.attachTimeouts(proposal)})
 }
 
 func (in *Instance) prepareProposal(now Instant, transferTime time.Duration) {
@@ -275,7 +271,8 @@ func (in *Instance) castTimeoutVotes(conditions *Conditions) {
 	if expiry != Never {
 		expiry += in.getTransferTime(conditions)
 	}
-	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum || in.hasElapsed(now, expiry) {
+	hasFailed := state.isProposalInvalid || in.hasElapsed(now, expiry)
+	if hasFailed && in.hasElapsed(now, in.timers.viewStart+in.computeViewPace()) || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum {
 		in.castVote(protocol.VoteTimeout, view, protocol.Hash{})
 	}
 	// Consecutive stale leaders are skipped together, in one message delay.
@@ -329,15 +326,13 @@ func (in *Instance) resendMessages() {
 		in.sendMessage(in.peers, &Message{Certificate: certificate})
 	}
 	preparedView := getPreparedView(in.prepared)
-	for view := preparedView + 1; view < in.view; view++ {
-		in.sendMessage(in.peers, &Message{Certificate: in.findCertificate(view, protocol.VoteTimeout)})
-	}
+	in.resendTimeouts(preparedView + 1)
 	timeoutVote := in.signer.getVote(in.view, protocol.VoteTimeout)
 	if own := in.signer.getVote(in.view, protocol.VoteProposal); own != nil && timeoutVote == nil {
 		state := in.views[in.view]
 		prepareVote := own.Vote
 		prepareVote.Type = protocol.VotePrepare
-		in.sendMessage(in.peers&^state.listVoters(prepareVote), &Message{Proposal: state.proposal})
+		in.sendMessage(in.peers&^state.listVoters(prepareVote), &Message{Proposal: in.attachTimeouts(state.proposal)})
 	}
 	for _, signed := range []*SignedVote{
 		in.signer.getVote(preparedView, protocol.VoteCommit), in.signer.getVote(in.view, protocol.VotePrepare), timeoutVote,

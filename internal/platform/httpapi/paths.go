@@ -43,6 +43,9 @@ const (
 	PathEntries = "/v1/entries"
 	// PathFeed streams frames that each hold one FeedItem, starting at QueryFromHeight.
 	PathFeed = "/v1/feed"
+	// PathValidatorReadiness has an empty response if the validator votes and exchanges messages with a
+	// quorum, and otherwise fails with protocol.CodeNotYetAvailable and the reason. Release 0.3.0 lacks it.
+	PathValidatorReadiness = "/v1/readiness"
 )
 
 // PathPeerPrefix is the prefix of the paths that stores use between each other. They

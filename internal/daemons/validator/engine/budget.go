@@ -10,6 +10,8 @@ type Budget struct {
 	servedHeight uint64
 	// refillDuration is the time from updateTime until the token bucket is full again.
 	refillDuration, updateTime time.Duration
+	// renewalTime is the earliest time at which servedHeight may decrease.
+	renewalTime time.Duration
 }
 
 func computeBudgetDuration(size int) time.Duration {
@@ -33,4 +35,12 @@ func (b *Budget) RecordBlock(height, lastHeight uint64, size, copyCount int) {
 		size -= copyCount * (size + checkpointAllowance)
 	}
 	b.RecordBytes(size)
+}
+
+// renewExemption exempts the recent blocks from height again if half of the burst is spent, as by a
+// validator that rebuilds its ledger. It does so at most once per exemptionRenewalInterval.
+func (b *Budget) renewExemption(height uint64) {
+	if height < b.servedHeight && b.updateTime >= b.renewalTime && b.refillDuration > computeBudgetDuration(budgetBurstSize/2) {
+		b.servedHeight, b.renewalTime = height-1, b.updateTime+exemptionRenewalInterval
+	}
 }

@@ -57,3 +57,21 @@ func TestRequestFloodGetsTheRateOfItsBudgets(t *testing.T) {
 		t.Error("another peer got no response during the flood")
 	}
 }
+
+func TestRecentBlocksAreExemptAgainForOneRebuildPerDay(t *testing.T) {
+	e := newTestEngine(t, SigningRecord{IsComplete: true})
+	e.deliverBlocks()
+	budget := &e.peers.byKey[e.ledger.ValidatorKeys[0].GetPublicKey()].blockBudget
+	for _, test := range []struct {
+		now      time.Duration
+		isExempt bool
+	}{{0, true}, {time.Hour, true}, {2 * time.Hour, false}, {26 * time.Hour, true}} {
+		e.now.Monotonic = test.now
+		budget.GetDelay(test.now)
+		budget.RecordBytes(budgetBurstSize)
+		e.deliverMessage(0, &Message{SyncRequest: 1})
+		if isExempt := budget.GetDelay(test.now) == 0; isExempt != test.isExempt {
+			t.Errorf("blocks requested at %v are exempt: %t, expected %t", test.now, isExempt, test.isExempt)
+		}
+	}
+}

@@ -13,6 +13,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -298,7 +299,13 @@ func (e *Engine) GetStatus() Status {
 		PendingEntryCount: e.pool.getEntryCount(),
 		CheckpointSize:    e.checkpoints.getLatestSize(),
 	}
-	status.IsReady = status.Mode == ModeVoting && status.LivePeerCount+1 >= protocol.Quorum
+	// Peers dial to receive, so hearing one says nothing about the other direction.
+	for depotIndex := range (e.listOtherValidators() &^ e.listStalePeers()).All() {
+		if e.depotIndex >= 0 && !e.findValidator(depotIndex).heartbeat.Stale.Contains(e.depotIndex) {
+			status.ReachedPeerCount++
+		}
+	}
+	status.IsReady = status.Mode == ModeVoting && status.ReachedPeerCount+1 >= protocol.Quorum
 	return status
 }
 
@@ -343,7 +350,14 @@ type application struct {
 
 func (a *application) BuildBlock(blockTime protocol.Timestamp, proposer int) *protocol.Block {
 	e := a.engine
-	result := e.chain.Build(e.pool.listEntries(protocol.MaxBlockEntries, consensus.Never, consensus.Never), blockTime, proposer, e.config.Key)
+	entries := e.pool.listEntries(protocol.MaxBlockEntries, consensus.Never, consensus.Never)
+	if len(entries) > 0 && e.instance.GetView() > consensus.MaxUnpacedViews {
+		// Every validator keeps the block of each failed view, in memory and in its vote log.
+		entries = slices.DeleteFunc(entries[:min(len(entries), maxPacedBlockEntries)], func(entry protocol.Entry) bool {
+			return len(protocol.Encode(&entry)) > MaxSmallMessageSize
+		})
+	}
+	result := e.chain.Build(entries, blockTime, proposer, e.config.Key)
 	if result.Block.Header.Version > protocol.LatestVersion {
 		return nil
 	}

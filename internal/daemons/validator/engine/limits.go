@@ -8,8 +8,8 @@ import (
 
 // Limits on messages.
 const (
-	// MaxMessageSize limits a message with blocks or entries. A proposal also holds one
-	// timeout certificate per failed view.
+	// MaxMessageSize limits a message with blocks or entries. A proposal also holds the
+	// timeout certificates of a limited number of failed views.
 	MaxMessageSize = protocol.MaxBlockSize + 512<<10
 	// maxControlMessageSize limits every other message.
 	maxControlMessageSize = 4 << 10
@@ -21,6 +21,8 @@ const (
 	syncBatchSize     = 256 << 10
 	// maxForwardedEntries limits the entries that one message forwards to a leader.
 	maxForwardedEntries = 256
+	// maxPacedBlockEntries limits a new block after consensus.MaxUnpacedViews.
+	maxPacedBlockEntries = 16
 	// maxEvidenceVotes limits the votes that a restart response shows to their signer.
 	maxEvidenceVotes = 16
 )
@@ -56,6 +58,8 @@ const (
 	budgetBurstSize      = 4 << 20
 	// RecentBlockCount exceeds the lag from which a daemon skips to a snapshot.
 	RecentBlockCount = 16384
+	// exemptionRenewalInterval keeps the repetitions of the recent blocks near budgetBytesPerSecond.
+	exemptionRenewalInterval = 24 * time.Hour
 	// checkpointAllowance covers the checkpoint that follows a block in a feed.
 	checkpointAllowance = 512
 )

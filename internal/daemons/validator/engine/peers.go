@@ -13,6 +13,8 @@ import (
 type Peer struct {
 	Key     protocol.PublicKey
 	Address string
+	// RosterAddress, unless empty, is the roster's address of a bootstrap peer. Either may be outdated.
+	RosterAddress string
 }
 
 // peer is the state kept for one Peer. Every field is bounded, and none is verified.
@@ -115,6 +117,14 @@ func (e *Engine) refreshPeers() {
 	var candidates []Peer
 	if hasBootstrapPeers {
 		candidates = slices.Clone(e.config.BootstrapPeers)
+		for index := range candidates {
+			candidate := &candidates[index]
+			if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(candidate.Key); isMember {
+				if address := e.snapshot.Roster[depotIndex].Endpoints.ValidatorAddress; address != candidate.Address {
+					candidate.RosterAddress = address
+				}
+			}
+		}
 	}
 	candidates = appendRoster(candidates, e.snapshot.Roster)
 	for _, height := range retiredHeights {

@@ -81,9 +81,11 @@ type Status struct {
 	View   uint64
 	Leader int
 	// LivePeerCount is the number of other validators that vote and are not stale.
-	LivePeerCount     int
+	LivePeerCount int
+	// ReachedPeerCount is the number of those peers that do not find this validator stale.
+	ReachedPeerCount  int
 	PendingEntryCount int
 	CheckpointSize    uint64
-	// IsReady is true if this validator votes and, with it, a quorum is live.
+	// IsReady is true if this validator votes, and forms a quorum with the peers that it reaches.
 	IsReady bool
 }

@@ -19,6 +19,8 @@ type restartState struct {
 	// hasUnwrittenVote is true if Ready.Records holds a proposal or a vote.
 	hasUnwrittenVote bool
 	isFinished       bool
+	// isPastEarlierVotes is true once every height at which the key can have voted before this start is committed.
+	isPastEarlierVotes bool
 }
 
 func (e *Engine) getMode() Mode {
@@ -81,7 +83,7 @@ func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse)
 	for _, signed := range consensus.ExtractVotes(&response.Commit) {
 		votes = append(votes, signed)
 	}
-	if e.restart.record.IsComplete && slices.ContainsFunc(votes, e.isUnrecordedVote) {
+	if e.restart.record.IsComplete && !e.restart.isPastEarlierVotes && slices.ContainsFunc(votes, e.isUnrecordedVote) {
 		e.restart.isFinished = false
 		e.storeSigningRecord(SigningRecord{})
 	}
@@ -143,12 +145,19 @@ func (e *Engine) advanceStart() {
 //
 // A retired key that leaks between two of those responses would be a third false one. A second
 // round of requests therefore confirms that the set was still in force after the last of them.
+//
+// For a validator that votes, the same height ends the search for evidence of an old disk. A later
+// unrecorded vote shows that someone else has the key, against which a recovery would not protect.
 func (e *Engine) advanceRecovery() {
 	parentHeight := e.getHeight()
-	if e.restart.record.IsComplete || e.hasFreshHeight() || parentHeight == 0 {
+	if e.restart.isPastEarlierVotes || e.hasFreshHeight() || parentHeight == 0 {
 		return
 	}
 	if _, intactCount := e.countResponses(parentHeight - 1); intactCount < protocol.Quorum {
+		return
+	}
+	if e.restart.record.IsComplete {
+		e.restart.isPastEarlierVotes = e.restart.isFinished
 		return
 	}
 	nextNonce := protocol.HashBytes(e.config.Nonce[:])

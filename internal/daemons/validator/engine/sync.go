@@ -100,6 +100,7 @@ func (e *Engine) serveBlocks() {
 			continue
 		}
 		source.requestedHeight = 0
+		source.blockBudget.renewExemption(height)
 		var blocks [][]byte
 		for size := 0; height <= e.durableHeight && size < syncBatchSize && len(blocks) < maxSyncBlockCount; height++ {
 			data, err := e.config.Storage.GetEncodedBlock(height)

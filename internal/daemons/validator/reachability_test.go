@@ -1,0 +1,63 @@
+package validator
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestValidatorThatNoPeerHearsIsNotReady(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 8)
+		var isPortOpen atomic.Bool
+		for _, node := range cluster.nodes {
+			node.config.Stack.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+				if address == cluster.nodes[0].address && !isPortOpen.Load() {
+					return nil, syscall.ECONNREFUSED
+				}
+				return cluster.stack.OpenConnection(ctx, network, address)
+			}
+		}
+		checkReadiness := func(nodeIndex int) error {
+			_, err := cluster.client.Fetch(t.Context(), cluster.getTarget(nodeIndex), transport.Request{Path: "/v1/readiness"}, 0)
+			return err
+		}
+		isPortOpen.Store(true)
+		cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
+		cluster.waitForStatus(0, "is ready", func(status Status) bool { return status.IsReady })
+		isPortOpen.Store(false)
+		for nodeIndex := 1; nodeIndex < protocol.DepotCount; nodeIndex++ { // A restart ends the streams from node 0.
+			cluster.stopNodes(nodeIndex)
+			cluster.startNodes(nodeIndex)
+			cluster.waitForStatus(nodeIndex, "votes", isVoting)
+		}
+		time.Sleep(3 * time.Second)
+		if status := cluster.nodes[0].validator.GetStatus(); status.IsReady || status.LivePeerCount != 6 {
+			t.Fatalf("status is %+v, expected six live peers and no readiness", status)
+		}
+		testchain.RequireCode(t, checkReadiness(0), protocol.CodeNotYetAvailable)
+		testutil.RequireNoError(t, checkReadiness(1))
+		isPortOpen.Store(true)
+		testutil.WaitUntil(t, "node 0 is ready", func() bool { return checkReadiness(0) == nil })
+	})
+}
+
+func TestOutdatedBootstrapAddressesDoNotPreventVoting(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 8)
+		for _, node := range cluster.nodes[1:4] {
+			peer := BootstrapPeer{Key: node.config.Key.GetPublicKey(), Address: "former-" + node.address}
+			cluster.nodes[0].config.BootstrapPeers = append(cluster.nodes[0].config.BootstrapPeers, peer)
+		}
+		cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
+		cluster.waitForStatus(0, "votes", isVoting)
+	})
+}
