@@ -476,6 +476,7 @@ components:
         missing_block_count: {type: integer, description: Older blocks that are still to be fetched after a snapshot}
         damaged_database_count: {type: integer, description: "Damaged ledger databases on the disk, in use or set aside"}
         validator_damaged_database_count: {type: integer, description: The same for the validator of the depot}
+        validator_fault: {type: string, description: "Absent unless the depot's validator reports that it is not ready, and then its reason"}
         live_depots: {type: array, items: {type: integer}, description: Depots of which this store reaches a store}
         unstored: {type: object, description: "`round`, `sequence` and `depot_sequences` of the last verified block, if the disk had no space for it"}
         handover:

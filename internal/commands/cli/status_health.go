@@ -69,6 +69,9 @@ func printStoreWarnings(writer io.Writer, stores []storeOutput) {
 			printLine(writer, "warning: the store at %s has the name %q, but the roster lists it as %q; correct name in its store.toml and restart it",
 				store.URL, status.StoreName, status.ListedStoreName)
 		}
+		if status != nil && status.ValidatorFault != "" {
+			printLine(writer, "warning: the store at %s reports: %s", store.URL, status.ValidatorFault)
+		}
 		if status != nil && (status.LostBlobCount > 0 || status.LostModelFileCount > 0) {
 			printLine(writer, "warning: the store at %s reports %d saved updates and %d model files as lost: no store has them",
 				store.URL, status.LostBlobCount, status.LostModelFileCount)

@@ -315,7 +315,7 @@ func (s *Store) GetStatus() httpapi.Status {
 	}
 	return httpapi.Status{
 		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
-		LatestVersion: protocol.LatestVersion, Validator: ledger.Validator,
+		LatestVersion: protocol.LatestVersion, Validator: ledger.Validator, ValidatorFault: ledger.ValidatorFault,
 		Time: protocol.NewTimestamp(s.config.Now()), Height: snapshot.Header.Height, BlockTime: snapshot.Header.Time,
 		CheckpointSize: ledger.CheckpointSize, Round: snapshot.State.Round, UpdateCount: snapshot.Header.UpdateCount,
 		MissingBlockCount: database.MissingBlockCount, DamagedDatabaseCount: database.CountDamagedDatabases(),

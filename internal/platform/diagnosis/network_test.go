@@ -100,6 +100,7 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.editStatuses(2, func(s *httpapi.Status) { s.LiveDepots = protocol.AllDepots })
 			clear(f.statuses[4:])
 		}},
+		{0, CauseDepotFaults, "Degraded: 6 of 7 depots are healthy (depot-3: validator not ready)", func(f *healthFixture) { f.statuses[3].ValidatorFault = "mode starting" }},
 		{0, CauseContentLost, "Degraded: no store has some saved updates or model files, according to depot-2", func(f *healthFixture) { f.statuses[2].LostModelFileCount = 1 }},
 		{0, CauseDamagedDatabase, "Degraded: a ledger database is damaged at depot-2", func(f *healthFixture) { f.statuses[2].DamagedDatabaseCount = 1 }},
 		{0, CauseDepotFaults, "Degraded: 5 of 7 depots are healthy (depot-1: validator unreachable; depot-6: unreachable)", func(f *healthFixture) {

@@ -14,14 +14,15 @@ type Health string
 
 // Conditions of a store.
 const (
-	HealthOK          Health = "ok"
-	HealthUnreachable Health = "unreachable"
-	HealthInvalid     Health = "invalid_status"
-	HealthNoValidator Health = "validator_unreachable"
-	HealthCatchingUp  Health = "catching_up"
-	HealthBehind      Health = "behind"
-	HealthDiskFull    Health = "disk_full"
-	HealthWrongName   Health = "wrong_name"
+	HealthOK                Health = "ok"
+	HealthUnreachable       Health = "unreachable"
+	HealthInvalid           Health = "invalid_status"
+	HealthNoValidator       Health = "validator_unreachable"
+	HealthValidatorNotReady Health = "validator_not_ready"
+	HealthCatchingUp        Health = "catching_up"
+	HealthBehind            Health = "behind"
+	HealthDiskFull          Health = "disk_full"
+	HealthWrongName         Health = "wrong_name"
 )
 
 // maxBlockTimeLag is the block time by which a healthy store may trail the reader.
@@ -47,6 +48,8 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 		return HealthDiskFull, status
 	case !status.IsValidatorReachable:
 		return HealthNoValidator, status
+	case status.ValidatorFault != "" && !hasOldLastBlock(status, blockTime): // Without a quorum, intact validators are not ready either.
+		return HealthValidatorNotReady, status
 	case status.IsCatchingUp && !isAtEndOfStalledLedger(status, blockTime):
 		return HealthCatchingUp, status
 	case status.BlockTime < blockTime.Add(-maxBlockTimeLag):
@@ -66,9 +69,14 @@ func AssessListedStore(body []byte, networkID protocol.Hash, blockTime protocol.
 	return health, status
 }
 
+// hasOldLastBlock reports whether the last block of s is old, and is that of the reader, which has blockTime.
+func hasOldLastBlock(s *httpapi.Status, blockTime protocol.Timestamp) bool {
+	return blockTime > 0 && s.BlockTime == blockTime && s.Time > blockTime.Add(maxBlockTimeLag)
+}
+
 // isAtEndOfStalledLedger reports whether s is catching up only because its last block is old,
 // although the reader, whose last block has blockTime, knows no later one.
 func isAtEndOfStalledLedger(s *httpapi.Status, blockTime protocol.Timestamp) bool {
-	return blockTime > 0 && s.BlockTime == blockTime && s.Time > blockTime.Add(maxBlockTimeLag) &&
+	return hasOldLastBlock(s, blockTime) &&
 		s.MissingBlobCount == s.LostBlobCount && s.MissingModelFileCount == 0 && s.UncheckedRoundCount == 0 && s.MissingBlockCount == 0
 }

@@ -128,6 +128,8 @@ type Status struct {
 	LostModelFileCount uint64 `json:"lost_model_file_count"`
 	// ListedStoreName is absent unless the roster lists this store under another name than StoreName.
 	ListedStoreName string `json:"listed_store_name,omitempty"`
+	// ValidatorFault is absent unless the depot's validator reports that it is not ready, and then has its reason.
+	ValidatorFault string `json:"validator_fault,omitempty"`
 	// LiveDepots holds the depots of which this store reaches a store.
 	LiveDepots protocol.DepotSet `json:"live_depots"`
 	// Unstored is absent unless the store has verified later blocks than its disk had space for.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,6 +39,9 @@ type Network struct {
 	*testchain.Ledger
 	// Stack listens and dials in memory.
 	Stack transport.Stack
+
+	// UnreadyDepots holds the protocol.DepotSet of the validators that report that they do not vote.
+	UnreadyDepots atomic.Uint32
 
 	test           testing.TB
 	publishedCount int
@@ -83,6 +87,12 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 		})
 		mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 			return n.acceptEntries(writer, request, depotIndex)
+		}))
+		mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(func(http.ResponseWriter, *http.Request) error {
+			if protocol.DepotSet(n.UnreadyDepots.Load()).Contains(depotIndex) {
+				return protocol.Errorf(protocol.CodeNotYetAvailable, "validator is not ready")
+			}
+			return nil
 		}))
 		n.stopValidator[depotIndex] = n.StartServer(n.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress, transport.ServerOptions{
 			Handler: mux, Key: n.ValidatorKeys[depotIndex], IsPeerOnly: true,

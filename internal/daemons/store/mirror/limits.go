@@ -33,6 +33,8 @@ const (
 	headComparisonInterval = 2 * time.Second
 	// pollTimeout limits one poll, so that a slow store cannot hold the mirror back.
 	pollTimeout = 20 * time.Second
+	// readinessInterval is the time between two requests for the readiness of the own validator.
+	readinessInterval = time.Second
 	// spaceCheckInterval is the longest time between two checks of a full disk.
 	spaceCheckInterval = time.Second
 	// maxBlockAge is the age of the last block above which the mirror may be behind.

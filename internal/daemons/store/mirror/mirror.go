@@ -64,8 +64,9 @@ type Mirror struct {
 	deliveries    chan delivery
 	syncer        *ledgersync.Syncer
 	// skips announces that the database has skipped to a snapshot.
-	skips notify.Signal
-	feeds [feedCount]feedState
+	skips          notify.Signal
+	feeds          [feedCount]feedState
+	validatorFault atomic.Pointer[string]
 	// These fields belong to the goroutine that applies deliveries. conflict is the first
 	// validly signed checkpoint of another history.
 	chain           *chain.Chain
@@ -119,6 +120,7 @@ func New(options Options) (*Mirror, error) {
 		return nil, err
 	}
 	m.restoreView()
+	m.validatorFault.Store(new(""))
 	m.head.Store(newEmptyHead())
 	if err := m.publishHead(); err != nil {
 		return nil, err
@@ -144,6 +146,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 	}
 	sources.Go(func() { m.pollStores(ctx, client) })
 	sources.Go(func() { m.syncer.Run(ctx) })
+	sources.Go(func() { m.pollValidatorReadiness(ctx) })
 	return group.Wait()
 }
 
@@ -167,6 +170,8 @@ type Status struct {
 	CheckpointSize       uint64
 	// ValidatorDamagedDatabaseCount is what that validator last reported.
 	ValidatorDamagedDatabaseCount int
+	// ValidatorFault is empty unless that validator reports that it is not ready.
+	ValidatorFault string
 	// Validator is what that validator runs, or nil.
 	Validator *protocol.Software
 }
@@ -189,6 +194,7 @@ func (m *Mirror) GetStatus() Status {
 
 		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > min(maxBlockAge, time.Since(m.startTime)),
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
+		ValidatorFault:       *m.validatorFault.Load(),
 		CheckpointSize:       m.GetHead().GetSize(),
 		Validator:            m.feeds[ownFeedIndex].software.Load(),
 	}

@@ -309,3 +309,17 @@ func TestVoidRoundTimeFollowsALaterTimeOffset(t *testing.T) {
 		testutil.WaitUntil(t, "the metric subtracts the offset", func() bool { return node.GetMetric(name, "") < voidTime-offset+1 })
 	})
 }
+
+func TestStoreReportsTheReadinessOfItsOwnValidator(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		for _, depots := range []protocol.DepotSet{0b101, 0} {
+			cluster.UnreadyDepots.Store(uint32(depots))
+			time.Sleep(2 * time.Second)
+			for _, node := range cluster.Nodes {
+				testutil.RequireEqual(t, "fault at "+node.Store.Address, node.Daemon.GetStatus().ValidatorFault != "", depots.Contains(node.DepotIndex))
+			}
+		}
+	})
+}

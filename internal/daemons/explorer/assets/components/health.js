@@ -9,6 +9,7 @@ const HEALTH_BADGES = {
   catching_up: ["warning", "Catching up"],
   behind: ["warning", "Behind"],
   validator_unreachable: ["warning", "Validator down"],
+  validator_not_ready: ["warning", "Validator not voting"],
   damaged_database: ["warning", "Database damaged"],
   disk_full: ["bad", "Disk full"],
   wrong_name: ["bad", "Wrong store name"],
