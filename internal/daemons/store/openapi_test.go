@@ -68,3 +68,23 @@ func TestOpenAPIMatchesRoutesAndStatus(t *testing.T) {
 		requireSameKeys(t, "status fields", fieldNames, document.Components.Schemas["Status"].Properties)
 	})
 }
+
+// allPatterns implements transport.Mux.
+type allPatterns map[string]bool
+
+func (p allPatterns) Handle(pattern string, _ flow.Class, _ transport.HandlerFunc) { p[pattern] = true }
+
+func TestEveryRouteIsReviewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reviewPath = "../../../journal/store-routes.md"
+		review, registered := string(testutil.RequireValue(os.ReadFile(reviewPath))), allPatterns{}
+		for _, group := range newTestCluster(t, teststores.Options{}).startDepots(1).getNode(0).Daemon.BuildRouteGroups() {
+			group.RegisterRoutes(registered)
+		}
+		for pattern := range registered {
+			if !strings.Contains(review, "`"+pattern+"`") {
+				t.Errorf("%s lacks the route %s; review its cost and add it", reviewPath, pattern)
+			}
+		}
+	})
+}

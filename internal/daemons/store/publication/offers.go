@@ -3,11 +3,12 @@ package publication
 import (
 	"bytes"
 	"context"
-	"maps"
+	"net/http"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -28,6 +29,14 @@ type offers struct {
 type EncodedSum struct {
 	Data  []byte
 	Chain protocol.SegmentChain
+	// memory is evicted when the store no longer offers the sum.
+	memory *transport.CachedBuffer
+}
+
+// WriteSegments answers a request for the sum. A depot that reads slowly may hold it beyond its round.
+func (s *EncodedSum) WriteSegments(writer http.ResponseWriter, request *http.Request) error {
+	defer s.memory.Track(request)()
+	return transport.ServeSegments(writer, request, s.Chain, bytes.NewReader(s.Data))
 }
 
 func newEncodedSum(data []byte) EncodedSum {
@@ -42,6 +51,10 @@ func newOffers(manifestHash protocol.Hash) *offers {
 func (o *offers) addSum(holders protocol.DepotSet, sum EncodedSum) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if replaced, isOffered := o.sums[holders]; isOffered {
+		replaced.memory.MarkEvicted()
+	}
+	sum.memory = transport.NewCachedBuffer(len(sum.Data))
 	o.sums[holders] = sum
 }
 
@@ -49,7 +62,22 @@ func (o *offers) addSum(holders protocol.DepotSet, sum EncodedSum) {
 func (o *offers) retainTotal() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	maps.DeleteFunc(o.sums, func(holders protocol.DepotSet, _ EncodedSum) bool { return holders != sumexchange.TotalHolders })
+	for holders, sum := range o.sums {
+		if holders != sumexchange.TotalHolders {
+			sum.memory.MarkEvicted()
+			delete(o.sums, holders)
+		}
+	}
+}
+
+// withdraw is called once.
+func (o *offers) withdraw() {
+	close(o.withdrawn)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, sum := range o.sums {
+		sum.memory.MarkEvicted()
+	}
 }
 
 func (o *offers) addAttestation(attestation *sumexchange.Attestation) {

@@ -149,7 +149,7 @@ func (p *Publisher) startAggregation(ctx, roundContext context.Context, work *ro
 	current.reuseResults(previous)
 	p.currentAggregation.Store(current)
 	if replaced := p.currentOffers.Swap(current.offers); replaced != nil {
-		close(replaced.withdrawn)
+		replaced.withdraw()
 	}
 	p.aggregationChanges.Broadcast()
 	work.tasks.Go(func() {
@@ -163,7 +163,7 @@ func (p *Publisher) startAggregation(ctx, roundContext context.Context, work *ro
 
 func (p *Publisher) withdrawOffers(withdrawn *offers) {
 	if p.currentOffers.CompareAndSwap(withdrawn, nil) {
-		close(withdrawn.withdrawn)
+		withdrawn.withdraw()
 	}
 }
 

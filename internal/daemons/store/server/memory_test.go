@@ -2,43 +2,19 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/internal/testing/memnet"
+	"github.com/ciderlane/fedledger/internal/testing/stalledreaders"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-// countStalledResponses requests requestCount different bodies without reading them, and returns how many the server still holds.
-func countStalledResponses(t *testing.T, requestCount int, serve func(http.ResponseWriter, *http.Request, protocol.Hash) error) int {
-	var network memnet.Network
-	var runningCount atomic.Int32
-	listener := testutil.RequireValue(network.OpenListener(t.Context(), "tcp", "127.0.0.1:0"))
-	handler := transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
-		defer runningCount.Add(-1)
-		runningCount.Add(1)
-		return serve(writer, request, protocol.HashBytes([]byte(request.URL.Path)))
-	})
-	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-		return transport.Stack{}.Serve(ctx, listener, transport.ServerOptions{Handler: handler})
-	})
-	for index := range requestCount {
-		connection := testutil.RequireValue(network.OpenConnection(t.Context(), "tcp", listener.Addr().String()))
-		t.Cleanup(func() { _ = connection.Close() })
-		testutil.RequireValue(connection.Write([]byte("GET /" + strconv.Itoa(index) + " HTTP/1.1\r\nHost: store\r\n\r\n")))
-		synctest.Wait()
-	}
-	return int(runningCount.Load())
-}
 
 // Bodies outside their cache share 128 MiB, and those inside it count only toward the cache.
 func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
@@ -46,7 +22,7 @@ func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
 	body := make([]byte, bodySize)
 	synctest.Test(t, func(t *testing.T) {
 		var handlers ModelHandlers
-		actual := countStalledResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+		actual := stalledreaders.CountHeldResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
 			loaded, _ := handlers.copies.getValue(usedCopy{hash: hash}, maxCachedCopies, func() (loadedCopy, error) { return newLoadedCopy(nil, body), nil })
 			return handlers.serveCopy(writer, request, hash, transport.CacheImmutable, loaded)
 		})
@@ -54,7 +30,7 @@ func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
 	})
 	synctest.Test(t, func(t *testing.T) {
 		var patches patchCache
-		actual := countStalledResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+		actual := stalledreaders.CountHeldResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
 			return writePatch(writer, request, hash, patches.getPatch(patchKey{base: patchBase{hash: hash}}, netip.Prefix{}, true, func() (*encodedPatch, error) {
 				return &encodedPatch{contentSize: bodySize, records: [][]byte{body}, cacheLimit: cachedPatchCount * bodySize}, nil
 			}))
@@ -65,7 +41,7 @@ func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
 
 func TestUnfinishedRequestBodiesHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		actual := countStalledResponses(t, 40, func(_ http.ResponseWriter, request *http.Request, _ protocol.Hash) error {
+		actual := stalledreaders.CountHeldResponses(t, 40, func(_ http.ResponseWriter, request *http.Request, _ protocol.Hash) error {
 			request.Body = io.NopCloser(bytes.NewReader(make([]byte, 8<<20)))
 			body, release := transport.TrackRequestBody(request)
 			defer release()

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 
@@ -56,7 +55,7 @@ func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	writer.Header().Set("Content-Type", contentTypeBinary)
-	return transport.ServeSegments(writer, request, sum.Chain, bytes.NewReader(sum.Data))
+	return sum.WriteSegments(writer, request)
 }
 
 // parseSumPath returns at least one holder set.
