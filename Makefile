@@ -1,4 +1,4 @@
-.PHONY: build install test race external golden lint format vulncheck ci clean
+.PHONY: build install test race external slow golden lint format vulncheck ci clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -21,6 +21,10 @@ race:
 # Needs the programs that .ci/run installs.
 external:
 	go test -tags external -p 1 -timeout 45m -run '^TestExternal' ./...
+
+# Needs an otherwise idle machine. Each network gets eight cores.
+slow:
+	go test -tags external -p 1 -parallel $$((($$(nproc) + 7) / 8)) -timeout 3h -run '^Test(EachBehaviorAlone|ScenariosAtTheirStatedLimits|OpenBug)' ./...
 
 # Records the golden data of the newest protocol version again. Run it only before that version's release.
 golden:

@@ -114,3 +114,14 @@ func TestLedgerRefusesAnExpiredProposalAfterALongerPeriod(t *testing.T) {
 		})
 	})
 }
+
+func TestProposalIsCheckedAgainstThePendingChangesOfUnits(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		for version := uint64(1); version <= protocol.LatestVersion; version++ {
+			fixture := serveVersion(t, version)
+			testutil.RequireNoError(t, os.WriteFile("units.csv", []byte("key,name\n"+testchain.DeriveKey("new unit", 0).GetPublicKey().String()+",a\n"), 0o600))
+			fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "", "enroll units.csv").Proposal.Action))
+			fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "revoke 1 unit", "revoke units.csv").Proposal.Action))
+		}
+	})
+}

@@ -24,8 +24,7 @@ type governedLedger struct {
 	network *protocol.Network
 	client  *client.Client
 	view    *client.View
-	// state lacks the pending changes of units and depots, which only the blocks of the
-	// current round reveal. Stores and validators check a proposal against those too.
+	// state includes the changes that take effect when the next round opens.
 	state *governance.State
 	// assumedPeriod is set by an actionBuilder whose action is right only with that round period.
 	assumedPeriod protocol.Milliseconds
@@ -53,12 +52,19 @@ func (l *governedLedger) loadState(ctx context.Context) error {
 		return err
 	}
 	l.view, l.roundPeriods = result.View, map[protocol.Hash]protocol.Milliseconds{}
-	state := l.view.GetState()
+	opening, err := l.client.GetHeader(ctx, l.view.GetRound().OpenHeight)
+	if err != nil {
+		return err
+	}
+	state := &opening.State
 	record, err := client.GetTypedObject[protocol.Governance](ctx, l.client, state.Governance)
 	if err != nil {
 		return err
 	}
-	settings := governance.Settings{Roster: &l.view.Roster}
+	var settings governance.Settings
+	if settings.Roster, err = client.GetTypedObject[protocol.Roster](ctx, l.client, state.Roster); err != nil {
+		return err
+	}
 	if settings.Config, err = l.client.GetConfig(ctx, record.NextConfig); err != nil {
 		return err
 	}
@@ -66,6 +72,35 @@ func (l *governedLedger) loadState(ctx context.Context) error {
 		return err
 	}
 	l.state = governance.NewState(settings, record, state.Retention)
+	return l.applyRoundProposals(ctx)
+}
+
+// applyRoundProposals advances l.state from the opening of the current round. Only its blocks reveal the
+// pending changes of units and depots.
+func (l *governedLedger) applyRoundProposals(ctx context.Context) error {
+	records, err := l.client.ListProposals(ctx, l.view.GetRound().OpenHeight, l.view.GetHeight())
+	if err != nil {
+		return err
+	}
+	for _, record := range slices.CompactFunc(records, func(a, b client.ProposalRecord) bool { return a.Height == b.Height }) {
+		parent, err := l.client.GetHeader(ctx, record.Height-1)
+		if err != nil {
+			return err
+		}
+		blocks, err := l.client.GetBlocks(ctx, record.Height, record.Height+1)
+		if err != nil {
+			return err
+		}
+		block := &blocks[0].Block
+		for _, entry := range block.Entries {
+			if entry.Proposal == nil {
+				continue
+			}
+			if l.state, err = l.state.PreviewProposal(governance.NewContext(l.network.ID, &parent.State, block.Header.Time), &entry.Proposal.Proposal); err != nil {
+				return fmt.Errorf("proposal at height %d: %w", record.Height, err)
+			}
+		}
+	}
 	return nil
 }
 
