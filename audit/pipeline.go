@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -113,7 +114,7 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 		return nil
 	}
 	round := RoundReport{Summary: *replayed.summary, Content: a.getPlannedStatus(replayed.summary), Exclusions: []protocol.Exclusion{}}
-	round.Proposals, round.SignerNames = append([]client.ProposalRecord{}, replayed.proposals...), replayed.signerNames
+	round.Proposals, round.SignerNames = append([]client.ProposalRecord{}, governance.MarkReplacements(replayed.proposals)...), replayed.signerNames
 	if round.Content == ContentVerified {
 		switch err := a.content.auditRound(ctx, replayed); {
 		case err == nil:

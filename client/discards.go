@@ -21,7 +21,7 @@ type modelChange struct {
 // summary, or nil. It reads every later summary.
 func (c *Client) findDiscardingChange(ctx context.Context, summary *protocol.Summary) (*modelChange, error) {
 	view := c.GetView()
-	changes, err := c.listReturns(ctx, view.GetState(), summary.Index)
+	changes, skipped, err := c.listReturns(ctx, view.GetState(), summary.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -36,15 +36,24 @@ func (c *Client) findDiscardingChange(ctx context.Context, summary *protocol.Sum
 			changes = append(changes, change)
 		}
 	}
+	for index := range changes {
+		for _, numbers := range skipped {
+			if base := &changes[index].BaseRound; numbers.FirstRound <= *base && *base <= numbers.Round {
+				*base = numbers.FirstRound - 1
+			}
+		}
+	}
 	slices.SortStableFunc(changes, func(a, b modelChange) int { return cmp.Compare(a.height, b.height) })
 	return release.FindDiscardingEvent(changes, summary.Round, func(change modelChange) (release.ModelChange, bool) { return change.ModelChange, true }), err
 }
 
-// listReturns returns the returns in the summaries from index start to the last one of state.
-func (c *Client) listReturns(ctx context.Context, state *protocol.State, start uint64) (changes []modelChange, _ error) {
+// listReturns returns the returns and the skipped ranges in the summaries from index start to the last one of state.
+func (c *Client) listReturns(ctx context.Context, state *protocol.State, start uint64) (changes []modelChange, skipped []protocol.Summary, _ error) {
 	err := c.visitSummaries(ctx, c.sources.listForRead(), state, start, nil, func(page []protocol.Summary) {
 		for _, summary := range page {
-			if decision := summary.Decision; decision.Effect == protocol.EffectReturned {
+			if summary.Reason == protocol.ReasonSkipped {
+				skipped = append(skipped, summary)
+			} else if decision := summary.Decision; decision.Effect == protocol.EffectReturned {
 				changes = append(changes, modelChange{
 					release.ModelChange{Round: summary.Round, BaseRound: decision.BaselineRound}, summary.Height,
 					fmt.Sprintf("training returned to the released model of round %d in round %d", decision.BaselineRound, summary.Round),
@@ -52,5 +61,5 @@ func (c *Client) listReturns(ctx context.Context, state *protocol.State, start u
 			}
 		}
 	})
-	return changes, err
+	return changes, skipped, err
 }

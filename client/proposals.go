@@ -44,7 +44,7 @@ func (c *Client) ListProposals(ctx context.Context, start, end uint64) ([]Propos
 	if err != nil {
 		return nil, err
 	}
-	return append([]ProposalRecord{}, slices.Concat(records...)...), nil
+	return append([]ProposalRecord{}, governance.MarkReplacements(slices.Concat(records...))...), nil
 }
 
 // fetchProposalHints returns the ascending heights from start+1 to end that the first source

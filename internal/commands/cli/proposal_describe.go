@@ -86,7 +86,9 @@ func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, fi
 		printChanges(writer, &l.state.Next.Config.Parameters, action.ChangeParameters)
 	}
 	l.printUnitEffects(writer, &file.Proposal)
-	printReleaseEffects(writer, l.view.GetState(), action)
+	if err := l.printReleaseEffects(ctx, writer, action); err != nil {
+		return err
+	}
 	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
 	if err := l.printDeletions(ctx, writer, action.SetRetention); err != nil {
 		return err

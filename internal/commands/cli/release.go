@@ -38,16 +38,35 @@ func (l *governedLedger) checkForcedRelease(ctx context.Context, actual protocol
 }
 
 // printReleaseEffects names the effects on the released model that the author of action may not expect.
-func printReleaseEffects(writer io.Writer, state *protocol.State, action *protocol.Action) {
-	switch released := state.Release.Released.Round; {
-	case state.Version == protocol.Version1:
-	case action.RollBackModel != nil && action.RollBackModel.Round < released:
-		printLine(writer, "stops also return to this model, because it discards the released round %d", released)
-	case action.RollBackModel != nil || action.ReplaceModel != nil:
-		printLine(writer, "stops keep the model of round %d until the next release", released)
-	case action.ForceRelease != nil && !state.Release.IsHeld:
+func (l *governedLedger) printReleaseEffects(ctx context.Context, writer io.Writer, action *protocol.Action) error {
+	state := l.view.GetState()
+	if action.ForceRelease != nil && state.Version != protocol.Version1 && !state.Release.IsHeld {
 		printLine(writer, "the next candidate that scores no worse replaces it; hold-release prevents that")
 	}
+	if state.Version == protocol.Version1 || action.RollBackModel == nil && action.ReplaceModel == nil {
+		return nil
+	}
+	// The state does not show the release that a proposal of the current round has scheduled.
+	records, err := l.client.ListProposals(ctx, state.Round.OpenHeight, l.view.GetHeight())
+	if err != nil {
+		return err
+	}
+	released, height := state.Release.Released.Round, uint64(0)
+	for _, record := range records {
+		if record.TargetRound != nil && (record.Action == "force_release" || *record.TargetRound < released) {
+			released, height = *record.TargetRound, record.Height
+		}
+	}
+	switch {
+	case action.RollBackModel != nil && action.RollBackModel.Round < released:
+		printLine(writer, "stops also return to this model, because it discards the released round %d", released)
+	case released != state.Release.Released.Round:
+		printLine(writer, "stops still get the model of round %d, which the proposal at height %d releases; to cancel that, also commit force-release %d in this round",
+			released, height, state.Release.Released.Round)
+	default:
+		printLine(writer, "stops keep the model of round %d until the next release", released)
+	}
+	return nil
 }
 
 var verdictExplanations = map[protocol.Verdict]string{

@@ -3,6 +3,7 @@ package governance
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -21,6 +22,38 @@ type ProposalRecord struct {
 	// TargetRound is set for a rollback and a forced release.
 	TargetRound *uint64  `json:"target_round,omitempty"`
 	Signers     []Signer `json:"signers"`
+	// ReplacedHeight is set by MarkReplacement.
+	ReplacedHeight uint64 `json:"replaced_height,omitzero"`
+}
+
+// MarkReplacement reports whether later sets the model of the same next round as r, which then never
+// trains. It corrects r for the first such proposal.
+func (r *ProposalRecord) MarkReplacement(later *ProposalRecord) bool {
+	if r.ReplacedHeight != 0 || r.Round != later.Round || !r.setsModel() || !later.setsModel() {
+		return false
+	}
+	request, _, _ := strings.Cut(r.Description, ",")
+	r.ReplacedHeight = later.Height
+	r.Description = fmt.Sprintf("%s; training never used that model, because the proposal at height %d replaced it", request, later.Height)
+	return true
+}
+
+func (r *ProposalRecord) setsModel() bool {
+	return r.Action == "roll_back_model" || r.Action == "replace_model"
+}
+
+// MarkReplacements applies MarkReplacement to records, which are oldest first, and returns them.
+func MarkReplacements(records []ProposalRecord) []ProposalRecord {
+	var pending *ProposalRecord
+	for index := range records {
+		if record := &records[index]; record.setsModel() {
+			if pending != nil {
+				pending.MarkReplacement(record)
+			}
+			pending = record
+		}
+	}
+	return records
 }
 
 // Signer is a key that signed a proposal.

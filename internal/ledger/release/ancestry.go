@@ -6,7 +6,8 @@ import (
 )
 
 // ModelChange says that training continued after Round from the model of BaseRound. A rollback or a
-// return has an earlier BaseRound, and a replacement has Round itself.
+// return has an earlier BaseRound, and a replacement has Round itself. BaseRound is no skipped number: those
+// have the model of the round before them, without the change of that round.
 type ModelChange struct{ Round, BaseRound uint64 }
 
 // FindDiscardingEvent returns a copy of the element of events, which are oldest first, because of which the

@@ -2,6 +2,8 @@
 
 package e2e
 
+import "net/url"
+
 func (f *explorerFixture) checkPrivateNames(b *browser) {
 	const name = "<b>Estación Norte 4711"
 	selectFile := func(content string) {
@@ -28,6 +30,15 @@ func (f *explorerFixture) checkPrivateNames(b *browser) {
 			b.t.Errorf("the page sent the search text %q to the store", text)
 		}
 	}
+	// A number that is also part of a loaded name still finds its round and block.
+	selectFile(`[{"key": "` + f.formatKey(5) + `", "ledger_name": "unit-5", "name": "Cricket Ground, Block 1"}]`)
+	for _, expected := range []string{"Round 1", "Block 1"} {
+		b.openPage(f.url + "/search?text=" + url.QueryEscape(expected))
+		b.waitForText("tbody", "Cricket Ground")
+		b.waitForText(".record-links", expected)
+	}
+	b.openPage(f.url + "/blocks/1")
+	b.waitForText("main", "Any five suffice")
 	b.openPage(f.url + "/search?text=evil")
 	b.followLink("Search the ledger")
 	b.waitForText("main", hostileNames[2])

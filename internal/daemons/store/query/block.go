@@ -67,10 +67,22 @@ func (l *Ledger) DescribeBlock(height, offset uint64) (*BlockDetails, error) {
 	records, err := loadProposalRecords(l.db, &page)
 	for index := 0; len(records) > 0; index++ {
 		if entry := &details.Entries.Items[index]; entry.Proposal != nil {
-			entry.Record, records = &records[0], records[1:]
+			entry.Record, records = l.findLatestRecord(&records[0]), records[1:]
 		}
 	}
 	return details, err
+}
+
+// findLatestRecord returns record with the effect of later proposals, if the store has all blocks.
+func (l *Ledger) findLatestRecord(record *governance.ProposalRecord) *governance.ProposalRecord {
+	if indexed, err := l.getHistory(); err == nil {
+		for _, event := range indexed.selectEvents(record.Round, record.Round) {
+			if event.record != nil && event.record.Hash == record.Hash && event.record.ReplacedHeight != 0 {
+				return event.record
+			}
+		}
+	}
+	return record
 }
 
 func (l *Ledger) describeEntry(entry protocol.Entry) EntryDetails {

@@ -38,6 +38,11 @@ type Event struct {
 	Signers []governance.Signer `json:"signers,omitempty"`
 	// Score is set if the event ended the scoring of a candidate.
 	Score *CandidateScore `json:"score,omitempty"`
+
+	// record is nil unless the event is a proposal.
+	record *governance.ProposalRecord
+	// baseRound is release.ModelChange.BaseRound of a rollback or return.
+	baseRound uint64
 }
 
 // CandidateScore summarizes the held-out scores of a candidate.
@@ -55,7 +60,7 @@ type CandidateScore struct {
 func newProposalEvent(record *governance.ProposalRecord) Event {
 	event := Event{
 		Kind: EventProposal, Round: record.Round, Height: record.Height, WallTime: record.WallTime,
-		Description: record.Description, TargetRound: record.TargetRound, Signers: record.Signers,
+		Description: record.Description, TargetRound: record.TargetRound, Signers: record.Signers, record: record,
 	}
 	switch record.Action {
 	case "roll_back_model":
@@ -108,7 +113,7 @@ func (h *history) selectEvents(firstRound, lastRound uint64) []Event {
 func (h *history) findDiscardingEvent(round uint64) *Event {
 	return release.FindDiscardingEvent(h.events, round, func(event Event) (release.ModelChange, bool) {
 		if event.Kind == EventRollback || event.Kind == EventReturn {
-			return release.ModelChange{Round: event.Round, BaseRound: *event.TargetRound}, true
+			return release.ModelChange{Round: event.Round, BaseRound: event.baseRound}, true
 		}
 		return release.ModelChange{Round: event.Round, BaseRound: event.Round}, event.Kind == EventReplacement
 	})

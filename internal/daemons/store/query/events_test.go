@@ -137,3 +137,41 @@ func TestOverridesAndScaleEndsAreStated(t *testing.T) {
 		testutil.RequireEqual(t, "release of round "+formatNumber(summary.Round), summary.IsReleased, summary.Round == *events[3].TargetRound)
 	}
 }
+
+func appendRollback(source *testchain.Ledger, round, modelRound uint64) uint64 {
+	return source.AppendNext(source.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
+		Round: round, Model: testchain.DeriveModel(modelRound), Schema: protocol.HashValue(&source.Network.Genesis.Config.Schema),
+	}})).Block.Header.Height
+}
+
+func TestRollbackToASkippedNumberRestoresItsRounds(t *testing.T) {
+	source := newOpenRound()
+	source.AppendRound(2)
+	source.AppendRound(2)
+	appendRollback(source, 1, 1)
+	source.AppendNext(source.CertifyUpdates(2)...)
+	source.Append(source.AppendCutoff().Block.Header.Time.Add(15_000), source.CertifyModel(testchain.DeriveModel(3))) // Skips 4 and 5.
+	appendRollback(source, 5, 3)
+	source.AppendRound(2)
+	ledger := openLedger(t, source)
+	for round, expected := range map[uint64]bool{2: false, 3: false, 6: true} {
+		testutil.RequireEqual(t, "discarding of round "+formatNumber(round), testutil.RequireValue(ledger.ListRoundEvents(round)).DiscardedBy != nil, expected)
+	}
+}
+
+func TestReplacedRollbackDiscardsNothing(t *testing.T) {
+	source := newOpenRound()
+	for range 4 {
+		source.AppendRound(2)
+	}
+	height := appendRollback(source, 1, 1)
+	appendRollback(source, 3, 3)
+	ledger := openLedger(t, source)
+	before := testutil.RequireValue(ledger.history.advanceTo(ledger.db, source.Results[height].Snapshot))
+	events := testutil.RequireValue(ledger.ListEvents(newestPosition, "")).Items
+	expected := "roll back to the model of round 1; training never used that model, because the proposal at height " + formatNumber(height+1) + " replaced it"
+	testutil.RequireEqual(t, "descriptions", []string{events[0].Description, events[1].Description, before.events[0].Description}, []string{
+		"roll back to the model of round 3, which discards the training of rounds 4 to 5", expected, "roll back to the model of round 1, which discards the training of rounds 2 to 5",
+	})
+	testutil.RequireEqual(t, "description in the block", testutil.RequireValue(ledger.DescribeBlock(height, 0)).Entries.Items[0].Record.Description, expected)
+}

@@ -34,10 +34,11 @@ type UnitHealth struct {
 	Condition UnitCondition `json:"condition"`
 	// Cause is a protocol.FailureCause or a protocol.ExclusionRule for ConditionFailing.
 	Cause string `json:"cause,omitempty"`
-	// MissedCount counts the rounds since the last update that sampled the unit and saved updates of
-	// others. It covers at least the last activityWindow rounds.
+	// MissedCount counts the rounds since the last update that sampled the unit, apart from
+	// outages. It covers at least the last activityWindow rounds.
 	MissedCount uint64 `json:"missed_count"`
-	// OutageCount counts those that saved no update at all, which shows a fault of the network.
+	// OutageCount counts those that show a fault of the network: they saved no update at all, or they saved
+	// too few, unlike the round before.
 	OutageCount uint64 `json:"outage_count"`
 	// Release is empty if the unit has not reported it.
 	Release         string             `json:"release,omitempty"`
@@ -50,6 +51,8 @@ type UnitHealth struct {
 type activityIndex struct {
 	summaryCount uint64
 	units        map[protocol.PublicKey]unitActivity
+	// wasPartial is true if the last round was void although it saved updates.
+	wasPartial bool
 }
 
 type unitActivity struct {
@@ -70,20 +73,25 @@ func (l *Ledger) advanceActivity() error {
 			if err != nil {
 				return err
 			}
-			index.addManifest(manifest)
+			index.addManifest(manifest, summary.Outcome == protocol.OutcomeVoid)
 		}
 		index.summaryCount++
 	}
 	return err
 }
 
-func (i *activityIndex) addManifest(manifest *protocol.Manifest) {
+// addManifest takes a void round with updates for the start or end of an outage. If such rounds
+// continue, the depots are saving, and the missing units are the cause.
+func (i *activityIndex) addManifest(manifest *protocol.Manifest, isVoid bool) {
+	isPartial := isVoid && len(manifest.Updates) > 0
+	isOutage := len(manifest.Updates) == 0 || isPartial && !i.wasPartial
+	i.wasPartial = isPartial
 	for _, key := range manifest.Sample {
 		activity := i.units[key]
-		if len(manifest.Updates) > 0 {
-			activity.missedCount++
-		} else {
+		if isOutage {
 			activity.outageCount++
+		} else {
+			activity.missedCount++
 		}
 		i.units[key] = activity
 	}
@@ -108,9 +116,14 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 		health.LastReportRound = status.Report.Round
 	}
 	hasMissedReport := l.snapshot.State.Round.Number > health.LastReportRound+protocol.UnitReportInterval+reportDelayRounds
+	cause := status.GetFailureCause()
+	// A unit cannot tell its own link from an outage of the depots, which may begin in an aggregated round.
+	if cause == protocol.CauseLink && activity.missedCount <= min(activity.outageCount, 1) {
+		cause = ""
+	}
 	switch {
-	case status.GetFailureCause() != "" && (!hasMissedReport || activity.missedCount < minMissedCount):
-		health.Condition, health.Cause = ConditionFailing, string(status.GetFailureCause())
+	case cause != "" && (!hasMissedReport || activity.missedCount < minMissedCount):
+		health.Condition, health.Cause = ConditionFailing, string(cause)
 	case activity.missedCount >= minMissedCount:
 		health.Condition = ConditionSilent
 	case activity.exclusion != "":

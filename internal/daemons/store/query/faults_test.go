@@ -94,3 +94,31 @@ func TestCellsStayText(t *testing.T) {
 		testutil.RequireEqual(t, "cell of "+text, protectCell(text), expected)
 	}
 }
+
+func TestOutageOfTheDepotsIsNoFaultOfAUnit(t *testing.T) {
+	config := testchain.NewConfig(testUnitCount)
+	config.Parameters.MinUpdates = 10
+	source := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: testUnitCount, Config: config}))
+	source.AppendNext()
+	source.AppendRound(testUnitCount)
+	reports := reportMap{source.Network.Genesis.Units[testUnitCount-1].Key: {Round: 2, LastFailure: protocol.UnitFailure{Round: 2, Cause: protocol.CauseLink}}}
+	requireCounts := func(minMissedCount uint64, expected map[string]int) {
+		t.Helper()
+		ledger := openLedger(t, source)
+		ledger.reports = reports
+		testutil.RequireEqual(t, "counts", testutil.RequireValue(ledger.ListFaultyUnits(minMissedCount, 0)).Counts, expected)
+	}
+	// The outage begins after three updates, and ends before the last three of a later round.
+	for _, updateCount := range []int{3, 0, 3} {
+		source.AppendNext(source.CertifyUpdates(updateCount)...)
+		requireCounts(1, map[string]int{})
+		source.AppendCutoff()
+		requireCounts(1, map[string]int{})
+	}
+	// Units that stay away from working depots are listed, also if the rounds are void without them.
+	for range 2 {
+		source.AppendNext(source.CertifyUpdates(3)...)
+		source.AppendCutoff()
+	}
+	requireCounts(2, map[string]int{"link": 1, "silent": testUnitCount - 4})
+}

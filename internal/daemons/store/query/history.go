@@ -21,6 +21,8 @@ type history struct {
 	markerChanges []uint64
 	// roundModels holds the result of each aggregated round, in 32 bytes.
 	roundModels []roundModel
+	// manifests holds the manifest of each finished round, in 16 bytes.
+	manifests []roundManifest
 	// installedModels holds the model of the genesis and of each replacement.
 	installedModels []installedModel
 }
@@ -29,6 +31,11 @@ type roundModel struct {
 	round uint64
 	// prefixes has the order of listModelFiles.
 	prefixes [3][8]byte
+}
+
+type roundManifest struct {
+	round  uint64
+	prefix [8]byte
 }
 
 type installedModel struct {
@@ -65,8 +72,37 @@ func (i *historyIndex) advanceTo(db *ledgerdb.DB, snapshot *chain.Snapshot) (*hi
 		return nil, err
 	}
 	slices.SortStableFunc(next.events[len(i.current.events):], func(a, b Event) int { return cmp.Compare(a.Height, b.Height) })
+	if err := next.linkEvents(db, len(i.current.events)); err != nil {
+		return nil, err
+	}
 	i.current = next
 	return &next, nil
+}
+
+// linkEvents relates the events from index start to the earlier rounds and proposals.
+func (h *history) linkEvents(db *ledgerdb.DB, start int) error {
+	for index := start; index < len(h.events); index++ {
+		event := &h.events[index]
+		if (event.Kind == EventRollback || event.Kind == EventReturn) && *event.TargetRound > 0 {
+			target, err := db.FindSummary(*event.TargetRound)
+			if err != nil {
+				return err
+			}
+			if event.baseRound = target.Round; target.Reason == protocol.ReasonSkipped {
+				event.baseRound = target.FirstRound - 1
+			}
+		}
+		for earlier := index - 1; earlier >= 0 && event.record != nil && h.events[earlier].Round == event.Round; earlier-- {
+			if h.events[earlier].record == nil {
+				continue
+			}
+			if record := *h.events[earlier].record; record.MarkReplacement(event.record) {
+				h.events = slices.Clone(h.events) // Readers share the earlier events.
+				h.events[earlier].record, h.events[earlier].Description = &record, record.Description
+			}
+		}
+	}
+	return nil
 }
 
 func (h *history) addProposals(db *ledgerdb.DB, lastHeight uint64) error {
@@ -137,6 +173,9 @@ func (h *history) addSummaries(db *ledgerdb.DB, count uint64) error {
 			summary := &summaries[index]
 			if summary.Decision.Verdict != "" || summary.Released != (protocol.RoundModel{}) {
 				h.events = append(h.events, newReleaseEvent(summary))
+			}
+			if summary.Reason != protocol.ReasonSkipped {
+				h.manifests = append(h.manifests, roundManifest{summary.Round, [8]byte(summary.Manifest[:])})
 			}
 			if summary.Outcome == protocol.OutcomeAggregated {
 				model := roundModel{round: summary.Round}

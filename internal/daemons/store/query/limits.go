@@ -13,9 +13,10 @@ const (
 	// maxSeriesLength limits the summaries that a series reads and returns.
 	maxSeriesLength = 240
 	// maxScannedUpdates limits a search for an update hash to one day at full size. A round counts
-	// as at least minScanCost updates.
+	// as at least minScanCost updates, and as at least blockScanCost for each of its blocks.
 	maxScannedUpdates = 288 * 2000
 	minScanCost       = 200
+	blockScanCost     = 4
 	// activityWindow is the number of rounds that a store reads to find silent units after a start.
 	activityWindow = 288
 	// reportDelayRounds allows for the retries of a unit's periodic report, and for its exchange between stores.

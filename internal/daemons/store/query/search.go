@@ -8,22 +8,28 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // SearchResult holds everything that a text names.
 type SearchResult struct {
-	// Round and Height are set if the text is the number of an existing round or block.
+	// Round and Height are set if the text is the number of an existing round or block. Height is also
+	// set for the hash of a block.
 	Round  *uint64  `json:"round,omitempty"`
 	Height *uint64  `json:"height,omitempty"`
 	Depots []string `json:"depots,omitempty"`
 	// ModelRounds holds the rounds that produced a matching model file, and ModelHeights the blocks
 	// that installed one.
-	ModelRounds  []uint64      `json:"model_rounds,omitempty"`
-	ModelHeights []uint64      `json:"model_heights,omitempty"`
-	Updates      []UpdateMatch `json:"updates,omitempty"`
-	// UnsearchedRound is the latest round whose updates the search has not reached, or 0.
+	ModelRounds  []uint64 `json:"model_rounds,omitempty"`
+	ModelHeights []uint64 `json:"model_heights,omitempty"`
+	// ManifestRounds holds the rounds of the matching manifests, and ProposalHeights the blocks of the matching proposals.
+	ManifestRounds  []uint64      `json:"manifest_rounds,omitempty"`
+	ProposalHeights []uint64      `json:"proposal_heights,omitempty"`
+	Updates         []UpdateMatch `json:"updates,omitempty"`
+	// UnsearchedRound is the latest round whose blocks and updates the search has not reached, or 0.
 	UnsearchedRound uint64 `json:"unsearched_round,omitzero"`
 	// IsIncomplete is true if hashes were not searched in blocks that the store has yet to fetch.
 	IsIncomplete bool `json:"incomplete,omitzero"`
@@ -44,7 +50,7 @@ var (
 )
 
 // Search interprets text as the number of a round, block or depot, as words of a depot or stop name,
-// and as at least six digits of a unit key, model hash or update hash. It searches the updates from
+// and as at least six digits of a unit key or a hash. It searches the blocks and updates from
 // lastRound backward, and only if nothing else matches. The empty text matches every unit.
 func (l *Ledger) Search(text string, offset, lastRound uint64) (*SearchResult, error) {
 	if len(text) > protocol.MaxNameSize {
@@ -69,7 +75,11 @@ func (l *Ledger) Search(text string, offset, lastRound uint64) (*SearchResult, e
 		return result, nil
 	}
 	err := l.matchModels(result, prefix)
-	if err == nil && result.Height == nil && result.Round == nil && result.Units.Total+len(result.ModelRounds)+len(result.ModelHeights) == 0 {
+	if err == nil {
+		err = l.matchManifestsAndProposals(result, prefix)
+	}
+	matchCount := result.Units.Total + len(result.ModelRounds) + len(result.ModelHeights) + len(result.ManifestRounds) + len(result.ProposalHeights)
+	if err == nil && result.Height == nil && result.Round == nil && matchCount == 0 {
 		err = l.matchUpdates(result, prefix, lastRound)
 	}
 	result.IsIncomplete = errors.Is(err, ledgerdb.ErrIncomplete)
@@ -154,18 +164,69 @@ func (l *Ledger) matchModels(result *SearchResult, prefix hashPrefix) error {
 	return nil
 }
 
-// matchUpdates scans manifests backward from round, until one matches or maxScannedUpdates is reached.
+func (l *Ledger) matchManifestsAndProposals(result *SearchResult, prefix hashPrefix) error {
+	indexed, err := l.getHistory()
+	if err != nil {
+		return err
+	}
+	for index := 0; index < len(indexed.events) && len(result.ProposalHeights) < pageLength; index++ {
+		if record := indexed.events[index].record; record != nil && prefix.matchBytes(record.Hash[:]) {
+			result.ProposalHeights = append(result.ProposalHeights, record.Height)
+		}
+	}
+	for index := 0; index < len(indexed.manifests) && len(result.ManifestRounds) < pageLength; index++ {
+		if manifest := &indexed.manifests[index]; prefix.matchBytes(manifest.prefix[:]) {
+			summary, err := l.db.FindSummary(manifest.round)
+			if err != nil {
+				return err
+			}
+			if prefix.matchBytes(summary.Manifest[:]) {
+				result.ManifestRounds = append(result.ManifestRounds, manifest.round)
+			}
+		}
+	}
+	if current := &l.snapshot.State.Round; current.Phase == protocol.PhaseAggregating && prefix.matchBytes(current.Manifest[:]) {
+		result.ManifestRounds = append(result.ManifestRounds, current.Number)
+	}
+	return nil
+}
+
+// matchBlocks searches the hashes of the blocks of a round, which are the leaves of the log.
+func (l *Ledger) matchBlocks(result *SearchResult, prefix hashPrefix, openHeight, lastHeight uint64) error {
+	firstHeight := openHeight + 1
+	if openHeight <= 1 { // Blocks 0 and 1 precede every round.
+		firstHeight = 0
+	}
+	var indexes []int64
+	for height := firstHeight; height <= lastHeight; height++ {
+		indexes = append(indexes, tlog.StoredHashIndex(0, int64(height)))
+	}
+	hashes, err := l.db.ReadHashes(indexes)
+	if position := slices.IndexFunc(hashes, func(hash tlog.Hash) bool { return prefix.matchBytes(hash[:]) }); err == nil && position >= 0 {
+		result.Height = new(firstHeight + uint64(position))
+	}
+	return err
+}
+
+// matchUpdates scans blocks and manifests backward from round, until one matches or maxScannedUpdates is reached.
 func (l *Ledger) matchUpdates(result *SearchResult, prefix hashPrefix, round uint64) error {
 	current := l.snapshot.State.Round.Number
 	pattern, _ := hex.DecodeString(string(prefix[:len(prefix)&^1])) // hashPattern has checked the digits.
 	round = min(round, current)
-	for scannedCount := 0; round > 0 && scannedCount < maxScannedUpdates && len(result.Updates) == 0; round-- {
-		if round < current {
+	for scannedCount := 0; round > 0 && scannedCount < maxScannedUpdates && len(result.Updates) == 0 && result.Height == nil; round-- {
+		if round == current {
+			if err := l.matchBlocks(result, prefix, l.snapshot.State.Round.OpenHeight, l.snapshot.Header.Height); err != nil {
+				return err
+			}
+		} else {
 			summary, err := l.db.FindSummary(round)
 			if err != nil {
 				return err
 			}
-			round, scannedCount = summary.FirstRound, scannedCount+max(minScanCost, int(summary.CommittedCount))
+			if err := l.matchBlocks(result, prefix, summary.OpenHeight, summary.Height); err != nil {
+				return err
+			}
+			round, scannedCount = summary.FirstRound, scannedCount+max(minScanCost, int(summary.CommittedCount), blockScanCost*int(summary.Height-summary.OpenHeight))
 			if summary.CommittedCount == 0 {
 				continue
 			}
@@ -185,6 +246,8 @@ func (l *Ledger) matchUpdates(result *SearchResult, prefix hashPrefix, round uin
 			}
 		}
 	}
-	result.UnsearchedRound = round
+	if result.Height == nil {
+		result.UnsearchedRound = round
+	}
 	return nil
 }

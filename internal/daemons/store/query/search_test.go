@@ -70,3 +70,25 @@ func FuzzSearchText(f *testing.F) {
 		}
 	})
 }
+
+func TestSearchFindsBlocksManifestsAndProposals(t *testing.T) {
+	source := newOpenRound()
+	proposal := source.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}})
+	source.AppendNext(proposal)
+	source.AppendRound(2)
+	source.Append(source.Chain.GetSnapshot().State.Round.Deadline.Add(35_000))
+	source.AppendNext(source.CertifyUpdates(2)...)
+	source.AppendCutoff()
+	ledger := openLedger(t, source)
+	results := map[protocol.Hash]SearchResult{protocol.HashValue(&proposal.Proposal.Proposal): {ProposalHeights: []uint64{2}}}
+	for height, result := range source.Results {
+		results[result.Snapshot.BlockHash] = SearchResult{Height: new(uint64(height))}
+		if result.Manifest != nil {
+			results[protocol.HashValue(result.Manifest)] = SearchResult{ManifestRounds: []uint64{result.Manifest.Round}}
+		}
+	}
+	for hash, expected := range results {
+		expected.Units = Page[EnrolledUnit]{Limit: pageLength, Items: []EnrolledUnit{}}
+		testutil.RequireEqual(t, "result of "+hash.String(), testutil.RequireValue(ledger.Search(hash.String(), 0, math.MaxUint64)), &expected)
+	}
+}

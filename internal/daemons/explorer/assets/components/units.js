@@ -19,7 +19,7 @@ export const CAUSES = {
 export function describeCondition({ condition, cause, missed_count: missedCount, outage_count: outageCount }) {
   const count = missedCount + outageCount;
   const missed = count > 0 && `No update in its last ${count === 1 ? "sampled round" : formatQuantity(count, "sampled round")}.`
-    + (outageCount > 0 ? ` The network saved no update at all in ${formatCount(outageCount)} of them.` : "");
+    + (outageCount > 0 ? ` The network had an outage in ${formatCount(outageCount)} of them.` : "");
   const [tone, label] = {
     failing: ["bad", `Failing: ${CAUSES[cause]?.[0].toLowerCase() ?? cause}`], silent: ["bad", "Silent"], new: ["neutral", "No update yet"],
     reporting: missed ? ["warning", "Missing rounds"] : ["good", "Reporting"],

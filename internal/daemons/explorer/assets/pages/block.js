@@ -2,9 +2,9 @@
 
 import { fetchVersioned } from "../api.js";
 import {
-  createButtonLink, createCard, createDefinitions, createHash, createName, createPageHeader, createPages, createTable,
+  createButtonLink, createCard, createDefinitions, createHash, createName, createNote, createPageHeader, createPages, createTable,
 } from "../components/elements.js";
-import { createSignerList } from "../components/events.js";
+import { VALIDATOR_NOTE, createSignerList } from "../components/events.js";
 import { createRoundLink, createShortHash, createUnitLink } from "../components/ledger.js";
 import { createVerificationCard } from "../components/verification.js";
 import { html } from "../dom.js";
@@ -32,7 +32,7 @@ function createHeaderCard({ hash, header, round, signers, time_offset_ms: timeOf
     ["Entries root", createHash(header.entries_root)],
     ["State", createHash(header.state)],
     ["Validator epoch", formatCount(header.epoch)],
-  ]));
+  ]), !isGenesis && createNote(VALIDATOR_NOTE));
 }
 
 export async function loadPage({ id, query, overview }) {
@@ -54,7 +54,7 @@ export async function loadPage({ id, query, overview }) {
         { title: "Content hash", getCell: ({ hash }) => hash && createShortHash(hash) },
         { title: "Signed by", getCell: ({ attesters, signers }) => (signers ? createSignerList(signers) : listDepots(attesters)) },
       ], entries, "No entries."))),
-      createVerificationCard(overview, `block ${height}`, "This checks that the signed log includes the block, and prints its hash and entries."),
+      createVerificationCard(overview, `block ${height}`, "This checks that five validators signed the block and that the signed log includes it, and prints its hash and entries."),
     ],
   };
 }

@@ -11,9 +11,12 @@ import { formatCount, formatQuantity } from "../format.js";
 import { countStopNames, findStops } from "../names.js";
 
 const NUMBER_OR_HASH_PATTERN = /^((round|block|height|depot)?[\s#-]*[\d,]+|(0x|sha256:)?[0-9a-f]{6,})$/i;
+// The store's numberPattern.
+const NUMBER_PATTERN = /^(round|block|height|depot)?[\s#]*(\d[\d,]*)$/;
 
 function createRecordsCard(result, query) {
   const { round, height, depots = [], model_rounds: modelRounds = [], model_heights: modelHeights = [], updates = [], unsearched_round: unsearchedRound } = result;
+  const { manifest_rounds: manifestRounds = [], proposal_heights: proposalHeights = [] } = result;
   const linkRound = (number) => createRoundLink(number, `round ${formatCount(number)}`);
   const records = [
     round !== undefined && createRoundLink(round, `Round ${formatCount(round)}`),
@@ -21,19 +24,27 @@ function createRecordsCard(result, query) {
     ...depots.map((name) => ["The depot ", html.a({ href: "#/depots" }, createName(name))]),
     ...modelRounds.map((number) => ["A model file of ", linkRound(number)]),
     ...modelHeights.map((number) => ["A model file installed by ", createBlockLink(number, `block ${formatCount(number)}`)]),
+    ...manifestRounds.map((number) => ["The manifest of ", linkRound(number)]),
+    ...proposalHeights.map((number) => ["A proposal in ", createBlockLink(number, `block ${formatCount(number)}`)]),
     ...updates.map((update) => ["The update of ", createUnitLink(update.unit), " in ", linkRound(update.round)]),
   ].filter(Boolean);
   return Boolean(records.length > 0 || unsearchedRound || result.incomplete) && html.div({}, createCard("Ledger records", undefined,
     records.length > 0 && html.ul({ class: "record-links" }, records.map((record) => html.li({}, record))),
     result.incomplete && createNote("This depot is still fetching older blocks, so it cannot search all hashes. Another depot can."),
-    unsearchedRound && createNote(`The updates up to round ${formatCount(unsearchedRound)} have not been searched. `,
+    unsearchedRound && createNote(`The blocks and updates up to round ${formatCount(unsearchedRound)} have not been searched. `,
       html.a({ href: `#/search${formatQuery({ text: query.text, scope: query.scope, last_round: unsearchedRound })}` }, "Search older rounds"))));
 }
 
-/** Matches the depots in the browser, because the store must not learn a private name from a search. */
+/** Matches the rounds, blocks and depots in the browser, because the store must not learn a private name from a search. */
 async function searchPrivately(text, overview) {
   const depots = text ? await fetchVersioned(overview.governance, "depots") : [];
-  return { depots: depots.map(({ name }) => name).filter((name) => name.toLowerCase().includes(text.toLowerCase())) };
+  const [, kind = "", digits] = NUMBER_PATTERN.exec(text?.trim().toLowerCase() ?? "") ?? [];
+  const number = Number(digits?.replaceAll(",", ""));
+  return {
+    round: ["", "round"].includes(kind) && number >= 1 && number <= overview.round.number ? number : undefined,
+    height: ["", "block", "height"].includes(kind) && number <= overview.header.height ? number : undefined,
+    depots: depots.map(({ name }) => name).filter((name, index) => name.toLowerCase().includes(text.toLowerCase()) || (kind === "depot" && index === number)),
+  };
 }
 
 export async function loadPage({ query, overview }) {
