@@ -28,11 +28,11 @@ func (b *ballast) getFreeBytes() (freeBytes uint64, isKnown bool) {
 	return usage.AvailBytes, err == nil
 }
 
-// releaseIfExhausted reports whether it has deleted the file.
+// releaseIfExhausted deletes the file if the disk is below the floor of the ledger, and reports whether it did.
 func (b *ballast) releaseIfExhausted() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if freeBytes, isKnown := b.getFreeBytes(); !isKnown || freeBytes >= b.config.DiskReserveBytes/exhaustionRatio {
+	if freeBytes, isKnown := b.getFreeBytes(); !isKnown || freeBytes >= b.config.DiskReserveBytes/ledgerFloorRatio {
 		return false
 	}
 	b.isAllocated = false
@@ -71,7 +71,8 @@ func (b *ballast) maintain(ctx context.Context) error {
 	return nil
 }
 
-// releaseBallastForProposal lets a validator on the same disk commit a valid proposal that frees it.
+// releaseBallastForProposal lets a validator on the same disk commit a valid proposal that frees it, and
+// the store serve that block.
 func (s *Store) releaseBallastForProposal(action *protocol.Action) {
 	self, _ := s.peers.GetSelf()
 	if action.SetRetention != nil || action.SetEndpoints != nil && int(action.SetEndpoints.DepotIndex) == self.DepotIndex {

@@ -13,8 +13,6 @@ const ledgerFloorRatio = 16
 const (
 	// ballastRatio divides the disk reserve to give the size of the ballast file: the floor of both daemons.
 	ballastRatio = ledgerFloorRatio / 2
-	// exhaustionRatio divides it to give the free space below which a database may fail to open or to write.
-	exhaustionRatio = 2 * ledgerFloorRatio
 	// startupRemainderRatio divides it to give the space that stays free when a store that needed the
 	// ballast to start allocates it again.
 	startupRemainderRatio = 8 * ledgerFloorRatio
