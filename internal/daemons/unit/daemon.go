@@ -216,7 +216,8 @@ func (d *Daemon) Run(ctx context.Context) error {
 		d.logger.Warn("the last known protocol version is 1; if the depots still run release 0.1, this unit cannot train: upgrade the network to version 2 with release 0.2 first")
 	}
 	d.forecastRequests = make(chan struct{}, 1)
-	d.forecastSettings.Store(new(d.state.Trainer))
+	genesis := &d.config.Network.Genesis.Config.Parameters
+	d.forecastSettings.Store(new(cmp.Or(d.state.Trainer, trainerSettings{TimeZone: genesis.TimeZone, Config: genesis.TrainerConfig})))
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.writeForecasts(ctx) })
 	tasks.Go(func() { d.checkOwnClock(ctx) })

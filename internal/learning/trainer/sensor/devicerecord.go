@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -25,7 +23,7 @@ const DeviceDirectoryVariable = "FEDLEDGER_NOISE_DIRECTORY"
 // journal/privacy.md.
 const DefaultDeviceDirectory = "/var/lib/fedledger/noise"
 
-// totalsFileNames hold a noiseRecord with the end of hourlyData.totals in place of noisy counts.
+// totalsFileNames hold a noiseRecord with the end of buildTotalsRecord in place of noisy counts.
 var totalsFileNames = [2]string{"recent-totals.bin", "recent-totals.backup.bin"}
 
 // shareRecord calls update with the noisy counts in own that any unit of the device has drawn for
@@ -49,18 +47,17 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	if err := errors.Join(deviceErr, totalsErr); err != nil {
 		return err
 	}
-	totals.noiseRecord, device.HasLocalTimes = data.totals, own.HasLocalTimes
+	// The earlier totals stay, so that a copy is recognized after the original was rotated.
+	earlierTotals, ownTotals := totals.entries, data.buildTotalsRecord()
+	totals.noiseRecord = ownTotals
+	totals.addEntries(earlierTotals)
 	totals.forgetOldHours(maxComparedHours)
-	if len(device.Counts) == 0 {
-		device.TimeZone = own.TimeZone
-	}
-	if err := errors.Join(own.addMissingCounts(device.noiseRecord), s.addCountsOfCopies(&own.noiseRecord, &data.totals)); err != nil {
+	own.addEntries(device.entries)
+	if err := s.addCountsOfCopies(&own.noiseRecord, &ownTotals); err != nil {
 		return err
 	}
 	updateErr := update()
-	if err := device.addMissingCounts(own.noiseRecord); err != nil {
-		return err
-	}
+	device.addEntries(own.entries)
 	if s.IsReadOnly {
 		return updateErr
 	}
@@ -120,8 +117,7 @@ func (s *FileSource) findOwner(path string, defaultID int) int {
 	return int(status.Uid)
 }
 
-// addCountsOfCopies fills the gaps of own from each record of the device whose file has the same
-// readings as ownTotals.
+// addCountsOfCopies adds to own each record of the device whose file has the same readings as ownTotals.
 func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
 	names, err := s.FS.List(s.DeviceDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -133,9 +129,6 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
 		}
 		directory := s.FS.PathJoin(s.DeviceDirectory, name)
 		totals, err := openRecord(s.FS, directory, totalsFileNames)
-		if err == nil && totals.TimeZone != ownTotals.TimeZone {
-			err = totals.changeTimeZone(ownTotals.TimeZone)
-		}
 		if err != nil {
 			return err
 		}
@@ -143,23 +136,77 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
 			continue
 		}
 		record, err := openRecord(s.FS, directory, noiseRecordFileNames)
-		if err == nil {
-			err = own.addMissingCounts(record.noiseRecord)
-		}
 		if err != nil {
 			return err
 		}
+		own.addEntries(record.entries)
 	}
 	return nil
 }
 
-// hasSameReadings compares two records of totals. Hours that are empty in both are no evidence,
-// because any two quiet stops have them.
+// buildTotalsRecord returns the sums of the rows, whatever the aggregation, which identify the readings
+// in a copy of the file. Those by written hour match a copy under any settings, and those by counted hour
+// match one in another notation.
+func (d *hourlyData) buildTotalsRecord() (record noiseRecord) {
+	var entries []recordEntry
+	for _, hour := range d.hours {
+		entries = append(entries, recordEntry{d.totals[hour].written.hourIdentity, float32(d.totals[hour].total), false})
+	}
+	// Rows in the future would displace the others from the record.
+	lastSeconds := d.totals[d.hours[len(d.hours)-1]].written.lastSeconds
+	for hour, total := range d.writtenTotals {
+		if start := hour * secondsPerHour; start <= lastSeconds {
+			entries = append(entries, recordEntry{hourIdentity{hourKey{notationWrittenTotal, start, bothOccurrences}, start, start}, float32(total), false})
+		}
+	}
+	record.addEntries(entries)
+	return record
+}
+
+// hasSameReadings compares two records of totals by written hour, by local hour and by UTC hour.
 func (r *noiseRecord) hasSameReadings(other *noiseRecord) bool {
+	listTotals := func(record *noiseRecord) [3]map[int64]float32 {
+		totals := [3]map[int64]float32{{}, {}, {}}
+		for _, entry := range record.entries {
+			if entry.notation == notationWrittenTotal {
+				totals[0][entry.writtenStart] = entry.count
+			} else {
+				totals[1][entry.localStart], totals[2][entry.utcStart] = entry.count, entry.count
+			}
+		}
+		return totals
+	}
+	totals, otherTotals := listTotals(r), listTotals(other)
+	return hasSameTotals(totals[0], otherTotals[0]) || hasSameTotals(totals[1], otherTotals[1]) || hasSameTotals(totals[2], otherTotals[2]) ||
+		other.hasShiftedRun(totals[0])
+}
+
+// hasShiftedRun reports whether the written totals of r repeat those of writtenTotals at any shift, as in
+// a copy with another notation that is read with other settings. Only varying, large totals are evidence.
+func (r *noiseRecord) hasShiftedRun(writtenTotals map[int64]float32) bool {
+	for shift := int64(-maxShiftHours); shift <= maxShiftHours; shift++ {
+		runLength, previousTotal := 0, float32(0)
+		for _, entry := range r.entries {
+			switch total, isCommon := writtenTotals[entry.writtenStart+shift*secondsPerHour]; {
+			case entry.notation != notationWrittenTotal || !isCommon:
+			case total != entry.count:
+				runLength = 0
+			case total > maxQuietCount && total != previousTotal:
+				if runLength, previousTotal = runLength+1, total; runLength == minComparedHours {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// hasSameTotals ignores the hours that are empty in both, because any two quiet stops have them.
+func hasSameTotals(totals, otherTotals map[int64]float32) bool {
 	var commonCount, busyCount, equalCount int
-	for hour := other.StartHour; hour < other.getEndHour(); hour++ {
-		total, otherTotal := r.getCount(hour), other.getCount(hour)
-		if IsGap(total) || IsGap(otherTotal) || otherTotal == withheld {
+	for start, otherTotal := range otherTotals {
+		total, isCommon := totals[start]
+		if !isCommon {
 			continue
 		}
 		commonCount++
@@ -171,26 +218,4 @@ func (r *noiseRecord) hasSameReadings(other *noiseRecord) bool {
 		}
 	}
 	return commonCount >= minComparedHours && float64(equalCount) > minEqualFraction*float64(busyCount)
-}
-
-// addMissingCounts copies the noisy counts of source for the hours that have none in r.
-func (r *noiseRecord) addMissingCounts(source noiseRecord) error {
-	if source.TimeZone != r.TimeZone {
-		// Each conversion between fractional offsets would otherwise withhold one more hour.
-		source.Counts = slices.Clone(source.Counts)
-		for index, bits := range source.Counts {
-			if math.Float32frombits(bits) == withheld {
-				source.Counts[index] = math.Float32bits(gap)
-			}
-		}
-		if err := source.changeTimeZone(r.TimeZone); err != nil {
-			return err
-		}
-	}
-	for hour := source.StartHour; hour < source.getEndHour(); hour++ {
-		if count := source.getCount(hour); !IsGap(count) && IsGap(r.getCount(hour)) {
-			r.setCount(hour, count)
-		}
-	}
-	return nil
 }

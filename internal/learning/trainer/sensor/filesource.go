@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -74,13 +73,13 @@ func (s *FileSource) LoadExactSeries(clock trainer.Clock) (*Series, error) {
 	return data.series, nil
 }
 
-// shareExistingRecord leaves an empty record unchanged, because LoadTrainingSeries sets its FloorHour.
+// shareExistingRecord leaves an empty record unchanged, because LoadTrainingSeries sets its floor.
 func (s *FileSource) shareExistingRecord(data *hourlyData) error {
-	record, err := s.openOwnRecord(data)
+	record, err := openRecord(s.FS, s.Directory, noiseRecordFileNames)
 	if err != nil {
 		return err
 	}
-	if len(record.Counts) > 0 {
+	if len(record.entries) > 0 {
 		return s.shareRecord(record, data, func() error { return nil })
 	}
 	lock, err := s.lockDeviceDirectory()
@@ -98,56 +97,49 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.openOwnRecord(data)
+	record, err := openRecord(s.FS, s.Directory, noiseRecordFileNames)
 	if err != nil {
 		return nil, err
 	}
-	if len(record.Counts) == 0 {
-		record.FloorHour = cmp.Or(record.FloorHour, data.series.StartHour+int64(len(data.series.Counts)))
-		if s.MayUseEarlierHours(clock) {
-			record.FloorHour = 0
+	if len(record.entries) == 0 {
+		if record.floor = cmp.Or(record.floor, data.findFirstNewHour(clock.Now)); s.MayUseEarlierHours(clock) {
+			record.floor = hourIdentity{}
 		}
 	}
-	if err := s.shareRecord(record, data, func() error { return s.applyNoise(&record.noiseRecord, data.series) }); err != nil {
-		return nil, err
-	}
-	return data.series.trimGaps(), checkHistory(data.series)
-}
-
-// openOwnRecord returns the record of the unit, for the time zone of data.
-func (s *FileSource) openOwnRecord(data *hourlyData) (*storedRecord, error) {
-	record, err := openRecord(s.FS, s.Directory, noiseRecordFileNames)
-	if err == nil && record.TimeZone != data.report.TimeZone {
-		err = record.changeTimeZone(data.report.TimeZone)
-	}
+	var noisy *Series
+	err = s.shareRecord(record, data, func() (err error) {
+		noisy, err = s.applyNoise(&record.noiseRecord, data)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	record.HasLocalTimes = data.hasLocalTimes
-	return record, nil
+	return noisy.trimGaps(), nil
 }
 
-// applyNoise replaces the counts of series, and adds the new ones to record.
-func (s *FileSource) applyNoise(record *noiseRecord, series *Series) error {
+// findFirstNewHour returns the first hour on which no unit can have trained before now. The file may
+// end earlier, and get the hours in between later.
+func (d *hourlyData) findFirstNewHour(now time.Time) hourIdentity {
+	lastHour := d.series.StartHour + int64(len(d.series.Counts)) - 1
+	last := d.totals[lastHour].written.hourIdentity
+	return last.addHours(max(1, (now.Add(d.uncertainty).Unix()-last.utcStart)/secondsPerHour))
+}
+
+// applyNoise returns the noisy series of data, and adds its new counts to record.
+func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData) (*Series, error) {
 	key, err := s.LoadKey()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// Until the first training, a correction of the file or of the options still takes effect.
-	if err := checkHistory(series); err != nil {
-		return err
+	if err := checkHistory(data.series); err != nil {
+		return nil, err
 	}
-	usable := Series{Counts: slices.Clone(series.Counts)}
-	for index := range usable.Counts {
-		if hour := series.StartHour + int64(index); hour < record.FloorHour && IsGap(record.getCount(hour)) {
-			usable.Counts[index] = gap
-		}
+	lookup := record.lookUpCounts(data)
+	if err := checkHistory(lookup.buildSeries(func(int) float32 { return 0 })); err != nil {
+		return nil, fmt.Errorf("%w: %w", err, ErrWithheldHistory)
 	}
-	if err := checkHistory(&usable); err != nil {
-		return fmt.Errorf("%w: %w", err, ErrWithheldHistory)
-	}
-	record.applyNoise(series, new(DeriveNoiseKey(key)))
-	return nil
+	return record.drawMissingCounts(lookup, DeriveNoiseKey(key)), nil
 }
 
 func (s *FileSource) loadCompleteHours(clock trainer.Clock) (*hourlyData, error) {
@@ -160,16 +152,12 @@ func (s *FileSource) loadCompleteHours(clock trainer.Clock) (*hourlyData, error)
 	defer file.Close()
 	options, hour := s.Options, clock.Now.Unix()/secondsPerHour
 	options.TimeZone = cmp.Or(options.TimeZone, clock.TimeZone)
-	var uncertainty time.Duration
-	if options.TimeZone == "" {
-		uncertainty = maxOffset
-	}
-	data, err := s.follower.readFile(file, options, hour-maxHistoryHours, hour+1+int64(uncertainty/time.Hour))
+	data, err := s.follower.readFile(file, options, hour-maxHistoryHours, hour+1)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Path, err)
 	}
 	s.logReport(&data.report)
-	data.removeOpenHours(clock.Now, uncertainty)
+	data.removeOpenHours(clock.Now)
 	if cause := findSensorFault(data.series, clock.Now); cause != "" {
 		return nil, fmt.Errorf("%w: %s (%s: %s)", trainer.ErrNoData, cause, s.Path, &data.report)
 	}
@@ -187,10 +175,9 @@ func (s *FileSource) logReport(report *Report) {
 	}
 }
 
-// removeOpenHours removes the hours at the end to which the sensor may still add rows. The times
-// of the series differ from UTC by up to uncertainty.
-func (d *hourlyData) removeOpenHours(now time.Time, uncertainty time.Duration) {
-	endIndex := len(d.series.Counts)
+// removeOpenHours removes the hours at the end to which the sensor may still add rows.
+func (d *hourlyData) removeOpenHours(now time.Time) {
+	endIndex, uncertainty := len(d.series.Counts), d.uncertainty
 	if endIndex > 0 && !d.hasOneRowPerHour && (d.isLastHourPartial || d.series.GetTime(endIndex).After(now.Add(-uncertainty))) {
 		endIndex--
 	}

@@ -211,16 +211,19 @@ func TestReplacedUnitDrawsNoNoiseForEarlierHours(t *testing.T) {
 	sameZone, otherZone := startReplacement(), startReplacement()
 	writeFile(t, old.Path, buildFile(time.DateTime, 400, getRampCount))
 	testutil.RequireEqual(t, "noisy hours", len(loadNoisyCounts(t, sameZone, newClock(410, "UTC"))), 200)
-	testutil.RequireEqual(t, "noisy hours in another zone", len(loadNoisyCounts(t, otherZone, newClock(410, "America/Chicago"))), 200+6-28)
+	series := testutil.RequireValue(otherZone.LoadTrainingSeries(newClock(410, "America/Chicago")))
+	testutil.RequireEqual(t, "noisy hours in another zone", len(series.Counts), 200)
+	testutil.RequireEqual(t, "first of them", series.GetLocalHour(0), testStartTime.Unix()/secondsPerHour+oldHourCount)
 }
 
 func TestForgottenHoursAreNotUsedAgain(t *testing.T) {
 	var record noiseRecord
-	for _, count := range []float32{5, 6} {
-		series := &Series{StartHour: syntheticStartHour, Counts: slices.Repeat([]float32{count}, maxHistoryHours+10)}
-		record.applyNoise(series, &NoiseKey{})
+	for _, count := range []int{5, 6} {
+		rows := testutil.RequireValue(newRowReader(bytes.NewReader(buildFile(time.DateTime, maxHistoryHours+10, func(int) int { return count })), Options{}, false))
+		testutil.RequireNoError(t, rows.readRows())
+		series := record.drawMissingCounts(record.lookUpCounts(testutil.RequireValue(rows.buildHourlyData(math.MaxInt64))), NoiseKey{})
 		testutil.RequireEqual(t, "first hour is a gap", IsGap(series.Counts[0]), count == 6)
-		testutil.RequireEqual(t, "recorded hours", len(record.Counts), maxHistoryHours)
+		testutil.RequireEqual(t, "recorded hours", len(record.entries), maxHistoryHours)
 	}
 }
 

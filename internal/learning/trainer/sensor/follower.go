@@ -52,7 +52,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 		f.offset = 0
 		opened, err := newRowReader(f, options, true)
 		if err == nil {
-			opened.minHour = minHour
+			opened.minHour, opened.writtenTotals = minHour, map[int64]float64{}
 		}
 		return opened, err
 	})
@@ -67,6 +67,13 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 		f.rows = rows
 	}
 	rows.minHour = max(rows.minHour, minHour)
-	maps.DeleteFunc(rows.hours, func(hour int64, _ *hourTotal) bool { return hour < minHour })
+	deleteHoursBefore(rows.hours, minHour)
+	deleteHoursBefore(rows.subtotalHours, minHour)
+	deleteHoursBefore(rows.damagedHours, minHour)
+	deleteHoursBefore(rows.writtenTotals, minHour)
 	return rows.buildHourlyData(maxHour)
+}
+
+func deleteHoursBefore[T any](values map[int64]T, minHour int64) {
+	maps.DeleteFunc(values, func(hour int64, _ T) bool { return hour < minHour })
 }

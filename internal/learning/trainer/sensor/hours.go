@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/csvtable"
 )
@@ -15,9 +17,12 @@ import (
 type hourlyData struct {
 	series *Series
 	report Report
-	// totals holds the sum of the rows of each hour, whatever the aggregation. It identifies the
-	// readings in a copy of the file.
-	totals noiseRecord
+	// hours holds the UTC hours with a count. totals and writtenTotals are those of the rowReader.
+	hours         []int64
+	totals        map[int64]*hourTotal
+	writtenTotals map[int64]float64
+	// uncertainty is the largest distance of the times of series from UTC.
+	uncertainty time.Duration
 	// countField and stop tell this series from others in the file. stop is empty if all rows count.
 	countField, stop string
 	// hasLocalTimes tells that the UTC hours of the readings depend on the time zone.
@@ -38,63 +43,83 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	if r.otherStopCount > 0 {
 		data.stop = r.options.Stop
 	}
-	filter := hourFilter{totals: r.hours, skipped: &data.report.skipped}
-	filter.hours = slices.DeleteFunc(slices.Sorted(maps.Keys(r.hours)), func(hour int64) bool { return r.hours[hour].rowCount == 0 })
-	filter.removeHours(causeFutureTime, func(hour int64, _ *hourTotal) bool { return hour > maxHour })
+	if r.resolver.location == nil && data.hasLocalTimes {
+		data.uncertainty = maxOffset
+	}
+	totals := r.selectTotals()
+	filter := hourFilter{totals: totals, skipped: &data.report.skipped}
+	filter.hours = slices.DeleteFunc(slices.Sorted(maps.Keys(totals)), func(hour int64) bool { return totals[hour].rowCount == 0 })
+	filter.removeHours(causeFutureTime, func(hour int64, _ *hourTotal) bool { return hour-int64(data.uncertainty/time.Hour) > maxHour })
 	regularityErr := r.checkRegularity(&filter)
 	filter.removeOutlierHours()
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
 	labelErr := r.label.checkAmbiguity(&filter, r.aggregation)
-	isAddingDuplicates, duplicateErr := r.classifyDuplicates(&filter, data.report.Aggregation)
-	switch {
-	case data.report.Aggregation == "":
-		filter.removeHours(causeUnknownAggregation, func(_ int64, total *hourTotal) bool { return total.rowCount > 1 })
-	case data.report.Aggregation == AggregationSum:
-		filter.removeIncompleteHours(r.table.ColumnNames[tripColumn] != "")
-		filter.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return total.total > maxCount })
-	case data.report.Aggregation == AggregationIncrease:
-		filter.removeConflictingHours()
-		filter.removeIncompleteHours(false)
-		filter.computeIncreases(data.report.HasEndLabels)
-	case r.options.Aggregation == "" && r.options.Stop != allStops:
-		filter.removeConflictingHours()
-	}
+	getCount, aggregationErr := r.aggregateHours(&filter)
 	if len(filter.hours) > 0 {
-		data.series = r.buildSeries(filter.hours, data.report.Aggregation, isAddingDuplicates)
+		data.series = r.buildSeries(&filter, getCount)
 	}
-	data.totals = noiseRecord{TimeZone: r.options.TimeZone, HasLocalTimes: data.hasLocalTimes}
-	for _, hour := range filter.hours {
-		data.totals.setCount(hour, float32(r.hours[hour].total))
-	}
+	data.hours, data.totals, data.writtenTotals = filter.hours, totals, r.writtenTotals
 	if last := len(filter.hours) - 1; last > 0 {
-		data.isLastHourPartial = r.hours[filter.hours[last]].rowCount < r.hours[filter.hours[last-1]].rowCount
+		data.isLastHourPartial = totals[filter.hours[last]].rowCount < totals[filter.hours[last-1]].rowCount
 		data.hasOneRowPerHour = !slices.ContainsFunc(filter.hours[max(0, last-HoursPerDay):], func(hour int64) bool {
-			return r.hours[hour].rowCount != 1 || r.hours[hour].minutes != 1
+			return totals[hour].rowCount != 1 || totals[hour].minutes != 1
 		})
 	}
-	return data, cmp.Or(regularityErr, r.checkRows(&data.report.skipped), duplicateErr, r.checkSeries(data), labelErr)
+	return data, cmp.Or(regularityErr, r.checkRows(&data.report.skipped), aggregationErr, r.checkSeries(data), labelErr)
 }
 
-func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDuplicates bool) *Series {
-	startHour, endHour := hours[0], hours[len(hours)-1]+1
+// selectTotals adds to the hours those that have only subtotals. Beside other rows, the only subtotal
+// of a day is the total of that day.
+func (r *rowReader) selectTotals() map[int64]*hourTotal {
+	if len(r.subtotalHours) == 0 {
+		return r.hours
+	}
+	getDay := func(hour int64) int64 {
+		return (hour*secondsPerHour + int64(r.subtotalHours[hour].offsetSeconds)) / secondsPerDay
+	}
+	totals, hourCounts := maps.Clone(r.hours), map[int64]int{}
+	for hour := range r.subtotalHours {
+		hourCounts[getDay(hour)]++
+	}
+	for hour, total := range r.subtotalHours {
+		if r.hours[hour] == nil && (len(r.hours) == 0 || hourCounts[getDay(hour)] > 1) {
+			totals[hour] = total
+		}
+	}
+	return totals
+}
+
+// aggregateHours removes the hours whose rows give no count, and returns the count of the others.
+func (r *rowReader) aggregateHours(filter *hourFilter) (getCount func(hour int64) float64, err error) {
+	if r.aggregation == AggregationSum {
+		rule, err := r.chooseRepeatRule(filter)
+		filter.skipDuplicates(rule.addsDuplicates)
+		filter.removeHours(causeAmbiguousRepeat, func(_ int64, total *hourTotal) bool { return math.IsNaN(rule.computeSum(total)) })
+		r.removeIncompleteHours(filter)
+		filter.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return rule.computeSum(total) > maxCount })
+		return func(hour int64) float64 { return rule.computeSum(filter.totals[hour]) }, err
+	}
+	filter.skipDuplicates(func(*repeatedRows) bool { return false })
+	if r.aggregation == "" {
+		filter.removeHours(causeUnknownAggregation, func(_ int64, total *hourTotal) bool { return total.rowCount > 1 })
+	} else if r.options.Stop != allStops && (r.aggregation == AggregationIncrease || r.options.Aggregation == "") {
+		filter.removeConflictingHours()
+	}
+	if r.aggregation == AggregationIncrease {
+		r.removeIncompleteHours(filter)
+		increases, err := filter.computeIncreases(r.label.name == labelEnd)
+		return func(hour int64) float64 { return increases[hour] }, err
+	}
+	return func(hour int64) float64 { return filter.totals[hour].total / float64(filter.totals[hour].rowCount) }, nil
+}
+
+func (r *rowReader) buildSeries(filter *hourFilter, getCount func(hour int64) float64) *Series {
+	startHour, endHour := filter.hours[0], filter.hours[len(filter.hours)-1]+1
 	series := &Series{StartHour: startHour, Counts: slices.Repeat([]float32{gap}, int(endHour-startHour)), Zone: newZone(r.resolver.location, startHour, endHour)}
-	for _, hour := range hours {
-		total := r.hours[hour]
-		count := total.total
-		if total.hasDetailRows {
-			count = max(0, count-total.subtotal)
-		}
-		switch {
-		case aggregation == AggregationMean:
-			count = total.total / float64(total.rowCount)
-		case aggregation == AggregationIncrease:
-			count = total.counter.increase
-		case isAddingDuplicates:
-			count += total.duplicates.total
-		}
-		series.Counts[hour-startHour] = float32(count)
+	for _, hour := range filter.hours {
+		series.Counts[hour-startHour] = float32(getCount(hour))
 		if r.resolver.location == nil && r.instantCount > r.localTimeCount {
-			series.Zone = series.Zone.appendOffset(hour, total.offsetSeconds)
+			series.Zone = series.Zone.appendOffset(hour, filter.totals[hour].offsetSeconds)
 		}
 	}
 	return series
@@ -183,45 +208,15 @@ func (f *hourFilter) countHours(isCounted func(*hourTotal) bool) (hourCount int)
 	return hourCount
 }
 
-// isFrequent reports whether more hours match than corrections and clock changes explain.
-func (f *hourFilter) isFrequent(isMatch func(*hourTotal) bool) bool {
-	return f.countHours(isMatch) > 1+len(f.hours)/HoursPerWeek
-}
+// isFrequent reports whether hourCount is more than corrections and clock changes explain.
+func (f *hourFilter) isFrequent(hourCount int) bool { return hourCount > 1+len(f.hours)/HoursPerWeek }
 
 // removeConflictingHours removes levels with two values at one time, unless they are as rare as
 // corrections and clock changes, whose mean is a fair value.
 func (f *hourFilter) removeConflictingHours() {
-	if f.isFrequent(func(total *hourTotal) bool { return total.hasConflict }) {
+	if f.isFrequent(f.countHours(func(total *hourTotal) bool { return total.hasConflict })) {
 		f.removeHours(causeRepeatedTimestamp, func(_ int64, total *hourTotal) bool { return total.hasConflict })
 	}
-}
-
-// removeIncompleteHours removes the hours whose sum would be too low: those with an invalid count,
-// and, in a file with a fixed interval, those that lack an interval.
-func (f *hourFilter) removeIncompleteHours(hasTrips bool) {
-	var regularMinutes uint64
-	hourCounts := map[uint64]int{}
-	for _, hour := range f.hours {
-		minutes := f.totals[hour].minutes
-		hourCounts[minutes]++
-		if float64(hourCounts[minutes]) >= minRegularFraction*float64(len(f.hours)) && isFixedInterval(minutes) && !hasTrips {
-			regularMinutes = minutes
-		}
-	}
-	isIncomplete := func(_ int64, total *hourTotal) bool {
-		return total.hasInvalidCount || bits.OnesCount64(total.minutes) < bits.OnesCount64(regularMinutes)
-	}
-	// A file that ends inside an hour is not damaged.
-	if last := len(f.hours) - 1; last >= 0 && isIncomplete(f.hours[last], f.totals[f.hours[last]]) {
-		f.hours = f.hours[:last]
-	}
-	f.removeHours(causeIncompleteHour, isIncomplete)
-}
-
-// isFixedInterval reports whether the set of minutes divides an hour evenly, from minute 0.
-func isFixedInterval(minutes uint64) bool {
-	interval := 60 / bits.OnesCount64(minutes)
-	return minutes<<interval|1 == minutes|1<<60
 }
 
 // hourCluster is a run of hours without a long gap.

@@ -41,16 +41,20 @@ func chooseIntervalLabel(table *csvtable.Table) string {
 }
 
 // getCountedTime returns a time inside the interval that written labels.
-func (l *intervalLabel) getCountedTime(written zonedTime) zonedTime {
-	if l.name == labelEnd {
-		written.localSeconds -= maxEndDelaySeconds
+func (l *intervalLabel) getCountedTime(written *timestamp) zonedTime {
+	counted := written.zonedTime
+	if l.name == labelEnd && !written.isRangeStart {
+		counted.localSeconds -= maxEndDelaySeconds
 	}
-	return written
+	return counted
 }
 
 // addTimestamp records the time of day of written. With labelEnd, it moves a 00:00 that follows the
 // last hour of its own date to the next date.
 func (l *intervalLabel) addTimestamp(written *timestamp) {
+	if written.isRangeStart && l.name == labelEnd {
+		return
+	}
 	second := written.localSeconds % secondsPerDay
 	if second != 0 {
 		l.previousSeconds = written.localSeconds

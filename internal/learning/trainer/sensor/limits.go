@@ -23,9 +23,14 @@ const (
 	// A regular series is rounded to the minute within maxJitterSeconds, and recognized as hourly
 	// within maxJitterMinutes.
 	maxJitterSeconds, maxJitterMinutes = 5, 5
-	// minRegularFraction is the share of hours that must have readings at the same minutes for a
-	// file to have a fixed interval.
+	// minRegularFraction is the share of rows that must follow a pattern, such as a fixed interval.
 	minRegularFraction = 0.9
+	// The fixed interval of a day is that of the intervalWindowDays before and after it, and a daily reset that of resetWindowDays.
+	intervalWindowDays, resetWindowDays = 2, 7
+	// minSparseOneFraction is the share of ones among the counts that shows omitted zeros.
+	minSparseOneFraction = 0.2
+	// minRepeatMajority is the ratio of equal to different repeats of rows, or the reverse, that decides what they are.
+	minRepeatMajority = 2
 	// minRunningTotalIncreases is the number of increases per decrease that marks a running total.
 	minRunningTotalIncreases = 2 * HoursPerDay
 	// A counter with a daily reset has minDailyResetFraction of its decreases at one time of day.
@@ -49,6 +54,8 @@ const (
 	// Two files of a device have the same readings if they have minComparedHours in common, among the
 	// last maxComparedHours of one, and more than minEqualFraction of the nonempty ones are equal.
 	minComparedHours, maxComparedHours, minEqualFraction = HoursPerDay, 2 * HoursPerWeek, 0.75
+	// maxShiftHours is the largest distance at which a noisy count is looked for after the notation of the timestamps changed.
+	maxShiftHours = 14
 	// maxHistoryHours limits the series of a unit, and with it the work of a round.
 	maxHistoryHours = 53 * HoursPerWeek
 	// MinTrainingHours is the number of complete hours with a reading that a unit needs to train.

@@ -2,201 +2,198 @@ package sensor
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"io/fs"
-	"math"
+	"maps"
 	"slices"
-	"time"
-
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
-const noiseRecordVersion = 1
-
-// noiseRecordFileNames hold equal copies of the record, as SHA-256 of the rest, the version as a
-// big-endian uint64, and CBOR.
-var noiseRecordFileNames = [2]string{"noisy-hours.bin", "noisy-hours.backup.bin"}
-
 // noiseRecord holds each noisy count that a trainer has seen, so that no later count of the same
-// hour gets noise of its own. See journal/privacy.md.
+// rows gets noise of its own. An entry is never changed. See journal/bug-n1-record-identity.md.
 type noiseRecord struct {
-	_ struct{} `cbor:",toarray"`
-	// TimeZone and HasLocalTimes tell how the timestamps of the file became UTC hours.
-	TimeZone      string
-	HasLocalTimes bool
-	// FloorHour is the first hour that the record covers. An earlier one may have had a noisy count
-	// in a lost record or a forgotten part of this one, and is not used again.
-	FloorHour int64
-	// StartHour is the UTC hour of Counts[0].
-	StartHour int64
-	// Counts holds float32 bits: a noisy count, withheld, or NaN for an hour that has none yet.
-	Counts []uint32
+	// floor is the first hour that the record covers, or zero. An earlier one may have had a noisy
+	// count in a lost record or a forgotten part of this one, and is not used again.
+	floor hourIdentity
+	// entries ascend by their unique keys.
+	entries []recordEntry
 }
 
-// withheld marks an hour that never gets a noisy count, because another hour has used its rows.
+type recordEntry struct {
+	hourIdentity
+	// count is a noisy count or withheld, and in a record of totals an exact one.
+	count float32
+	// isAlias tells that count was drawn for an entry in another notation.
+	isAlias bool
+}
+
+// withheld marks an hour that gets no noisy count, because its rows may have one already.
 const withheld = -2
 
-func (r *noiseRecord) getEndHour() int64 { return r.StartHour + int64(len(r.Counts)) }
-
-func (r *noiseRecord) getCount(hour int64) float32 {
-	if hour < r.StartHour || hour >= r.getEndHour() {
-		return gap
-	}
-	return math.Float32frombits(r.Counts[hour-r.StartHour])
+// addEntries adds the entries whose keys are new.
+func (r *noiseRecord) addEntries(entries []recordEntry) {
+	r.entries = slices.Concat(r.entries, entries)
+	slices.SortStableFunc(r.entries, func(a, b recordEntry) int { return a.compare(b.hourKey) })
+	r.entries = slices.CompactFunc(r.entries, func(a, b recordEntry) bool { return a.hourKey == b.hourKey })
 }
 
-func (r *noiseRecord) setCount(hour int64, count float32) {
-	newGaps := func(hourCount int64) []uint32 {
-		return slices.Repeat([]uint32{math.Float32bits(gap)}, int(max(hourCount, 0)))
+// forgetOldHours keeps the last keptCount local hours that have an entry. It counts readings instead
+// of time, so a wrong clock cannot raise the floor.
+func (r *noiseRecord) forgetOldHours(keptCount int) {
+	getHour := func(entry recordEntry) int64 { return entry.localStart / secondsPerHour }
+	hours := slices.SortedFunc(slices.Values(r.entries), func(a, b recordEntry) int { return cmp.Compare(a.localStart, b.localStart) })
+	if hours = slices.CompactFunc(hours, func(a, b recordEntry) bool { return getHour(a) == getHour(b) }); len(hours) <= keptCount {
+		return
 	}
-	if len(r.Counts) == 0 {
-		r.StartHour = hour
-	} else if hour < r.StartHour {
-		r.StartHour, r.Counts = hour, append(newGaps(r.StartHour-hour), r.Counts...)
+	first := hours[len(hours)-keptCount]
+	r.entries = slices.DeleteFunc(r.entries, func(entry recordEntry) bool { return getHour(entry) < getHour(first) })
+	if first.localStart > r.floor.localStart {
+		r.floor = first.hourIdentity
 	}
-	r.Counts = append(r.Counts, newGaps(hour+1-r.getEndHour())...)
-	r.Counts[hour-r.StartHour] = math.Float32bits(count)
 }
 
-// applyNoise replaces each count of series with its noisy count, and records those that are new.
-func (r *noiseRecord) applyNoise(series *Series, key *NoiseKey) {
+// recordLookup holds the noisy counts that a record has for the hours of a series.
+type recordLookup struct {
+	// series is exact. rows and counts have its indexes; rows holds nil for a gap.
+	series *Series
+	totals map[int64]*hourTotal
+	rows   []*writtenRows
+	// counts holds a noisy count, withheld, or a gap if the hour has no count yet or no reading.
+	counts []float32
+	// usedIndexes holds the index of an hour that has each noisy count.
+	usedIndexes map[float32]int
+	// newEntries holds the counts that were found under another notation, with the identity of their hour.
+	newEntries []recordEntry
+}
+
+// lookUpCounts finds the noisy count of each hour of data, and changes nothing.
+func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
+	series := data.series
+	lookup := &recordLookup{series: series, totals: data.totals, rows: make([]*writtenRows, len(series.Counts)), counts: slices.Repeat([]float32{gap}, len(series.Counts)), usedIndexes: map[float32]int{}}
+	isMatched := make([]bool, len(r.entries))
 	for index, count := range series.Counts {
-		hour := series.StartHour + int64(index)
 		if IsGap(count) {
 			continue
 		}
-		if IsGap(r.getCount(hour)) && hour >= r.FloorHour {
-			r.setCount(hour, key.addNoise(hour, count))
-		}
-		series.Counts[index] = r.getCount(hour)
-		if series.Counts[index] == withheld {
-			series.Counts[index] = gap
+		rows := &data.totals[series.StartHour+int64(index)].written
+		lookup.rows[index] = rows
+		if entryIndex, isFound := slices.BinarySearchFunc(r.entries, rows.hourKey, recordEntry.compare); isFound {
+			lookup.assignCount(index, r.entries[entryIndex].count)
+			isMatched[entryIndex] = true
 		}
 	}
+	for index, rows := range lookup.rows {
+		if rows != nil && IsGap(lookup.counts[index]) {
+			r.lookUpOverlap(lookup, index)
+		}
+	}
+	families := map[notation][]recordEntry{}
+	for index, entry := range r.entries {
+		if family := entry.notation.getFamily(); !isMatched[index] {
+			families[family] = append(families[family], entry)
+		}
+	}
+	for _, family := range slices.Sorted(maps.Keys(families)) {
+		if lookup.hasOpenHour() {
+			lookup.alignEntries(families[family], data.uncertainty == 0)
+		}
+	}
+	for index, rows := range lookup.rows {
+		if rows != nil && IsGap(lookup.counts[index]) && rows.isBefore(&r.floor) {
+			lookup.counts[index] = withheld
+		}
+	}
+	return lookup
+}
+
+// lookUpOverlap handles an hour whose rows were divided into hours differently, by another interval
+// label or a zone with a fractional offset. It gets the count that covers the middle of its rows, and
+// is withheld if any other count covers one of them.
+func (r *noiseRecord) lookUpOverlap(lookup *recordLookup, index int) {
+	rows := lookup.rows[index]
+	middleSeconds := (rows.firstSeconds + rows.lastSeconds) / 2
+	if other := lookup.getOtherRows(index); other != nil && len(r.listOverlaps(other)) > 0 {
+		lookup.counts[index] = withheld
+	}
+	for _, entry := range r.listOverlaps(rows) {
+		lookup.counts[index] = withheld
+		if middleSeconds >= entry.writtenStart && middleSeconds < entry.writtenStart+secondsPerHour && lookup.assignCount(index, entry.count) {
+			return
+		}
+	}
+}
+
+// listOverlaps returns the entries that cover some of rows.
+func (r *noiseRecord) listOverlaps(rows *writtenRows) (entries []recordEntry) {
+	findIndex := func(writtenStart int64) int {
+		index, _ := slices.BinarySearchFunc(r.entries, hourKey{notation: rows.notation, writtenStart: writtenStart}, recordEntry.compare)
+		return index
+	}
+	for _, entry := range r.entries[findIndex(rows.firstSeconds-secondsPerHour+1):findIndex(rows.lastSeconds+1)] {
+		if entry.occurrences&rows.occurrences != 0 {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+func (l *recordLookup) getOtherRows(index int) *writtenRows {
+	return l.totals[l.series.StartHour+int64(index)].otherWritten
+}
+
+func (l *recordLookup) hasOpenHour() bool {
+	for index, rows := range l.rows {
+		if rows != nil && (IsGap(l.counts[index]) || l.counts[index] == withheld) {
+			return true
+		}
+	}
+	return false
+}
+
+// assignCount gives count to the hour at index, or withholds that hour if a nearby one has the count.
+func (l *recordLookup) assignCount(index int, count float32) (isAssigned bool) {
+	// Distant hours can have equal counts by chance.
+	if usedIndex, isUsed := l.usedIndexes[count]; isUsed && index-usedIndex <= maxShiftHours && usedIndex-index <= maxShiftHours {
+		count = withheld
+	}
+	if l.counts[index] = count; count != withheld {
+		l.usedIndexes[count] = index
+	}
+	return count != withheld
+}
+
+// buildSeries returns the series with the count of the record in each hour, a gap in each withheld
+// one, and the result of getNewCount in the others.
+func (l *recordLookup) buildSeries(getNewCount func(index int) float32) *Series {
+	noisy := *l.series
+	noisy.Counts = slices.Clone(l.counts)
+	for index, count := range l.counts {
+		if count == withheld {
+			noisy.Counts[index] = gap
+		} else if IsGap(count) && l.rows[index] != nil {
+			noisy.Counts[index] = getNewCount(index)
+		}
+	}
+	return &noisy
+}
+
+// drawMissingCounts returns the noisy series of lookup, and records its new counts.
+func (r *noiseRecord) drawMissingCounts(lookup *recordLookup, key NoiseKey) *Series {
+	isHourUsed := map[int64]bool{}
+	for _, entry := range r.entries {
+		isHourUsed[entry.utcStart/secondsPerHour] = true
+	}
+	noisy := lookup.buildSeries(func(index int) float32 {
+		label := lookup.series.StartHour + int64(index)
+		if isHourUsed[label] {
+			// Other rows had this UTC hour under another time zone. Equal noise would reveal that their counts are equal.
+			label = lookup.rows[index].writtenStart
+		}
+		count := key.addNoise(label, lookup.series.Counts[index])
+		lookup.newEntries = append(lookup.newEntries, recordEntry{lookup.rows[index].hourIdentity, count, false})
+		if other := lookup.getOtherRows(index); other != nil {
+			lookup.newEntries = append(lookup.newEntries, recordEntry{other.hourIdentity, withheld, false})
+		}
+		return count
+	})
+	r.addEntries(lookup.newEntries)
 	r.forgetOldHours(maxHistoryHours)
-}
-
-// forgetOldHours keeps the last keptCount readings. It counts readings instead of time, so a wrong
-// clock cannot raise FloorHour.
-func (r *noiseRecord) forgetOldHours(keptCount int) {
-	hour := r.getEndHour()
-	for readingCount := 0; hour > r.StartHour && readingCount < keptCount; {
-		hour--
-		if !IsGap(r.getCount(hour)) {
-			readingCount++
-		}
-	}
-	if hour > r.StartHour {
-		r.FloorHour, r.StartHour, r.Counts = max(r.FloorHour, hour), hour, r.Counts[hour-r.StartHour:]
-	}
-}
-
-// changeTimeZone adapts the record to a file that is now read in timeZone.
-func (r *noiseRecord) changeTimeZone(timeZone string) error {
-	oldLocation, oldErr := LoadLocation(r.TimeZone)
-	newLocation, newErr := LoadLocation(timeZone)
-	if err := errors.Join(oldErr, newErr); err != nil {
-		return err
-	}
-	old := *r
-	r.TimeZone, r.Counts = timeZone, nil
-	oldZone, zone := newZone(oldLocation, old.StartHour, old.getEndHour()), newZone(newLocation, old.StartHour, old.getEndHour())
-	resolver := zoneResolver{location: cmp.Or(newLocation, time.UTC)}
-	for hour := old.StartHour; hour < old.getEndHour(); hour++ {
-		count := old.getCount(hour)
-		switch moved, isValid := resolver.resolveTimestamp(timestamp{zonedTime: zonedTime{localSeconds: oldZone.getLocalHour(hour) * secondsPerHour}}, 0); {
-		case IsGap(count):
-		case !r.HasLocalTimes:
-			r.setCount(hour, count)
-			// If the offsets differ by a fraction of an hour, one neighbor takes over some rows.
-			if neighbor := hour + int64(oldZone.getTime(hour).Compare(zone.getTime(hour))); IsGap(old.getCount(neighbor)) {
-				r.setCount(neighbor, withheld)
-			}
-		case isValid:
-			// Rows with local times move to another UTC hour, and their noisy count moves with them.
-			r.setCount(moved.getHour(), count)
-		}
-	}
-	if r.FloorHour != 0 {
-		r.FloorHour += int64(2 * maxOffset / time.Hour)
-		if len(r.Counts) > 0 {
-			r.FloorHour = r.StartHour
-		}
-	}
-	return nil
-}
-
-// storedRecord is a noiseRecord with the location of its copies.
-type storedRecord struct {
-	noiseRecord
-	fs        vfs.FS
-	directory string
-	fileNames [2]string
-	// savedHash is that of the record in the files, or zero if a copy is missing or differs.
-	savedHash protocol.Hash
-}
-
-func openRecord(fileSystem vfs.FS, directory string, fileNames [2]string) (*storedRecord, error) {
-	record, intactCount, err := readNoiseRecord(fileSystem, directory, fileNames)
-	if err != nil {
-		return nil, err
-	}
-	stored := &storedRecord{noiseRecord: *record, fs: fileSystem, directory: directory, fileNames: fileNames}
-	if intactCount == len(fileNames) {
-		stored.savedHash = protocol.HashValue(record)
-	}
-	return stored, nil
-}
-
-// readNoiseRecord returns an empty record if no copy is intact. Of two different copies it returns
-// the first, which is written first, and which a technician copies from an earlier unit.
-func readNoiseRecord(fileSystem vfs.FS, directory string, fileNames [2]string) (record *noiseRecord, intactCount int, err error) {
-	const hashSize, versionSize = len(protocol.Hash{}), 8
-	record = &noiseRecord{}
-	var readErr error
-	var firstHash protocol.Hash
-	for _, name := range fileNames {
-		path := fileSystem.PathJoin(directory, name)
-		data, err := vfs.ReadFile(fileSystem, path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			readErr = err
-		}
-		if len(data) < hashSize+versionSize || protocol.HashBytes(data[hashSize:]) != protocol.Hash(data) {
-			continue
-		}
-		if err := protocol.CheckVersion(path, binary.BigEndian.Uint64(data[hashSize:]), noiseRecordVersion); err != nil {
-			return nil, 0, err
-		}
-		if intactCount == 0 {
-			if record, err = protocol.Decode[noiseRecord](data[hashSize+versionSize:]); err != nil {
-				return nil, 0, fmt.Errorf("%s: %w", path, err)
-			}
-			firstHash = protocol.Hash(data)
-		}
-		if protocol.Hash(data) == firstHash {
-			intactCount++
-		}
-	}
-	if intactCount == 0 {
-		// An unreadable copy may be intact.
-		err = readErr
-	}
-	return record, intactCount, err
-}
-
-func (r *storedRecord) saveChanges() error {
-	if protocol.HashValue(&r.noiseRecord) == r.savedHash {
-		return nil
-	}
-	content := append(binary.BigEndian.AppendUint64(nil, noiseRecordVersion), protocol.Encode(&r.noiseRecord)...)
-	hash := protocol.HashBytes(content)
-	for _, name := range r.fileNames {
-		if err := vfs.WriteFileAtomic(r.fs, r.fs.PathJoin(r.directory, name), append(hash[:], content...)); err != nil {
-			return fmt.Errorf("record the noisy counts: %w", err)
-		}
-	}
-	return nil
+	return noisy
 }

@@ -19,6 +19,7 @@ const (
 	causeCountOutOfRange
 	causeSeveralStops
 	causeRepeatedTimestamp
+	causeAmbiguousRepeat
 	causeUnknownAggregation
 	causeYearOutOfRange
 	// The causes from here on are no sign that a file is misread.
@@ -40,6 +41,7 @@ var causeMessages = [causeCount]string{
 	causeCountOutOfRange:    fmt.Sprintf("count is out of range, expected 0 to %d", int(maxCount)),
 	causeSeveralStops:       "hour has rows of several stops; select one with " + formatSetting("stop"),
 	causeRepeatedTimestamp:  "timestamp repeats with another count; keep the rows of one stop, or set " + formatSetting("aggregation"),
+	causeAmbiguousRepeat:    "rows repeat with equal and with other counts, which may be copies, corrections or other trips; remove the copies, or add a column that tells the rows apart",
 	causeUnknownAggregation: "hour has several rows, which may add up or average; set " + formatSetting("aggregation"),
 	causeYearOutOfRange:     fmt.Sprintf("year is out of range, expected %d to %d", minYear, maxYear),
 	causeUnsetClock:         "year is 1970, from a clock that was not set",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"math"
 	"strings"
 	"time"
 
@@ -16,22 +17,24 @@ import (
 
 // hourTotal accumulates the rows of one hour.
 type hourTotal struct {
+	// total and rowCount omit duplicates.
 	total, firstCount float64
-	// subtotal is the part of total from rows with a category such as "Total". It repeats the other
-	// rows if hasDetailRows.
-	subtotal      float64
-	hasDetailRows bool
-	// minutes has a bit for each minute with a reading.
-	minutes uint64
+	// minutes has a bit for each written minute with a reading, and countedMinutes for the minute in which it counts.
+	minutes, countedMinutes uint64
 	// stopHash identifies the stop of the first row that names one.
 	stopHash                   uint64
 	rowCount                   int
 	firstLine, lastLine        int
 	firstSecond, offsetSeconds int32
+	// oneCount is the number of rows with the count 1.
+	oneCount int32
 	// hasConflict tells that a row has the time of the first one, and another count.
-	hasConflict, hasSeveralStops, hasInvalidCount bool
-	duplicates                                    duplicateRows
-	counter                                       counterReadings
+	hasConflict, hasSeveralStops bool
+	repeats                      repeatedRows
+	counters                     []counterReadings
+	written                      writtenRows
+	// otherWritten is nil unless the clock or the notation of the file changes inside the hour.
+	otherWritten *writtenRows
 }
 
 // rowReader accumulates the rows of a file by hour, so its memory does not grow with their number.
@@ -46,18 +49,25 @@ type rowReader struct {
 	parser      timestampParser
 	resolver    zoneResolver
 	hashSeed    maphash.Seed
-	// recentRows holds two generations of counts, by the hash of the other fields of their row.
-	recentRows      [2]map[uint64]float64
-	previousRowHash uint64
+	history     rowHistory
+	// firstHour and lastHour are those of the first and the latest row, and timeLength is the length of the time fields of the latest.
+	firstHour, lastHour int64
+	timeLength          int
+	// damagedHours holds the hours beside lines without a usable time. damagedLineCount of those follow the latest row.
+	damagedHours     map[int64]bool
+	damagedLineCount int64
+	hasZeroCount     bool
 	// previousShortDate is the latest date with three fields of two digits.
 	previousShortDate string
 	// hasNumericDates tells that a date starts with a number of one or two digits.
 	hasNumericDates bool
 	conversion      offsetConversion
 
-	// hours holds the UTC hours from minHour.
-	hours   map[int64]*hourTotal
-	minHour int64
+	// hours holds the UTC hours from minHour, and subtotalHours their rows with a category such as "Total".
+	hours, subtotalHours map[int64]*hourTotal
+	minHour              int64
+	// writtenTotals holds the sum of the rows by the hour of their timestamps as written. It is nil except in a follower.
+	writtenTotals map[int64]float64
 	// rowCount omits the otherStopCount rows that Options.Stop does not select.
 	rowCount, otherStopCount     int
 	instantCount, localTimeCount int
@@ -83,7 +93,7 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 
 func newTableReader(table *csvtable.Table, options Options, location *time.Location) *rowReader {
 	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
-	r.recentRows[0] = map[uint64]float64{}
+	r.subtotalHours, r.damagedHours = map[int64]*hourTotal{}, map[int64]bool{}
 	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
 	r.aggregation = cmp.Or(options.Aggregation, chooseAggregation(table.ColumnNames[countColumn]))
 	r.conventions = newConventions()
@@ -116,7 +126,7 @@ func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
 		row.Line = lineError.Line
 	case readErr != nil:
 		return readErr
-	case r.options.Stop != "" && r.options.Stop != allStops && r.options.Stop != row.Fields[stopColumn]:
+	case r.isOfOtherStop(row):
 		r.otherStopCount++
 		return nil
 	case r.isLabel(row):
@@ -126,12 +136,27 @@ func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
 		return nil
 	case row.HasField(countColumn):
 		reason = r.addRow(row)
+	case getTimeLength(row) == r.timeLength:
+		// The line is torn after its time, so its hour lacks a count.
+		r.addRow(row)
 	}
-	r.rowCount++
+	if r.rowCount++; reason == causeMalformedLine {
+		r.markDamage()
+	}
 	if reason != noCause {
 		r.skipped.addLines(reason, row.Line, 1)
 	}
 	return nil
+}
+
+// isOfOtherStop is false for a torn line that may be of the selected stop.
+func (r *rowReader) isOfOtherStop(row *csvtable.Row) bool {
+	stop, rowStop := r.options.Stop, row.Fields[stopColumn]
+	return stop != "" && stop != allStops && stop != rowStop && (row.HasField(countColumn) || !strings.HasPrefix(stop, rowStop))
+}
+
+func getTimeLength(row *csvtable.Row) int {
+	return len(row.Fields[timestampColumn]) + len(row.Fields[dateColumn]) + len(row.Fields[timeColumn])
 }
 
 // isLabel reports whether row holds the units below a spreadsheet's header, or a total.
@@ -163,48 +188,63 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 		identity, isSubtotal = r.extendHash(identity+uint64(index), field), isSubtotal || isSubtotalLabel(field)
 	}
 	rowTime, reason := r.parseRowTime(row, identity)
-	countText := normalizeField(row.Fields[countColumn])
-	if reason != noCause || isGapMarker(countText) {
+	if reason != noCause {
+		r.markDamage()
 		return reason
 	}
-	count, reason := r.parseRowCount(row.Line, countText)
+	count := math.NaN()
+	if countText := normalizeField(row.Fields[countColumn]); !isGapMarker(countText) {
+		count, reason = r.parseRowCount(row.Line, countText)
+	}
+	hours := r.subtotalHours
+	if !isSubtotal {
+		hours, r.timeLength = r.hours, getTimeLength(row)
+		r.advanceToHour(rowTime.getHour())
+	}
 	if rowTime.getHour() < r.minHour {
 		return reason
 	}
-	hour := r.hours[rowTime.getHour()]
+	hour := hours[rowTime.getHour()]
 	if hour == nil {
 		hour = &hourTotal{firstLine: row.Line, offsetSeconds: rowTime.offsetSeconds}
-		r.hours[rowTime.getHour()] = hour
+		hours[rowTime.getHour()] = hour
 	}
-	if reason != noCause {
-		hour.hasInvalidCount = true
+	if isDuplicate := r.recordRow(row, rowTime.zonedTime, identity, count, &hour.repeats); isDuplicate || math.IsNaN(count) {
 		return reason
 	}
-	if r.recordDuplicate(row, identity+uint64(rowTime.offsetSeconds), count, &hour.duplicates) {
-		return noCause
+	var stopHash uint64
+	if stop := row.Fields[stopColumn]; stop != "" {
+		stopHash = maphash.String(r.hashSeed, stop)
 	}
-	if stop := row.Fields[stopColumn]; stop != "" && r.options.Stop == "" {
-		stopHash := maphash.String(r.hashSeed, stop)
+	if stopHash != 0 && r.options.Stop == "" {
 		hour.stopHash = cmp.Or(hour.stopHash, stopHash)
-		hour.hasSeveralStops = hour.hasSeveralStops || stopHash != hour.stopHash
+		hour.hasSeveralStops, stopHash = hour.hasSeveralStops || stopHash != hour.stopHash, 0
+	}
+	if !hour.written.addRow(&rowTime) {
+		hour.otherWritten = cmp.Or(hour.otherWritten, &writtenRows{})
+		hour.otherWritten.addRow(&rowTime)
+	}
+	if r.writtenTotals != nil {
+		r.writtenTotals[rowTime.writtenSeconds/secondsPerHour] += count
 	}
 	second := int32(rowTime.localSeconds % secondsPerHour)
-	hour.counter.addReading(second, count)
+	if r.aggregation == AggregationIncrease {
+		hour.addCounterReading(stopHash, second, count)
+	}
+	hour.countedMinutes, r.hasZeroCount = hour.countedMinutes|1<<(second/60), r.hasZeroCount || count == 0
 	if r.label.name == labelEnd {
-		second = (second + maxEndDelaySeconds) % secondsPerHour // A fixed interval is recognized by the written minutes.
+		second = (second + maxEndDelaySeconds) % secondsPerHour
 	}
 	hour.addReading(row.Line, second, count)
-	if isSubtotal {
-		hour.subtotal += count
-	} else {
-		hour.hasDetailRows = true
-	}
 	return noCause
 }
 
 func (h *hourTotal) addReading(line int, second int32, count float64) {
 	if h.rowCount == 0 {
 		h.firstSecond, h.firstCount = second, count
+	}
+	if count == 1 {
+		h.oneCount++
 	}
 	h.hasConflict = h.hasConflict || second == h.firstSecond && count != h.firstCount
 	h.total, h.rowCount, h.minutes, h.lastLine = h.total+count, h.rowCount+1, h.minutes|1<<(second/60), line
@@ -216,9 +256,9 @@ func (r *rowReader) parseRowCount(line int, text string) (float64, cause) {
 	}
 	switch count := selectCandidate(&r.conventions.decimalSeparator, line, parseCount(text)); {
 	case !count.isValid:
-		return 0, causeInvalidCount
+		return math.NaN(), causeInvalidCount
 	case count.value < 0 || count.value > maxCount && r.aggregation != AggregationIncrease:
-		return 0, causeCountOutOfRange
+		return math.NaN(), causeCountOutOfRange
 	default:
 		return count.value, noCause
 	}

@@ -12,45 +12,61 @@ import (
 const unsetClockYear = 1970
 
 // parseRowTime returns the local time at which row counts.
-func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (zonedTime, cause) {
+func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, cause) {
 	parsed := r.parseWrittenTime(row)
 	written := parsed.value
 	switch year := time.Unix(written.localSeconds, 0).UTC().Year(); {
 	case !parsed.isValid:
-		return zonedTime{}, causeInvalidTimestamp
+		return rowTime{}, causeInvalidTimestamp
 	case year == unsetClockYear || year == unsetClockYear-1:
-		return zonedTime{}, causeUnsetClock
+		return rowTime{}, causeUnsetClock
 	case year < minYear || year > maxYear:
-		return zonedTime{}, causeYearOutOfRange
+		return rowTime{}, causeYearOutOfRange
 	}
 	written.localSeconds = r.roundSeconds(row.Line, written.localSeconds)
 	r.label.addTimestamp(&written)
+	result := rowTime{writtenSeconds: written.localSeconds}
+	result.notation, result.occurrences = r.zones.findNotation(&written)
 	if !r.zones.applyZone(&written, identity) {
-		return zonedTime{}, causeSkippedTime
+		return rowTime{}, causeSkippedTime
 	} else if written.isInstant {
 		r.instantCount++
 	} else {
 		r.localTimeCount++
 	}
+	var reason cause
+	result.zonedTime, reason = r.resolveCountedTime(row.Line, written, identity)
+	if resolver := &r.resolver; result.occurrences == 0 {
+		if written.isInstant {
+			resolver = &r.zones.header
+		}
+		result.occurrences = cmp.Or(resolver.occurrence, bothOccurrences)
+	}
+	return result, reason
+}
+
+// resolveCountedTime returns a time of the stop's clock inside the interval that written labels.
+func (r *rowReader) resolveCountedTime(line int, written timestamp, identity uint64) (zonedTime, cause) {
 	if r.resolver.location != nil {
 		if resolved, isValid := r.resolver.resolveTimestamp(written, identity); isValid {
 			if written.isInstant && resolved.offsetSeconds != written.offsetSeconds && r.conversion.line == 0 {
-				r.conversion = offsetConversion{row.Line, written.offsetSeconds, resolved.offsetSeconds}
+				r.conversion = offsetConversion{line, written.offsetSeconds, resolved.offsetSeconds}
 			}
-			return r.label.getCountedTime(resolved), noCause
+			written.zonedTime = resolved
+			return r.label.getCountedTime(&written), noCause
 		}
 		// An interval may end at the time from which the clock skips.
-		written.zonedTime = r.label.getCountedTime(written.zonedTime)
+		written.zonedTime = r.label.getCountedTime(&written)
 		if resolved, isValid := r.resolver.resolveTimestamp(written, identity); isValid {
 			return resolved, noCause
 		}
 		return zonedTime{}, causeSkippedTime
 	}
 	kinds := [2]candidate[struct{}]{{isValid: !written.isInstant}, {isValid: written.isInstant}}
-	if !selectCandidate(&r.conventions.timeKind, row.Line, kinds).isValid {
+	if !selectCandidate(&r.conventions.timeKind, line, kinds).isValid {
 		return zonedTime{}, causeMixedTimeKinds
 	}
-	return r.label.getCountedTime(written.zonedTime), noCause
+	return r.label.getCountedTime(&written), noCause
 }
 
 // parseWrittenTime applies the conventions of the file to the date and time fields of row.
@@ -86,9 +102,7 @@ func (r *rowReader) parseWrittenTime(row *csvtable.Row) candidate[timestamp] {
 		dates = parseFields()
 	}
 	written := selectCandidate(&r.conventions.dateOrder, row.Line, dates)
-	if isRange && meaning.value && r.label.name == labelEnd {
-		written.value.localSeconds += maxEndDelaySeconds // getCountedTime then returns the start of the range.
-	}
+	written.value.isRangeStart = isRange && meaning.value
 	return written
 }
 

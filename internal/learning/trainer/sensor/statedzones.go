@@ -2,7 +2,9 @@ package sensor
 
 import (
 	"cmp"
+	"hash/crc32"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -25,6 +27,8 @@ var (
 type statedZones struct {
 	// header resolves the timestamps that state no zone. Its location is nil unless the header names one.
 	header zoneResolver
+	// headerNotation identifies the zone that the header states, also if that does not apply under the settings.
+	headerNotation notation
 	// ownOffsets holds the offsets of the abbreviations of the stop's time zone. It is nil without one.
 	ownOffsets map[string]int32
 	// offsets holds the offsets that rows state, up to one more than maxStatedOffsets.
@@ -57,17 +61,44 @@ func (z *statedZones) readHeader(text string) {
 		location = time.FixedZone("", int(offset.value.offsetSeconds))
 	case headerUTCPattern.MatchString(text):
 		location = time.UTC
-	case z.ownOffsets != nil:
+	default:
 		for _, word := range abbreviations {
 			word = strings.ToLower(word)
 			// In a header, an abbreviation of the stop's own zone stands for its local time in all seasons.
 			offsetHours, isKnown := abbreviationOffsetHours[word]
-			if _, isOwn := z.ownOffsets[word]; isKnown && !isOwn {
+			if isKnown {
+				z.headerNotation = notationAbbreviation + notation(word[0])
+			}
+			if _, isOwn := z.ownOffsets[word]; isKnown && !isOwn && z.ownOffsets != nil {
 				location = time.FixedZone("", int(offsetHours*secondsPerHour))
 			}
 		}
+		z.header.location = cmp.Or(location, z.header.location)
+		return
 	}
-	z.header.location = cmp.Or(location, z.header.location)
+	if location != nil {
+		_, offsetSeconds := time.Unix(0, 0).In(location).Zone()
+		if z.header.location, z.headerNotation = location, notationOffset+notation(offsetSeconds); strings.Contains(location.String(), "/") {
+			z.headerNotation = notationHeader + notation(crc32.ChecksumIEEE([]byte(location.String())))
+		}
+	}
+}
+
+// findNotation returns the notation of written, before applyZone. occurrences is zero if only a
+// zoneResolver can tell it.
+func (z *statedZones) findNotation(written *timestamp) (_ notation, occurrences occurrenceSet) {
+	switch _, isKnown := abbreviationOffsetHours[written.abbreviation]; {
+	case written.isInstant:
+		return notationOffset + notation(written.offsetSeconds), bothOccurrences
+	case isKnown:
+		if occurrences = secondOccurrence; strings.HasSuffix(written.abbreviation, "dt") || slices.Contains([]string{"bst", "cest", "eest"}, written.abbreviation) {
+			occurrences = firstOccurrence
+		}
+		// The two abbreviations of a zone start with one letter.
+		return notationAbbreviation + notation(written.abbreviation[0]), occurrences
+	default:
+		return z.headerNotation, 0
+	}
 }
 
 // applyZone makes written an instant if its row or the header states its zone. It fails for a time

@@ -109,7 +109,7 @@ func (s *stopSplitter) readRows() error {
 func (s *stopSplitter) getStopReader(stop string) *rowReader {
 	if s.stops[stop] == nil {
 		reader := newTableReader(s.prototype.table, s.prototype.options, s.prototype.resolver.location)
-		reader.zones.header.location = s.prototype.zones.header.location
+		reader.zones.header.location, reader.zones.headerNotation = s.prototype.zones.header.location, s.prototype.zones.headerNotation
 		if len(s.stops) == 0 {
 			reader.rowCount, reader.skipped = s.prototype.rowCount, s.prototype.skipped
 		}

@@ -48,6 +48,8 @@ type timestamp struct {
 	hasTimeOfDay bool
 	// isAfterMidnight tells that the time of day is 24:00 or later.
 	isAfterMidnight bool
+	// isRangeStart tells that the file states the end too, so that no interval label applies.
+	isRangeStart bool
 	// abbreviation is that of a time zone, such as cst, or empty.
 	abbreviation string
 }

@@ -70,6 +70,8 @@ type zoneResolver struct {
 	// previousSeconds is the local time of the previous row.
 	previousSeconds int64
 	repetition      *clockRepetition
+	// occurrence is that of the latest local time, or zero if the clock does not repeat it.
+	occurrence occurrenceSet
 }
 
 // clockRepetition tracks consecutive rows in the hour that occurs twice when the clock is set
@@ -102,10 +104,13 @@ func (r *zoneResolver) resolveTimestamp(written timestamp, identity uint64) (res
 	if before != after {
 		fitsBefore, fitsAfter = getOffset(r.location, seconds-int64(before)) == before, getOffset(r.location, seconds-int64(after)) == after
 	}
-	if fitsBefore && fitsAfter {
-		fitsBefore = r.isFirstOccurrence(seconds, identity)
-	} else {
-		r.repetition = nil
+	switch {
+	case !fitsBefore || !fitsAfter:
+		r.repetition, r.occurrence = nil, 0
+	case r.isFirstOccurrence(seconds, identity):
+		r.occurrence = firstOccurrence
+	default:
+		fitsBefore, r.occurrence = false, secondOccurrence
 	}
 	r.previousSeconds = seconds
 	if fitsBefore {
