@@ -55,7 +55,15 @@ func (c *Client) ExplainUpdate(ctx context.Context, round uint64, unit protocol.
 		}
 	}
 	e.Update, e.Exclusion = manifest.FindUpdate(unit), manifest.FindExclusion(unit)
-	e.Status, e.Reason = e.classifyUpdate(manifest, summary)
+	cutoffTime := manifest.CutoffTime
+	if e.Update == nil && c.GetView().GetState().TimeOffset != 0 {
+		cutoff, err := c.GetHeader(ctx, manifest.CutoffHeight)
+		if err != nil {
+			return nil, err
+		}
+		cutoffTime = cutoff.State.ToWallTime(cutoffTime)
+	}
+	e.Status, e.Reason = e.classifyUpdate(manifest, summary, cutoffTime)
 	if e.Status != StatusCounted {
 		return e, nil
 	}
@@ -69,8 +77,8 @@ func (c *Client) ExplainUpdate(ctx context.Context, round uint64, unit protocol.
 	return e, nil
 }
 
-// classifyUpdate returns the status and the reason. summary is nil during aggregation.
-func (e *Explanation) classifyUpdate(manifest *protocol.Manifest, summary *protocol.Summary) (UpdateStatus, string) {
+// classifyUpdate returns the status and the reason. summary is nil during aggregation, and cutoffTime is a wall time.
+func (e *Explanation) classifyUpdate(manifest *protocol.Manifest, summary *protocol.Summary, cutoffTime protocol.Timestamp) (UpdateStatus, string) {
 	switch {
 	case !slices.Contains(manifest.Sample, e.Unit):
 		return StatusNotSampled, fmt.Sprintf("the unit is not among the %d sampled units", len(manifest.Sample))
@@ -78,7 +86,7 @@ func (e *Explanation) classifyUpdate(manifest *protocol.Manifest, summary *proto
 		return StatusNotCommitted, "the unit was sampled, but the depots saved no update of any unit in this round"
 	case e.Update == nil:
 		return StatusNotCommitted, fmt.Sprintf("the unit was sampled, but no update was committed before the cutoff at height %d (%s)",
-			manifest.CutoffHeight, manifest.CutoffTime.ToTime().Format("2006-01-02 15:04:05.000 MST"))
+			manifest.CutoffHeight, cutoffTime.ToTime().Format("2006-01-02 15:04:05.000 MST"))
 	case e.Exclusion != nil && e.Exclusion.Rule == protocol.RuleL2Bound:
 		return StatusExcluded, fmt.Sprintf("rule %s: the norm of group %d is %.6g times the bound",
 			e.Exclusion.Rule, e.Exclusion.Group, math.Sqrt(float64(e.Exclusion.Value))/protocol.StepsPerBound)

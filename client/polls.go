@@ -108,6 +108,7 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 		case <-earlyPollTimer:
 			minPollCount, s.isFailover = protocol.WeakQuorum, false
 		case <-hedgeTimer:
+			s.reportOutage(sources, failures)
 			s.prepareHedge()
 			hedgeTimer = time.After(s.hedgeInterval)
 		case <-ctx.Done():
@@ -115,6 +116,18 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 		}
 	}
 	return nil
+}
+
+// reportOutage emits EventOutage if the round is overdue and too few depots or mirrors are left for a
+// comparison. Those few may hold their polls forever.
+func (s *pollSet) reportOutage(sources []source, failures map[source]error) {
+	remaining := slices.DeleteFunc(slices.Clone(sources), func(other source) bool {
+		return failures[other] != nil && !slices.ContainsFunc(s.polls, func(poll *longPoll) bool { return poll.source == other })
+	})
+	if count, quorum := countGroups(remaining), min(protocol.WeakQuorum, countGroups(sources)); count < quorum {
+		description := fmt.Sprintf("wait for a round after %d at %d of %d required sources", s.afterRound, count, quorum)
+		s.client.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: summarizeFailures(description, slices.Collect(maps.Values(failures)))})
+	}
 }
 
 // prepareHedge lets the failed sources be asked again, and ends the oldest of three polls. The open

@@ -131,7 +131,7 @@ func (s *submission) acceptReceipt(ctx context.Context, store source, limits *ti
 	if err := s.client.adoptReceipt(ctx, store, limits, response, s.envelope.Round, s.envelope.Unit); err != nil {
 		return err
 	}
-	if *committed != *s.envelope {
+	if s.update != nil && *committed != *s.envelope {
 		s.finish(nil, fmt.Errorf("%w: %w", ErrRefused, protocol.Errorf(protocol.CodeDuplicateUpdate,
 			"round %d has committed another update of unit %s, with blob %s", committed.Round, committed.Unit, committed.Blob)))
 		return nil

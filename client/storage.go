@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -62,6 +64,8 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 	var latest *View
 	var contents [len(stateFileNames)][]byte
 	var failures []error
+	// No checksum covers the version. A later release would have written both files, and in another layout.
+	hasDamage := false
 	for index, name := range stateFileNames {
 		var view *View
 		var err error
@@ -72,14 +76,16 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			failures = append(failures, fmt.Errorf("state file %s is unusable: %w", c.storage.GetPath(name), err))
-			shouldResetDamagedState = shouldResetDamagedState && durable.IsDamage(err)
+			isNewer := protocol.GetErrorCode(err) == protocol.CodeUnsupportedVersion
+			hasDamage = hasDamage || durable.IsDamage(err) || isNewer && len(failures) > 1 && hasCurrentLayout(contents[index])
+			shouldResetDamagedState = shouldResetDamagedState && (isNewer || durable.IsDamage(err))
 		case latest == nil || view.GetHeight() > latest.GetHeight() || view.Checkpoint.Checkpoint.Size > latest.Checkpoint.Checkpoint.Size:
 			latest = view
 		}
 	}
 	if err := errors.Join(failures...); err != nil {
 		c.hasLostView = latest == nil
-		if c.hasLostView && !shouldResetDamagedState {
+		if c.hasLostView && (!shouldResetDamagedState || !hasDamage) {
 			return fmt.Errorf("%w; without its state files, a client starts from the genesis", err)
 		}
 		c.emitEvent(source{depotIndex: -1}, Event{Kind: EventRepair, Err: err})
@@ -94,7 +100,15 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 	return nil
 }
 
+func hasCurrentLayout(data []byte) bool {
+	_, err := protocol.Decode[stateFile](data)
+	return err == nil
+}
+
 func parseStateFile(network *protocol.Network, data []byte) (*View, error) {
+	if err := cbor.Wellformed(data); err != nil {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "state file is no CBOR: %v", err)
+	}
 	if err := protocol.CheckEncodedVersion("state file", data, stateFileVersion); err != nil {
 		return nil, err
 	}

@@ -78,28 +78,47 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		return nil, err
 	}
 	c.emitEvent(source{depotIndex: -1}, Event{Kind: EventSubmit, Round: envelope.Round, Envelope: envelope})
-	s := &submission{
-		client: c, key: key, update: update, envelope: envelope, proofTime: time.Now(),
-		polls: map[source]chan struct{}{}, closingLock: semaphore.NewWeighted(1),
-	}
+	s := c.newSubmission(envelope)
+	s.key, s.update = key, update
 	if s.chain, err = update.getSegmentChain(); err != nil {
 		return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
 	}
 	// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
 	config := c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))
 	config.SufficientRate = min(config.SufficientRate, flow.SufficientUploadRate)
-	race := flow.NewRace(config)
+	return s.run(ctx, flow.NewRace(config))
+}
+
+// WaitForOutcome is Submit for a round that is closed in the view, and needs no update. It returns the receipt
+// of whichever update unit has saved in round.
+func (c *Client) WaitForOutcome(ctx context.Context, round uint64, unit protocol.PublicKey) (*protocol.Receipt, error) {
+	view, err := c.requireView(ctx)
+	if err != nil {
+		return nil, err
+	} else if !view.GetRound().IsClosed(round) {
+		return nil, fmt.Errorf("%w: round %d is not closed", ErrUnavailable, round)
+	}
+	s := c.newSubmission(&protocol.Envelope{Round: round, Unit: unit})
+	return s.run(ctx, flow.NewRace(c.getRaceConfig(0)))
+}
+
+func (c *Client) newSubmission(envelope *protocol.Envelope) *submission {
+	return &submission{client: c, envelope: envelope, proofTime: time.Now(), polls: map[source]chan struct{}{}, closingLock: semaphore.NewWeighted(1)}
+}
+
+func (s *submission) run(ctx context.Context, race *flow.Race) (*protocol.Receipt, error) {
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.offerToDepots(race)
-	if s.hasSentLastByte.Load() && update.Size >= minMeasuredSize {
-		c.uplinkRate.Store(int64(race.GetRate()))
+	if s.hasSentLastByte.Load() && s.update.Size >= minMeasuredSize {
+		s.client.uplinkRate.Store(int64(race.GetRate()))
 	}
 	s.pollGroup.Wait()
-	s.finish(nil, newCancellationError(ctx, fmt.Sprintf("submit the update of round %d", envelope.Round)))
+	s.finish(nil, newCancellationError(ctx, fmt.Sprintf("submit the update of round %d", s.envelope.Round)))
 	return s.receipt, s.err
 }
 
-// submission is one call of Submit. One depot at a time gets the blob, while the long polls for a
+// submission is one call of Submit, or without key and update of WaitForOutcome.
+// One depot at a time gets the blob, while the long polls for a
 // receipt at earlier depots continue and can end it.
 type submission struct {
 	client   *Client

@@ -35,6 +35,8 @@ type readerFlags struct {
 	acceptsSingleHead bool
 	// network is nil until loadNetwork.
 	network *protocol.Network
+	// unitStorage, unless nil, holds the checkpoint from which the client starts.
+	unitStorage client.Storage
 	// faults holds the failed sources of the client from openClient.
 	faults readerFaultLog
 }
@@ -82,6 +84,7 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 	lightClient, err := client.Open(network, client.Options{
 		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent,
 		FailoverTimeout: max(readerFailoverTimeout, f.failoverTimeout), DialContext: dialContext, AcceptSingleHead: f.acceptsSingleHead,
+		Storage: f.unitStorage, ResetDamagedState: f.unitStorage != nil,
 	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,7 @@ func newUnitCheckCommand() *cobra.Command {
 				return err
 			}
 			flags.genesisPath, flags.storeURLs = checker.settings.GenesisFile, checker.settings.MirrorURLs
+			flags.unitStorage = unit.NewReadOnlyStorage(vfs.Default, checker.settings.DataDirectory)
 			if checker.client, err = flags.openClient(command, ""); err != nil {
 				return err
 			}
@@ -115,6 +117,12 @@ func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
 	result, err := c.client.SyncAll(ctx)
 	if err != nil {
 		return "", err
+	}
+	// The first sync of a new unit accepts one mirror, but none after a restart does.
+	mirrorCount := len(slices.Compact(slices.Sorted(slices.Values(c.settings.MirrorURLs))))
+	if requiredCount := min(protocol.WeakQuorum, mirrorCount); result.ComparedCount < requiredCount {
+		return "", fmt.Errorf("%w: %s verified, but a unit needs %d after a restart: %v",
+			client.ErrUnavailable, formatCount(result.ComparedCount, "mirror"), requiredCount, errors.Join(result.Failures...))
 	}
 	return fmt.Sprintf("%s verified, %d failed; round %d at height %d",
 		formatCount(result.ComparedCount, "source"), len(result.Failures), result.View.GetRound().Number, result.View.GetHeight()), nil

@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -73,6 +74,9 @@ func selectUnitKey(command *cobra.Command, flags *readerFlags, keyText string) (
 	}
 	if len(flags.storeURLs) == 0 {
 		flags.storeURLs = settings.MirrorURLs
+	}
+	if len(flags.storeURLs) == 0 && !command.Flags().Changed("genesis") {
+		flags.unitStorage = unit.NewReadOnlyStorage(vfs.Default, settings.DataDirectory)
 	}
 	return readUnitKey(settings)
 }

@@ -3,8 +3,11 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // runUnitUntilFileExists runs the daemon of unit.toml in the working directory.
@@ -82,4 +86,73 @@ func TestUnitAndReceiptCommands(t *testing.T) {
 		requireOutput(t, exitFailure, "verification failed", "receipt verify changed.json")
 		requireOutput(t, exitFailure, "receipt file", "receipt verify truncated.json")
 	})
+}
+
+// setUpUnit writes the files of the first unit of network to the working directory.
+func setUpUnit(t *testing.T, network *mockstore.Network, mirrorURLs ...string) {
+	setDialContext(t, network.DialContext)
+	settings := config.NewUnit()
+	settings.DataFile, settings.DataDirectory, settings.MirrorURLs = "stop.csv", ".", mirrorURLs
+	genesis, err := network.Network.FormatFile()
+	if err := errors.Join(err, replaceFile("genesis.json", genesis), config.Write("unit.toml", settings), keyfile.Write("unit.key", network.UnitKeys[0]),
+		replaceFile("stop.csv", sensor.GenerateRecentSeries(1, 0, testchain.StartTime.ToTime().UTC()).FormatCSV())); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestUnitCheckNeedsTheSourcesThatTheDaemonNeeds(t *testing.T) {
+	for _, hasMirrors := range []bool{false, true} {
+		t.Chdir(t.TempDir())
+		mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(1)}, func(t *testing.T, network *mockstore.Network) {
+			var mirrorURLs []string
+			if hasMirrors {
+				mirrorURLs = []string{network.Stores[0].GetURL(), network.Stores[2].GetURL()}
+			}
+			setUpUnit(t, network, mirrorURLs...)
+			for _, store := range network.Stores[3:] {
+				store.Stop()
+			}
+			requireOutput(t, exitSuccess, "verified", "unit check --config unit.toml")
+			network.Stores[2].Stop()
+			requireOutput(t, exitUnavailable, "connectivity", "unit check --config unit.toml")
+		})
+	}
+}
+
+func TestUnitCommandsUseTheAddressesThatTheDaemonKnows(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(1)}, func(t *testing.T, network *mockstore.Network) {
+		setUpUnit(t, network)
+		runUnitUntilFileExists(t, "receipts/1.json")
+		for depotIndex := range network.Stores {
+			network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), false)
+			network.FinishRounds(1)
+			runUnitUntilFileExists(t, fmt.Sprintf("receipts/%d.json", depotIndex+2))
+		}
+		network.FinishRounds(1)
+		checkpoint := testutil.RequireValue(os.ReadFile("checkpoint.cbor"))
+		requireOutput(t, exitSuccess, "7 sources verified", "unit check --config unit.toml")
+		requireOutput(t, exitSuccess, "round 8: counted", "unit explain --config unit.toml")
+		testutil.RequireEqual(t, "checkpoint of the daemon", testutil.RequireValue(os.ReadFile("checkpoint.cbor")), checkpoint)
+	})
+}
+
+func TestUnitEndsTheTrainerThatAKilledUnitLeft(t *testing.T) {
+	directory := t.TempDir()
+	t.Chdir(directory)
+	startOrphan := func(dataDirectory string) *exec.Cmd {
+		orphan := exec.CommandContext(t.Context(), "sleep", "60")
+		orphan.Env = []string{"FEDLEDGER_REQUEST=" + dataDirectory + "/trainer/trainer-request.json"}
+		testutil.RequireNoError(t, orphan.Start())
+		return orphan
+	}
+	orphan, other := startOrphan(directory), startOrphan(directory+"-other")
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(1)}, func(t *testing.T, network *mockstore.Network) {
+		setUpUnit(t, network)
+		runUnitUntilFileExists(t, "receipts/1.json")
+	})
+	for process, expected := range map[*exec.Cmd]string{orphan: "signal: killed", other: "signal: terminated"} {
+		testutil.RequireNoError(t, process.Process.Signal(syscall.SIGTERM))
+		testutil.RequireEqual(t, "result of the process", fmt.Sprint(process.Wait()), expected)
+	}
 }

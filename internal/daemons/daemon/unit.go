@@ -44,6 +44,10 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		if err != nil {
 			return nil, err
 		}
+		// The unit now holds the lock of the directory, and has not started its trainer.
+		if err := command.RemoveOrphans(getTrainerDirectory(settings)); err != nil {
+			logger.Warn("deleting the files of an earlier trainer failed", "error", err)
+		}
 		if damageErr != nil {
 			logger.Warn("restored the genesis file from its copy", "error", damageErr)
 		}
@@ -52,6 +56,10 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		}
 		return &service{hasFixedMemoryLimit: true, run: instance.Run, checkReadiness: func() error { return nil }}, nil
 	})
+}
+
+func getTrainerDirectory(settings *config.Unit) string {
+	return filepath.Join(settings.DataDirectory, "trainer")
 }
 
 func buildUnitConfig(network *protocol.Network, settings *config.Unit, environment Environment) unit.Config {
@@ -107,7 +115,7 @@ func NewTrainer(settings *config.Unit, source *sensor.FileSource, output io.Writ
 	if err := os.Chdir(settings.TrainerDirectory); err != nil {
 		return nil, fmt.Errorf("trainer_directory: %w", err)
 	}
-	commandConfig := command.Config{Arguments: settings.TrainerCommand, WorkDirectory: filepath.Join(settings.DataDirectory, "trainer"), Stderr: output}
+	commandConfig := command.Config{Arguments: settings.TrainerCommand, WorkDirectory: command.SelectWorkDirectory(getTrainerDirectory(settings)), Stderr: output}
 	if source != nil {
 		commandConfig.Source = source
 	} else {

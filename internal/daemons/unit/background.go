@@ -35,6 +35,7 @@ func (d *Daemon) runBackgroundTasks(stepContext context.Context, round uint64) {
 			}
 		}
 		d.background.isComputationStarved = errors.Is(context.Cause(ctx), client.ErrPreempted) && !d.background.isDownloadPreempted
+		d.resolveOutcomes(preemptible)
 		if err := d.scrubNextReceipt(preemptible); err != nil && preemptible.Err() == nil {
 			d.logger.Warn("receipt repair failed", "error", err)
 		}

@@ -117,6 +117,8 @@ type Daemon struct {
 	modelConfig *protocol.Config
 	// refusingRegistry is the hash of the unit registry in which this unit is not active.
 	refusingRegistry protocol.Hash
+	// lastUpdateRound is the round to which a pending update most likely belongs.
+	lastUpdateRound uint64
 	// scrubbedRound is the round of the receipt that was verified last.
 	scrubbedRound uint64
 	reporter      reporter
@@ -126,8 +128,10 @@ type Daemon struct {
 	partialDownload client.PartialDownload
 	// unsavedFiles holds, by hash, the verified downloads that are still needed and are not on the disk.
 	unsavedFiles map[protocol.Hash][]byte
-	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last.
-	checkedGovernance protocol.Hash
+	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last, in
+	// checkedGovernanceRound.
+	checkedGovernance      protocol.Hash
+	checkedGovernanceRound uint64
 }
 
 // New opens the directory, and generates the key on first boot. It sends no request.
@@ -214,6 +218,9 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.logger.Info("unit started", "key", d.GetPublicKey())
 	if view := d.client.GetView(); d.config.Network.Genesis.Version == protocol.Version1 && (view == nil || view.GetState().Version == protocol.Version1) {
 		d.logger.Warn("the last known protocol version is 1; if the depots still run release 0.1, this unit cannot train: upgrade the network to version 2 with release 0.2 first")
+	}
+	if view := d.client.GetView(); view != nil {
+		d.lastUpdateRound = view.GetRound().Number
 	}
 	d.forecastRequests = make(chan struct{}, 1)
 	genesis := &d.config.Network.Genesis.Config.Parameters

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
@@ -82,7 +84,9 @@ func parsePendingUpdate(networkID protocol.Hash, data []byte) (*client.Update, e
 		return nil, err
 	}
 	header, err := protocol.Decode[pendingHeader](frame)
-	if err != nil {
+	if err != nil && cbor.Wellformed(frame) != nil { // No release writes that, whatever its first bytes say.
+		return nil, protocol.Errorf(protocol.CodeMalformed, "%s: %v", pendingFileName, err)
+	} else if err != nil {
 		return nil, cmp.Or(protocol.CheckEncodedVersion(pendingFileName, frame, fileVersion), err)
 	}
 	// An update that verifies is usable whatever its version, which may be a flipped bit.
@@ -138,6 +142,9 @@ func (d *directory) listReceiptRounds() ([]uint64, error) {
 
 // writeReceipt saves receipt and deletes the oldest ones beyond maxSavedReceipts.
 func (d *directory) writeReceipt(receipt *protocol.Receipt) error {
+	if err := vfs.MakeDirectory(d.fs, d.GetPath(receiptDirectoryName)); err != nil {
+		return err
+	}
 	if err := d.writeJSON(d.getReceiptName(receipt.Certificate.Envelope.Envelope.Round), receipt); err != nil {
 		return err
 	}
@@ -185,4 +192,20 @@ func ReadStatus(fileSystem vfs.FS, path string) (*Status, error) {
 		status.LastReceiptPath = files.GetPath(files.getReceiptName(rounds[len(rounds)-1]))
 	}
 	return status, nil
+}
+
+// readOnlyDirectory is a client.Storage that never changes the files of a unit.
+type readOnlyDirectory struct{ directory }
+
+// NewReadOnlyStorage lets a client start from the checkpoint, and so from the depot addresses, of the
+// unit in the directory at path, which may be running.
+func NewReadOnlyStorage(fileSystem vfs.FS, path string) client.Storage {
+	return &readOnlyDirectory{directory{fs: fileSystem, path: path}}
+}
+
+func (*readOnlyDirectory) WriteFile(name string, _ []byte) error {
+	if strings.HasPrefix(name, "checkpoint.") {
+		return nil
+	}
+	return errors.New("only the daemon writes to the directory of a unit")
 }

@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"math"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -22,12 +19,13 @@ const (
 	forecastHours    = 24
 	// forecastHistoryHours limits the readings from which a forecast is made.
 	forecastHistoryHours = 9 * sensor.HoursPerWeek
-	// forecastInterval is the time between two looks at the sensor file and the model file.
-	forecastInterval = time.Minute
+	// forecastInterval is the time between two looks at the sensor file and the model file, and
+	// maxForecastWait the time after which the file gets an interim forecast. Their sum is below a minute.
+	forecastInterval, maxForecastWait = 30 * time.Second, 20 * time.Second
 	// forecastTimeout limits a trainer command, and forecastRetryInterval follows its failure.
 	forecastTimeout, forecastRetryInterval = time.Minute, 10 * time.Minute
-	// minOffset is that of the westernmost local time.
-	minOffset = -12 * time.Hour
+	// minOffset and maxOffset are those of the westernmost and the easternmost local time.
+	minOffset, maxOffset = -12 * time.Hour, 14 * time.Hour
 )
 
 // forecastFile is the content of Config.ForecastPath. docs/units.md describes it.
@@ -46,7 +44,9 @@ type forecastHour struct {
 // forecastInputs determines a forecast.
 type forecastInputs struct {
 	series               protocol.Hash
-	firstIndex           int
+	firstIndex, endIndex int
+	// isOutsideService starts at firstIndex.
+	isOutsideService     [forecastHours + (maxOffset-minOffset)/time.Hour]bool
 	modelTime, modelSize int64
 	canPredict           bool
 }
@@ -59,10 +59,9 @@ type forecastWriter struct {
 	// hasPredicted tells that the forecast before a restart used the forecaster. A trainer command
 	// declares its tasks only when it runs.
 	hasPredicted bool
-	// forecast is the result for inputs. After a failure it expires at retryTime.
-	inputs    forecastInputs
-	forecast  *forecastFile
-	retryTime time.Time
+	// lastRun has ended, and after a failure expires at retryTime. pendingRun has not. Both may be nil.
+	lastRun, pendingRun *forecastRun
+	retryTime           time.Time
 }
 
 // writeForecasts runs until ctx ends.
@@ -80,11 +79,20 @@ func (d *Daemon) writeForecasts(ctx context.Context) {
 		if err := writer.updateFile(ctx); err != nil {
 			d.logger.Warn("writing the forecast failed", "error", err)
 		}
+		var runEnded <-chan struct{}
+		if writer.pendingRun != nil {
+			runEnded = writer.pendingRun.ended
+		}
 		select {
 		case <-ctx.Done():
+		case <-runEnded:
+			writer.finishRun()
 		case <-d.forecastRequests:
 		case <-time.After(forecastInterval):
 		}
+	}
+	if writer.pendingRun != nil {
+		<-writer.pendingRun.ended
 	}
 }
 
@@ -123,55 +131,70 @@ func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 	if err != nil {
 		return newEmptyForecast(err)
 	}
-	series = series.Slice(max(0, len(series.Counts)-forecastHistoryHours), len(series.Counts))
+	whole, omittedCount := series, max(0, len(series.Counts)-forecastHistoryHours)
+	series = series.Slice(omittedCount, len(series.Counts))
 	inputs := forecastInputs{
 		series:     protocol.HashValue([]any{series.FormatCSV(), request.Clock.TimeZone, request.Config}),
-		firstIndex: findFirstForecastIndex(series, request.Clock.Now),
 		canPredict: w.hasPredicted || w.forecaster.CanPredict(),
+	}
+	inputs.firstIndex, inputs.endIndex = findForecastRange(series, request.Clock.Now)
+	for offset := range inputs.endIndex - inputs.firstIndex {
+		inputs.isOutsideService[offset] = whole.IsOutsideService(omittedCount + inputs.firstIndex + offset)
 	}
 	if info, err := config.FS.Stat(config.ModelPath); err == nil {
 		inputs.modelTime, inputs.modelSize = info.ModTime().UnixNano(), info.Size()
 	}
-	if inputs != w.inputs || w.forecast.Reason != "" && time.Now().After(w.retryTime) {
-		w.forecast = w.computeForecast(ctx, request, series, &inputs)
-		w.inputs, w.retryTime = inputs, time.Now().Add(forecastRetryInterval)
+	if last := w.lastRun; last != nil && last.inputs == inputs && (last.forecast.Reason == "" || time.Now().Before(w.retryTime)) {
+		return last.forecast
 	}
-	return w.forecast
+	if w.pendingRun == nil {
+		w.pendingRun = w.startRun(ctx, request, series, inputs)
+		select {
+		case <-w.pendingRun.ended:
+			w.finishRun()
+			return w.lastRun.forecast
+		case <-time.After(maxForecastWait):
+		}
+	}
+	if w.lastRun != nil && w.lastRun.inputs == inputs {
+		return w.lastRun.forecast
+	}
+	return w.lastRun.adaptForecast(series, &inputs)
 }
 
-// findFirstForecastIndex returns the index of the first hour after series that has not ended.
-func findFirstForecastIndex(series *sensor.Series, now time.Time) int {
+func (w *forecastWriter) finishRun() {
+	w.lastRun, w.pendingRun, w.retryTime = w.pendingRun, nil, time.Now().Add(forecastRetryInterval)
+}
+
+// findForecastRange returns the indexes of the hours after series that have not ended, up to
+// forecastHours from now. Without a zone, that holds for every possible local time.
+func findForecastRange(series *sensor.Series, now time.Time) (firstIndex, endIndex int) {
+	findIndex := func(localTime time.Time) int {
+		index := len(series.Counts)
+		for !series.GetTime(index + 1).After(localTime) {
+			index++
+		}
+		return index
+	}
 	if len(series.Zone) == 0 {
-		now = now.Add(minOffset)
+		return findIndex(now.Add(minOffset)), findIndex(now.Add(maxOffset)) + forecastHours
 	}
-	index := len(series.Counts)
-	for !series.GetTime(index + 1).After(now) {
-		index++
-	}
-	return index
+	return findIndex(now), findIndex(now) + forecastHours
 }
 
-// computeForecast uses the guard's local model alone if the forecaster fails.
-func (w *forecastWriter) computeForecast(ctx context.Context, request *trainer.Request, series *sensor.Series, inputs *forecastInputs) *forecastFile {
-	if data, err := vfs.ReadFile(w.daemon.config.FS, w.daemon.config.ModelPath); err == nil {
-		request.Model, _ = tensor.Parse(data) // The next round replaces a damaged file.
-	}
-	request.TimeLeft = forecastTimeout
+// newForecast formats the counts of the hours after series. After err, it uses the guard's local model alone.
+func newForecast(series *sensor.Series, inputs *forecastInputs, counts []float32, err error) *forecastFile {
 	firstIndex, elapsedHours := inputs.firstIndex, inputs.firstIndex-len(series.Counts)
-	counts, err := []float32(nil), errors.New("trainer command has not declared the task predict")
-	if inputs.canPredict {
-		counts, err = w.forecaster.Forecast(ctx, request, series, elapsedHours+forecastHours)
-	}
 	forecast, layout := &forecastFile{Version: forecastVersion, Status: "ok"}, time.RFC3339
 	if err != nil {
-		counts, forecast.Reason = crowding.ForecastSeries(nil, series, elapsedHours+forecastHours), "local model only: "+err.Error()
+		counts, forecast.Reason = crowding.ForecastSeries(nil, series, inputs.endIndex-len(series.Counts)), "local model only: "+err.Error()
 	}
 	if len(series.Zone) == 0 {
 		layout = "2006-01-02T15:04:05"
 	}
 	for offset, count := range counts[elapsedHours:] {
 		hour := forecastHour{Start: series.GetTime(firstIndex + offset).Format(layout)}
-		if !series.IsOutsideService(firstIndex + offset) {
+		if !inputs.isOutsideService[offset] {
 			hour.Count = new(math.Round(100*float64(max(count, 0))) / 100)
 		}
 		forecast.Hours = append(forecast.Hours, hour)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -121,5 +124,118 @@ func TestPublishedLossHasAPermanentSecretFactor(t *testing.T) {
 			}
 			u.network.FinishRounds(1)
 		}
+	})
+}
+
+// fixedSource has the same series at every time.
+type fixedSource struct{ series atomic.Pointer[sensor.Series] }
+
+func (s *fixedSource) LoadExactSeries(trainer.Clock) (*sensor.Series, error) {
+	return s.series.Load(), nil
+}
+
+func (s *fixedSource) LoadTrainingSeries(trainer.Clock) (*sensor.Series, error) {
+	return s.series.Load(), nil
+}
+
+// newHourlySource returns hourCount hours that end before endTime in local time. isMissing selects gaps by their age in hours.
+func newHourlySource(endTime time.Time, timeZone string, hourCount int, isMissing func(age int) bool) *fixedSource {
+	file, source := []byte("interval_start,boardings\n"), &fixedSource{}
+	for age := hourCount; age > 0; age-- {
+		if isMissing == nil || !isMissing(age) {
+			file = fmt.Appendf(file, "%s,%d\n", endTime.UTC().Truncate(time.Hour).Add(-time.Duration(age)*time.Hour).Format("2006-01-02 15:04"), 10+age%7)
+		}
+	}
+	series, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: timeZone})
+	source.series.Store(testutil.RequireValue(series, err))
+	return source
+}
+
+func (u *testUnit) startForecasts(source sensor.Source) {
+	u.config.Source, u.config.Trainer = source, crowding.NewTrainer(source)
+	u.startDaemon()
+}
+
+func TestSensorOutageMakesNoHourNull(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()))
+		u.startForecasts(newHourlySource(time.Now(), "UTC", 72+17*sensor.HoursPerWeek, func(age int) bool {
+			return age > 72 && age <= 72+9*sensor.HoursPerWeek || age%sensor.HoursPerDay == 20
+		}))
+		for index, hour := range u.waitForForecast("^ok,").Hours {
+			testutil.RequireEqual(t, fmt.Sprint("absence of count ", index), hour.Count == nil, index == 4)
+		}
+	})
+}
+
+func TestForecastWithoutAZoneHasTheNext24HoursAtEveryOffset(t *testing.T) {
+	for _, offset := range []time.Duration{-12 * time.Hour, 0, 9 * time.Hour, 14 * time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+				time.Sleep(time.Until(testchain.StartTime.ToTime()))
+				localTime := time.Now().UTC().Add(offset).Truncate(time.Hour)
+				u.startForecasts(newHourlySource(localTime.Add(-20*time.Hour), "", 3*sensor.HoursPerWeek, nil))
+				hours := u.waitForForecast("^ok,").Hours
+				first, last := localTime.Format("2006-01-02T15:04:05"), localTime.Add(23*time.Hour).Format("2006-01-02T15:04:05")
+				if hours[0].Start > first || hours[len(hours)-1].Start < last {
+					t.Errorf("forecast covers %s to %s, expected %s to %s", hours[0].Start, hours[len(hours)-1].Start, first, last)
+				}
+			})
+		})
+	}
+}
+
+// serialPredictor runs one task at a time, like a trainer command, and trains for as long as it may.
+type serialPredictor struct {
+	countingTrainer
+	lock            chan struct{}
+	isSlow          atomic.Bool
+	predictionCount atomic.Int32
+}
+
+func (*serialPredictor) CanPredict() bool { return true }
+
+func (s *serialPredictor) Train(ctx context.Context, request *trainer.Request) (*trainer.Result, error) {
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
+	if s.isSlow.Load() {
+		_ = notify.WaitForDuration(ctx, request.TimeLeft-time.Second)
+	}
+	return s.countingTrainer.Train(ctx, request)
+}
+
+func (s *serialPredictor) Predict(_ context.Context, _ *trainer.Request, series *sensor.Series, hourCount int) (crowding.Predictions, error) {
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
+	s.predictionCount.Add(1)
+	return slices.Repeat([]float32{12}, len(series.Counts)+hourCount), nil
+}
+
+func (s *serialPredictor) Forecast(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
+	shared, err := s.Predict(ctx, request, series, hourCount)
+	return crowding.ForecastSeries(shared, series, hourCount), err
+}
+
+func TestTrainingNeitherDelaysNorDegradesTheForecast(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()))
+		source, predictor := newHourlySource(time.Now(), "UTC", 3*sensor.HoursPerWeek, nil), &serialPredictor{lock: make(chan struct{}, 1)}
+		complete := source.series.Load()
+		source.series.Store(complete.Slice(0, len(complete.Counts)-1))
+		u.config.Source, u.config.Trainer = source, predictor
+		u.startDaemon()
+		time.Sleep(time.Minute)
+		previous, predictionCount := u.waitForForecast("^ok,$"), predictor.predictionCount.Load()
+		predictor.isSlow.Store(true)
+		u.network.FinishRounds(1)
+		time.Sleep(time.Second)
+		complete.Counts[len(complete.Counts)-1] = 900
+		source.series.Store(complete)
+		time.Sleep(59 * time.Second)
+		if current := u.waitForForecast("^ok,"); current.Reason != "" || reflect.DeepEqual(current, previous) {
+			t.Errorf("a minute after a reading the forecast is unchanged, or has the reason %q", current.Reason)
+		}
+		time.Sleep(mockstore.RoundPeriod)
+		testutil.RequireEqual(t, "predictions after the training", predictor.predictionCount.Load(), predictionCount+1)
 	})
 }

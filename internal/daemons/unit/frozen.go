@@ -2,6 +2,7 @@ package unit
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 
@@ -17,7 +18,7 @@ import (
 // holds a SHA-256 and the safetensors file with that hash.
 
 // decodeCopy decodes data, the 8-bit copy with hash of a model that view names, with exact frozen tensors.
-func (d *Daemon) decodeCopy(view *client.View, hash protocol.Hash, schema *protocol.Schema, data []byte, download func(client.ModelFile) ([]byte, error)) (*tensor.Model, error) {
+func (d *Daemon) decodeCopy(ctx context.Context, view *client.View, hash protocol.Hash, schema *protocol.Schema, data []byte, download func(client.ModelFile) ([]byte, error)) (*tensor.Model, error) {
 	model, err := training.DecodeModel(schema, data)
 	names := schema.ListQuantizedFrozenTensors()
 	if err != nil || len(names) == 0 {
@@ -29,12 +30,18 @@ func (d *Daemon) decodeCopy(view *client.View, hash protocol.Hash, schema *proto
 	if sourceIndex < 0 {
 		return nil, fmt.Errorf("copy %s is no longer the base model, the released model or the candidate", hash)
 	}
-	// Only a replacement changes frozen tensors, and it may change them by less than the copy resolves.
-	replacedRound := releaseState.ReplacedRound
-	if sourceIndex > 0 && sources[sourceIndex].Round < replacedRound {
-		replacedRound = 0
+	round := sources[sourceIndex].Round
+	if sourceIndex == 0 { // The base model follows a change in the previous round.
+		round = view.GetRound().Number
 	}
-	fileName := fmt.Sprintf("frozen-%d-%s.bin", replacedRound, protocol.HashBytes(selectTensors(model, names).Encode()))
+	fileName := fmt.Sprintf("frozen-of-%s.bin", sources[sourceIndex].Model.Model)
+	if changeRound, isKnown := d.findFrozenChange(ctx, view, round); isKnown {
+		prefix := "frozen"
+		if d.state.Frozen.Rounds != nil { // Files of release 0.3.0 with the short prefix may have missed a rollback.
+			prefix = "frozen-after"
+		}
+		fileName = fmt.Sprintf("%s-%d-%s.bin", prefix, changeRound, protocol.HashBytes(selectTensors(model, names).Encode()))
+	}
 	frozen, err := d.loadFrozenTensors(fileName, schema, func() ([]byte, error) { return download(client.GetExactFile(sources[sourceIndex])) })
 	if err != nil {
 		return nil, fmt.Errorf("exact values of the frozen tensors %q: %w", names, err)

@@ -119,3 +119,20 @@ func TestDamagedFrozenTensorsAreDownloadedAgain(t *testing.T) {
 		testutil.RequireEqual(t, "trainer calls with the exact mask", exactCount.Load(), 3)
 	})
 }
+
+func TestRollbackRestoresFrozenValuesThatTheCopyDoesNotResolve(t *testing.T) {
+	options, mask := newFrozenOptions(protocol.Version2, false)
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		exactCount := u.countExactTrainings(mask)
+		u.startDaemon()
+		u.runUntil(1)
+		target, replacement := u.network.GetHead().Last.State.Round.BaseModel, options.Model.Clone()
+		replacement.FindTensor("z.mask").Floats[1] += 1e-4
+		u.network.ReplaceModelWithSchema(replacement, options.Schema, "")
+		u.runRounds(1)
+		testutil.RequireEqual(t, "trainer calls with the first mask before the rollback", exactCount.Load(), 2)
+		u.network.RollBackModel(1, target)
+		u.runRounds(1)
+		testutil.RequireEqual(t, "trainer calls with the first mask after the rollback", exactCount.Load(), 4)
+	})
+}

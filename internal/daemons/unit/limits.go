@@ -21,7 +21,14 @@ const (
 	maxComparisonRetryRounds = 8
 	maxPostponedRounds       = 288
 	maxInstalledFailureCount = 3
-	// maxSavedReceipts limits the receipts directory: about a month of sampled rounds, in 4 MB.
+	// A unit asks for the outcomes of at most maxUnresolvedCount updates, until an attempt fails
+	// maxUnresolvedRounds after the round.
+	maxUnresolvedCount  = 256
+	maxUnresolvedRounds = 2016
+	// maxFrozenChangeCount limits frozenChanges.Rounds.
+	maxFrozenChangeCount = 16
+	// maxSavedReceipts limits the receipts directory: about a month of sampled rounds, in 4 MB and as
+	// much again for each change of a validator key.
 	maxSavedReceipts = 1000
 	// protocolOverheadBytes is reserved from the monthly limit for the proofs and handshakes of
 	// one step.

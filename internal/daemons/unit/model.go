@@ -180,6 +180,9 @@ func (d *Daemon) downloadModel(ctx context.Context, view *client.View, file clie
 }
 
 func (d *Daemon) writeModelFile(content []byte) error {
+	if err := d.makeModelDirectory(d.config.FS.PathDir(d.config.ModelPath)); err != nil {
+		return err
+	}
 	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
 		return err
 	}

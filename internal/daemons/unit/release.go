@@ -32,13 +32,13 @@ func (d *Daemon) getCopyName(hash protocol.Hash) string {
 
 // loadCopy returns a decoded 8-bit copy. It downloads and keeps one that is missing or damaged, so
 // a candidate costs no second download when it is released.
-func (d *Daemon) loadCopy(_ context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
+func (d *Daemon) loadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
 	view := d.client.GetView()
 	data, err := d.readOrDownloadCopy(file, schema)
 	if err != nil {
 		return nil, err
 	}
-	return d.decodeCopy(view, file.Hash, schema, data, func(exactFile client.ModelFile) ([]byte, error) {
+	return d.decodeCopy(ctx, view, file.Hash, schema, data, func(exactFile client.ModelFile) ([]byte, error) {
 		return d.downloadInBackground(exactFile, d.client.GetModel)
 	})
 }

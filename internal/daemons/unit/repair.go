@@ -3,7 +3,9 @@ package unit
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/ciderlane/fedledger/client"
@@ -35,7 +37,9 @@ func (d *Daemon) hashFile(path string) protocol.Hash {
 // go from the newest receipt to the oldest, and then start over.
 func (d *Daemon) scrubNextReceipt(ctx context.Context) error {
 	rounds, err := d.files.listReceiptRounds()
-	if len(rounds) == 0 {
+	if errors.Is(err, fs.ErrNotExist) { // The next receipt creates the directory.
+		return nil
+	} else if len(rounds) == 0 {
 		return err
 	}
 	index, _ := slices.BinarySearch(rounds, d.scrubbedRound)

@@ -86,3 +86,38 @@ func TestOtherUsersCanReadTheModel(t *testing.T) {
 		}
 	})
 }
+
+func TestDamagedVersionOfBothCheckpointsPreventsNoStart(t *testing.T) {
+	flipVersion := func(data []byte) []byte { data[1] ^= 2; return data }
+	empty := func([]byte) []byte { return nil }
+	garbage := func([]byte) []byte { return []byte("\x9f\x12 no CBOR") }
+	for name, changes := range map[string][2]func([]byte) []byte{
+		"both versions": {flipVersion, flipVersion}, "version and empty": {flipVersion, empty}, "garbage": {garbage, garbage},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+				u.startDaemon()
+				u.runUntil(0)
+				u.stop()
+				for index, path := range []string{"/unit/checkpoint.cbor", "/unit/checkpoint.backup.cbor"} {
+					testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, changes[index](testutil.RequireValue(vfs.ReadFile(u.fs, path)))))
+				}
+				u.startDaemon()
+				u.network.FinishRounds(1)
+				u.waitForLog(`"update saved" round=2`)
+			})
+		})
+	}
+}
+
+func TestCheckpointsOfALaterReleaseAreRefused(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		u.startDaemon()
+		u.stop()
+		for _, path := range []string{"/unit/checkpoint.cbor", "/unit/checkpoint.backup.cbor"} {
+			testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, protocol.Encode([]any{4, "another", "layout"})))
+		}
+		_, err := New(u.config)
+		testutil.RequireEqual(t, "newer version", protocol.GetNewerVersion(err), 4)
+	})
+}

@@ -43,7 +43,7 @@ func classifyFailure(err error) protocol.FailureCause {
 }
 
 func (r *reporter) recordOutcome(round uint64, err error) {
-	if errors.Is(err, context.Canceled) || errors.Is(err, errNotActive) || errors.Is(err, client.ErrRefused) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, client.ErrPreempted) || errors.Is(err, errNotActive) || errors.Is(err, client.ErrRefused) {
 		return // The unit has no fault.
 	}
 	if err != nil {
@@ -90,17 +90,20 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 	d.logger.Debug("unit report ended", "round", round, "next_round", d.reporter.dueRound, "error", err)
 }
 
-// checkPendingUpgrade warns, once per change of the governance object, of an upgrade that will stop this release.
+// checkPendingUpgrade warns of an upgrade that will stop this release. Every swap changes the governance
+// object, so an idle unit, which would need a further connection, reads it only once per report interval.
 func (d *Daemon) checkPendingUpgrade(ctx context.Context) {
-	hash := d.client.GetView().GetState().Governance
-	if hash == d.checkedGovernance {
+	view := d.client.GetView()
+	hash, round := view.GetState().Governance, view.GetRound()
+	isDue := d.checkedGovernanceRound == 0 || round.Number >= d.checkedGovernanceRound+protocol.UnitReportInterval || round.IsSampled(d.GetPublicKey())
+	if hash == d.checkedGovernance || !isDue {
 		return
 	}
 	record, err := client.GetTypedObject[protocol.Governance](ctx, d.client, hash)
 	if err != nil {
 		return // The next round repeats the request.
 	}
-	d.checkedGovernance = hash
+	d.checkedGovernance, d.checkedGovernanceRound = hash, round.Number
 	if err := record.Upgrade.CheckSupport(); err != nil {
 		d.logger.Warn("this unit needs a newer release", "error", err)
 	}

@@ -34,7 +34,10 @@ func (d *Daemon) recordOutcome(round uint64, err error) {
 		d.metrics.outcomes.WithLabelValues("saved").Inc()
 		d.logger.Info("update saved", "round", round)
 		return
-	case errors.Is(err, context.Canceled):
+	case errors.Is(err, context.Canceled) || errors.Is(err, client.ErrPreempted):
+		return
+	case errors.Is(err, errOutcomeUnknown):
+		d.logger.Warn("no receipt yet; the unit will ask again", "round", round, "cause", err)
 		return
 	case errors.Is(err, trainer.ErrNoData), errors.Is(err, training.ErrZeroUpdate), errors.Is(err, errTooLittleTime), errors.Is(err, errMonthlyLimit):
 		outcome, level = "skipped", slog.LevelInfo
@@ -84,6 +87,7 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	if !d.config.SkipModelAfterTraining && d.isModelExact() {
 		d.state.Model.RefreshTime = 0
 	}
+	d.lastUpdateRound = view.GetRound().Number
 	if err := d.files.writePendingUpdate(signed); err != nil {
 		return fmt.Errorf("save the update before sending it: %w", err)
 	}
@@ -129,7 +133,7 @@ func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schem
 	if err != nil {
 		return nil, err
 	}
-	return d.decodeCopy(view, view.GetTrainingFile().Hash, schema, data, func(file client.ModelFile) (content []byte, err error) {
+	return d.decodeCopy(ctx, view, view.GetTrainingFile().Hash, schema, data, func(file client.ModelFile) (content []byte, err error) {
 		err = client.RetryWhileUnavailable(ctx, func() (err error) {
 			content, err = d.client.GetModel(ctx, file)
 			return err
@@ -182,25 +186,30 @@ func (d *Daemon) submitPendingUpdate(ctx context.Context, signed *client.Update)
 	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft+minOutcomeTimeout)
 	defer cancel()
 	receipt, err := d.client.Submit(ctx, d.config.Key, signed)
+	if protocol.GetErrorCode(err) == protocol.CodeDuplicateUpdate { // The file of the saved update was lost.
+		receipt, err = d.client.GetReceipt(ctx, signed.Envelope.Envelope.Round, d.GetPublicKey())
+	}
 	switch code := protocol.GetErrorCode(err); {
-	case err == nil:
-		if err := d.files.writeReceipt(receipt); err != nil {
-			return fmt.Errorf("update is saved, but its receipt could not be stored: %w", err)
+	case !errors.Is(err, client.ErrRoundClosed) && !errors.Is(err, client.ErrRefused):
+		if err = d.storeReceipt(receipt, err); err != nil {
+			return err
 		}
-	case errors.Is(err, client.ErrRoundClosed):
-	case !errors.Is(err, client.ErrRefused):
-		return err
 	case code == protocol.CodeUnknownUnit || code == protocol.CodeRevokedUnit:
 		d.refusingRegistry = view.GetState().Units
 	}
-	if removeErr := d.files.removePendingUpdate(); removeErr != nil {
-		d.logger.Warn("deleting the pending update failed", "error", removeErr)
-	}
+	d.removePendingUpdate()
 	return err
 }
 
+func (d *Daemon) removePendingUpdate() {
+	if err := d.files.removePendingUpdate(); err != nil {
+		d.logger.Warn("deleting the pending update failed", "error", err)
+	}
+}
+
 // resendPendingUpdate finishes the update that a restart or an outage interrupted, and reports
-// whether it belongs to currentRound.
+// whether it belongs to currentRound. It leaves that of an earlier round to resolveOutcomes, so that the
+// current round does not wait for it.
 func (d *Daemon) resendPendingUpdate(ctx context.Context, currentRound uint64) bool {
 	data, err := d.files.ReadFile(pendingFileName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -214,17 +223,19 @@ func (d *Daemon) resendPendingUpdate(ctx context.Context, currentRound uint64) b
 		err = errors.New("update belongs to another key")
 	}
 	if err != nil {
-		d.logger.Warn("discarding an unusable pending update", "error", errors.Join(err, d.files.removePendingUpdate()))
+		d.logger.Warn("discarding an unusable pending update", "error", errors.Join(err, d.addUnresolvedRound(d.lastUpdateRound), d.files.removePendingUpdate()))
 		return false
 	}
 	round := signed.Envelope.Envelope.Round
 	if d.files.hasReceipt(round) {
 		return round == currentRound
+	} else if round < currentRound {
+		if d.addUnresolvedRound(round) == nil { // After a failure, the end of the step saves the state again.
+			d.removePendingUpdate()
+		}
+		return false
 	}
-	if round == currentRound {
-		err = d.reserveBytes(int(signed.Size))
-	}
-	if err == nil {
+	if err = d.reserveBytes(int(signed.Size)); err == nil {
 		err = d.submitPendingUpdate(ctx, signed)
 	}
 	d.recordOutcome(round, err)

@@ -20,7 +20,10 @@ type state struct {
 	// NextModel describes the file that is replacing that of Model, if any.
 	NextModel  InstalledModel  `json:"next_model,omitzero"`
 	Comparison comparisonState `json:"comparison,omitzero"`
-	Trainer    trainerSettings `json:"trainer,omitzero"`
+	// UnresolvedRounds lists the rounds in which an update may be saved without a receipt. It is never modified in place.
+	UnresolvedRounds []uint64        `json:"unresolved_rounds,omitzero"`
+	Frozen           frozenChanges   `json:"frozen_changes,omitzero"`
+	Trainer          trainerSettings `json:"trainer,omitzero"`
 }
 
 // readState returns the content of the first intact state file, or else the state of a first boot.

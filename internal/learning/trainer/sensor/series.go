@@ -53,16 +53,30 @@ func (s *Series) GetLagIndex(index, lag int) int {
 
 // IsOutsideService reports whether s covers the hour of the week of index at least twice, and has
 // no reading in it.
+// It looks at the last nine such weeks, which exclude those of an outage.
 func (s *Series) IsOutsideService(index int) bool {
+	const maxWeekCount = 9
 	weekCount := 0
-	for ; index >= 0; index = s.GetLagIndex(index, HoursPerWeek) {
-		if index < len(s.Counts) {
+	for ; index >= 0 && weekCount < maxWeekCount; index = s.GetLagIndex(index, HoursPerWeek) {
+		if index < len(s.Counts) && !s.isInOutage(index) {
 			if weekCount++; !IsGap(s.Counts[index]) {
 				return false
 			}
 		}
 	}
 	return weekCount >= 2
+}
+
+// isInOutage reports whether index is in a gap that no weekly schedule explains: one of a week or more.
+func (s *Series) isInOutage(index int) bool {
+	startIndex, endIndex := index, index
+	for endIndex < len(s.Counts) && IsGap(s.Counts[endIndex]) {
+		endIndex++
+	}
+	for endIndex > index && startIndex > 0 && IsGap(s.Counts[startIndex-1]) {
+		startIndex--
+	}
+	return endIndex-startIndex >= HoursPerWeek
 }
 
 // Slice returns the hours from startIndex to before endIndex. It shares the counts of s.
