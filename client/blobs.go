@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,15 +24,31 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 	path := httpapi.FormatBlobPath(round, update.Unit)
 	sources, holderCount := c.sources.listBlobSources(round, update)
 	var isBufferUsed, isExpiryClaimed atomic.Bool
+	siblings := siblingLimit{retryable: map[source]bool{}, maxDuration: 2 * slowBodyFactor * c.getFailoverTimeout()}
 	err := c.runWithRetries(ctx, sources, "GET "+path, func(policy *retryPolicy) error {
 		blob, _, err := c.blobQueue.AddJob(ctx, hedge.Job[source]{
-			Sources: sources, HolderCount: holderCount, InitialDuration: c.getFailoverTimeout() / hedgesPerFailoverTimeout, OnFailure: policy.recordFailure,
+			Sources: sources, HolderCount: holderCount, InitialDuration: c.getFailoverTimeout() / hedgesPerFailoverTimeout,
+			OnFailure: func(store source, failureIndex int, err error) (time.Duration, bool) {
+				if errors.Is(err, errSiblingOmitted) {
+					return hedge.NoRetry, false
+				}
+				delay, isRetryable := policy.recordFailure(store, failureIndex, err)
+				siblings.setRetryable(store, isRetryable)
+				return delay, isRetryable
+			},
 			Fetch: func(ctx context.Context, store source) ([]byte, time.Duration, error) {
+				if !siblings.admitStore(store) {
+					return nil, 0, errSiblingOmitted
+				}
+				startTime := time.Now()
 				destination := buffer
 				if isBufferUsed.Swap(true) {
 					destination = make([]byte, len(buffer))
 				}
 				responseDelay, err := c.readBlob(ctx, store, policy.startRequest(), path, update.Blob, destination)
+				if getResponseCode(err) == "" {
+					siblings.addDuration(store, time.Since(startTime))
+				}
 				isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
 				return destination, responseDelay, err
 			},
@@ -46,6 +63,40 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 		summary, err := c.GetSummary(ctx, round)
 		return err == nil && state.HasExpiredBlobs(summary)
 	})
+}
+
+var errSiblingOmitted = errors.New("other stores of the depot were too slow")
+
+// siblingLimit ends the tries of further stores of a depot whose requests for one blob have failed slowly. A hostile
+// depot could otherwise multiply the duration of a failing read by the number of its stores.
+type siblingLimit struct {
+	// maxDuration is twice the timeout of a silent store, so the sibling of one is still asked.
+	maxDuration time.Duration
+
+	mutex sync.Mutex
+	// retryable holds the stores that the retryPolicy repeats, whatever their duration.
+	retryable map[source]bool
+	durations [protocol.DepotCount]time.Duration
+}
+
+func (l *siblingLimit) admitStore(store source) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return store.depotIndex < 0 || l.retryable[store] || l.durations[store.depotIndex] < l.maxDuration
+}
+
+func (l *siblingLimit) setRetryable(store source, isRetryable bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retryable[store] = isRetryable
+}
+
+func (l *siblingLimit) addDuration(store source, duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if store.depotIndex >= 0 {
+		l.durations[store.depotIndex] += duration
+	}
 }
 
 // readBlob fills destination with the body at path of store, which must have expectedHash.
