@@ -315,17 +315,17 @@ func (w *archiveWriter) readExistingModel(hash protocol.Hash) []byte {
 	return data
 }
 
-// FindArchivedSummary returns the summary that covers round in the archive that lightClient reads. An export
-// has no file for each number of a skipped range, which client.Client.GetSummary would request.
-func FindArchivedSummary(ctx context.Context, lightClient *client.Client, round uint64) (*protocol.Summary, error) {
+// FindArchivedSummary returns the summary that covers round in the archive that lightClient reads, and whether its
+// content had expired for that archive. An export has no file for each number of a skipped range, which
+// client.Client.GetSummary would request.
+func FindArchivedSummary(ctx context.Context, lightClient *client.Client, round uint64) (summary *protocol.Summary, hasExpired bool, err error) {
 	a := newAuditor(lightClient, Options{IsArchive: true, IsLedgerOnly: true, FirstRound: round, LastRound: round})
-	var selected []*protocol.Summary
-	_, err := a.execute(ctx, func(ctx context.Context) (err error) {
-		selected, err = a.selectRounds(ctx, a.source.summaries, &a.options)
+	_, err = a.execute(ctx, func(ctx context.Context) error {
+		selected, err := a.selectRounds(ctx, a.source.summaries, &a.options)
+		if err == nil {
+			summary, hasExpired = selected[0], !a.mayBeKept(selected[0])
+		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return selected[0], nil
+	return summary, hasExpired, err
 }

@@ -2,12 +2,16 @@ package audit
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -72,4 +76,24 @@ func TestVoidRoundIsAuditedAfterRoundsWithoutUpdates(t *testing.T) {
 			t.Errorf("version %d: content of round 1 is %s, expected %s", version, result.rounds[0].Content, ContentVerified)
 		}
 	}
+}
+
+func TestFaultySourceDoesNotFailARoundThatExpiresDuringTheAudit(t *testing.T) {
+	// Stores delete the base model of round 2 at its expiry, and its blobs later.
+	history, retained := newExpiringHistory(3), newExpiringHistory(3)
+	path := httpapi.FormatModelPath(history.Summaries[0].Model.Model)
+	startSource := func(filter testhistory.Filter) string {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			served := history
+			if strings.HasPrefix(request.URL.Path, "/v1/blobs/") {
+				served = retained
+			}
+			served.NewHandler(filter).ServeHTTP(writer, request)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	result := runAudit(t, history, Options{OnPlan: func(Plan) { history.AppendRounds(1) }}, startSource(testhistory.FlipByte(path, 90)), startSource(testhistory.OmitPaths(path)))
+	result.requireRounds(t, 1, 2, 3)
+	testutil.RequireEqual(t, "content of round 2", result.rounds[1].Content, ContentExpired)
 }

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -151,7 +150,7 @@ func (a *auditor) hasExpiredSince(ctx context.Context, round *protocol.Summary, 
 	if a.source.archivedIndexes != nil {
 		return false
 	}
-	isMissing := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)
+	isMissing := client.MayBeDeleted(err)
 	if isMissing && a.source.view.GetState().HasExpiredBlobs(round) {
 		return ctx.Err() == nil
 	}

@@ -35,7 +35,7 @@ func (a *auditor) prefetchContent(ctx context.Context, selected []*protocol.Summ
 	view := a.source.view
 	for _, summary := range a.sortByExpiry(selected) {
 		err := a.prefetchRound(ctx, summary)
-		isMissing := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)
+		isMissing := client.MayBeDeleted(err)
 		if isMissing && ctx.Err() == nil && view.GetState().HasExpiredBlobs(summary) {
 			continue
 		} else if isMissing {

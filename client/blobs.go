@@ -151,6 +151,10 @@ func (c *Client) convertExpiry(ctx context.Context, path string, err error, isCl
 	return err
 }
 
+// MayBeDeleted reports whether the deletion of content explains err, the error of its read. That includes
+// invalid data from faulty depots, beside a source that lacks the content.
+func MayBeDeleted(err error) bool { return errors.Is(err, ErrExpired) || isOutage(err) }
+
 // listBlobSources returns the sources of the blob of update in round. The first holderCount are its holders,
 // or the preferred mirror. Only invalid data counts as a penalty, because a reader needs every honest link.
 func (s *sourceSet) listBlobSources(round uint64, update *protocol.CommittedUpdate) (sources []source, holderCount int) {

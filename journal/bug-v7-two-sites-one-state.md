@@ -8,4 +8,4 @@
 
 **Test.** `TestCopiesWithDifferentHeadsShareAStateDirectory`, `TestArchiveIsComparedWithTheCheckpointOfTheNetwork` and `TestDepotsProveThatAnOlderArchiveBelongsToTheCheckpoint`.
 
-**Cost.** The first audit of a location after the upgrade repeats its rounds. A checkpoint in a directory where 0.3.0 audited an archive counts as that of another copy.
+**Cost.** The first audit of a location after the upgrade repeats its rounds. A checkpoint in a directory where 0.3.0 audited only archives counts as that of another copy.

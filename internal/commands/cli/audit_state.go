@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,9 @@ import (
 // copyDirectoryPrefix starts the name of the state directory of a copy of an archive. Releases up to 0.3 used
 // it for the progress file of a copy, and stored the copy's checkpoint in the root.
 const copyDirectoryPrefix = "archive-"
+
+// networkProgressFileName exists in a state directory once it has served an audit of the depots.
+const networkProgressFileName = "audit-progress.json"
 
 // archiveState is a state directory in which each copy of an archive has its own subdirectory. The head of
 // a finished archive never advances, so it would be stale beside the checkpoint of a later source.
@@ -88,7 +92,7 @@ func (s *archiveState) compareCheckpoints(ctx context.Context, archiveClient *cl
 	switch err := archiveClient.CompareViews(ctx, rootView, view); {
 	case err == nil || isConflict(err):
 		return err
-	case isRootOfCopy:
+	case isRootOfCopy && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == networkProgressFileName }):
 		return nil
 	}
 	if err := s.root.CompareViews(ctx, rootView, view); err != nil {

@@ -129,5 +129,7 @@ func TestModelGetReportsADamagedArchiveAfterTheRetention(t *testing.T) {
 		path := filepath.Join("archive", httpapi.FormatModelPath(f.Summaries[2].Model.Model))
 		testutil.RequireNoError(t, os.WriteFile(path, testhistory.FlipByte("", 90)("", testutil.RequireValue(os.ReadFile(path))), 0o600))
 		f.runReader(t, exitFailure, "has hash", "model", "get", "--round", "3", "--store", "archive", "--output", "model")
+		testutil.RequireNoError(t, os.Remove(path))
+		f.runReader(t, exitUnavailable, "lacks its model file", "model", "get", "--round", "3", "--store", "archive", "--output", "model")
 	})
 }

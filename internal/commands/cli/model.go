@@ -120,7 +120,7 @@ func downloadModel(command *cobra.Command, lightClient *client.Client, round *ui
 	case round != nil:
 		model, err = lightClient.GetRoundModel(ctx, *round)
 		if errors.Is(err, client.ErrUnavailable) && *round < result.View.GetRound().Number && command.Flags().Changed("store") {
-			if summary, findErr := audit.FindArchivedSummary(ctx, lightClient, *round); findErr == nil {
+			if summary, _, findErr := audit.FindArchivedSummary(ctx, lightClient, *round); findErr == nil {
 				model, err = protocol.RoundModel{Round: *round, Model: summary.Model, Config: summary.Config}, nil
 			}
 		}
@@ -140,5 +140,11 @@ func downloadModel(command *cobra.Command, lightClient *client.Client, round *ui
 	}
 	downloaded := &downloadedModel{file: client.GetExactFile(model), round: round}
 	downloaded.data, err = lightClient.GetModel(ctx, downloaded.file)
+	// An archive keeps its models after the retention.
+	if errors.Is(err, client.ErrExpired) && command.Flags().Changed("store") && model.Round > 0 {
+		if _, hasExpired, findErr := audit.FindArchivedSummary(ctx, lightClient, model.Round); findErr == nil && !hasExpired {
+			err = fmt.Errorf("%w: the archive has round %d, but lacks its model file %s", client.ErrUnavailable, model.Round, downloaded.file.Hash)
+		}
+	}
 	return downloaded, err
 }
