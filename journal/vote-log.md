@@ -14,8 +14,8 @@ needs five other validators, so it could not end with two depots down.
 | Abstain after any invalid tail | A power loss at three depots would stall the chain forever. Not built. |
 | Append, fsync, then store the synced size in the header without an fsync | One fsync, and damage differs from an interrupted append. Chosen. |
 
-One case remains undetected: a power loss before the header is written back, together with damage to
-exactly the last append.
+One case remained undetected: a power loss before the header is written back, together with damage to
+exactly the last append. [A second fsync](bug-kl1-forgotten-vote.md) has since closed it.
 
 ## What the separation needed
 

@@ -71,5 +71,8 @@ const (
 	verificationCacheLength = protocol.MaxSampleSize + 1
 )
 
+// maxStatusAge is the time without a step after which a validator is not ready. Heartbeats cause a step every second.
+const maxStatusAge = 5 * time.Second
+
 // redialBackoff separates the streams from one peer.
 var redialBackoff = flow.Backoff{Min: 20 * time.Millisecond, Max: time.Second}

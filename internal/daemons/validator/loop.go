@@ -208,6 +208,7 @@ func (v *Validator) publishState() {
 		}
 	}
 	status := v.engine.GetStatus()
+	v.statusTime.Store(int64(time.Since(v.startTime)))
 	v.metrics.setStatus(&status)
 	v.metrics.ignoredClockStep.Set(float64(v.engine.GetIgnoredClockStep()) / 1000)
 	if previous := v.status.Swap(&status); previous == nil || previous.Mode != status.Mode || previous.IsReady != status.IsReady {

@@ -10,7 +10,7 @@ import (
 const metricPrefix = "fedledger_validator_"
 
 type metrics struct {
-	height, view, leader, isReady, isVoting, livePeers, pendingEntries, checkpointSize prometheus.Gauge
+	height, view, leader, isVoting, livePeers, pendingEntries, checkpointSize prometheus.Gauge
 
 	committedEntries, verifiedEntries, viewChanges, equivocations prometheus.Counter
 	foreignRequests, droppedMessages, malformedMessages           prometheus.Counter
@@ -32,7 +32,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		height:            newGauge("height", "Height of the last committed block."),
 		view:              newGauge("view", "Consensus view of the next height."),
 		leader:            newGauge("leader", "Depot index of the leader of the current view."),
-		isReady:           newGauge("ready", "1 if this validator votes and exchanges messages with a quorum."),
 		isVoting:          newGauge("voting", "0 while this validator starts, recovers, abstains or observes."),
 		livePeers:         newGauge("live_peers", "Other validators that vote and are not stale."),
 		pendingEntries:    newGauge("pending_entries", "Valid entries that are not yet committed."),
@@ -59,14 +58,19 @@ func (m *metrics) setStatus(status *Status) {
 	m.livePeers.Set(float64(status.LivePeerCount))
 	m.pendingEntries.Set(float64(status.PendingEntryCount))
 	m.checkpointSize.Set(float64(status.CheckpointSize))
-	setFlag(m.isReady, status.IsReady)
-	setFlag(m.isVoting, status.Mode == engine.ModeVoting)
+	m.isVoting.Set(toFlag(status.Mode == engine.ModeVoting))
 }
 
-func setFlag(gauge prometheus.Gauge, isSet bool) {
+// registerReadiness adds a gauge that, unlike the others, also changes while the engine is blocked.
+func registerReadiness(registerer prometheus.Registerer, isReady func() bool) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "ready", Help: "1 if this validator votes and exchanges messages with a quorum.",
+	}, func() float64 { return toFlag(isReady()) })
+}
+
+func toFlag(isSet bool) float64 {
 	if isSet {
-		gauge.Set(1)
-	} else {
-		gauge.Set(0)
+		return 1
 	}
+	return 0
 }

@@ -3,10 +3,13 @@ package validator
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -59,5 +62,28 @@ func TestOutdatedBootstrapAddressesDoNotPreventVoting(t *testing.T) {
 		}
 		cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
 		cluster.waitForStatus(0, "votes", isVoting)
+	})
+}
+
+func TestValidatorWhoseDiskHangsIsNotReady(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 8)
+		var isHanging atomic.Bool
+		resumed := make(chan struct{})
+		cluster.nodes[0].config.FS = errorfs.Wrap(cluster.nodes[0].config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isHanging.Load() && strings.HasSuffix(operation.Path, voteLogFileName) {
+				<-resumed
+			}
+			return nil
+		}))
+		cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
+		isReady := func(status Status) bool { return status.IsReady }
+		cluster.waitForStatus(0, "is ready", isReady)
+		isHanging.Store(true)
+		time.Sleep(12 * time.Second)
+		status := cluster.nodes[0].validator.GetStatus()
+		close(resumed)
+		testutil.RequireEqual(t, "readiness with a hanging disk", status.IsReady, false)
+		cluster.waitForStatus(0, "is ready again", isReady)
 	})
 }

@@ -97,6 +97,8 @@ type Validator struct {
 	links  atomic.Pointer[map[protocol.PublicKey]*link]
 	view   atomic.Pointer[ledgerView]
 	status atomic.Pointer[Status]
+	// statusTime is the monotonic time, as a time.Duration, at which status was stored.
+	statusTime atomic.Int64
 }
 
 // New opens the data directory. The caller must then call Run, which releases it.
@@ -115,6 +117,7 @@ func New(config Config) (*Validator, error) {
 	}
 	v.links.Store(&map[protocol.PublicKey]*link{})
 	v.publishState()
+	registerReadiness(config.Registerer, func() bool { return v.GetStatus().IsReady })
 	return v, nil
 }
 
@@ -212,14 +215,25 @@ func (v *Validator) Run(ctx context.Context) error {
 	return errors.Join(group.Wait(), v.closeStorage())
 }
 
-// GetStatus returns the state after the last durable step.
-func (v *Validator) GetStatus() Status { return *v.status.Load() }
+// GetStatus returns the state after the last durable step. The validator is not ready if that is too long ago.
+func (v *Validator) GetStatus() Status {
+	status := *v.status.Load()
+	status.IsReady = status.IsReady && v.getStatusAge() <= maxStatusAge
+	return status
+}
+
+func (v *Validator) getStatusAge() time.Duration {
+	return time.Since(v.startTime) - time.Duration(v.statusTime.Load())
+}
 
 // CheckReadiness returns an error with the reason unless Status.IsReady is true.
 func (v *Validator) CheckReadiness() error {
 	switch status := v.GetStatus(); {
 	case status.IsReady:
 		return nil
+	case v.getStatusAge() > maxStatusAge:
+		return protocol.Errorf(protocol.CodeNotYetAvailable,
+			"validator is not ready: height %d; it has finished no step for %v, so its disk may hang", status.Height, v.getStatusAge().Round(time.Second))
 	case status.Mode != engine.ModeVoting:
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "validator is not ready: mode %s, height %d", status.Mode, status.Height)
 	default:

@@ -137,14 +137,15 @@ func (b *Batch) indexModel(model protocol.ModelHashes, round uint64) {
 	}
 }
 
-// PutCheckpoint keeps a checkpoint that the caller has verified, if it is the largest.
+// PutCheckpoint keeps a checkpoint that the caller has verified, if it is the largest and its
+// last header is stored, without which it yields no head.
 func (b *Batch) PutCheckpoint(signed *protocol.SignedCheckpoint) {
 	size := signed.Checkpoint.Size
 	if size > b.index.size {
 		b.recordError(fmt.Errorf("checkpoint has size %d, but the ledger has %d blocks", size, b.index.size))
 		return
 	}
-	if b.index.checkpoint == nil || size > b.index.checkpoint.Checkpoint.Size {
+	if (b.index.checkpoint == nil || size > b.index.checkpoint.Checkpoint.Size) && !b.index.gap.lacksHeader(size-1) {
 		b.setValue(tableCheckpoint.buildKey(nil), signed)
 		b.index.checkpoint = signed
 	}
@@ -163,7 +164,11 @@ func (b *Batch) Commit() error {
 		if err := b.db.store.ApplyNoSyncWait(b.writes, pebble.Sync); err != nil {
 			return err
 		}
-		return b.writes.SyncWait()
+		if err := b.writes.SyncWait(); err != nil {
+			return err
+		}
+		b.db.writeDurableSize(b.index.size)
+		return nil
 	})
 }
 

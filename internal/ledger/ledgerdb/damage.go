@@ -31,7 +31,7 @@ var errDamagedRead = fmt.Errorf("%w: %w", errDamaged, ErrIncomplete)
 
 // isDamage reports whether err shows a file that is corrupt, truncated or unreadable.
 func isDamage(err error) bool {
-	return !isEnvironmentError(err) && (pebble.IsCorruptionError(err) || errors.Is(err, errDamaged) ||
+	return !isEnvironmentError(err) && !errors.Is(err, errOpeningFailed) && (pebble.IsCorruptionError(err) || errors.Is(err, errDamaged) ||
 		errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
 }
 

@@ -69,6 +69,8 @@ type DB struct {
 	// storeMutex guards store, which is nil while it is closed. The writing goroutine reads it freely.
 	storeMutex sync.RWMutex
 	store      *pebble.DB
+	// sizeFile is nil until it is first written. Only the writing goroutine uses it.
+	sizeFile vfs.File
 	// index describes the durable content. Batch.Commit replaces it.
 	index atomic.Pointer[index]
 	// writeErr is the first failed write, after which the content of the log file is unknown.
@@ -162,7 +164,7 @@ func (db *DB) openStore(mode openMode) (err error) {
 	if mode != writeMode {
 		options.ReadOnly, options.MaxOpenFiles, options.DisableConsistencyCheck = true, maxOpenFilesOfCopy, mode == salvageMode
 	}
-	db.store, err = pebble.Open(db.directory, options)
+	db.store, err = openPebble(db.directory, options, db.logger)
 	return err
 }
 
@@ -184,6 +186,7 @@ func (db *DB) useStore(use func(*pebble.DB) error) error {
 }
 
 func (db *DB) closeStore() (err error) {
+	db.closeSizeFile()
 	if db.store != nil {
 		err, db.store = db.store.Close(), nil
 	}
@@ -237,6 +240,9 @@ func (db *DB) loadIndex() error {
 		scanValues(db, tableFormerStores, func(stores *[]FormerStore) { loaded.formerStores = *stores }),
 		scanValues(db, tableGap, func(gap *Gap) { loaded.gap = gap }),
 	)
+	if loaded.checkpoint != nil && loaded.gap.lacksHeader(loaded.checkpoint.Checkpoint.Size-1) {
+		loaded.checkpoint = nil // Release 0.3.0 could store it.
+	}
 	db.index.Store(loaded)
 	if err != nil {
 		return err

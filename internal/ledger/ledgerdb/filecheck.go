@@ -47,7 +47,7 @@ func (db *DB) checkFiles() error {
 		return fmt.Errorf("%w: the write-ahead log is missing", errDamaged)
 	}
 	if !hasLog && !description.Exists {
-		return nil
+		return db.checkDurableSize(0)
 	}
 	headerCount := maxUnflushedBlockCount
 	if description.Exists && !db.hasOnlyValidRecords(description.ManifestFilename) {
@@ -69,7 +69,7 @@ func (db *DB) checkLastHeaders(headerCount int, hasTable bool) error {
 	if err := scanValues(db, tableGap, func(stored *Gap) { gap = *stored }); err != nil {
 		return err
 	}
-	var lowestHeight uint64
+	var lowestHeight, size uint64
 	visitedCount := 0
 	lower, upper := tableHeader.getBounds()
 	err := db.scanBackward(lower, upper, headerCount, func(key, _ []byte) error {
@@ -77,13 +77,13 @@ func (db *DB) checkLastHeaders(headerCount int, hasTable bool) error {
 		if visitedCount > 0 && height+1 != lowestHeight && (height+1 < gap.Start || lowestHeight > gap.End) {
 			return fmt.Errorf("the block at height %d is missing", lowestHeight-1)
 		}
-		lowestHeight, visitedCount = height, visitedCount+1
+		lowestHeight, size, visitedCount = height, max(size, height+1), visitedCount+1
 		return nil
 	})
 	if err == nil && visitedCount < headerCount && (lowestHeight > 0 || visitedCount == 0 && hasTable) {
 		return errors.New("the block at height 0 is missing")
 	}
-	return err
+	return cmp.Or(err, db.checkDurableSize(size))
 }
 
 // rewriteLastHeader puts the last header in the new write-ahead log, so that checkLastHeaders
@@ -94,7 +94,9 @@ func (db *DB) rewriteLastHeader() error {
 	if err != nil {
 		return err
 	}
-	return db.store.Set(key, header, pebble.Sync)
+	batch := db.NewBatch()
+	batch.setBytes(key, header)
+	return batch.Commit()
 }
 
 func (db *DB) hasOnlyValidRecords(path string) bool {

@@ -26,6 +26,9 @@ type Gap struct {
 	SummariesFrom uint64
 }
 
+// lacksHeader reports whether the header at height may be missing. g may be nil.
+func (g *Gap) lacksHeader(height uint64) bool { return g != nil && height >= g.Start && height < g.End }
+
 // GetGap returns nil if the database has all blocks below its size.
 func (db *DB) GetGap() *Gap { return db.index.Load().gap }
 

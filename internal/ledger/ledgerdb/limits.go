@@ -1,6 +1,10 @@
 package ledgerdb
 
-import "github.com/ciderlane/fedledger/protocol"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // Memory limits. None depends on the length of the ledger.
 const (
@@ -42,3 +46,10 @@ const maxOpenFilesOfCopy = 16
 
 // minFreeBytesForBulkWrites is the disk space that a rebuild leaves for new blocks.
 const minFreeBytesForBulkWrites = 256 << 20
+
+// Limits on a flush or compaction that keeps failing.
+const (
+	// backgroundRetryDelay passes under a mutex of Pebble, so it also delays commits.
+	backgroundRetryDelay       = 20 * time.Millisecond
+	backgroundErrorLogInterval = 10 * time.Second
+)

@@ -7,7 +7,7 @@
 //	first     format version (8), validator key (32), synced size (8)
 //	others    one change each: a Content in the canonical encoding of package protocol
 //
-// Each append is fsynced, and then the synced size is replaced without an fsync. An invalid
+// Each append is fsynced, and then the new synced size is. An invalid
 // frame above that size is an interrupted append, on which no message depends. One below it is
 // damage, and the log then counts as lost. A Log is not safe for concurrent use.
 package votelog
@@ -107,6 +107,9 @@ func (l *Log) AppendChange(change *Content) error {
 	if err == nil {
 		l.size += int64(frameSize)
 		_, err = l.file.WriteAt(l.encodeHeader(), 0)
+	}
+	if err == nil {
+		err = l.file.SyncData()
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", l.path, err)

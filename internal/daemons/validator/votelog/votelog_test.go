@@ -141,3 +141,14 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestDamageToTheLastAppendIsDetectedAfterAPowerLoss(t *testing.T) {
+	fs := crashfs.New()
+	opened := openLog(t, fs, logKey)
+	for _, record := range []string{"a", "b"} {
+		testutil.RequireNoError(t, opened.AppendChange(buildContent(1, record)))
+	}
+	data := testutil.RequireValue(vfs.ReadFile(crashfs.Crash(fs), logPath))
+	data[len(data)-1] ^= 1
+	requireContent(t, openLog(t, newFSWithFile(t, data), logKey), &Content{})
+}
