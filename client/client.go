@@ -45,6 +45,9 @@ type Options struct {
 	// that nobody visits recovers. It is off because the client then cannot detect a rewrite of
 	// the history that it had verified; see journal/unit-file-repair.md.
 	ResetDamagedState bool
+	// FindLastReceipt, which may be nil or return nil, is called after such a reset. The first head must then
+	// extend the checkpoint of that receipt, if it verifies.
+	FindLastReceipt func() *protocol.Receipt
 	// AcceptSingleHead lets the first Sync of a client without state succeed if fewer than three depots
 	// answer. It is for diagnosing an outage: that head may be arbitrarily old.
 	AcceptSingleHead bool
@@ -115,6 +118,8 @@ type Client struct {
 	acceptsSingleHead bool
 	// hasLostView tells that Open discarded damaged state files.
 	hasLostView bool
+	// recoveredStatement is nil unless a receipt has outlasted those files.
+	recoveredStatement *Statement
 	// config is the most recently used Config object.
 	config atomic.Pointer[cachedConfig]
 }
@@ -150,6 +155,11 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 	}
 	if err := c.loadView(options.ResetDamagedState); err != nil {
 		return nil, errors.Join(err, c.Close())
+	}
+	if c.hasLostView && options.FindLastReceipt != nil {
+		if receipt := options.FindLastReceipt(); receipt != nil && VerifyReceipt(network, receipt) == nil {
+			c.recoveredStatement = &Statement{Checkpoint: receipt.Checkpoint, Transitions: receipt.Transitions}
+		}
 	}
 	if options.Predecessor != nil && c.GetView() == nil {
 		if err := c.inheritView(options.Predecessor); err != nil {

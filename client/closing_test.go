@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -76,5 +78,21 @@ func TestDenialUnderARetiredKeyDoesNotCount(t *testing.T) {
 		requireLatestHead(t, c, network)
 		testutil.RequireNoError(t, <-result)
 		testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), protocol.DepotSet(0b111))
+	})
+}
+
+func TestThreeHostileDepotsCannotDenyASavedUpdate(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		saved := commitUpdate(t, network, network.UnitKeys[0], 1)
+		network.FinishRounds(1)
+		c := openSyncedClient(t, network, client.Options{})
+		deny := mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) { response.Receipt, response.Closed = nil, network.GetHead() })
+		setFaults(network.Stores[:protocol.WeakQuorum], delayReceipts(time.Now(), deny))
+		setFaults(network.Stores[protocol.WeakQuorum:], delayReceipts(time.Now().Add(time.Second), mockstore.RewriteBody(func(body []byte) []byte { return body })))
+		_, err := c.Submit(t.Context(), network.UnitKeys[0], saved)
+		if !errors.Is(err, client.ErrRoundClosed) {
+			testutil.RequireNoError(t, err)
+		}
+		knownissue.ExpectFailure(t, "three hostile depots make a unit report a saved update as late", func() error { return err })
 	})
 }

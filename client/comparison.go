@@ -136,6 +136,9 @@ func (m *comparison) listHeadSources() (sources []source) {
 // addHead inserts head, which breaks the invariant of heads until linkHeads is called.
 func (m *comparison) addHead(ctx context.Context, head *candidate) error {
 	err := m.client.checkFreshness(head, m.base)
+	if recovered := m.client.recoveredStatement; m.base == nil && recovered != nil && head.getSize() < recovered.Checkpoint.Checkpoint.Size {
+		err = fmt.Errorf("%w: size is %d, but the last receipt has size %d", ErrStale, head.getSize(), recovered.Checkpoint.Checkpoint.Size)
+	}
 	switch {
 	case err == nil:
 		m.heads = append(m.heads, head)
@@ -167,6 +170,8 @@ func (m *comparison) linkLargestHead(ctx context.Context) error {
 	var statements []*Statement
 	if m.base != nil {
 		statements = append(statements, m.base.getStatement())
+	} else if m.client.recoveredStatement != nil {
+		statements = append(statements, m.client.recoveredStatement)
 	}
 	for _, head := range slices.Concat(m.heads[1:], m.staleHeads) {
 		statements = append(statements, head.getStatement())

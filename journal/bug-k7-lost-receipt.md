@@ -1,4 +1,4 @@
-# K7, R19: a saved update was logged as not saved, and got no receipt
+# K7, K16, R19: a saved update was logged as not saved, and got no receipt
 
 **Found by** a model tester of clients, from a lead.
 

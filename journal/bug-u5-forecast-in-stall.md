@@ -6,7 +6,7 @@
 
 **Cause.** The unit took the time of any head as the present.
 
-**Fix.** The forecast uses the unit's own clock, unless that is outside the bounds of `ledgertime.go`. If the clock is over a minute ahead of the first head, up to three syncs look for a new block, which shows that the clock is wrong and the ledger is not stalled.
+**Fix.** The forecast uses the unit's own clock, unless that is outside the bounds of `ledgertime.go` or they are within 15 minutes of each other. If the clock is over a minute ahead of the first head, up to three syncs look for a new block, which shows that the clock is wrong and the ledger is not stalled.
 
 **Tests.** `TestForecastAfterAStartDuringAStallFollowsTheOwnClock`, `TestNewBlockCorrectsAClockThatIsAhead`.
 

@@ -121,8 +121,8 @@ func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
 	// The first sync of a new unit accepts one mirror, but none after a restart does.
 	mirrorCount := len(slices.Compact(slices.Sorted(slices.Values(c.settings.MirrorURLs))))
 	if requiredCount := min(protocol.WeakQuorum, mirrorCount); result.ComparedCount < requiredCount {
-		return "", fmt.Errorf("%w: %s verified, but a unit needs %d after a restart: %v",
-			client.ErrUnavailable, formatCount(result.ComparedCount, "mirror"), requiredCount, errors.Join(result.Failures...))
+		return "", fmt.Errorf("%w: %s verified, but a unit needs %d after a restart: %s",
+			client.ErrUnavailable, formatCount(result.ComparedCount, "mirror"), requiredCount, fmt.Sprint(result.Failures))
 	}
 	return fmt.Sprintf("%s verified, %d failed; round %d at height %d",
 		formatCount(result.ComparedCount, "source"), len(result.Failures), result.View.GetRound().Number, result.View.GetHeight()), nil

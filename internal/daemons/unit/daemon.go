@@ -180,6 +180,7 @@ func (d *Daemon) loadState() (err error) {
 	d.client, err = client.Open(d.config.Network, client.Options{
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
+		FindLastReceipt: d.findLastReceipt,
 	})
 	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.state)

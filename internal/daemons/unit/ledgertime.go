@@ -33,9 +33,9 @@ func (b timeBounds) addElapsed(elapsed time.Duration) timeBounds {
 	return b
 }
 
-// selectTime returns localTime, unless the bounds show that the unit's clock is wrong.
+// selectTime returns localTime, unless the bounds are precise or show that the unit's clock is wrong.
 func (b timeBounds) selectTime(localTime time.Time) time.Time {
-	if localTime.Before(b.earliest) || !b.latest.IsZero() && localTime.After(b.latest) {
+	if localTime.Before(b.earliest) || !b.latest.IsZero() && (localTime.After(b.latest) || b.latest.Sub(b.earliest) < maxPreciseTimeRange) {
 		return b.earliest
 	}
 	return localTime

@@ -50,6 +50,9 @@ const (
 	maxRetryDelay    = time.Minute
 	// maxDriftRatio is the inverse of the assumed worst drift of the monotonic clock.
 	maxDriftRatio = 2000
+	// maxPreciseTimeRange is the distance of the bounds on the ledger's time below which a forecast ignores
+	// the unit's own clock. It exceeds the time between two check-ins.
+	maxPreciseTimeRange = 15 * time.Minute
 	// A clock that is over maxUncheckedClockLead ahead of the first head causes up to maxClockCheckCount
 	// syncs, clockCheckInterval apart.
 	maxUncheckedClockLead = time.Minute
@@ -63,8 +66,8 @@ const (
 	maxEnvelopeSize = 1 << 10
 	// maxPendingSize limits that file. An update has about one byte per parameter.
 	maxPendingSize = 2 * protocol.MaxParameterCount
-	// maxStateSize limits unit.json.
-	maxStateSize = 64 << 10
+	// maxStateSize limits unit.json, in which JSON escapes can make trainer_config six times as large.
+	maxStateSize = 6*protocol.MaxTrainerConfigSize + 64<<10
 	// minOutcomeTimeout is the least time that a unit waits after the deadline for the outcome
 	// of an update. It asks again when the next round opens.
 	minOutcomeTimeout = 20 * time.Second

@@ -58,6 +58,18 @@ func (d *Daemon) scrubNextReceipt(ctx context.Context) error {
 	return d.files.writeReceipt(receipt)
 }
 
+// findLastReceipt returns the newest intact receipt, or nil.
+func (d *Daemon) findLastReceipt() *protocol.Receipt {
+	rounds, _ := d.files.listReceiptRounds() // Without a receipt, the client starts from the genesis.
+	for _, round := range slices.Backward(rounds) {
+		data, _ := d.files.ReadFile(d.files.getReceiptName(round))
+		if receipt, err := client.ParseReceipt(data); err == nil && client.VerifyReceipt(d.config.Network, receipt) == nil {
+			return receipt
+		}
+	}
+	return nil
+}
+
 func (d *Daemon) verifyReceiptFile(name string) error {
 	data, err := d.files.ReadFile(name)
 	if err != nil {

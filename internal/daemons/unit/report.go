@@ -23,6 +23,8 @@ type reporter struct {
 	dueRound  uint64
 	// retryRounds is zero unless the last report was undeliverable, as to stores of release 0.1.
 	retryRounds uint64
+	// registry is the hash of the unit registry at the last attempt.
+	registry protocol.Hash
 }
 
 // classifyFailure returns the cause of err, with which a sampled round ended.
@@ -73,9 +75,12 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 	if extension != d.reporter.extension {
 		d.reporter.extension, d.reporter.dueRound, d.installRetry = extension, 0, installRetry{}
 	}
-	if round < d.reporter.dueRound {
+	// Stores refuse the reports of a unit that is not enrolled yet.
+	registry := d.client.GetView().GetState().Units
+	if round < d.reporter.dueRound && (d.reporter.retryRounds == 0 || registry == d.reporter.registry) {
 		return
 	}
+	d.reporter.registry = registry
 	submitReport := func(extension protocol.UnitReportExtension) error {
 		return d.client.SubmitUnitReport(ctx, protocol.SignUnitReport(d.config.Network.ID, d.config.Key, protocol.UnitReport{
 			Round: round, Software: protocol.Software{Release: version.Get(), LatestVersion: protocol.LatestVersion}, LastFailure: d.reporter.lastFailure,

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
@@ -100,4 +103,25 @@ func TestFilesWithALaterLayoutAreNotDamage(t *testing.T) {
 			t.Errorf("error is %v, expected a request for release 0.4", err)
 		}
 	}
+}
+
+func TestEnrollmentEndsTheBackoffOfRefusedReports(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		u.config.Key = testchain.DeriveKey("new unit", 0)
+		u.startDaemon()
+		u.runUntil(16)
+		u.commitAction(protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{{Key: u.config.Key.GetPublicKey(), Name: "new"}}}})
+		u.runRounds(1)
+		u.waitForLog(`"unit report ended" round=18 `)
+	})
+}
+
+func TestLargestStateIsReadable(t *testing.T) {
+	files := &directory{fs: crashfs.New(), path: "/"}
+	expected := state{Version: fileVersion, Trainer: trainerSettings{Config: strings.Repeat("<", protocol.MaxTrainerConfigSize)}}
+	expected.UnresolvedRounds = slices.Repeat([]uint64{math.MaxUint64}, maxUnresolvedCount)
+	testutil.RequireNoError(t, files.writeState(&expected))
+	actual, damageErr, err := files.readState()
+	testutil.RequireNoError(t, errors.Join(damageErr, err))
+	testutil.RequireEqual(t, "trainer settings", actual.Trainer, expected.Trainer)
 }

@@ -109,6 +109,9 @@ func (t *Tensor) checkSpec(spec *protocol.TensorSpec) error {
 	if !slices.Equal(t.Shape, spec.Shape) {
 		return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has shape %v, expected %v", t.Name, t.Shape, spec.Shape)
 	}
+	if count := len(t.Floats) + len(t.Integers); count != spec.CountElements() {
+		return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has %d elements, expected %d for shape %v", t.Name, count, spec.CountElements(), spec.Shape)
+	}
 	for index, value := range t.Floats {
 		if !protocol.NewFloat32(value).IsFinite() && (!spec.IsVerbatim || !isInfinite(value)) {
 			return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has %v at index %d, expected a finite value", t.Name, value, index)

@@ -1,10 +1,12 @@
 package chain_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -49,4 +51,11 @@ func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
 	if sampledCount < unbiasedCount/2 {
 		t.Errorf("target is sampled in %d rounds, expected at least %d", sampledCount, unbiasedCount/2)
 	}
+	knownissue.ExpectFailure(t, "two depots lower the sampling rate of a chosen unit", func() error {
+		const standardDeviation = 11 // It is that of a binomial count with probability 1/4.
+		if sampledCount < unbiasedCount-standardDeviation {
+			return fmt.Errorf("target is sampled in %d rounds, expected about %d", sampledCount, unbiasedCount)
+		}
+		return nil
+	})
 }

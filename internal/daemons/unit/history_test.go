@@ -1,0 +1,86 @@
+package unit
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// detectsRewriteWithoutCheckpoints lets the unit save round 1 and fail in two further rounds. It then damages
+// both checkpoints, and lets all depots rewrite the history after round forkRound has opened.
+func (u *testUnit) detectsRewriteWithoutCheckpoints(forkRound uint64) bool {
+	u.trainer.change = func(round uint64, _ *trainer.Result) error {
+		return map[bool]error{true: trainer.ErrNoData}[round > 1]
+	}
+	heights := map[uint64]uint64{1: u.network.GetHead().Last.Header.Height}
+	u.startDaemon()
+	u.runUntil(1)
+	heights[2] = u.network.GetHead().Last.Header.Height
+	u.runUntil(2)
+	u.stop()
+	for _, path := range []string{"/unit/checkpoint.cbor", "/unit/checkpoint.backup.cbor"} {
+		testutil.RequireNoError(u, vfs.WriteFileAtomic(u.fs, path, nil))
+	}
+	fork := u.network.Fork(heights[forkRound])
+	fork.AppendEntries()
+	fork.FinishRounds(5)
+	for _, store := range u.network.Stores {
+		store.SetHistory(fork)
+	}
+	u.startDaemon()
+	time.Sleep(time.Second)
+	hasDetected := strings.Contains(u.getLog(), "conflict; evidence saved")
+	if !hasDetected {
+		u.waitForLog(fmt.Sprintf(`"round ended" round=%d`, fork.GetHead().Last.State.Round.Number))
+	}
+	return hasDetected
+}
+
+func TestLastReceiptRevealsARewriteAfterBothCheckpointsAreLost(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		testutil.RequireEqual(t, "detection of the rewrite", u.detectsRewriteWithoutCheckpoints(1), true)
+	})
+}
+
+func TestRewriteAfterTheLastReceiptIsDetectedWithoutCheckpoints(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		hasDetected := u.detectsRewriteWithoutCheckpoints(2)
+		knownissue.ExpectFailure(t, "a unit that lost both checkpoints misses a rewrite after its last receipt", func() error {
+			if !hasDetected {
+				return errors.New("the unit follows a history that conflicts with a head that it had verified")
+			}
+			return nil
+		})
+	})
+}
+
+func TestUnitThatMissedAHoldComparesTheNextRelease(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &commandLikeTrainer{}
+		u.startDaemon()
+		u.runUntil(2)
+		u.cutPower()
+		for _, isHeld := range []bool{true, false} {
+			u.commitAction(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: isHeld}})
+			u.network.FinishRounds(1)
+		}
+		released := u.releaseTrainingModel()
+		u.startDaemon()
+		u.runRounds(1)
+		knownissue.ExpectFailure(t, "a unit that missed a hold installs one release without its comparison", func() error {
+			if u.readStatus().Model.Round == released.Round {
+				return fmt.Errorf("the unit installed round %d, which is worse at its stop than the held model that it had", released.Round)
+			}
+			return nil
+		})
+	})
+}
