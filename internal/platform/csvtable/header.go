@@ -41,6 +41,24 @@ type header struct {
 	names []string
 	// fieldIndexes holds the index in names of each of Format.Columns, or -1.
 	fieldIndexes []int
+	// firstIndexes holds the index of each of names in the first header of the file, or is nil for that one.
+	firstIndexes []int
+}
+
+// adoptOrder sets firstIndexes, and reports whether h has the columns of first.
+func (h *header) adoptOrder(first *header) bool {
+	remainingNames := make([]string, len(first.names))
+	for index, name := range first.names {
+		remainingNames[index] = normalizeName(name)
+	}
+	for _, name := range h.names {
+		index := slices.Index(remainingNames, normalizeName(name))
+		if index < 0 {
+			return false
+		}
+		remainingNames[index], h.firstIndexes = " ", append(h.firstIndexes, index)
+	}
+	return len(h.names) == len(first.names)
 }
 
 func (h *header) selectFields(record []string) []string {

@@ -34,6 +34,8 @@ type lineReader struct {
 	// isInLongLine tells that the start of the current line was discarded.
 	isInLongLine bool
 	lineCount    int
+	// openEnding is the ending of the latest line, if that was the end of a growing file and may continue.
+	openEnding string
 	// lookahead holds the lines that peekLine has read and readLine has not returned.
 	lookahead []textLine
 }
@@ -85,8 +87,12 @@ func (r *lineReader) peekLine(index int) (textLine, error) {
 
 func (r *lineReader) scanLine() (line textLine, err error) {
 	for isAtEOF := false; ; {
+		r.skipOpenEnding()
 		unread, isLastLine := r.decoded[r.position:], isAtEOF && !r.isGrowing
-		if advance, text := splitLine(unread, isLastLine); advance > 0 || isLastLine && r.isInLongLine {
+		if advance, text := splitLine(unread, isLastLine || isAtEOF && bytes.HasSuffix(unread, []byte("\r"))); advance > 0 || isLastLine && r.isInLongLine {
+			if r.isGrowing && advance == len(unread) && unread[advance-1] == '\r' {
+				r.openEnding = string(unread[len(text):])
+			}
 			r.position, r.lineCount = r.position+advance, r.lineCount+1
 			if line = (textLine{number: r.lineCount, isTooLong: r.isInLongLine || len(text) > maxLineSize}); !line.isTooLong {
 				line.text = string(text)
@@ -102,6 +108,20 @@ func (r *lineReader) scanLine() (line textLine, err error) {
 		}
 		if isAtEOF, err = r.decodeBlock(); err != nil {
 			return line, err
+		}
+	}
+}
+
+// skipOpenEnding consumes the bytes that continue openEnding.
+func (r *lineReader) skipOpenEnding() {
+	for ; r.openEnding != "" && r.position < len(r.decoded); r.position++ {
+		switch r.openEnding += string(r.decoded[r.position : r.position+1]); r.openEnding {
+		case "\r\r":
+		case "\r\n", "\r\r\n":
+			r.openEnding = ""
+		default:
+			r.openEnding = ""
+			return
 		}
 	}
 }

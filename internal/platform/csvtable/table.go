@@ -4,7 +4,8 @@
 // A file is UTF-8, or UTF-16 with a byte order mark, with any line ending. Its header is the
 // first line that names the expected columns with a comma, semicolon, tab or vertical bar
 // between them. Lines above the header, lines that start with "#", empty rows, repeated
-// headers and other columns are ignored. Errors name a line but never quote a field.
+// headers and other columns are ignored. A repeated header may change the order of the columns.
+// Errors name a line but never quote a field.
 package csvtable
 
 import (
@@ -40,11 +41,16 @@ func (r *Row) HasField(columnIndex int) bool {
 }
 
 // ListOtherFields yields the fields outside Format.Columns that are not empty, with their index
-// in the record. It is valid until the next row is read.
+// in the first header. It is valid until the next row is read.
 func (r *Row) ListOtherFields() iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {
 		for index, field := range r.record {
-			if field = strings.TrimSpace(field); field != "" && !slices.Contains(r.header.fieldIndexes, index) && !yield(index, field) {
+			if field = strings.TrimSpace(field); field == "" || slices.Contains(r.header.fieldIndexes, index) {
+				continue
+			} else if r.header.firstIndexes != nil {
+				index = r.header.firstIndexes[index]
+			}
+			if !yield(index, field) {
 				return
 			}
 		}
@@ -57,12 +63,12 @@ type Table struct {
 	// ColumnNames holds, for each of Format.Columns, the accepted name that the header has, or "".
 	ColumnNames []string
 
-	lines         *lineReader
-	hasNoComments bool
-	// header is nil for an empty file.
-	header       *header
-	headerFields []string
-	parser       recordParser
+	lines  *lineReader
+	format Format
+	// header is the latest one, and nil for an empty file.
+	header, firstHeader *header
+	headerFields        []string
+	parser              recordParser
 }
 
 // LineError is an error about one line.
@@ -82,14 +88,14 @@ func NewLineError(line int, format string, arguments ...any) error {
 // Open reads the header of a file. An empty file has no rows.
 func Open(reader io.Reader, format Format) (table *Table, err error) {
 	lines := newLineReader(io.LimitReader(reader, maxHeaderOffset), format.IsGrowing)
-	table = &Table{ColumnNames: make([]string, len(format.Columns)), lines: lines, hasNoComments: format.HasNoComments}
+	table = &Table{ColumnNames: make([]string, len(format.Columns)), lines: lines, format: format}
 	table.headerFields = make([]string, len(format.Columns))
 	if table.header, err = format.findHeader(lines); errors.Is(err, errEmptyFile) {
 		return table, nil
 	} else if err != nil {
 		return nil, err
 	}
-	lines.file = reader
+	lines.file, table.firstHeader = reader, table.header
 	table.Delimiter, table.headerFields = table.header.delimiter, table.header.selectFields(table.header.names)
 	for columnIndex, column := range format.Columns {
 		_, table.ColumnNames[columnIndex] = column.findField(table.header.names)
@@ -126,21 +132,48 @@ func (t *Table) ReadRow() (Row, error) {
 		if err != nil {
 			return Row{}, err
 		}
-		if !t.hasNoComments && strings.HasPrefix(line.text, commentPrefix) {
+		if !t.format.HasNoComments && strings.HasPrefix(line.text, commentPrefix) {
 			continue
 		}
 		record, err := t.readRecord(line)
-		if err != nil {
+		if isHeader, headerErr := t.readLaterHeader(line, record); headerErr != nil {
+			return Row{}, headerErr
+		} else if isHeader {
+			continue
+		} else if err != nil {
 			return Row{}, err
 		}
 		if names := t.header.names; len(record) > len(names) && hasText(record[len(names):]) {
 			return Row{}, NewLineError(line.number, "row has %d fields, but the header has %d; quote fields that contain %q", len(record), len(names), t.Delimiter)
 		}
-		if fields := t.header.selectFields(record); hasText(fields) && !slices.Equal(fields, t.headerFields) {
+		if fields := t.header.selectFields(record); hasText(fields) {
 			return Row{Line: line.number, Fields: fields, header: t.header, record: record}, nil
 		}
 	}
 	return Row{}, io.EOF
+}
+
+// readLaterHeader reports whether line is the header of a concatenated file, whose order of columns
+// then applies. It fails if the rows below it have other columns.
+func (t *Table) readLaterHeader(line textLine, record []string) (isHeader bool, err error) {
+	hasColumnName := slices.ContainsFunc(record, func(field string) bool {
+		return len(field) > 0 && slices.ContainsFunc(t.headerFields, func(name string) bool { return name != "" && strings.EqualFold(name, strings.TrimSpace(field)) })
+	})
+	if !hasColumnName && (line.text == "" || strings.ContainsAny(line.text, "0123456789")) {
+		return false, nil
+	}
+	later := t.format.matchLine(line.number, strings.TrimPrefix(line.text, "\ufeff"))
+	isColumnRenamed := hasColumnName && len(record) > 1 && !strings.ContainsAny(line.text, "0123456789")
+	switch {
+	case later != nil && later.adoptOrder(t.firstHeader):
+		t.header, t.Delimiter = later, later.delimiter
+	case slices.Equal(t.header.selectFields(record), t.headerFields):
+	case later != nil || isColumnRenamed:
+		return false, fmt.Errorf("line %d: header has other columns than the one on line %d; split the file there, or give both parts the same columns", line.number, t.firstHeader.line)
+	default:
+		return false, nil
+	}
+	return true, nil
 }
 
 // readRecord returns the record that starts at first. It consumes later lines only if they
@@ -156,7 +189,11 @@ func (t *Table) readRecord(first textLine) ([]string, error) {
 	text, laterLineCount := strings.TrimPrefix(first.text, "\ufeff"), 0
 	for ; strings.Count(text, `"`)%2 == 1 && laterLineCount+1 < maxRecordLineCount; laterLineCount++ {
 		next, err := t.lines.peekLine(laterLineCount)
-		if errors.Is(err, io.EOF) || next.isTooLong {
+		if errors.Is(err, io.EOF) && t.format.IsGrowing && !slices.ContainsFunc(t.lines.lookahead, t.isWholeRow) {
+			// The writer may be between two lines of the record.
+			t.lines.lookahead = slices.Insert(t.lines.lookahead, 0, first)
+			return nil, io.EOF
+		} else if errors.Is(err, io.EOF) || next.isTooLong {
 			break
 		} else if err != nil {
 			return nil, err
@@ -169,6 +206,12 @@ func (t *Table) readRecord(first textLine) ([]string, error) {
 	}
 	t.lines.lookahead = t.lines.lookahead[laterLineCount:]
 	return record, nil
+}
+
+// isWholeRow reports whether line has all fields by itself, so that an open quote above it is torn.
+func (t *Table) isWholeRow(line textLine) bool {
+	record, err := t.parser.parseRecord(line.text, t.Delimiter)
+	return err == nil && len(record) >= len(t.header.names)
 }
 
 // recordParser holds the buffers that parseRecord reuses.

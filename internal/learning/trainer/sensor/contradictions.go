@@ -3,6 +3,7 @@ package sensor
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -22,17 +23,20 @@ func (r *rowReader) checkSkippedShare(skipped *skipCounts) error {
 
 // checkRegularity refuses a reading of the timestamps that scatters or folds a regular series.
 func (r *rowReader) checkRegularity(filter *hourFilter) error {
+	const hoursOfTwelveHourClock, noonAndOne = 1<<13 - 2, 1<<12 | 1<<1
 	switch {
 	case len(r.zones.offsets) > maxStatedOffsets:
 		return fmt.Errorf("timestamps have more than %d different offsets, which may be the ends of ranges longer than an hour; write a row for each hour, as YYYY-MM-DD hh:mm", maxStatedOffsets)
 	case r.hasNumericDates && filter.hasScatteredDays():
 		return errors.New("days are whole months or years apart, so day, month and year may be in another order; write dates as YYYY-MM-DD")
+	case 2*r.coarseTimeCount > r.rowCount && filter.isFrequent(filter.countHours(func(total *hourTotal) bool { return total.repeats.hasDifferentAdjacent })):
+		return errors.New("serial days have too few decimals to tell the rows apart; save them with five decimals, or as YYYY-MM-DD hh:mm")
+	case len(filter.hours) >= HoursPerDay && r.instantCount == 0 && r.label.writtenHours&^hoursOfTwelveHourClock == 0 && r.label.writtenHours&noonAndOne == noonAndOne:
+		return errors.New("every hour is from 1 to 12, as with a 12-hour clock without AM and PM; write times from 00:00 to 23:59")
 	case len(filter.hours) < HoursPerDay || r.table.ColumnNames[tripColumn] != "":
 		return nil
 	case filter.hasScatteredHours():
 		return errors.New("hourly timestamps fall both before and after the full hour, so some hours would get two rows and others none; round them to the hour")
-	case filter.hasFoldedDays():
-		return errors.New("every hour is from 1 to 12 and has conflicting rows, as with a 12-hour clock without AM and PM; write times from 00:00 to 23:59")
 	default:
 		return nil
 	}
@@ -48,23 +52,71 @@ func (f *hourFilter) hasScatteredDays() bool {
 	return len(days) > 1 && len(f.hours) > 2*len(days) && !slices.ContainsFunc(days, func(day time.Time) bool { return day.Day() != days[0].Day() })
 }
 
-// hasScatteredHours reports whether all rows are near a full hour, and many on each side of it.
-func (f *hourFilter) hasScatteredHours() bool {
-	const earlyMinutes, lateMinutes = 1<<maxJitterMinutes - 1, (1<<maxJitterMinutes - 1) << (60 - maxJitterMinutes)
+// The minutes that are shortly after and shortly before a full hour.
+const firstMinutes, lastMinutes uint64 = 1<<maxJitterMinutes - 1, (1<<maxJitterMinutes - 1) << (60 - maxJitterMinutes)
+
+// findScatteredMinutes returns the minutes on the rarer side of the full hour, if the file has about
+// one time an hour and that is near a full hour. hourCount is the number of hours with such a minute.
+func (f *hourFilter) findScatteredMinutes() (minutes uint64, hourCount int) {
 	countHours := func(required, allowed uint64) int {
-		return f.countHours(func(total *hourTotal) bool { return total.minutes&required != 0 && total.minutes&^allowed == 0 })
+		return f.countHours(func(total *hourTotal) bool {
+			return total.countedMinutes&required != 0 && total.countedMinutes&^allowed == 0
+		})
 	}
-	earlyCount, lateCount := countHours(earlyMinutes, earlyMinutes), countHours(lateMinutes, lateMinutes)
-	mergedCount := countHours(earlyMinutes, earlyMinutes|lateMinutes) - earlyCount
-	return earlyCount > 0 && mergedCount > 0 && mergedCount < 2*(earlyCount+lateCount) &&
-		float64(earlyCount+lateCount+mergedCount) >= minRegularFraction*float64(len(f.hours)) && float64(lateCount+mergedCount) > maxMisreadFraction*float64(len(f.hours))
+	firstCount, lastCount := countHours(firstMinutes, firstMinutes), countHours(lastMinutes, lastMinutes)
+	mergedCount := countHours(firstMinutes, firstMinutes|lastMinutes) - firstCount
+	switch {
+	case mergedCount == 0 || mergedCount >= 2*(firstCount+lastCount) || float64(firstCount+lastCount+mergedCount) < minRegularFraction*float64(len(f.hours)):
+		return 0, 0
+	case firstCount >= lastCount:
+		return lastMinutes, lastCount + mergedCount
+	default:
+		return firstMinutes, firstCount + mergedCount
+	}
 }
 
-// hasFoldedDays reports whether the afternoons appear to be written as mornings.
-func (f *hourFilter) hasFoldedDays() bool {
-	var hoursOfDay uint32
-	for _, hour := range f.hours {
-		hoursOfDay |= 1 << f.getHourOfDay(hour)
+// hasScatteredHours reports whether all rows are near a full hour, and many on each side of it.
+func (f *hourFilter) hasScatteredHours() bool {
+	_, hourCount := f.findScatteredMinutes()
+	return float64(hourCount) > maxMisreadFraction*float64(len(f.hours))
+}
+
+// removeScatteredHours removes the hours that may have the row of a neighbor, if they are too few to refuse the file.
+func (r *rowReader) removeScatteredHours(f *hourFilter) {
+	if len(f.hours) >= HoursPerDay && r.table.ColumnNames[tripColumn] == "" {
+		minutes, _ := f.findScatteredMinutes()
+		f.removeHours(causeScatteredTime, func(_ int64, total *hourTotal) bool { return total.countedMinutes&minutes != 0 })
 	}
-	return hoursOfDay == 1<<13-2 && 4*f.countHours(func(total *hourTotal) bool { return total.hasConflict }) > len(f.hours)
+}
+
+// removeMergedHours removes an hour that the clock repeats, if it may have the rows of both occurrences.
+func (r *rowReader) removeMergedHours(f *hourFilter) {
+	f.removeHours(causeMergedHours, func(hour int64, total *hourTotal) bool {
+		if total.written.occurrences == bothOccurrences || total.written.notation != 0 || total.rowCount < 2 {
+			return false
+		}
+		// The other occurrence is the next hour or the previous one, and the hour after it has other rows.
+		step := int64(1)
+		if getOffset(r.resolver.location, (hour-1)*secondsPerHour) > total.offsetSeconds {
+			step = -1
+		}
+		other, neighbor := f.totals[hour+step], f.totals[hour+2*step]
+		return other == nil && neighbor != nil && total.rowCount > neighbor.rowCount
+	})
+}
+
+// findRowDistance returns the hours between most consecutive readings, if each has one time and hardly
+// any two are adjacent, and otherwise 1.
+func (d *hourlyData) findRowDistance() int64 {
+	var distanceCounts [HoursPerDay + 1]int
+	for index := 1; index < len(d.hours); index++ {
+		if distance := d.hours[index] - d.hours[index-1]; distance <= HoursPerDay && bits.OnesCount64(d.totals[d.hours[index]].minutes) == 1 {
+			distanceCounts[distance]++
+		}
+	}
+	distance := slices.Index(distanceCounts[:], slices.Max(distanceCounts[:]))
+	if len(d.hours) < HoursPerDay || 2*distanceCounts[distance] <= len(d.hours) || HoursPerDay%distance != 0 || float64(distanceCounts[1]) > maxMisreadFraction*float64(len(d.hours)) {
+		return 1
+	}
+	return int64(distance)
 }

@@ -83,20 +83,25 @@ type conventions struct {
 	yearOrder convention
 	// rounding keeps or rounds a time that is just before a minute.
 	rounding convention
+	// endDelay is maxEndDelaySeconds or maxLongEndDelaySeconds.
+	endDelay convention
+	// unixTimeOrDate is the meaning of a number that may be YYYYMMDDhh, which is not accepted.
+	unixTimeOrDate convention
 }
 
 func newConventions() conventions {
 	presumed := convention{choice: firstInterpretation, fallback: firstInterpretation}
-	return conventions{timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation}, yearOrder: presumed, rounding: presumed}
+	return conventions{timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation}, yearOrder: presumed, rounding: presumed, endDelay: presumed}
 }
 
 func (c *conventions) isOutvoted() bool {
 	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted() ||
-		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted()
+		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted() ||
+		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted()
 }
 
-func (c *conventions) listAll() [6]*convention {
-	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding}
+func (c *conventions) listAll() [8]*convention {
+	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate}
 }
 
 // adoptWinners sets the choices with which to read a file again.

@@ -63,7 +63,7 @@ func (h *rowHistory) advanceRun(rowTime zonedTime, rowHash uint64) (position uin
 // recordRow adds row to repeats, and reports whether a recent row equals it in every column. count is
 // NaN for a row without one.
 func (r *rowReader) recordRow(row *csvtable.Row, rowTime zonedTime, identity uint64, count float64, repeats *repeatedRows) (isDuplicate bool) {
-	identity += uint64(rowTime.offsetSeconds)
+	identity += uint64(rowTime.localSeconds - int64(rowTime.offsetSeconds))
 	for column, field := range row.Fields {
 		if column != countColumn {
 			identity = r.extendHash(identity, field)

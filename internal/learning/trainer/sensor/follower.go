@@ -14,28 +14,48 @@ type follower struct {
 	// file is open during readFile, and offset is the number of bytes that rows has read from it.
 	file   *os.File
 	offset int64
-	// fingerprint and info describe the file at the end of the previous readFile.
-	fingerprint uint32
-	info        os.FileInfo
+	// checksums holds one for each block of those bytes.
+	checksums []uint32
+	// uncheckedCount blocks from nextBlock have not been compared since the file last changed.
+	nextBlock, uncheckedCount int
+	// info describes the file at the start of the previous readFile.
+	info os.FileInfo
 }
 
 // Read continues at offset, also after io.EOF.
 func (f *follower) Read(buffer []byte) (int, error) {
-	size, err := f.file.ReadAt(buffer, f.offset)
-	f.offset += int64(size)
+	block := int(f.offset / checksumBlockSize)
+	size, err := f.file.ReadAt(buffer[:min(int64(len(buffer)), checksumBlockSize-f.offset%checksumBlockSize)], f.offset)
+	if size > 0 {
+		if block == len(f.checksums) {
+			f.checksums = append(f.checksums, 0)
+		}
+		f.checksums[block], f.offset = crc32.Update(f.checksums[block], crc32.IEEETable, buffer[:size]), f.offset+int64(size)
+	}
 	return size, err
 }
 
-func (f *follower) computeFingerprint() (uint32, error) {
-	checksum, size := crc32.NewIEEE(), min(f.offset, fingerprintSize)
-	_, err := io.Copy(checksum, io.MultiReader(io.NewSectionReader(f.file, 0, size), io.NewSectionReader(f.file, f.offset-size, size)))
-	return checksum.Sum32(), err
+func (f *follower) isBlockUnchanged(block int) bool {
+	checksum, start := crc32.NewIEEE(), int64(block)*checksumBlockSize
+	_, err := io.Copy(checksum, io.NewSectionReader(f.file, start, min(checksumBlockSize, f.offset-start)))
+	return err == nil && checksum.Sum32() == f.checksums[block]
 }
 
-// isAppended reports whether the bytes before offset appear to be those that rows has read.
+// isAppended reports whether the bytes before offset appear to be those that rows has read. In a large
+// file, it finds an edit in the middle only after several calls.
 func (f *follower) isAppended(info os.FileInfo) bool {
-	fingerprint, err := f.computeFingerprint()
-	return err == nil && fingerprint == f.fingerprint && (info.Size() > f.offset || info.Size() == f.offset && info.ModTime().Equal(f.info.ModTime()))
+	isModified, blockCount := !info.ModTime().Equal(f.info.ModTime()), len(f.checksums)
+	if info.Size() < f.offset || info.Size() == f.offset && isModified {
+		return false
+	} else if isModified || info.Size() > f.offset || !os.SameFile(info, f.info) {
+		f.uncheckedCount = blockCount
+	}
+	for range min(f.uncheckedCount, maxCheckedBlockCount) {
+		if f.nextBlock, f.uncheckedCount = (f.nextBlock+1)%blockCount, f.uncheckedCount-1; !f.isBlockUnchanged(f.nextBlock) {
+			return false
+		}
+	}
+	return f.isBlockUnchanged(0) && f.isBlockUnchanged(max(0, blockCount-2)) && f.isBlockUnchanged(blockCount-1)
 }
 
 // readFile returns the UTC hours of file from minHour to maxHour.
@@ -49,7 +69,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 		rows = nil
 	}
 	rows, err = readWithConventions(rows, func() (*rowReader, error) {
-		f.offset = 0
+		f.offset, f.checksums, f.uncheckedCount = 0, nil, 0
 		opened, err := newRowReader(f, options, true)
 		if err == nil {
 			opened.minHour, opened.writtenTotals = minHour, map[int64]float64{}
@@ -57,9 +77,6 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 		return opened, err
 	})
 	if err != nil {
-		return nil, err
-	}
-	if f.fingerprint, err = f.computeFingerprint(); err != nil {
 		return nil, err
 	}
 	// A file that has no header yet is opened again.

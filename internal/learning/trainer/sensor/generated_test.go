@@ -26,6 +26,11 @@ type generatedFile struct {
 	mayBeGap map[int]bool
 }
 
+func newGeneratedFile(hourCount int, seed uint64, damageRate, meanCount float64) *generatedFile {
+	random := rand.New(rand.NewPCG(uint64(hourCount), seed))
+	return &generatedFile{random: random, hourCount: hourCount, damageRate: damageRate, meanCount: meanCount, counts: map[int]int{}, mayBeGap: map[int]bool{}}
+}
+
 func (f *generatedFile) drawCount(hour int) int {
 	return int(f.meanCount * (0.1 + math.Sin(math.Pi*float64(hour%HoursPerDay)/HoursPerDay)) * 2 * f.random.Float64())
 }
@@ -51,7 +56,7 @@ func checkGeneratedFiles(t *testing.T, damageRates []float64, maxGapFraction flo
 	for _, hourCount := range []int{50, 170, 190, 504, 1700} {
 		for rateIndex, damageRate := range damageRates {
 			for _, meanCount := range []float64{8, 200} {
-				file := &generatedFile{random: rand.New(rand.NewPCG(uint64(hourCount), uint64(rateIndex))), hourCount: hourCount, damageRate: damageRate, meanCount: meanCount, counts: map[int]int{}, mayBeGap: map[int]bool{}}
+				file := newGeneratedFile(hourCount, uint64(rateIndex), damageRate, meanCount)
 				generate(file)
 				if err := file.compareCounts(maxGapFraction); err != nil {
 					t.Errorf("%d hours, damage rate %v, mean count %v: %v", hourCount, damageRate, meanCount, err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -53,7 +52,12 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	regularityErr := r.checkRegularity(&filter)
 	filter.removeOutlierHours()
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
-	labelErr := r.label.checkAmbiguity(&filter, r.aggregation)
+	r.removeScatteredHours(&filter)
+	firstMinute := -1
+	if r.earliestSeconds-int64(maxOffset/time.Second) < r.minHour*secondsPerHour {
+		firstMinute = int(r.earliestSeconds % secondsPerDay / 60)
+	}
+	labelErr := r.label.checkAmbiguity(&filter, r.aggregation, firstMinute)
 	getCount, aggregationErr := r.aggregateHours(&filter)
 	if len(filter.hours) > 0 {
 		data.series = r.buildSeries(&filter, getCount)
@@ -65,7 +69,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 			return totals[hour].rowCount != 1 || totals[hour].minutes != 1
 		})
 	}
-	return data, cmp.Or(regularityErr, r.checkRows(&data.report.skipped), aggregationErr, r.checkSeries(data), labelErr)
+	return data, cmp.Or(r.zones.headerErr, regularityErr, r.checkRows(&data.report.skipped), aggregationErr, r.checkSeries(data), labelErr)
 }
 
 // selectTotals adds to the hours those that have only subtotals. Beside other rows, the only subtotal
@@ -96,6 +100,7 @@ func (r *rowReader) aggregateHours(filter *hourFilter) (getCount func(hour int64
 		filter.skipDuplicates(rule.addsDuplicates)
 		filter.removeHours(causeAmbiguousRepeat, func(_ int64, total *hourTotal) bool { return math.IsNaN(rule.computeSum(total)) })
 		r.removeIncompleteHours(filter)
+		r.removeMergedHours(filter)
 		filter.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return rule.computeSum(total) > maxCount })
 		return func(hour int64) float64 { return rule.computeSum(filter.totals[hour]) }, err
 	}
@@ -172,10 +177,10 @@ func (r *rowReader) checkSeries(data *hourlyData) error {
 	if hoursOfDay == 1 && len(series.Counts) > 2 {
 		return errors.New("no timestamp has a time of day; the file needs a reading for each hour, or name its column of hours with " + formatSetting("time_column"))
 	}
-	// The hours of the day are evenly spaced if a rotation by their distance changes nothing.
-	if distance := HoursPerDay / max(1, bits.OnesCount32(hoursOfDay)); r.options.Aggregation == "" && r.aggregation == AggregationSum && data.hasOneRowPerHour &&
-		distance > 1 && series.CountReadings() >= HoursPerDay && (hoursOfDay<<distance|hoursOfDay>>(HoursPerDay-distance))%(1<<HoursPerDay) == hoursOfDay {
-		return fmt.Errorf("rows are %d hours apart, so each may count several hours; write a row for each hour, or set %s to sum if each counts one", distance, formatSetting("aggregation"))
+	if r.options.Aggregation == "" && r.aggregation == AggregationSum && r.table.ColumnNames[tripColumn] == "" {
+		if distance := data.findRowDistance(); distance > 1 {
+			return fmt.Errorf("rows are %d hours apart, so each may count several hours; write a row for each hour, or set %s to sum if each counts one", distance, formatSetting("aggregation"))
+		}
 	}
 	return nil
 }
@@ -219,6 +224,17 @@ func (f *hourFilter) removeConflictingHours() {
 	}
 }
 
+// isSorted reports whether nearly all consecutive hours have one order of their lines.
+func (f *hourFilter) isSorted() bool {
+	ascendingCount := 0
+	for index := 1; index < len(f.hours); index++ {
+		if f.totals[f.hours[index]].firstLine > f.totals[f.hours[index-1]].firstLine {
+			ascendingCount++
+		}
+	}
+	return 4*min(ascendingCount, len(f.hours)-1-ascendingCount) <= max(len(f.hours), HoursPerDay)
+}
+
 // hourCluster is a run of hours without a long gap.
 type hourCluster struct {
 	firstHour, lastHour            int64
@@ -248,6 +264,7 @@ func (f *hourFilter) removeOutlierHours() {
 		maxHourCount = max(maxHourCount, cluster.hourCount)
 	}
 	var main, kept hourCluster
+	isSorted := f.isSorted()
 	for _, cluster := range clusters {
 		if cluster.hourCount >= HoursPerWeek || 2*cluster.hourCount >= maxHourCount {
 			main.addCluster(cluster)
@@ -255,7 +272,9 @@ func (f *hourFilter) removeOutlierHours() {
 	}
 	for _, cluster := range clusters {
 		distance := max(cluster.firstHour-main.lastHour, main.firstHour-cluster.lastHour)
-		isOutOfOrder := cluster.firstLine > main.firstLine && cluster.lastLine < main.lastLine
+		// Dates that are sorted as text put the days after a weekend between the others.
+		isNear := distance <= maxNearClusterDistanceHours && cluster.hourCount >= minNearClusterHours
+		isOutOfOrder := cluster.firstLine > main.firstLine && cluster.lastLine < main.lastLine && !isNear && isSorted
 		if isFar := distance >= minOutlierDistanceHours && cluster.hourCount < HoursPerDay; distance <= 0 || !isOutOfOrder && !isFar {
 			kept.addCluster(cluster)
 		}

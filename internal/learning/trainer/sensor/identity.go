@@ -75,9 +75,9 @@ func (h hourIdentity) addHours(hourCount int64) hourIdentity {
 // rowTime is the time at which a row counts, with its timestamp as written.
 type rowTime struct {
 	zonedTime
-	notation       notation
-	writtenSeconds int64
-	occurrences    occurrenceSet
+	notation                   notation
+	writtenSeconds, labelDelay int64
+	occurrences                occurrenceSet
 }
 
 // writtenRows describes timestamps that one hourKey covers. It is zero if there are none.

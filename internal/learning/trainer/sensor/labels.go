@@ -24,6 +24,8 @@ type intervalLabel struct {
 	hasDayStart, hasDayEnd, hasFirstHour, hasServiceDayTime bool
 	// hasEndedDuringDay tells that a growing file does not consist of whole days.
 	hasEndedDuringDay bool
+	// writtenHours has a bit for each hour of the day in a timestamp.
+	writtenHours uint32
 	// previousSeconds is the local time of the latest row that is not at midnight.
 	previousSeconds int64
 }
@@ -40,15 +42,6 @@ func chooseIntervalLabel(table *csvtable.Table) string {
 	}
 }
 
-// getCountedTime returns a time inside the interval that written labels.
-func (l *intervalLabel) getCountedTime(written *timestamp) zonedTime {
-	counted := written.zonedTime
-	if l.name == labelEnd && !written.isRangeStart {
-		counted.localSeconds -= maxEndDelaySeconds
-	}
-	return counted
-}
-
 // addTimestamp records the time of day of written. With labelEnd, it moves a 00:00 that follows the
 // last hour of its own date to the next date.
 func (l *intervalLabel) addTimestamp(written *timestamp) {
@@ -56,7 +49,7 @@ func (l *intervalLabel) addTimestamp(written *timestamp) {
 		return
 	}
 	second := written.localSeconds % secondsPerDay
-	if second != 0 {
+	if l.writtenHours |= 1 << (second / secondsPerHour); second != 0 {
 		l.previousSeconds = written.localSeconds
 	}
 	switch {
@@ -75,21 +68,24 @@ func (l *intervalLabel) addTimestamp(written *timestamp) {
 	}
 }
 
-// checkAmbiguity refuses a file without a label, if labelStart would be a guess.
-func (l *intervalLabel) checkAmbiguity(filter *hourFilter, aggregation string) error {
+// checkAmbiguity refuses a file without a label, if labelStart would be a guess. firstMinute is the
+// minute of the day of its earliest row if filter lacks that, and otherwise negative.
+func (l *intervalLabel) checkAmbiguity(filter *hourFilter, aggregation string, firstMinute int) error {
 	if l.name != "" || len(filter.hours) == 0 {
 		return nil
 	}
 	firstHour, lastHour := filter.hours[0], filter.hours[len(filter.hours)-1]
 	l.hasEndedDuringDay = l.hasEndedDuringDay || filter.getHourOfDay(lastHour) != 0 || filter.totals[lastHour].minutes != 1
+	if firstMinute < 0 {
+		firstMinute = 60*filter.getHourOfDay(firstHour) + bits.TrailingZeros64(filter.totals[firstHour].minutes)
+	}
 	var cause string
 	switch {
 	case aggregation == AggregationIncrease:
 		cause = "a running total may include the interval after its timestamp"
 	case l.hasDayEnd && l.hasFirstHour && !l.hasDayStart && !l.hasServiceDayTime:
 		cause = "days end with a row for midnight, and none starts with one"
-	case !l.hasEndedDuringDay && len(filter.hours) >= HoursPerDay &&
-		60*filter.getHourOfDay(firstHour)+bits.TrailingZeros64(filter.totals[firstHour].minutes) == 60/bits.OnesCount64(filter.totals[filter.hours[1]].minutes):
+	case !l.hasEndedDuringDay && len(filter.hours) >= HoursPerDay && firstMinute == 60/bits.OnesCount64(filter.totals[filter.hours[1]].minutes):
 		cause = "the rows run from one interval after midnight to midnight"
 	default:
 		return nil

@@ -22,7 +22,7 @@ const (
 	maxStatedOffsets = 4
 	// A regular series is rounded to the minute within maxJitterSeconds, and recognized as hourly
 	// within maxJitterMinutes.
-	maxJitterSeconds, maxJitterMinutes = 5, 5
+	maxJitterSeconds, maxJitterMinutes = 5, 10
 	// minRegularFraction is the share of rows that must follow a pattern, such as a fixed interval.
 	minRegularFraction = 0.9
 	// The fixed interval of a day is that of the intervalWindowDays before and after it, and a daily reset that of resetWindowDays.
@@ -39,15 +39,18 @@ const (
 	// minCounterHours above zero for each decrease.
 	minCounterIncreases, minCounterResets, minCounterHours = 20, 3, 6
 	// maxEndDelaySeconds is the time after the end of an interval by which a logger writes its timestamp.
-	maxEndDelaySeconds = 30
+	// maxLongEndDelaySeconds replaces it for intervals of five minutes or more.
+	maxEndDelaySeconds, maxLongEndDelaySeconds = 30, 270
+	// A cluster of at least minNearClusterHours within maxNearClusterDistanceHours of the others has no wrong date.
+	minNearClusterHours, maxNearClusterDistanceHours = 6, 2 * HoursPerWeek
 	// maxClusterGapHours is the longest gap inside a cluster of hours.
 	maxClusterGapHours = 2 * HoursPerDay
 	// minOutlierDistanceHours is the distance from all other readings at which less than a day of
 	// readings has a wrong date. It is below a year, so that it catches a mistyped year.
 	minOutlierDistanceHours = 180 * HoursPerDay
-	// fingerprintSize is the number of bytes, at each end of the part of a file that has been
-	// read, which tell an appended file from a rewritten one.
-	fingerprintSize = 32 << 10
+	// A follower has a checksum for each checksumBlockSize bytes that it has read, and compares those at
+	// the ends and up to maxCheckedBlockCount others at a time.
+	checksumBlockSize, maxCheckedBlockCount = 256 << 10, 64
 
 	// lockTimeout limits the wait for another unit that is writing the record of the device.
 	lockTimeout, lockRetryInterval = 30 * time.Second, 10 * time.Millisecond

@@ -28,6 +28,8 @@ const (
 	causeOutlierDate
 	causeFutureTime
 	causeIncompleteHour
+	causeScatteredTime
+	causeMergedHours
 	causeUnknownIncrease
 	causeDuplicateRow
 	causeCount
@@ -49,6 +51,8 @@ var causeMessages = [causeCount]string{
 	causeOutlierDate:        "date is far from those of the other lines",
 	causeFutureTime:         "timestamp is in the future; check the sensor's clock and the time zone",
 	causeIncompleteHour:     "another reading of the hour is missing, so its sum is unknown",
+	causeScatteredTime:      "hourly timestamp is on the other side of the full hour than most, so its hour is unknown; round it to the hour",
+	causeMergedHours:        "rows of the hour that the clock repeats cannot be told apart; write timestamps with their offset",
 	causeUnknownIncrease:    "running total was reset or has no reading an hour earlier, so its increase is unknown",
 	causeDuplicateRow:       "row is a duplicate",
 }

@@ -62,6 +62,9 @@ type rowReader struct {
 	// hasNumericDates tells that a date starts with a number of one or two digits.
 	hasNumericDates bool
 	conversion      offsetConversion
+	// earliestSeconds is the earliest written time, also before minHour, and previousEndSeconds the latest end label.
+	earliestSeconds, previousEndSeconds int64
+	coarseTimeCount                     int
 
 	// hours holds the UTC hours from minHour, and subtotalHours their rows with a category such as "Total".
 	hours, subtotalHours map[int64]*hourTotal
@@ -97,8 +100,8 @@ func newTableReader(table *csvtable.Table, options Options, location *time.Locat
 	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
 	r.aggregation = cmp.Or(options.Aggregation, chooseAggregation(table.ColumnNames[countColumn]))
 	r.conventions = newConventions()
-	if table.Delimiter == ',' {
-		// A decimal comma would need quotes.
+	if table.Delimiter == ',' && r.aggregation != AggregationIncrease {
+		// A decimal comma would need quotes. Only running totals are all in the thousands.
 		r.conventions.decimalSeparator.fallback = firstInterpretation
 	}
 	r.resolver.location, r.zones = location, newStatedZones(location)
@@ -184,8 +187,9 @@ func normalizeField(text string) string {
 
 func (r *rowReader) addRow(row *csvtable.Row) cause {
 	identity, isSubtotal := maphash.String(r.hashSeed, row.Fields[stopColumn]), isSubtotalLabel(row.Fields[stopColumn])
+	// The sum does not depend on the order of the columns.
 	for index, field := range row.ListOtherFields() {
-		identity, isSubtotal = r.extendHash(identity+uint64(index), field), isSubtotal || isSubtotalLabel(field)
+		identity, isSubtotal = identity+r.extendHash(uint64(index), field), isSubtotal || isSubtotalLabel(field)
 	}
 	rowTime, reason := r.parseRowTime(row, identity)
 	if reason != noCause {
@@ -232,10 +236,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 		hour.addCounterReading(stopHash, second, count)
 	}
 	hour.countedMinutes, r.hasZeroCount = hour.countedMinutes|1<<(second/60), r.hasZeroCount || count == 0
-	if r.label.name == labelEnd {
-		second = (second + maxEndDelaySeconds) % secondsPerHour
-	}
-	hour.addReading(row.Line, second, count)
+	hour.addReading(row.Line, (second+int32(rowTime.labelDelay))%secondsPerHour, count)
 	return noCause
 }
 
@@ -251,7 +252,8 @@ func (h *hourTotal) addReading(line int, second int32, count float64) {
 }
 
 func (r *rowReader) parseRowCount(line int, text string) (float64, cause) {
-	if strings.Contains(text, ",") {
+	// Beside whole numbers, a point before three digits may mark thousands.
+	if strings.Contains(text, ",") || text != "0" && !strings.Contains(text, ".") {
 		r.conventions.decimalSeparator.fallback = undecided
 	}
 	switch count := selectCandidate(&r.conventions.decimalSeparator, line, parseCount(text)); {

@@ -23,11 +23,17 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 	case year < minYear || year > maxYear:
 		return rowTime{}, causeYearOutOfRange
 	}
+	if written.isUnixTime && !selectCandidate(&r.conventions.unixTimeOrDate, row.Line, [2]candidate[bool]{{true, true}, {false, written.mayBeDateAndHour}}).value {
+		return rowTime{}, causeInvalidTimestamp
+	}
 	written.localSeconds = r.roundSeconds(row.Line, written.localSeconds)
 	r.label.addTimestamp(&written)
-	result := rowTime{writtenSeconds: written.localSeconds}
+	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written)}
+	if r.earliestSeconds = min(cmp.Or(r.earliestSeconds, written.localSeconds), written.localSeconds); written.isCoarse {
+		r.coarseTimeCount++
+	}
 	result.notation, result.occurrences = r.zones.findNotation(&written)
-	if !r.zones.applyZone(&written, identity) {
+	if !r.zones.applyZone(&written, result.labelDelay, identity) {
 		return rowTime{}, causeSkippedTime
 	} else if written.isInstant {
 		r.instantCount++
@@ -35,7 +41,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 		r.localTimeCount++
 	}
 	var reason cause
-	result.zonedTime, reason = r.resolveCountedTime(row.Line, written, identity)
+	result.zonedTime, reason = r.resolveCountedTime(row.Line, written, result.labelDelay, identity)
 	if resolver := &r.resolver; result.occurrences == 0 {
 		if written.isInstant {
 			resolver = &r.zones.header
@@ -45,28 +51,49 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 	return result, reason
 }
 
-// resolveCountedTime returns a time of the stop's clock inside the interval that written labels.
-func (r *rowReader) resolveCountedTime(line int, written timestamp, identity uint64) (zonedTime, cause) {
+// resolveCountedTime returns the time of the stop's clock that is delay seconds before written.
+func (r *rowReader) resolveCountedTime(line int, written timestamp, delay int64, identity uint64) (zonedTime, cause) {
 	if r.resolver.location != nil {
-		if resolved, isValid := r.resolver.resolveTimestamp(written, identity); isValid {
-			if written.isInstant && resolved.offsetSeconds != written.offsetSeconds && r.conversion.line == 0 {
-				r.conversion = offsetConversion{line, written.offsetSeconds, resolved.offsetSeconds}
-			}
-			written.zonedTime = resolved
-			return r.label.getCountedTime(&written), noCause
+		resolved, isValid := r.resolver.resolveLabel(written, delay, identity)
+		if !isValid {
+			return zonedTime{}, causeSkippedTime
 		}
-		// An interval may end at the time from which the clock skips.
-		written.zonedTime = r.label.getCountedTime(&written)
-		if resolved, isValid := r.resolver.resolveTimestamp(written, identity); isValid {
-			return resolved, noCause
+		if written.isInstant && resolved.offsetSeconds != written.offsetSeconds && r.conversion.line == 0 &&
+			getOffset(r.resolver.location, written.localSeconds-int64(written.offsetSeconds)) != written.offsetSeconds {
+			r.conversion = offsetConversion{line, written.offsetSeconds, resolved.offsetSeconds}
 		}
-		return zonedTime{}, causeSkippedTime
+		return resolved, noCause
 	}
 	kinds := [2]candidate[struct{}]{{isValid: !written.isInstant}, {isValid: written.isInstant}}
 	if !selectCandidate(&r.conventions.timeKind, line, kinds).isValid {
 		return zonedTime{}, causeMixedTimeKinds
 	}
-	return r.label.getCountedTime(&written), noCause
+	return zonedTime{written.localSeconds - delay, written.offsetSeconds}, noCause
+}
+
+// chooseLabelDelay returns the seconds by which written is after a time inside its interval. The longer
+// the intervals of a file are, the later its logger may write their ends.
+func (r *rowReader) chooseLabelDelay(written *timestamp) int64 {
+	const regularSeconds = 5 * 60
+	if r.label.name != labelEnd || written.isRangeStart {
+		return 0
+	}
+	delay := &r.conventions.endDelay
+	if distance := max(written.localSeconds-r.previousEndSeconds, r.previousEndSeconds-written.localSeconds); distance > maxEndDelaySeconds {
+		if distance >= regularSeconds-60 && (distance+60)%regularSeconds <= 120 && r.table.ColumnNames[tripColumn] == "" {
+			delay.votes[1]++
+		} else {
+			delay.votes[0]++
+		}
+	}
+	r.previousEndSeconds = written.localSeconds
+	if second := written.localSeconds % regularSeconds; second >= maxEndDelaySeconds && second < maxLongEndDelaySeconds {
+		delay.ambiguousCount++
+	}
+	if delay.choice == secondInterpretation {
+		return maxLongEndDelaySeconds
+	}
+	return maxEndDelaySeconds
 }
 
 // parseWrittenTime applies the conventions of the file to the date and time fields of row.

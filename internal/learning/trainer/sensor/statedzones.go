@@ -2,6 +2,7 @@ package sensor
 
 import (
 	"cmp"
+	"errors"
 	"hash/crc32"
 	"regexp"
 	"slices"
@@ -15,7 +16,9 @@ var (
 	headerUTCPattern    = regexp.MustCompile(`(?:^|[^a-z]|time|stamp|date)(?:utc|gmt|zulu)(?:$|[^a-z]|time|date)|[(\[]z[)\]]`)
 	// abbreviationPattern requires capitals, because "est" may stand for "estimated".
 	abbreviationPattern = regexp.MustCompile(`[A-Z]{3,}`)
-	zoneNamePattern     = regexp.MustCompile(`[A-Z][a-z]+/[A-Za-z_/-]+`)
+	zoneNamePattern     = regexp.MustCompile(`[A-Za-z]+(?:/[A-Za-z0-9_+-]+)+|[A-Z]{3}\d[A-Z]{3}`)
+	// zoneAreaPattern matches the start of a text that can only be meant as the name of a zone.
+	zoneAreaPattern = regexp.MustCompile(`(?i)^(?:africa|america|antarctica|asia|atlantic|australia|brazil|canada|chile|etc|europe|indian|mexico|pacific|us)/`)
 
 	abbreviationOffsetHours = map[string]int32{
 		"hst": -10, "akst": -9, "akdt": -8, "pst": -8, "pdt": -7, "mst": -7, "mdt": -6, "cst": -6, "cdt": -5, "est": -5, "edt": -4,
@@ -29,6 +32,8 @@ type statedZones struct {
 	header zoneResolver
 	// headerNotation identifies the zone that the header states, also if that does not apply under the settings.
 	headerNotation notation
+	// headerErr is set if the header states a zone that cannot be applied.
+	headerErr error
 	// ownOffsets holds the offsets of the abbreviations of the stop's time zone. It is nil without one.
 	ownOffsets map[string]int32
 	// offsets holds the offsets that rows state, up to one more than maxStatedOffsets.
@@ -49,7 +54,15 @@ func newStatedZones(location *time.Location) statedZones {
 
 // readHeader looks for a time zone in the name or the unit of a timestamp column.
 func (z *statedZones) readHeader(text string) {
-	location, _ := LoadLocation(zoneNamePattern.FindString(text)) // "Date/Time" is no zone.
+	var location *time.Location
+	for _, name := range zoneNamePattern.FindAllString(text, -1) {
+		// "Date/Time" is no zone.
+		if named, err := LoadLocation(name); err == nil {
+			location = named
+		} else if zoneAreaPattern.MatchString(name) {
+			z.headerErr = errors.New("header names an unknown time zone; write an IANA name such as America/New_York")
+		}
+	}
 	abbreviations := abbreviationPattern.FindAllString(text, -1)
 	text = strings.ReplaceAll(normalizeField(text), "−", "-")
 	switch match := headerOffsetPattern.FindStringSubmatch(text); {
@@ -70,6 +83,9 @@ func (z *statedZones) readHeader(text string) {
 				z.headerNotation = notationAbbreviation + notation(word[0])
 			}
 			if _, isOwn := z.ownOffsets[word]; isKnown && !isOwn && z.ownOffsets != nil {
+				if location != nil && getOffset(location, 0) != offsetHours*secondsPerHour {
+					z.headerErr = errors.New("header names several time zones; write one IANA name such as America/New_York")
+				}
 				location = time.FixedZone("", int(offsetHours*secondsPerHour))
 			}
 		}
@@ -78,7 +94,7 @@ func (z *statedZones) readHeader(text string) {
 	}
 	if location != nil {
 		_, offsetSeconds := time.Unix(0, 0).In(location).Zone()
-		if z.header.location, z.headerNotation = location, notationOffset+notation(offsetSeconds); strings.Contains(location.String(), "/") {
+		if z.header.location, z.headerNotation = location, notationOffset+notation(offsetSeconds); location != time.UTC && location.String() != "" {
 			z.headerNotation = notationHeader + notation(crc32.ChecksumIEEE([]byte(location.String())))
 		}
 	}
@@ -103,7 +119,7 @@ func (z *statedZones) findNotation(written *timestamp) (_ notation, occurrences 
 
 // applyZone makes written an instant if its row or the header states its zone. It fails for a time
 // that the zone of the header skips.
-func (z *statedZones) applyZone(written *timestamp, identity uint64) (isValid bool) {
+func (z *statedZones) applyZone(written *timestamp, labelDelay int64, identity uint64) (isValid bool) {
 	offsetHours, isKnown := abbreviationOffsetHours[written.abbreviation]
 	switch {
 	case written.isInstant:
@@ -114,8 +130,8 @@ func (z *statedZones) applyZone(written *timestamp, identity uint64) (isValid bo
 		// CST is another offset in China than in Chicago.
 		written.offsetSeconds, written.isInstant = cmp.Or(z.ownOffsets[written.abbreviation], offsetHours*secondsPerHour), true
 	case z.header.location != nil:
-		written.zonedTime, isValid = z.header.resolveTimestamp(*written, identity)
-		written.isInstant = true
+		written.zonedTime, isValid = z.header.resolveLabel(*written, labelDelay, identity)
+		written.localSeconds, written.isInstant = written.localSeconds+labelDelay, true
 		return isValid
 	}
 	return true

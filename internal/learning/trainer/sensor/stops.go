@@ -110,7 +110,7 @@ func (s *stopSplitter) getStopReader(stop string) *rowReader {
 	if s.stops[stop] == nil {
 		reader := newTableReader(s.prototype.table, s.prototype.options, s.prototype.resolver.location)
 		reader.zones.header.location, reader.zones.headerNotation = s.prototype.zones.header.location, s.prototype.zones.headerNotation
-		if len(s.stops) == 0 {
+		if reader.zones.headerErr = s.prototype.zones.headerErr; len(s.stops) == 0 {
 			reader.rowCount, reader.skipped = s.prototype.rowCount, s.prototype.skipped
 		}
 		if s.previousVotes != nil {

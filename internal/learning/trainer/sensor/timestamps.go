@@ -50,6 +50,10 @@ type timestamp struct {
 	isAfterMidnight bool
 	// isRangeStart tells that the file states the end too, so that no interval label applies.
 	isRangeStart bool
+	// isCoarse marks a fraction of a day with at most two decimals.
+	isCoarse bool
+	// mayBeDateAndHour marks a Unix time whose digits are also a valid YYYYMMDDhh.
+	isUnixTime, mayBeDateAndHour bool
 	// abbreviation is that of a time zone, such as cst, or empty.
 	abbreviation string
 }
@@ -152,7 +156,7 @@ func (p *timestampParser) parseTimeField(text string) candidate[timestamp] {
 	}
 	value := parseNumber(text)
 	if value > 0 && value < 1 {
-		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: convertDays(value)}, hasTimeOfDay: true}, true}
+		return candidate[timestamp]{convertDays(value, text), true}
 	}
 	return p.parseTime(strconv.FormatFloat(value, 'f', -1, 64))
 }
@@ -246,13 +250,28 @@ func parseDate(text string, numericLayouts []string) candidate[timestamp] {
 	return parseNumericTimestamp(text)
 }
 
-// convertDays returns seconds, rounded to the minute because spreadsheets save few decimals.
-func convertDays(days float64) int64 { return 60 * int64(math.Round(days*HoursPerDay*60)) }
+// convertDays returns the roundest minute that gives days with the decimals of text, because spreadsheets
+// save few of them.
+func convertDays(days float64, text string) timestamp {
+	const epsilon = 1e-3
+	_, decimals, _ := strings.Cut(strings.Replace(text, ",", ".", 1), ".")
+	minutes := days * HoursPerDay * 60
+	rounded, maxError := math.Round(minutes), HoursPerDay*60/2/math.Pow10(max(2, len(decimals)))+epsilon
+	for _, step := range []float64{60, 15, 5} {
+		// A whole minute may be exact, with its trailing zeros removed.
+		if nearest := step * math.Round(minutes/step); math.Abs(minutes-rounded) > epsilon && math.Abs(minutes-nearest) <= maxError {
+			rounded = nearest
+			break
+		}
+	}
+	seconds := 60 * int64(rounded)
+	return timestamp{zonedTime: zonedTime{localSeconds: seconds}, hasTimeOfDay: seconds%secondsPerDay != 0 || days < 1, isCoarse: decimals != "" && len(decimals) <= 2}
+}
 
 // parseNumericTimestamp accepts YYYYMMDD, spreadsheet serial days, and Unix time in seconds to
-// nanoseconds. Their ranges do not overlap, and exclude the digits of YYYYMMDDhh.
+// nanoseconds. Their ranges do not overlap.
 func parseNumericTimestamp(text string) candidate[timestamp] {
-	const serialDayOfUnixEpoch = 25569
+	const serialDayOfUnixEpoch, endUnixSeconds = 25569, 4_102_444_800
 	if strings.ContainsAny(text, ":-/") {
 		return candidate[timestamp]{}
 	}
@@ -262,13 +281,17 @@ func parseNumericTimestamp(text string) candidate[timestamp] {
 		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: date.Unix()}}, err == nil}
 	}
 	if value >= 36526 && value < 73051 {
-		seconds := convertDays(value - serialDayOfUnixEpoch)
-		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: seconds}, hasTimeOfDay: seconds%secondsPerDay != 0}, true}
+		return candidate[timestamp]{convertDays(value-serialDayOfUnixEpoch, text), true}
 	}
 	for _, unitsPerSecond := range []float64{1, 1e3, 1e6, 1e9} {
 		// A spreadsheet that shows 1.7735E+09 saves only those digits.
-		if seconds := value / unitsPerSecond; seconds >= 9e8 && seconds < 2e9 && !strings.Contains(text, "e") {
-			return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: int64(seconds)}, isInstant: true, hasTimeOfDay: true}, true}
+		if seconds := value / unitsPerSecond; seconds >= 9e8 && seconds < endUnixSeconds && !strings.Contains(text, "e") {
+			written := timestamp{zonedTime: zonedTime{localSeconds: int64(seconds)}, isInstant: true, hasTimeOfDay: true, isUnixTime: true}
+			if len(text) == len("2006010215") && text[:2] == "20" {
+				_, err := time.Parse("20060102", text[:8])
+				written.mayBeDateAndHour = err == nil && text[8:] <= "24"
+			}
+			return candidate[timestamp]{written, true}
 		}
 	}
 	return candidate[timestamp]{}

@@ -72,10 +72,43 @@ type zoneResolver struct {
 	repetition      *clockRepetition
 	// occurrence is that of the latest local time, or zero if the clock does not repeat it.
 	occurrence occurrenceSet
+	runs       runHistory
+	// endResolver resolves end labels as they are written, and isEndMoved tells that resolveLabel has moved the latest one.
+	endResolver *zoneResolver
+	isEndMoved  bool
+}
+
+// runHistory describes the runs of consecutive rows with one timestamp.
+type runHistory struct {
+	// length and firstIdentity describe the current run.
+	length, previousLength int
+	firstIdentity          uint64
+	// hourlyCount is the number of runs before the current one that have previousLength, and start an hour apart.
+	hourlyCount int
+	// hasChangingIdentity tells that another column, such as a record number, differs between the last two runs.
+	hasChangingIdentity bool
+}
+
+func (h *runHistory) addRow(distanceSeconds int64, identity uint64) {
+	if distanceSeconds == 0 {
+		h.length++
+		return
+	}
+	if h.hourlyCount++; max(distanceSeconds, -distanceSeconds) < secondsPerHour {
+		h.hourlyCount = 0
+	} else if h.length != h.previousLength {
+		h.hourlyCount = 1
+	}
+	h.previousLength, h.length, h.hasChangingIdentity, h.firstIdentity = h.length, 1, identity != h.firstIdentity, identity
+}
+
+// isTooLong reports whether the current run has more rows than each hour of a regular file.
+func (h *runHistory) isTooLong() bool {
+	return h.length > h.previousLength && (h.hourlyCount >= HoursPerDay || h.hourlyCount > 1 && h.hasChangingIdentity)
 }
 
 // clockRepetition tracks consecutive rows in the hour that occurs twice when the clock is set
-// back. They change to the other occurrence when their order reverses or a row recurs.
+// back. They change to the other occurrence when their order reverses, a row recurs, or an hour has too many rows.
 type clockRepetition struct {
 	isDescending, hasWrapped bool
 	firstSeconds             int64
@@ -100,6 +133,7 @@ func (r *zoneResolver) resolveTimestamp(written timestamp, identity uint64) (res
 		}
 		return zonedTime{seconds + int64(after), after}, true
 	}
+	r.runs.addRow(seconds-r.previousSeconds, identity)
 	fitsBefore, fitsAfter := true, false
 	if before != after {
 		fitsBefore, fitsAfter = getOffset(r.location, seconds-int64(before)) == before, getOffset(r.location, seconds-int64(after)) == after
@@ -119,11 +153,42 @@ func (r *zoneResolver) resolveTimestamp(written timestamp, identity uint64) (res
 	return zonedTime{seconds, after}, fitsAfter
 }
 
+// resolveLabel returns the time delay seconds before written. Where the clock goes back from 02:00,
+// files label the end of the first hour either 01:00 or 02:00.
+func (r *zoneResolver) resolveLabel(written timestamp, delay int64, identity uint64) (resolved zonedTime, isValid bool) {
+	counted := written
+	if counted.localSeconds -= delay; delay == 0 || written.isInstant {
+		return r.resolveTimestamp(counted, identity)
+	}
+	if r.endResolver == nil {
+		r.endResolver = &zoneResolver{location: r.location}
+	}
+	previousSeconds, previousOccurrence := r.endResolver.previousSeconds, r.endResolver.occurrence
+	end, isEndValid := r.endResolver.resolveTimestamp(written, identity)
+	before, after := r.getNearbyOffsets(counted.localSeconds)
+	startsRepetition := r.endResolver.occurrence != 0 && getOffset(r.location, counted.localSeconds-int64(after)) != after
+	if written.localSeconds != previousSeconds || r.endResolver.occurrence != previousOccurrence {
+		r.isEndMoved = startsRepetition && r.endResolver.occurrence == secondOccurrence && (r.repetition == nil || !r.repetition.hasWrapped)
+	}
+	if r.isEndMoved {
+		counted.localSeconds += int64(before - after)
+	}
+	if resolved, isValid = r.resolveTimestamp(counted, identity); !isValid {
+		// The interval ends at the time to which the clock skips.
+		return zonedTime{end.localSeconds - delay, end.offsetSeconds}, isEndValid
+	} else if r.isEndMoved {
+		r.occurrence = secondOccurrence
+	} else if startsRepetition {
+		r.occurrence = firstOccurrence
+	}
+	return resolved, true
+}
+
 func (r *zoneResolver) isFirstOccurrence(seconds int64, identity uint64) bool {
 	switch repetition := r.repetition; {
 	case repetition == nil:
 		r.repetition = &clockRepetition{isDescending: seconds < r.previousSeconds, firstSeconds: seconds, firstIdentity: identity}
-	case seconds == repetition.firstSeconds && identity == repetition.firstIdentity,
+	case seconds == repetition.firstSeconds && (identity == repetition.firstIdentity || r.runs.isTooLong()),
 		seconds != r.previousSeconds && (seconds < r.previousSeconds) != repetition.isDescending:
 		repetition.hasWrapped = true
 	}
