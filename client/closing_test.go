@@ -96,3 +96,18 @@ func TestThreeHostileDepotsCannotDenyASavedUpdate(t *testing.T) {
 		knownissue.ExpectFailure(t, "three hostile depots make a unit report a saved update as late", func() error { return err })
 	})
 }
+
+// The connections to machines that have lost power stay open and silent.
+func TestSilentReceiptPollsAreRenewed(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		const outageDuration, maxDelay = 90 * time.Second, 26 * time.Second
+		c := openSyncedClient(t, network, client.Options{})
+		setFaults(network.Stores[:], mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
+		time.AfterFunc(outageDuration, func() { setFaults(network.Stores[protocol.MaxFaultyDepots:], nil) })
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		startTime := time.Now()
+		if _, err := c.Submit(t.Context(), network.UnitKeys[0], update); err != nil || time.Since(startTime) > outageDuration+maxDelay {
+			t.Fatalf("Submit ended %v after the outage with error %v, expected at most %v", time.Since(startTime)-outageDuration, err, maxDelay)
+		}
+	})
+}

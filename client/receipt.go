@@ -111,8 +111,13 @@ func (s *submission) runReceiptPoll(ctx context.Context, store source) {
 func (s *submission) pollReceipt(ctx context.Context, store source, limits *timeouts) error {
 	path := fmt.Sprintf("%s?%s=%d", httpapi.FormatReceiptPath(s.envelope.Round, s.envelope.Unit),
 		httpapi.QueryKnownSize, s.client.GetView().Checkpoint.Checkpoint.Size)
-	response, err := requestProof[httpapi.ReceiptResponse](ctx, s.client, store, limits,
-		transport.Request{Path: path, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall})
+	s.renewalOnce.Do(func() { s.pollGroup.Go(s.renewReceiptPolls) })
+	var response *httpapi.ReceiptResponse
+	err := s.openRequests.runRequest(ctx, store, func(ctx context.Context) (err error) {
+		response, err = requestProof[httpapi.ReceiptResponse](ctx, s.client, store, limits,
+			transport.Request{Path: path, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall})
+		return err
+	})
 	switch {
 	case err != nil:
 		return err

@@ -149,7 +149,8 @@ type submission struct {
 	polls     map[source]chan struct{}
 	pollGroup sync.WaitGroup
 
-	continuousPollOnce, rosterSyncOnce sync.Once
+	continuousPollOnce, rosterSyncOnce, renewalOnce sync.Once
+	openRequests                                    openRequests
 
 	// closingLock lets only the first of the polls that end at a cutoff sync.
 	closingLock *semaphore.Weighted
