@@ -25,6 +25,7 @@ refused above 4 KiB before decoding unless they hold blocks or entries.
 | Heartbeat | - | None | One per peer |
 | Fragment | Offsets | None | One message, grown as bytes arrive |
 | `POST /v1/entries` | Store or validator key, bucket per depot, sample, signatures | As Entries | Eight batches per depot |
+| `GET /v1/readiness`, `GET /v1/endpoints` | Store or validator key | None | None |
 | `GET /v1/feed` | Store or validator key, budget per depot | None | 64 feeds per depot |
 
 Costs are charged for bytes received, and after the work, so a source overdraws by at most one message. A limit in CPU

@@ -19,4 +19,7 @@ ordinary operation, therefore rebuilt a ledger below the snapshot threshold at 8
 renewed once a day when a peer goes back and has spent half its burst. `TestRecentBlocksAreExemptAgainForOneRebuildPerDay` fails on 0.3.0.
 A hostile peer gains one more copy of the last 16,384 blocks per day.
 
-Blocks older than those still come at 8 KiB/s per peer. That matters only while no store address that the validator knows works, so that it cannot load a snapshot.
+Blocks older than those come at 8 KiB/s per peer, so a long ledger needs a snapshot. With only `bootstrap_peers`, a validator knew no working store to get
+one from. It now asks those peers for the stores of their own depots. `TestValidatorWithAnOutdatedRosterFindsTheStoreOfABootstrapPeer` fails on 0.3.0.
+
+A store that catches up still reads three feeds, so it may receive each block up to three times. That is its protection against two hostile validators.

@@ -44,7 +44,21 @@ func (v *Validator) newHandler() http.Handler {
 	mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(v.serveEntries))
 	mux.Handle("GET "+httpapi.PathFeed, transport.HandlerFunc(v.serveFeed))
 	mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(v.serveReadiness))
+	mux.Handle("GET "+httpapi.PathValidatorEndpoints, transport.HandlerFunc(v.serveEndpoints))
 	return mux
+}
+
+func (v *Validator) serveEndpoints(writer http.ResponseWriter, request *http.Request) error {
+	if _, err := v.findCallerDepot(request); err != nil {
+		return err
+	}
+	snapshot := v.view.Load().snapshot
+	depotIndex, isMember := snapshot.Validators.Keys.FindDepot(v.config.Key.GetPublicKey())
+	if !isMember {
+		return protocol.Errorf(protocol.CodeNotFound, "the key of this validator is not in the roster")
+	}
+	transport.WriteValue(writer, transport.CacheNever, &snapshot.Roster[depotIndex].Endpoints)
+	return nil
 }
 
 func (v *Validator) serveReadiness(writer http.ResponseWriter, request *http.Request) error {

@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"net"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -86,4 +89,38 @@ func TestValidatorWhoseDiskHangsIsNotReady(t *testing.T) {
 		testutil.RequireEqual(t, "readiness with a hanging disk", status.IsReady, false)
 		cluster.waitForStatus(0, "is ready again", isReady)
 	})
+}
+
+// Node 0 gets no block from its bootstrap peer, so only that peer's own answer can name the new store.
+func TestValidatorWithAnOutdatedRosterFindsTheStoreOfABootstrapPeer(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const storeAddress = "moved-store.invalid:7401"
+		cluster := newTestCluster(t, 8)
+		cluster.startNodes(1, 2, 3, 4, 5)
+		cluster.waitForOpenRound(1)
+		endpoints := protocol.Endpoints{ValidatorAddress: cluster.nodes[1].address, Stores: []protocol.Store{{Name: "moved", Address: storeAddress}}}
+		cluster.commitEntry(1, cluster.ledger.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: 1, Endpoints: endpoints}}))
+		var hasRequestedHead atomic.Bool
+		listener := testutil.RequireValue(cluster.stack.OpenListener(t.Context(), storeAddress))
+		testutil.RunUntilCleanup(t, func(ctx context.Context) error {
+			return cluster.stack.Serve(ctx, listener, transport.ServerOptions{
+				Key: cluster.ledger.StoreKeys[1],
+				Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+					hasRequestedHead.CompareAndSwap(false, request.URL.Path == httpapi.PathHead)
+				}),
+			})
+		})
+		config := &cluster.nodes[0].config
+		config.Interceptor = messageDiscarder{&voteCounter{}}
+		config.BootstrapPeers = []BootstrapPeer{{Key: cluster.nodes[1].config.Key.GetPublicKey(), Address: cluster.nodes[1].address}}
+		cluster.startNodes(0)
+		testutil.WaitUntil(t, "node 0 asks the moved store for its head", hasRequestedHead.Load)
+	})
+}
+
+// messageDiscarder is an Interceptor whose engine receives nothing.
+type messageDiscarder struct{ Interceptor }
+
+func (messageDiscarder) InterceptReceive(protocol.PublicKey, *engine.Message) *engine.Message {
+	return nil
 }

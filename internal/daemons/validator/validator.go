@@ -131,9 +131,13 @@ func (v *Validator) openEngine() (err error) {
 	}
 	v.metrics = newMetrics(config.Registerer)
 	v.verifier = newEntryVerifier(v.metrics.verifiedEntries)
+	var bootstrapValidators []transport.Target
+	for _, peer := range config.BootstrapPeers {
+		bootstrapValidators = append(bootstrapValidators, transport.NewPinnedTarget(peer.Address, peer.Key))
+	}
 	v.syncer = ledgersync.New(ledgersync.Options{
 		Network: config.Network, DB: v.db, Key: config.Key, Stack: config.Stack, Now: config.Now, Logger: config.Logger, Registerer: config.Registerer,
-		IsValidator: true,
+		IsValidator: true, BootstrapValidators: bootstrapValidators,
 	})
 	if err := v.openVoteLog(); err != nil {
 		return err

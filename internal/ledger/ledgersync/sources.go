@@ -27,7 +27,9 @@ type sources struct {
 	client  *transport.Client
 	// localCopies holds the database and its damaged copies.
 	localCopies []*ledgerdb.DB
-	balancer    hedge.Balancer[remoteSource]
+	// bootstrapStores is the result of findBootstrapStores.
+	bootstrapStores []remoteSource
+	balancer        hedge.Balancer[remoteSource]
 	// verifierSlots leaves half of the cores to the open round.
 	verifierSlots chan struct{}
 }
@@ -60,15 +62,23 @@ type remoteSource struct {
 // GetOwner implements hedge.OwnedSource.
 func (r remoteSource) GetOwner() any { return r.owner }
 
-// listStores returns the mirrors and one random store of each depot. It pins no key, because a
+// listStores returns the mirrors, one random store of each depot and the bootstrap stores.
+// It pins no key, because a
 // daemon that is behind knows only retired ones.
 func (s *sources) listStores(roster *protocol.Roster) (remotes []remoteSource) {
 	for _, mirror := range s.options.Mirrors {
 		remotes = append(remotes, remoteSource{mirror.URL, mirror})
 	}
 	for _, depotIndex := range rand.Perm(protocol.DepotCount) {
-		stores := roster[depotIndex].Endpoints.Stores
-		remotes = append(remotes, remoteSource{roster[depotIndex].StoreKey, transport.Target{URL: "https://" + stores[rand.IntN(len(stores))].Address}})
+		remotes = append(remotes, remoteSource{roster[depotIndex].StoreKey, selectStore(&roster[depotIndex].Endpoints)})
+	}
+	// A store that is listed twice would count twice among the heads that are compared.
+	for _, store := range s.bootstrapStores {
+		if !slices.ContainsFunc(roster[:], func(depot protocol.Depot) bool {
+			return slices.ContainsFunc(depot.Endpoints.Stores, func(listed protocol.Store) bool { return "https://"+listed.Address == store.target.URL })
+		}) {
+			remotes = append(remotes, store)
+		}
 	}
 	return remotes
 }

@@ -37,6 +37,8 @@ type Options struct {
 	Stack transport.Stack
 	// Mirrors are sources in addition to the stores of the roster.
 	Mirrors []transport.Target
+	// BootstrapValidators name their own stores, which are sources while the database is behind.
+	BootstrapValidators []transport.Target
 	// IsValidator enables appendStoredBlocks. A store follows other stores by itself.
 	IsValidator bool
 	// Now decides only when to look for a snapshot or for the blocks of the stores.
@@ -118,7 +120,8 @@ func (s *Syncer) runStep(ctx context.Context) (hasChanged bool, err error) {
 		err := s.replaceDatabase(ctx)
 		return err == nil, err
 	}
-	if isBehind {
+	if s.sources.bootstrapStores = nil; isBehind {
+		s.sources.findBootstrapStores(ctx)
 		if hasSkipped, err := s.skipToSnapshot(ctx); hasSkipped {
 			return true, nil
 		} else if err != nil { // It is usual in a network that is new or stalled.

@@ -1,0 +1,33 @@
+package ledgersync
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// findBootstrapStores asks the bootstrap validators for one store of their own depots. Without those, a
+// validator whose roster is outdated finds no snapshot, and peers serve old blocks only slowly.
+func (s *sources) findBootstrapStores(ctx context.Context) {
+	var validators []remoteSource
+	for _, target := range s.options.BootstrapValidators {
+		validators = append(validators, remoteSource{target.Key, target})
+	}
+	s.bootstrapStores, _ = collectResults(ctx, validators, len(validators), func(ctx context.Context, target transport.Target) (remoteSource, error) {
+		endpoints, err := fetchProof[protocol.Endpoints](ctx, s.client, target, httpapi.PathValidatorEndpoints)
+		if err == nil {
+			err = endpoints.Validate()
+		}
+		if err != nil {
+			return remoteSource{}, err
+		}
+		return remoteSource{target.Key, selectStore(endpoints)}, nil
+	}) // The next step asks again.
+}
+
+func selectStore(endpoints *protocol.Endpoints) transport.Target {
+	return transport.Target{URL: "https://" + endpoints.Stores[rand.IntN(len(endpoints.Stores))].Address}
+}
