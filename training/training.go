@@ -59,10 +59,9 @@ func DecodeModel(schema *protocol.Schema, data []byte) (*Model, error) {
 
 // NewClock returns the time of view in the time zone of config.
 func NewClock(view *client.View, config *protocol.Config) Clock {
-	const maxNewNetworkAge = 28 * 24 * time.Hour
 	return Clock{
-		Now: view.GetWallTime().ToTime(), TimeZone: config.Parameters.TimeZone,
-		IsNetworkNew: view.GetRound().Number <= uint64(maxNewNetworkAge/config.Parameters.RoundPeriod.ToDuration()),
+		Now: view.GetWallTime().ToTime(), TimeZone: config.Parameters.TimeZone, Round: view.GetRound().Number,
+		IsNetworkNew: view.GetRound().Number <= uint64(trainer.MaxNewNetworkAge/config.Parameters.RoundPeriod.ToDuration()),
 	}
 }
 

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"sort"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/evaluation"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
@@ -23,7 +25,7 @@ func newEvaluateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "evaluate CSV_FILE...",
 		Short: "Measure the error of one or two models on the data of stops",
-		Long: `Measure the error of the predictions for sensor CSV files, one per stop, beside the errors of
+		Long: `Measure the error of the predictions for sensor CSV files, each of one stop or several, beside the errors of
 repeating the previous hour and the previous week. Give --round or --model twice to compare two models.
 
 All predictors are scored on the same hours: those for which each has a prediction. LOSS is the mean
@@ -63,8 +65,10 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 		return err
 	}
 	for _, stop := range stops {
-		if err := f.addSeries(command, comparison, models, stop.Series); err != nil {
-			return err
+		if err := f.addSeries(command, comparison, models, stop.Series); errors.Is(err, trainer.ErrNoData) {
+			printLine(command.ErrOrStderr(), "warning: %s is not scored: %v", stop.Name, err)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", stop.Name, err)
 		}
 	}
 	result, err := comparison.ComputeResult()
@@ -92,6 +96,9 @@ func (f *evaluateFlags) addSeries(command *cobra.Command, comparison *evaluation
 		series = series.Slice(0, findDateIndex(series, f.lastDate.AddDate(0, 0, 1)))
 	}
 	firstIndex, predictions := findDateIndex(series, f.firstDate), make([][]float32, len(models))
+	if series.Slice(firstIndex, len(series.Counts)).CountReadings() == 0 {
+		return nil
+	}
 	for modelIndex, named := range models {
 		if predictions[modelIndex], err = f.predictSeries(command, named, series, firstIndex); err != nil {
 			return err

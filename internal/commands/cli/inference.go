@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 // inferenceFlags selects the models that predict and evaluate run, and how they read files.
@@ -29,7 +33,7 @@ type inferenceFlags struct {
 type namedModel struct {
 	name  string
 	model *tensor.Model
-	// trainerConfig is that of the model's round, or empty for a file.
+	// trainerConfig is that of the model's round or of the stops, or empty for a file.
 	trainerConfig string
 }
 
@@ -42,7 +46,7 @@ func (f *inferenceFlags) register(command *cobra.Command) {
 	flags.StringArrayVar(&f.modelPaths, "model", nil, "run the safetensors `FILE` instead of a model on the ledger")
 	flags.BoolVar(&f.isUnguarded, "no-guard", false, "run the model alone, without the prediction guard of a stop")
 	flags.StringVar(&f.trainerCommand, "trainer", "", "shell `COMMAND` that runs the model (default: the built-in network)")
-	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` to pass to that command (default: the trainer_config of the model's round)")
+	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` to pass to that command (default: the trainer_config that stops use, or that of --round)")
 	registerTrainingFlag(command)
 	for _, name := range []string{"genesis", "store", "round", "training"} {
 		command.MarkFlagsMutuallyExclusive("model", name)
@@ -91,17 +95,43 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 		if err != nil {
 			return nil, err
 		}
-		models[index].name, models[index].trainerConfig = fmt.Sprintf("round_%d", downloaded.file.Round), modelConfig.Parameters.TrainerConfig
-		if models[index].model, err = tensor.Parse(downloaded.data); err != nil {
+		config, err := lightClient.GetConfig(command.Context(), lightClient.GetView().GetState().Config)
+		if err != nil {
 			return nil, err
 		}
+		f.networkTimeZone = config.Parameters.TimeZone
+		named := &models[index]
+		named.name, named.trainerConfig = fmt.Sprintf("round_%d", downloaded.file.Round), modelConfig.Parameters.TrainerConfig
+		if named.model, err = tensor.Parse(downloaded.data); err != nil {
+			return nil, err
+		}
+		if isTraining, _ := command.Flags().GetBool("training"); round == nil && !isTraining {
+			named.trainerConfig = training.SelectTrainerConfig(modelConfig, config)
+			if named.model, err = downloadReleasedCopy(command, lightClient, &modelConfig.Schema, named.model); err != nil {
+				return nil, err
+			}
+		}
 	}
-	config, err := lightClient.GetConfig(command.Context(), lightClient.GetView().GetState().Config)
+	return models, nil
+}
+
+// downloadReleasedCopy returns the weights with which stops run the released model exact.
+func downloadReleasedCopy(command *cobra.Command, lightClient *client.Client, schema *protocol.Schema, exact *tensor.Model) (*tensor.Model, error) {
+	data, err := lightClient.GetModel(command.Context(), client.GetCopyFile(lightClient.GetView().GetReleasedModel()))
+	if errors.Is(err, client.ErrUnavailable) && command.Flags().Changed("store") {
+		printLine(command.ErrOrStderr(), "warning: the sources lack the quantized copy that stops run, so the exact model is used")
+		return exact, nil
+	} else if err != nil {
+		return nil, err
+	}
+	model, err := training.DecodeModel(schema, data)
 	if err != nil {
 		return nil, err
 	}
-	f.networkTimeZone = config.Parameters.TimeZone
-	return models, nil
+	for _, name := range schema.ListQuantizedFrozenTensors() {
+		*model.FindTensor(name) = *exact.FindTensor(name)
+	}
+	return model, nil
 }
 
 // predictSeries returns a count, or NaN, for each hour of series and for the hour after it. The

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"os"
@@ -49,9 +50,10 @@ func (f *inferenceFlags) closeTrainer() {
 }
 
 // predictWithTrainer is predictSeries for the command of --trainer, without the guard. As at a stop,
-// the command receives noisy counts. Nothing is published, so the noise key needs no secret.
+// the command receives noisy counts. Their key derives from the exact ones, so that results repeat and
+// the command cannot remove the noise.
 func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, series *sensor.Series) (counts []float32, err error) {
-	source := &sensor.StaticSource{GetSeries: func() *sensor.Series { return series }, AllowsShortHistory: true}
+	source := &sensor.StaticSource{GetSeries: func() *sensor.Series { return series }, NoiseKey: sha256.Sum256(series.FormatCSV()), AllowsShortHistory: true}
 	err = f.runTrainer(command, source, "", model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
 		counts, err = external.Predict(command.Context(), request, series, 1)
 		return err

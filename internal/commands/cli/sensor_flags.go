@@ -56,7 +56,17 @@ func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkT
 	}
 	stops := slices.Concat(files...)
 	describeStops(command, stops)
+	removeStuckPeriods(command, stops)
 	return stops, nil
+}
+
+// removeStuckPeriods gives stops the series that a unit would use.
+func removeStuckPeriods(command *cobra.Command, stops []sensor.StopSeries) {
+	for _, stop := range stops {
+		if hourCount := stop.Series.RemoveStuckPeriods(); hourCount > 0 {
+			printLine(command.ErrOrStderr(), "warning: %s: ignored %s in which the sensor was stuck, as a unit does", stop.Name, formatCount(hourCount, "hour"))
+		}
+	}
 }
 
 func (f *sensorFlags) getOptions(networkTimeZone string) sensor.Options {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -117,7 +118,8 @@ func TestCalibrateConfirmsDefaultBound(t *testing.T) {
 func TestTrainerCommandGetsTheSameNoisyCountsFromEachCommand(t *testing.T) {
 	writeTrainingFiles(t)
 	const script = `directory=$(dirname "$FEDLEDGER_REQUEST"); cp "$directory/trainer-log-counts.csv" seen.csv; exit 1`
-	expected := sensor.GenerateSeries(1, 1).AddNoise(sensor.NoiseKey{}).FormatLogCSV()
+	series := sensor.GenerateSeries(1, 1)
+	expected := series.AddNoise(sha256.Sum256(series.FormatCSV())).FormatLogCSV()
 	for _, name := range []string{"predict", "evaluate"} {
 		runCommand(t, name, "stop1.csv", "--model", "zero.safetensors", "--trainer", script)
 		if actual, err := os.ReadFile("seen.csv"); err != nil || string(actual) != string(expected) || os.Remove("seen.csv") != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -36,6 +37,8 @@ type unitChecker struct {
 	key         protocol.PublicKey
 	// source is nil if the unit reads no sensor file.
 	source *sensor.FileSource
+	// trainerSource is source, or a generated series if a trainer command would get unrecorded noisy counts.
+	trainerSource sensor.Source
 	// workDirectory is that of trainer, which is nil unless it has trained.
 	workDirectory string
 	trainer       trainer.Trainer
@@ -148,7 +151,7 @@ func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
 	if c.source == nil {
 		return "none; trainer_command reads its own data, to which the unit adds no noise", nil
 	}
-	c.source.IsReadOnly = true
+	c.source.IsReadOnly, c.source.UsesOnlyRecord, c.trainerSource = true, len(c.settings.TrainerCommand) > 0, c.source
 	view := c.client.GetView()
 	roundConfig, err := c.client.GetConfig(ctx, view.GetState().Config)
 	if err != nil {
@@ -186,6 +189,13 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	defer cancel()
 	request := training.NewRequest(view, roundConfig, base, timeLeft)
 	result, err := unitTrainer.Train(ctx, request)
+	var dataNote string
+	if program, isCommand := unitTrainer.(*trainercommand.Trainer); isCommand && errors.Is(err, sensor.ErrUnrecordedHistory) {
+		c.trainerSource, dataNote = sensor.NewStaticSource(sensor.GenerateSeries(1, 0), sensor.NoiseKey{}), ", on generated readings, because the unit has not trained yet"
+		if err = program.SetData(c.trainerSource, ""); err == nil {
+			result, err = unitTrainer.Train(ctx, request)
+		}
+	}
 	if errors.Is(err, sensor.ErrWithheldHistory) {
 		return "not run yet: " + err.Error(), nil
 	} else if err != nil {
@@ -195,7 +205,7 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	description := fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond))
+	description := fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond)) + dataNote
 	c.trainer = unitTrainer
 	inference, err := c.checkInference(ctx, request)
 	if architectures := trainer.ListArchitectures(unitTrainer); len(architectures) > 0 {

@@ -79,7 +79,7 @@ func (c *unitChecker) checkInference(ctx context.Context, request *trainer.Reque
 	if err != nil || c.source == nil {
 		return evaluation, err
 	}
-	switch isSupported, err := unit.TryForecast(ctx, c.trainer, c.source, request); {
+	switch isSupported, err := unit.TryForecast(ctx, c.trainer, c.trainerSource, request); {
 	case !isSupported:
 		return evaluation + ", and it cannot predict, so the forecast uses only the local model", nil
 	case errors.Is(err, trainer.ErrNoData):

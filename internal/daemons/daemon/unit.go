@@ -92,13 +92,22 @@ func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSyste
 	keyPath := filepath.Join(settings.DataDirectory, unit.KeyFileName)
 	key, err := keyfile.Read(keyPath)
 	isInGenesis := err == nil && slices.ContainsFunc(genesis.Units, func(enrolled protocol.Unit) bool { return enrolled.Key == key.GetPublicKey() })
-	// Release 0.1.0 trained without noise, so its units have receipts but no record of noisy counts.
-	status, err := unit.ReadStatus(fileSystem, settings.DataDirectory)
-	isUpgraded := err == nil && status.LastReceiptPath != "" && genesis.Version == protocol.Version1
 	return &sensor.FileSource{
 		// Only the first units of a new network can presume that a missing record never existed.
 		MayUseEarlierHours: func(clock trainer.Clock) bool {
-			return settings.TrainOnEarlierReadings || isUpgraded || isInGenesis && clock.IsNetworkNew
+			status, err := unit.ReadStatus(fileSystem, settings.DataDirectory)
+			switch {
+			case settings.TrainOnEarlierReadings:
+				return true
+			case err != nil || sensor.HasUsedNoise(fileSystem, settings.DataDirectory):
+				return false
+			case status.LastReceiptPath != "":
+				// Release 0.1.0 trained without noise, so its units have receipts but no record of noisy counts.
+				return genesis.Version == protocol.Version1
+			default:
+				// A shorter period makes the rounds so far appear shorter.
+				return isInGenesis && clock.IsNetworkNew && clock.Round <= uint64(trainer.MaxNewNetworkAge/max(1, genesis.Config.Parameters.RoundPeriod.ToDuration()))
+			}
 		},
 		Path: settings.DataFile, Options: settings.Options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
 		DeviceDirectory: cmp.Or(os.Getenv(sensor.DeviceDirectoryVariable), sensor.DefaultDeviceDirectory),

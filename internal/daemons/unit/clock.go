@@ -20,8 +20,10 @@ type trainerSettings struct {
 
 // buildForecastRequest returns the time and the parameters of a forecast. Any goroutine may call it.
 func (d *Daemon) buildForecastRequest() *trainer.Request {
-	settings, now := d.forecastSettings.Load(), d.ledgerTime.getBounds().selectTime(time.Now())
-	return &trainer.Request{Config: settings.Config, Clock: trainer.Clock{Now: now, TimeZone: settings.TimeZone}}
+	settings, bounds := d.forecastSettings.Load(), d.ledgerTime.getBounds()
+	now := bounds.selectTime(time.Now())
+	isUnverified := bounds.earliest.IsZero() || now.Sub(bounds.earliest) >= maxPreciseTimeRange
+	return &trainer.Request{Config: settings.Config, Clock: trainer.Clock{Now: now, TimeZone: settings.TimeZone, IsUnverified: isUnverified}}
 }
 
 // checkOwnClock looks for a new block if the unit's clock is far ahead of the first head, because only

@@ -14,13 +14,20 @@ import (
 // ErrNoData reports that the unit has too little data to train in this round.
 var ErrNoData = errors.New("no training data")
 
+// MaxNewNetworkAge is the time for which the units of a genesis presume that they are the first at their stops.
+const MaxNewNetworkAge = 28 * 24 * time.Hour
+
 // Clock is the time of the network, by which a unit tells complete, stale and future hours.
 type Clock struct {
 	Now time.Time
 	// TimeZone is the time_zone on the ledger, which may be empty.
 	TimeZone string
-	// IsNetworkNew is true in the first four weeks of rounds.
+	// IsNetworkNew is true if the rounds so far take at most MaxNewNetworkAge at the current period.
 	IsNetworkNew bool
+	// Round is the current round, or zero in a forecast.
+	Round uint64
+	// IsUnverified tells that Now is the unit's own clock, which may be wrong.
+	IsUnverified bool
 }
 
 // Request is the input of one round of local training.

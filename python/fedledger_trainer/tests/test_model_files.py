@@ -76,3 +76,13 @@ def test_state_that_is_no_tensor_stays_in_the_script(tmp_path: Path) -> None:
     save_model(saved, tmp_path / "model")
     assert sorted(load_model(loaded, tmp_path / "model")) == ["bias", "weight"]
     assert (loaded.weight.tolist(), loaded.feature_version) == (saved.weight.tolist(), 2)
+
+
+def test_sparse_buffer_is_saved_densely_and_stays_sparse(tmp_path: Path) -> None:
+    saved, loaded = nn.Linear(2, 1), nn.Linear(2, 1)
+    saved.register_buffer("adjacency", (2 * torch.eye(3)).to_sparse())
+    loaded.register_buffer("adjacency", torch.ones(3, 3).to_sparse())
+    save_model(saved, tmp_path / "model")
+    load_model(loaded, tmp_path / "model")
+    assert loaded.get_buffer("adjacency").is_sparse
+    torch.testing.assert_close(loaded.get_buffer("adjacency").to_dense(), 2 * torch.eye(3))

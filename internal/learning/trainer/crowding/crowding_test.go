@@ -110,13 +110,14 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	model, hugeModel := crowding.NewInitialModel(1), crowding.NewInitialModel(1)
 	hugeModel.FindTensor("output.bias").Floats[0] = math.MaxFloat32
 	for expected, request := range map[string]trainer.Request{
-		`unknown field "steps"`: {Model: model, Config: `{"steps": 1}`},
-		"text follows":          {Model: model, Config: `{} {}`},
-		"learning_rate is 0":    {Model: model, Config: `{"learning_rate": 0}`},
-		"step_count is 2000000": {Model: model, Config: `{"step_count": 2000000}`},
-		"history_hours is 1":    {Model: model, Config: `{"history_hours": 1}`},
-		"not the built-in":      {Model: &tensor.Model{}},
-		"diverged":              {Model: hugeModel},
+		`unknown field "steps"`:  {Model: model, Config: `{"steps": 1}`},
+		"text follows":           {Model: model, Config: `{} {}`},
+		"learning_rate is 1e-20": {Model: model, Config: `{"learning_rate": 1e-20}`},
+		"learning_rate is 0":     {Model: model, Config: `{"learning_rate": 0}`},
+		"step_count is 2000000":  {Model: model, Config: `{"step_count": 2000000}`},
+		"history_hours is 1":     {Model: model, Config: `{"history_hours": 1}`},
+		"not the built-in":       {Model: &tensor.Model{}},
+		"diverged":               {Model: hugeModel},
 	} {
 		if _, err := crowding.NewSyntheticTrainer(1, 1).Train(t.Context(), &request); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)

@@ -78,10 +78,17 @@ func (p cachedPredictor) PredictCount(example *Example) float64 { return p[examp
 // ForecastSeries returns the guarded counts of the hourCount hours after series, whose last hour
 // has a reading. Each prediction is an input of the later ones. shared may be nil, as for NewGuard.
 func ForecastSeries(shared Predictor, series *sensor.Series, hourCount int) []float32 {
-	guard, extended := NewGuard(shared, BuildExamples(series)), series.Slice(0, len(series.Counts))
-	for range hourCount {
-		inputs := BuildInputs(extended)
-		extended.Counts = append(extended.Counts, float32(guard.PredictCount(&inputs[len(inputs)-1])))
+	guard := NewGuard(shared, BuildExamples(series))
+	guarded, local := series.Slice(0, len(series.Counts)), series.Slice(0, len(series.Counts))
+	predictNextHour := func(guard *Guard, series *sensor.Series) float64 {
+		inputs := BuildInputs(series)
+		return guard.PredictCount(&inputs[len(inputs)-1])
 	}
-	return extended.Counts[len(series.Counts):]
+	for range hourCount {
+		// The limit applies against a forecast without the shared model, so that it does not compound.
+		localCount := predictNextHour(&Guard{local: guard.local}, local)
+		count := min(max(predictNextHour(guard, guarded), (1+localCount)*math.Exp(-guard.maxDifference)-1), (1+localCount)*math.Exp(guard.maxDifference)-1)
+		guarded.Counts, local.Counts = append(guarded.Counts, float32(max(0, count))), append(local.Counts, float32(localCount))
+	}
+	return guarded.Counts[len(series.Counts):]
 }

@@ -29,6 +29,9 @@ type Options struct {
 	WeightDecay float32 `json:"weight_decay"`
 }
 
+// minLearningRate is the lowest power of ten at which one step changes a model enough to encode.
+const minLearningRate = 1e-8
+
 // ParseOptions returns the default options, overridden by config, which may be empty.
 func ParseOptions(config string) (Options, error) {
 	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: defaultHistoryHours, WeightDecay: 0.008}
@@ -42,8 +45,8 @@ func ParseOptions(config string) (Options, error) {
 		return Options{}, fmt.Errorf("trainer_config: %w", err)
 	case decoder.More():
 		return Options{}, errors.New("trainer_config: text follows the JSON object")
-	case options.LearningRate <= 0 || options.LearningRate > 1:
-		return Options{}, fmt.Errorf("trainer_config: learning_rate is %v, expected above 0 and at most 1", options.LearningRate)
+	case options.LearningRate < minLearningRate || options.LearningRate > 1:
+		return Options{}, fmt.Errorf("trainer_config: learning_rate is %v, expected %v to 1", options.LearningRate, minLearningRate)
 	case options.StepCount < 1 || options.StepCount > MaxStepCount:
 		return Options{}, fmt.Errorf("trainer_config: step_count is %d, expected 1 to %d", options.StepCount, MaxStepCount)
 	case options.WeightDecay < 0 || options.WeightDecay > 1:

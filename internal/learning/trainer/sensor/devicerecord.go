@@ -71,6 +71,9 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 			return err
 		}
 	}
+	if len(own.entries) > 0 && !HasUsedNoise(s.FS, s.Directory) {
+		return errors.Join(updateErr, vfs.WriteFileAtomic(s.FS, s.FS.PathJoin(s.Directory, markerFileName), nil))
+	}
 	return updateErr
 }
 

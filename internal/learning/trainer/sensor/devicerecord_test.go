@@ -1,6 +1,7 @@
 package sensor
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -156,4 +158,17 @@ func TestUnitDoesNotTrainWithoutTheDirectoryOfTheDevice(t *testing.T) {
 		}
 	}
 	testutil.RequireEqual(t, "counts are equal", slices.Equal(loadNoisyCounts(t, first, clock), expected), true)
+}
+
+func TestUnitsWithoutACommonDirectoryShareEachNoisyCount(t *testing.T) {
+	first, clock := newTestSource(t, buildFile(time.DateTime, 200, getRampCount)), newClock(200, "UTC")
+	second := joinOtherNetwork(t, first, 2, Options{})
+	second.DeviceDirectory = t.TempDir()
+	firstCounts, secondCounts := loadNoisyCounts(t, first, clock), loadNoisyCounts(t, second, clock)
+	knownissue.ExpectFailure(t, "containers without a common noise mount draw their own noise", func() error {
+		if !slices.Equal(firstCounts, secondCounts) {
+			return errors.New("the two units have different noisy counts for the same hours")
+		}
+		return nil
+	})
 }

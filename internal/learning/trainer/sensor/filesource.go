@@ -22,6 +22,9 @@ const maxOffset = 14 * time.Hour
 // of noisy counts.
 var ErrWithheldHistory = errors.New("an earlier unit may have trained on the older readings; copy its noisy-hours.bin, or set train_on_earlier_readings = true if there was none")
 
+// ErrUnrecordedHistory reports a source with UsesOnlyRecord whose record has too few hours.
+var ErrUnrecordedHistory = errors.New("too few hours have a recorded noisy count")
+
 // FileSource is the Source of a unit. It follows a sensor CSV file that another program writes.
 // Its methods are safe for concurrent use.
 type FileSource struct {
@@ -39,6 +42,8 @@ type FileSource struct {
 	MayUseEarlierHours func(trainer.Clock) bool
 	// IsReadOnly leaves the record unchanged. The caller must then publish nothing.
 	IsReadOnly bool
+	// UsesOnlyRecord draws no new noisy count. With IsReadOnly, it is for a trainer that could keep its input.
+	UsesOnlyRecord bool
 	// Logger receives each new Report.
 	Logger *slog.Logger
 
@@ -102,13 +107,18 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 		return nil, err
 	}
 	if len(record.entries) == 0 {
-		if record.floor = cmp.Or(record.floor, data.findFirstNewHour(clock.Now)); s.MayUseEarlierHours(clock) {
+		switch {
+		case s.MayUseEarlierHours(clock):
 			record.floor = hourIdentity{}
+		case record.floor == hourIdentity{} && clock.IsUnverified:
+			return nil, fmt.Errorf("%w: the unit has no record of noisy counts, and no verified time yet", trainer.ErrNoData)
+		default:
+			record.floor = cmp.Or(record.floor, data.findFirstNewHour(clock.Now))
 		}
 	}
 	var noisy *Series
 	err = s.shareRecord(record, data, func() (err error) {
-		noisy, err = s.applyNoise(&record.noiseRecord, data)
+		noisy, err = s.applyNoise(&record.noiseRecord, data, clock)
 		return err
 	})
 	if err != nil {
@@ -126,7 +136,7 @@ func (d *hourlyData) findFirstNewHour(now time.Time) hourIdentity {
 }
 
 // applyNoise returns the noisy series of data, and adds its new counts to record.
-func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData) (*Series, error) {
+func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData, clock trainer.Clock) (*Series, error) {
 	key, err := s.LoadKey()
 	if err != nil {
 		return nil, err
@@ -138,6 +148,18 @@ func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData) (*Series,
 	lookup := record.lookUpCounts(data)
 	if err := checkHistory(lookup.buildSeries(func(int) float32 { return 0 })); err != nil {
 		return nil, fmt.Errorf("%w: %w", err, ErrWithheldHistory)
+	}
+	if s.UsesOnlyRecord {
+		recorded := lookup.buildSeries(func(int) float32 { return gap })
+		if err := checkHistory(recorded); err != nil {
+			return nil, ErrUnrecordedHistory
+		}
+		return recorded, nil
+	}
+	if clock.IsUnverified {
+		if lookup.withholdLastHours(); checkHistory(lookup.buildSeries(func(int) float32 { return 0 })) != nil {
+			return nil, fmt.Errorf("%w: the latest hours may be incomplete, and the unit has no verified time yet", trainer.ErrNoData)
+		}
 	}
 	return record.drawMissingCounts(lookup, DeriveNoiseKey(key)), nil
 }

@@ -147,6 +147,16 @@ func (l *recordLookup) hasOpenHour() bool {
 	return false
 }
 
+// withholdLastHours withholds the hours that a clock that is ahead would wrongly take for complete:
+// the zeros at the end, which may be placeholders, and the hour before them.
+func (l *recordLookup) withholdLastHours() {
+	for index := len(l.counts) - 1; index >= 0 && IsGap(l.counts[index]); index-- {
+		if l.counts[index] = withheld; l.series.Counts[index] > 0 {
+			return
+		}
+	}
+}
+
 // assignCount gives count to the hour at index, or withholds that hour if a nearby one has the count.
 func (l *recordLookup) assignCount(index int, count float32) (isAssigned bool) {
 	// Distant hours can have equal counts by chance.

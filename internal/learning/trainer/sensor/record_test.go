@@ -317,3 +317,25 @@ func TestGoldenNoiseRecordsOpenWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestUnverifiedClockRecordsNoOpenHours(t *testing.T) {
+	source, wrongClock := newTestSource(t, buildFile(time.DateTime, 210, func(index int) int { return index * min(1, max(0, 200-index)) })), newClock(220, "UTC")
+	wrongClock.IsUnverified = true
+	testutil.RequireEqual(t, "noisy hours", len(loadNoisyCounts(t, source, wrongClock)), 199)
+	writeFile(t, source.Path, buildFile(time.DateTime, 210, getRampCount))
+	if counts := loadNoisyCounts(t, source, newClock(210, "UTC")); slices.Min(counts[199:]) < 100 {
+		t.Errorf("noisy counts of the later rows are %v, expected about 400", counts[199:])
+	}
+}
+
+func TestSourceThatOnlyUsesTheRecordDrawsNothing(t *testing.T) {
+	source, clock := newTestSource(t, buildFile(time.DateTime, 210, getRampCount)), newClock(210, "UTC")
+	checker := restartSource(source, Options{})
+	checker.IsReadOnly, checker.UsesOnlyRecord = true, true
+	if _, err := checker.LoadTrainingSeries(clock); !errors.Is(err, ErrUnrecordedHistory) || HasUsedNoise(source.FS, source.Directory) {
+		t.Errorf("error is %v, expected ErrUnrecordedHistory and no marker", err)
+	}
+	expected := loadNoisyCounts(t, source, newClock(200, "UTC"))
+	testutil.RequireEqual(t, "counts are the recorded ones", slices.Equal(loadNoisyCounts(t, checker, clock), expected), true)
+	testutil.RequireEqual(t, "marker exists", HasUsedNoise(source.FS, source.Directory), true)
+}

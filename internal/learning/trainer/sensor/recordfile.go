@@ -19,6 +19,15 @@ const noiseRecordVersion = 2
 // big-endian uint64, and the result of noiseRecord.encode.
 var noiseRecordFileNames = [2]string{"noisy-hours.bin", "noisy-hours.backup.bin"}
 
+// markerFileName is an empty file beside the record of a unit. It tells a lost record from one that never existed.
+const markerFileName = "used-noise"
+
+// HasUsedNoise reports whether the unit in directory may have had a noisy count.
+func HasUsedNoise(fileSystem vfs.FS, directory string) bool {
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, markerFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // storedRecord is a noiseRecord with the location of its copies.
 type storedRecord struct {
 	noiseRecord

@@ -8,6 +8,14 @@ func (s *Series) CountStuckHours() int {
 	return (&Series{Counts: slices.Clone(s.Counts)}).removeStuckRuns()
 }
 
+// RemoveStuckPeriods turns the earlier periods in which the sensor was stuck into gaps, as a unit does,
+// and returns the number of their readings.
+func (s *Series) RemoveStuckPeriods() int {
+	readingCount := s.CountReadings()
+	s.removeStuckRuns()
+	return readingCount - s.CountReadings()
+}
+
 // removeStuckRuns turns each long run of equal readings into a gap, and returns the number of
 // readings in such a run at the end of s. Gaps do not interrupt a run. Earlier runs of up to
 // maxQuietCount stay, because the stop may have been closed.

@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // TrainBaseline trains the initial model on the data of stops without federation, and so without
@@ -32,6 +33,11 @@ func (s *Simulation) TrainBaseline(ctx context.Context, stops []*Stop, passCount
 			continue
 		}
 		model = result.Model
+		for index, spec := range s.Config.Schema.Tensors {
+			if spec.Group == protocol.FrozenGroup {
+				model.Tensors[index] = s.InitialModel.Tensors[index]
+			}
+		}
 		if mean == nil || passIndex <= passCount*3/4 {
 			mean, meanCount = model.Clone(), 1
 			continue

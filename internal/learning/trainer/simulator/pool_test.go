@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // poolScript keeps its input in the directory $1, returns the model in that directory, and
@@ -76,4 +77,14 @@ func TestLargeComparisonWithACommandBranchesAtMostHalfway(t *testing.T) {
 		c := testutil.RequireValue(NewComparison(settings, roundCount))
 		testutil.RequireEqual(t, "branch round and passes of a stop alone", [2]int{int(c.report.BranchRound), c.alonePassCount}, expected)
 	}
+}
+
+func TestBaselineKeepsFrozenTensors(t *testing.T) {
+	settings, _, _ := newCommandSettings(t, "[]")
+	s := testutil.RequireValue(New(settings))
+	s.Config.Schema.Tensors[0].Group = protocol.FrozenGroup
+	s.InitialModel.Tensors[0].Floats[0] = 5
+	baseline := testutil.RequireValue(s.TrainBaseline(t.Context(), s.Stops, 4))
+	testutil.RequireEqual(t, "frozen tensor", baseline.Tensors[0].Floats, s.InitialModel.Tensors[0].Floats)
+	testutil.RequireEqual(t, "trained tensor", baseline.Tensors[1].Floats, crowding.NewInitialModel(1).Tensors[1].Floats)
 }

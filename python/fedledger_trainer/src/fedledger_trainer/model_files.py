@@ -11,6 +11,7 @@ def save_model(model: torch.nn.Module, path: Path, names: Collection[str] | None
     """Write the parameters and buffers of model to a safetensors file at path.
 
     names selects the tensors. By default, tied weights are written once.
+    A sparse tensor is written as a dense one.
     State that is no tensor, such as a dictionary from get_extra_state, is not written.
     """
     state = select_tensors(model.state_dict())
@@ -33,6 +34,8 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
     for name in tensors.keys() & state.keys():
         if state[name].is_complex() and not tensors[name].is_complex():
             tensors[name] = torch.view_as_complex(tensors[name].clone())
+        if whole_state[name].layout != torch.strided:
+            tensors[name] = tensors[name].to_sparse(layout=whole_state[name].layout)
     owners = find_owners(state, tensors)
     other_state = {name: value for name, value in whole_state.items() if name not in state}
     result = model.load_state_dict(tensors | other_state, strict=False)
@@ -47,7 +50,12 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
 
 
 def select_tensors(state: Mapping[str, object]) -> dict[str, torch.Tensor]:
-    return {name: value for name, value in state.items() if isinstance(value, torch.Tensor)}
+    """Return the tensors of state, with dense copies of sparse ones."""
+    return {
+        name: value if value.layout == torch.strided else value.to_dense()
+        for name, value in state.items()
+        if isinstance(value, torch.Tensor)
+    }
 
 
 def find_owners(

@@ -2,11 +2,52 @@
 
 import random
 import secrets
+from collections.abc import Sequence
 
 import numpy as np
 import torch
 
 _STATE_AT_IMPORT = random.getstate()
+_WORD_COUNT = 624
+_MAX_DRAWN_BLOCKS = 4096
+
+
+def _has_short_key(words: Sequence[int]) -> bool:
+    """Report whether a Mersenne Twister has been seeded with words, and has drawn nothing since.
+
+    This inverts its initialization, init_by_array. A seed recurs in the resulting key,
+    whereas an unseeded generator has 624 random words.
+    """
+    base, first_pass = [19650218], list(words)
+    for index in range(1, _WORD_COUNT):
+        base.append((_scramble_word(base[-1], 1812433253) + index) % 2**32)
+    for index in range(3, _WORD_COUNT):
+        first_pass[index] = (words[index] + index) % 2**32 ^ _scramble_word(
+            words[index - 1], 1566083941
+        )
+    key = {
+        (first_pass[index] - (base[index] ^ _scramble_word(first_pass[index - 1], 1664525))) % 2**32
+        for index in range(4, _WORD_COUNT)
+    }
+    return len(key) < _WORD_COUNT // 2
+
+
+def _scramble_word(word: int, factor: int) -> int:
+    return (word ^ word >> 30) * factor % 2**32
+
+
+def _is_python_seeded() -> bool:
+    """Report whether the script has called random.seed, which the module does not record."""
+    words = random.getstate()[1][:_WORD_COUNT]
+    if _has_short_key(words) or _has_short_key(_STATE_AT_IMPORT[1][:_WORD_COUNT]):
+        return True
+    generator = random.Random()
+    generator.setstate(_STATE_AT_IMPORT)
+    for _ in range(_MAX_DRAWN_BLOCKS):
+        if generator.getstate()[1][:_WORD_COUNT] == words:
+            return False
+        generator.getrandbits(32 * _WORD_COUNT)
+    return True
 
 
 class RandomState:
@@ -18,10 +59,7 @@ class RandomState:
         # numpy.random.seed discards the default seed sequence.
         self._is_numpy_seeded = np.random.get_bit_generator().seed_seq is None
         self._torch_state, self._python_state = torch.get_rng_state(), random.getstate()
-        # The module random keeps no seed, and the script may have set one before this import.
-        self._is_python_seeded = (
-            self._python_state != _STATE_AT_IMPORT or self._is_torch_seeded or self._is_numpy_seeded
-        )
+        self._is_python_seeded = _is_python_seeded()
 
     def restore_generators(self, seed: int | None) -> None:
         """Restore the generators that the script has seeded, and give the others seed.

@@ -1,0 +1,28 @@
+package crowding
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+func TestSharedModelMovesNoHourOfAForecastBeyondTheGuardsFactor(t *testing.T) {
+	for _, readingCount := range []int{1, 3, 6, 12, 48, 500} {
+		series := sensor.GenerateSeries(1, 3).Slice(0, readingCount)
+		for index := range series.Counts {
+			series.Counts[index] += 15
+		}
+		local := ForecastSeries(nil, series, sensor.HoursPerDay)
+		for _, sharedCount := range []float32{0, 1e5} {
+			shared := Predictions(slices.Repeat([]float32{sharedCount}, readingCount+sensor.HoursPerDay))
+			for index, count := range ForecastSeries(shared, series, sensor.HoursPerDay) {
+				if factor := math.Exp(math.Abs(math.Log1p(float64(count)) - math.Log1p(float64(local[index])))); !(factor <= 1.65) {
+					t.Errorf("%d readings, shared count %v: hour %d is %v, and %v without the shared model", readingCount, sharedCount, index, count, local[index])
+					break
+				}
+			}
+		}
+	}
+}

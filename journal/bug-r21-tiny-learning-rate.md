@@ -1,0 +1,13 @@
+# R21: a `learning_rate` of 1e-20 voided every round
+
+**Found by** a model tester of the core.
+
+**Symptom.** The value was accepted, and no unit had an update to send.
+
+**Cause.** The only lower limit was zero.
+
+**Fix.** The limit is 1e-8. With one step, 1e-9 gave an update of zero on a synthetic stop, and with 192 steps 1e-10 did.
+
+**Test.** A case of the invalid requests in `crowding_test.go`.
+
+**Cost.** A network with a lower rate needs a `parameters` proposal before its units are upgraded.
