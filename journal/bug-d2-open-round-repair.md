@@ -4,8 +4,8 @@
 
 **Cause.** Checks, repair and the status covered only rounds with a summary. The status also read whatever the checker had last queued, and tolerated four unchecked rounds. A store counted as current with a last block of up to 15 s ago, also while it was still replaying.
 
-**Fix.** `repair/plan.go` is the one comparison of the disk with the ledger, for finished rounds and the open one. `GetStatus` makes it for the latest block instead of reading an earlier result, and checks a round that has just ended itself, so no unchecked round needs to be tolerated. A task of its own repairs the open round every second. After a start, the mirror is current only with a block from after that start, or once its three feeds are idle.
+**Fix.** `repair/plan.go` is the one comparison of the disk with the ledger, for finished rounds and the open one. `GetStatus` makes it for the latest block instead of reading an earlier result, and checks a round that has just ended itself, so no unchecked round needs to be tolerated. A task of its own repairs the open round every second. After a start, the mirror is current only with a block from after that start, or once its three feeds are idle and it has applied what they sent.
 
-**Tests.** `TestRollingRebuildKeepsTheBlobsOfTheOpenRound`, `TestMissingBlobsOfTheOpenRoundAreCounted`, `TestStalledLedgerDoesNotExcuseMissingContent`.
+**Tests.** `TestRollingRebuildKeepsTheBlobsOfTheOpenRound`, `TestMissingBlobsOfTheOpenRoundAreCounted`, `TestStalledLedgerDoesNotExcuseMissingContent`, `TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk`.
 
 **Cost.** One listing of the open round per second, and at most one per block while the status is read. A restarted store is ready up to one block later.

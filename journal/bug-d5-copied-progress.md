@@ -8,4 +8,4 @@
 
 **Test.** `TestSavedProgressDoesNotProveRoundsComplete`.
 
-**Cost.** After a restart, `/readyz` waits for one manifest and one index file to be read per retained round. The store takes uploads and serves readers meanwhile.
+**Cost.** After a restart, `/readyz` waits for one manifest and one index file to be read per retained round. One run with 8 rounds of 2,000 updates, in memory on a busy machine, took 11 ms a round, which would be 23 s for a week and 20 minutes for a year. The store takes uploads and serves readers meanwhile.

@@ -29,7 +29,8 @@ type feedState struct {
 	software      atomic.Pointer[protocol.Software]
 }
 
-// heartbeat records when a feed had nothing to send, and the height of the mirror then.
+// heartbeat records when a feed had nothing to send, and the height of the mirror then, or that of the
+// feed's last block if the mirror had not applied it yet.
 type heartbeat struct {
 	time   time.Time
 	height uint64
@@ -141,7 +142,7 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 			return err
 		}
 		if item.Block == nil && item.Checkpoint == nil {
-			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
+			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: max(m.GetSnapshot().Header.Height, connection.nextHeight-1)})
 		} else if err := m.deliverItem(ctx, connection.source, *item, size); err != nil {
 			return err
 		}

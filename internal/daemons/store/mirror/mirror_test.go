@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.uber.org/goleak"
@@ -16,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
@@ -323,6 +325,29 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 		}
 		network.StartValidators(0b100)
 		testutil.WaitUntil(t, "three feeds confirm the last block", func() bool { return !follower.GetStatus().IsCatchingUp })
+	})
+}
+
+func TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, released := testfeed.NewNetwork(t, testchain.Options{}), make(chan struct{})
+		network.Append(testchain.StartTime - 3_600_000)
+		network.Publish()
+		network.StartValidators(protocol.AllDepots)
+		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
+		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
+		follower := testutil.RequireValue(mirror.New(mirror.Options{
+			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack, Now: testchain.StartTime.ToTime,
+			IsDiskFull: func() bool { <-released; return false },
+		}))
+		testutil.RunUntilCleanup(t, follower.Run)
+		time.Sleep(3 * httpapi.FeedHeartbeatInterval)
+		if !follower.GetStatus().IsCatchingUp {
+			t.Error("heartbeats after an unapplied block confirmed the stored block as the last")
+		}
+		close(released)
+		testutil.WaitUntil(t, "the mirror is current", func() bool { return !follower.GetStatus().IsCatchingUp })
 	})
 }
 

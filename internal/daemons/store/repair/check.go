@@ -88,8 +88,8 @@ func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.H
 			break
 		}
 	}
-	if recheckEnd := min(p.recheckBelow, end); len(rounds) == 0 && recheckEnd > firstRound {
-		rounds = append(rounds, recheckEnd-1)
+	if p.recheckBelow = min(p.recheckBelow, end); len(rounds) == 0 && p.recheckBelow > firstRound {
+		rounds = append(rounds, p.recheckBelow-1)
 	}
 	retryDelay = maxRetryInterval
 	finished := slices.DeleteFunc(slices.Clone(p.Incomplete), func(entry incompleteRound) bool { return entry.Round >= end })
