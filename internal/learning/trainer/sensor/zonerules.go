@@ -8,20 +8,27 @@ import (
 	_ "time/tzdata" // A unit's image may have no zone database.
 )
 
-// zoneChanges lists the changes from IANA release 2021a to 2026f, because Go prefers the system's
-// database, and embeds release 2025c. Each line has the first UTC hour with another offset, the POSIX
+// zoneChanges lists the changes from IANA release 2021a to 2026f and some earlier ones, because Go prefers
+// the system's database, and embeds release 2025c. Each line has the first UTC hour with another offset, the POSIX
 // TZ rule from then on, and the zones. The lines of a zone ascend. See journal/sensor-timestamps.md.
-const zoneChanges = `2021-09-25T14 <+13>-13 Pacific/Apia
+const zoneChanges = `2019-11-03T03 <-03>3 America/Sao_Paulo Brazil/East
+2019-11-03T04 <-04>4 America/Campo_Grande America/Cuiaba
+2020-11-01T09 MST7 America/Dawson America/Whitehorse Canada/Yukon
+2020-12-26T22 MSK-3 Europe/Volgograd
+2021-01-31T21 CAT-2 Africa/Juba
+2021-09-25T14 <+13>-13 Pacific/Apia
 2021-11-13T14 <+12>-12 Pacific/Fiji
 2022-03-27T00 EET-2EEST,M3.5.0/3,M10.5.0/4 Europe/Chisinau Europe/Tiraspol
 2022-10-27T22 <+03>-3 Asia/Amman
 2022-10-27T21 <+03>-3 Asia/Damascus
 2022-10-30T08 CST6 America/Chihuahua
+2023-03-08T16 <+08>-8 Antarctica/Casey
 2023-03-12T08 CST6CDT,M3.2.0,M11.1.0 America/Ojinaga
 2023-03-21T21 <+0330>-3:30 Asia/Tehran Iran
 2023-04-02T08 CST6 America/Bahia_Banderas America/Merida America/Mexico_City America/Monterrey Mexico/General
 2023-04-02T09 MST7 America/Mazatlan Mexico/BajaSur
 2023-04-27T22 EET-2EEST,M4.5.5/0,M10.5.4/24 Africa/Cairo Egypt
+2023-12-17T19 <+05>-5 Antarctica/Vostok
 2024-02-29T18 <+05>-5 Asia/Almaty Asia/Qostanay
 2024-03-31T01 <-02>2<-01>,M3.5.0/-1,M10.5.0/0 America/Godthab America/Nuuk America/Scoresbysund
 2025-03-23T03 <-03>3 America/Asuncion
