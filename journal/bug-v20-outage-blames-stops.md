@@ -4,8 +4,10 @@
 
 **Cause.** Only rounds without any update counted as an outage, and only against the condition "silent".
 
-**Fix.** The first of consecutive void rounds with updates is an outage too. Later ones count, so that stops are still listed when their absence makes the rounds void. A reported link failure counts only after a missed round outside an outage, and after two beside an outage, which may begin in an aggregated round.
+**Fix.** The first of consecutive void rounds with updates is an outage too. Later ones count, so that stops are still listed when their absence makes the rounds void. A reported link failure counts only after a missed round outside an outage, and after two beside an outage.
 
-**Test.** `TestOutageOfTheDepotsIsNoFaultOfAUnit`.
+On a devnet with three paused stores, that still left 9 of 23 stops silent with `min_missed=1`, because the outage began in a round that was aggregated. A first miss next to an outage is therefore excused too, at most twice per unit. Until the following round has finished, such a miss cannot be told from a dropout.
+
+**Test.** `TestOutageOfTheDepotsIsNoFaultOfAUnit` and `TestOutageMayBeginAndEndInAggregatedRounds`.
 
 **Cost.** A broken link is listed when its round has finished, or one sampled round later after an outage.

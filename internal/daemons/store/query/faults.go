@@ -38,7 +38,7 @@ type UnitHealth struct {
 	// outages. It covers at least the last activityWindow rounds.
 	MissedCount uint64 `json:"missed_count"`
 	// OutageCount counts those that show a fault of the network: they saved no update at all, or they saved
-	// too few, unlike the round before.
+	// too few, unlike the round before. It includes a first miss next to such a round.
 	OutageCount uint64 `json:"outage_count"`
 	// Release is empty if the unit has not reported it.
 	Release         string             `json:"release,omitempty"`
@@ -51,12 +51,16 @@ type UnitHealth struct {
 type activityIndex struct {
 	summaryCount uint64
 	units        map[protocol.PublicKey]unitActivity
-	// wasPartial is true if the last round was void although it saved updates.
-	wasPartial bool
+	// wasPartial is true if the last round was void although it saved updates, and wasOutage if it saved none or was skipped.
+	wasPartial, wasOutage bool
+	// firstMisses holds the units whose only missed round is the last one.
+	firstMisses []protocol.PublicKey
 }
 
 type unitActivity struct {
 	missedCount, outageCount uint64
+	// excusedCount counts the rounds of outageCount that were only next to an outage.
+	excusedCount int
 	// exclusion is the rule that excluded the last update, if any.
 	exclusion protocol.ExclusionRule
 }
@@ -74,6 +78,9 @@ func (l *Ledger) advanceActivity() error {
 				return err
 			}
 			index.addManifest(manifest, summary.Outcome == protocol.OutcomeVoid)
+		} else if summary.Reason == protocol.ReasonSkipped {
+			index.excuseFirstMisses()
+			index.wasOutage = true
 		}
 		index.summaryCount++
 	}
@@ -85,7 +92,10 @@ func (l *Ledger) advanceActivity() error {
 func (i *activityIndex) addManifest(manifest *protocol.Manifest, isVoid bool) {
 	isPartial := isVoid && len(manifest.Updates) > 0
 	isOutage := len(manifest.Updates) == 0 || isPartial && !i.wasPartial
-	i.wasPartial = isPartial
+	if isOutage {
+		i.excuseFirstMisses()
+	}
+	i.firstMisses = nil
 	for _, key := range manifest.Sample {
 		activity := i.units[key]
 		if isOutage {
@@ -94,6 +104,9 @@ func (i *activityIndex) addManifest(manifest *protocol.Manifest, isVoid bool) {
 			activity.missedCount++
 		}
 		i.units[key] = activity
+		if !isOutage && activity.missedCount == 1 {
+			i.firstMisses = append(i.firstMisses, key)
+		}
 	}
 	for _, update := range manifest.Updates {
 		delete(i.units, update.Unit)
@@ -101,6 +114,22 @@ func (i *activityIndex) addManifest(manifest *protocol.Manifest, isVoid bool) {
 	for _, exclusion := range manifest.Exclusions {
 		i.units[exclusion.Unit] = unitActivity{exclusion: exclusion.Rule}
 	}
+	if i.wasOutage {
+		i.excuseFirstMisses()
+	}
+	i.wasPartial, i.wasOutage = isPartial, len(manifest.Updates) == 0
+}
+
+// excuseFirstMisses attributes i.firstMisses to an adjacent outage, which may begin or end in an aggregated round.
+// It does so at most twice for a unit, so that frequent outages hide no dead one.
+func (i *activityIndex) excuseFirstMisses() {
+	for _, key := range i.firstMisses {
+		if activity := i.units[key]; activity.missedCount == 1 && activity.excusedCount < 2 {
+			activity.missedCount, activity.outageCount, activity.excusedCount = 0, activity.outageCount+1, activity.excusedCount+1
+			i.units[key] = activity
+		}
+	}
+	i.firstMisses = nil
 }
 
 // assessUnit follows advanceActivity, and considers only finished rounds.
@@ -117,7 +146,7 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 	}
 	hasMissedReport := l.snapshot.State.Round.Number > health.LastReportRound+protocol.UnitReportInterval+reportDelayRounds
 	cause := status.GetFailureCause()
-	// A unit cannot tell its own link from an outage of the depots, which may begin in an aggregated round.
+	// A unit cannot tell its own link from an outage of the depots, and may need a round to recover from that.
 	if cause == protocol.CauseLink && activity.missedCount <= min(activity.outageCount, 1) {
 		cause = ""
 	}

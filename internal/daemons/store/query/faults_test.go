@@ -122,3 +122,15 @@ func TestOutageOfTheDepotsIsNoFaultOfAUnit(t *testing.T) {
 	}
 	requireCounts(2, map[string]int{"link": 1, "silent": testUnitCount - 4})
 }
+
+func TestOutageMayBeginAndEndInAggregatedRounds(t *testing.T) {
+	source := newOpenRound()
+	source.AppendRound(testUnitCount)
+	source.AppendRound(20)
+	source.AppendCutoff()
+	source.AppendRound(20)
+	testutil.RequireEqual(t, "counts", testutil.RequireValue(openLedger(t, source).ListFaultyUnits(1, 0)).Counts, map[string]int{})
+	source.AppendCutoff()
+	source.AppendRound(20)
+	testutil.RequireEqual(t, "counts after a third miss", testutil.RequireValue(openLedger(t, source).ListFaultyUnits(1, 0)).Counts, map[string]int{"silent": testUnitCount - 20})
+}
