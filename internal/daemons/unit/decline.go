@@ -47,6 +47,8 @@ func (d *Daemon) recordDeclaredTasks() {
 	if d.hasDeclaredTasks() {
 		_, canEvaluate := d.scorer.GetEvaluator()
 		d.state.Comparison.CanEvaluate = canEvaluate
+		architectures := trainer.ListArchitectures(d.config.Trainer)
+		d.state.Architectures = architectures[:min(len(architectures), len(protocol.UnitReportExtension{}.Architectures))]
 	}
 }
 

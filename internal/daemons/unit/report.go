@@ -71,7 +71,8 @@ func (r *reporter) scheduleNextReport(round uint64, isDelivered bool) {
 func (d *Daemon) sendDueReport(ctx context.Context) {
 	round := d.client.GetView().GetRound().Number
 	var extension protocol.UnitReportExtension
-	copy(extension.Architectures[:], trainer.ListArchitectures(d.config.Trainer))
+	d.recordDeclaredTasks()
+	copy(extension.Architectures[:], d.state.Architectures)
 	if extension != d.reporter.extension {
 		d.reporter.extension, d.reporter.dueRound, d.installRetry = extension, 0, installRetry{}
 	}

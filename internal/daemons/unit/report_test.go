@@ -125,3 +125,26 @@ func TestLargestStateIsReadable(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(damageErr, err))
 	testutil.RequireEqual(t, "trainer settings", actual.Trainer, expected.Trainer)
 }
+
+// listingTrainer declares an architecture in each result.
+type listingTrainer struct{ commandLikeTrainer }
+
+func (l *listingTrainer) ListArchitectures() []protocol.Architecture {
+	return map[bool][]protocol.Architecture{true: {"0123456789abcdef"}}[l.HasDeclaredTasks()]
+}
+
+func TestReportAfterARestartKeepsTheArchitectures(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &listingTrainer{}
+		u.startDaemon()
+		u.runUntil(0)
+		u.cutPower()
+		bodies := make(chan []byte, 100)
+		u.setFaults(mockstore.Fault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+			bodies <- testutil.RequireValue(io.ReadAll(request.Body))
+		}).RestrictTo(httpapi.PathUnitReports))
+		u.config.Trainer = &listingTrainer{}
+		u.startDaemon()
+		testutil.RequireEqual(t, "architecture", testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](<-bodies)).Report.Architectures[0], "0123456789abcdef")
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/ciderlane/fedledger/internal/platform/durable"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // stateFileNames names two equal files, so that the loss of one does not reset the monthly limit.
@@ -18,8 +19,10 @@ type state struct {
 	PreviousUsage Usage          `json:"previous_usage,omitzero"`
 	Model         InstalledModel `json:"model"`
 	// NextModel describes the file that is replacing that of Model, if any.
-	NextModel  InstalledModel  `json:"next_model,omitzero"`
-	Comparison comparisonState `json:"comparison,omitzero"`
+	NextModel InstalledModel `json:"next_model,omitzero"`
+	// Architectures holds those that the trainer declared last.
+	Architectures []protocol.Architecture `json:"architectures,omitzero"`
+	Comparison    comparisonState         `json:"comparison,omitzero"`
 	// UnresolvedRounds lists the rounds in which an update may be saved without a receipt. It is never modified in place.
 	UnresolvedRounds []uint64        `json:"unresolved_rounds,omitzero"`
 	Frozen           frozenChanges   `json:"frozen_changes,omitzero"`
