@@ -132,11 +132,13 @@ func (v *Validator) refuseMessage(peerLink *link, err error) error {
 // acceptMessage does the costly work on a message, and queues it for the engine.
 func (v *Validator) acceptMessage(peerLink *link, data []byte) error {
 	message, err := engine.DecodeMessage(data)
-	if err == nil && len(message.Blocks) > 0 {
-		err = message.DecodeBlocks(v.view.Load().snapshot.Header.Height)
-	}
 	if err != nil {
 		return v.refuseMessage(peerLink, err)
+	}
+	if len(message.Blocks) > 0 {
+		if err := message.DecodeBlocks(v.view.Load().snapshot.Header.Height); err != nil {
+			_ = v.refuseMessage(peerLink, err) // The earlier blocks count: this one may only have a newer version.
+		}
 	}
 	if height, queue := message.GetSenderHeight(), peerLink.outgoing.Load(); height > 0 && queue != nil {
 		queue.discardBlocks(height)

@@ -146,7 +146,7 @@ func (v *Validator) openEngine() (err error) {
 }
 
 // startEngine creates the engine from the disk. A skip to a snapshot is therefore a restart, with a
-// new nonce, and the restart rule needs no case for it.
+// new nonce, and the restart rule needs no case for it. Only the clock must not restart.
 func (v *Validator) startEngine() (err error) {
 	write, err := v.votes.GetContent().SigningRecord.CoverLedger(v.db, v.db.GetSize()-1)
 	if write != nil {
@@ -158,7 +158,7 @@ func (v *Validator) startEngine() (err error) {
 	config := &v.config
 	engineConfig := engine.Config{
 		Key: config.Key, Scheme: consensus.Ed25519{}, Storage: v.db, VerifyEntry: v.verifier.verifyEntry, BootstrapPeers: config.BootstrapPeers,
-		GetLocalTimeOffset: config.GetLocalTimeOffset,
+		GetLocalTimeOffset: config.GetLocalTimeOffset, Predecessor: v.engine,
 	}
 	engineConfig.SigningRecord, engineConfig.Records = v.votes.GetContent().SigningRecord, v.votes.GetContent().Records
 	_, _ = rand.Read(engineConfig.Nonce[:]) // crypto/rand.Read never returns an error.

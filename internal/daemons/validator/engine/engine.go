@@ -39,6 +39,8 @@ type Config struct {
 	BootstrapPeers []Peer
 	// GetLocalTimeOffset, which may be nil, returns the time offset for as long as the state has none.
 	GetLocalTimeOffset func() time.Duration
+	// Predecessor, unless nil, is the engine that this one replaces in the same process.
+	Predecessor *Engine
 }
 
 // Engine is the state machine of one validator.
@@ -97,6 +99,10 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		pool:          newPool(),
 		restart:       restartState{record: config.SigningRecord},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
+	}
+	if previous := config.Predecessor; previous != nil {
+		// Neither depends on the ledger, and neither is stored.
+		e.clock, e.restart.isPastEarlierVotes, e.config.Predecessor = previous.clock, previous.restart.isPastEarlierVotes, nil
 	}
 	e.verifier = consensus.Verifier{NetworkID: snapshot.NetworkID, Scheme: countingScheme{config.Scheme, &e.invalidSignatureCount}}
 	lastBlock, err := readBlock(config.Storage, e.durableHeight)

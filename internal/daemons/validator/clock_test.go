@@ -1,0 +1,30 @@
+package validator
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestIgnoredClockStepOutlastsASkipToLaterBlocks(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const step = 24 * time.Hour
+		cluster := newTestCluster(t, 8)
+		var clockOffset atomic.Int64
+		node := cluster.nodes[0]
+		node.config.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+		cluster.startNodes(0, 1, 2, 3, 4)
+		cluster.waitForOpenRound(0)
+		cluster.stopNodes(0)
+		node.config.Listener = node.openListener()
+		validator := testutil.RequireValue(New(node.config))
+		defer node.config.Listener.Close()
+		defer func() { testutil.RequireNoError(t, validator.closeStorage()) }()
+		clockOffset.Store(int64(step))
+		testutil.RequireNoError(t, validator.executeWrite(func() (bool, error) { return true, nil }))
+		testutil.RequireEqual(t, "ignored step", validator.engine.GetIgnoredClockStep(), protocol.NewMilliseconds(step))
+	})
+}
