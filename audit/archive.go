@@ -151,6 +151,9 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 			return err
 		}
 	}
+	if err := source.writeWriterTime(); err != nil {
+		return err
+	}
 	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID), HasTail: hasTail}
 	for _, summary := range selected {
 		index.Summaries = index.Summaries.addIndex(summary.Index)
@@ -161,6 +164,29 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 		return err
 	}
 	return source.archive.writeFile(archiveIndexPath, append(data, '\n'))
+}
+
+// writeWriterTime records the local clock in an export whose head is ahead of it.
+func (s *source) writeWriterTime() error {
+	if !s.isHeadAhead() {
+		return nil
+	}
+	return s.archive.writeFile(archive.FormatClockPath(&s.view.Head), archive.EncodeWriterTime(protocol.NewTimestamp(s.viewTime)))
+}
+
+// fetchWriterTime returns the result of writeWriterTime, or zero. The absence of the file is no fault of the source.
+func (s *source) fetchWriterTime(ctx context.Context) (protocol.Timestamp, error) {
+	path := archive.FormatClockPath(&s.view.Head)
+	body, err := s.client.OpenStream(ctx, path)
+	if err != nil {
+		return 0, context.Cause(ctx)
+	}
+	defer body.Close()
+	writerTime, err := archive.ReadWriterTime(path, body)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", client.ErrVerification, err)
+	}
+	return writerTime, nil
 }
 
 func decodeArchiveIndex(data []byte, networkID protocol.Hash, summaryCount uint64) (*archiveIndex, error) {

@@ -34,7 +34,8 @@ import (
 // The report is never nil, and after an error it covers the work that was completed. If the
 // content of a round that options or the export of an archive selected has expired, Run audits the other rounds and then fails
 // with client.ErrExpired. So does, once, an audit with Options.StateDirectory for the rounds
-// that finished after the directory's first checkpoint and have expired unchecked. Other expired rounds are
+// that have expired unchecked since the directory's first checkpoint, except for earlier rounds that expire
+// while the audit is on its way to them. Other expired rounds are
 // only reported.
 func Run(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
 	a := newAuditor(lightClient, options)
@@ -77,6 +78,8 @@ type auditor struct {
 	isPartialArchive bool
 	// undrawnExpiredCount counts the expired rounds in the explicit range of a sample.
 	undrawnExpiredCount uint64
+	// recomputedExpiredCount counts the reported rounds that expired after an earlier audit had recomputed them.
+	recomputedExpiredCount uint64
 
 	// mutex guards report and serializes the callbacks.
 	mutex  sync.Mutex
@@ -146,7 +149,7 @@ func (a *auditor) checkExpiry() error {
 			return fmt.Errorf("%w: the ledger is verified, but the blobs of %d rounds expired before an audit checked them; audit more often",
 				client.ErrExpired, missedCount)
 		}
-	} else if expiredCount := a.report.ExpiredCount + a.undrawnExpiredCount; expiredCount > 0 {
+	} else if expiredCount := a.report.ExpiredCount + a.undrawnExpiredCount - a.recomputedExpiredCount; expiredCount > 0 {
 		return fmt.Errorf("%w: the blobs of %d selected rounds are past their retention; select later rounds, or only the ledger",
 			client.ErrExpired, expiredCount)
 	}

@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -135,4 +137,14 @@ func TestWriterThatWrongClocksStartedEarlyContinues(t *testing.T) {
 		testutil.RequireNoError(t, history.appendUntilRound(t, directory, options, 0))
 		testutil.RequireEqual(t, "archived rounds", len(runAudit(t, history.History, Options{IsArchive: true}, directory.Path).rounds), 3+correctedCount)
 	}
+}
+
+func TestExportDuringWrongClocksEndsNoLaterRange(t *testing.T) {
+	history := newClockJumpHistory()
+	exportTime := history.getTrueTime()
+	directory := createArchive(t, history.History, Options{getLocalTime: history.getTrueTime})
+	runAudit(t, history.History, Options{IsArchive: true, EndTime: exportTime}, directory).requireRounds(t, 1, 2)
+	runAudit(t, history.History, Options{IsArchive: true, EndTime: exportTime.Add(time.Minute)}, directory).requireClass(t, client.ErrUnavailable)
+	testutil.RequireNoError(t, os.Truncate(listFiles(t, filepath.Join(directory, "v1/clocks"))[0], 9))
+	runAudit(t, history.History, Options{IsArchive: true}, directory).requireClass(t, client.ErrVerification)
 }

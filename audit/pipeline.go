@@ -139,9 +139,12 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 			a.tracker.AddManifest(manifest)
 		}
 	}
+	if round.Content == ContentExpired && a.progress.isRecomputed(round.Index) && !a.options.isSingleRound() {
+		a.recomputedExpiredCount++
+	}
 	a.reportRound(round)
 	a.nextRound = round.Round + 1
-	return a.progress.recordRound(&round)
+	return a.progress.recordRound(&round, a.mayBeKept(replayed.summary))
 }
 
 // hasExpiredSince reports whether the download of round failed with err because its blobs

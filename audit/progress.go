@@ -58,12 +58,14 @@ type progressRecord struct {
 	Content indexSet `json:"content"`
 	Models  indexSet `json:"models"`
 	Expired indexSet `json:"expired"`
-	// FirstRetainedRound is the first round that must not expire unchecked: the open one at the directory's
-	// first checkpoint. The oldest earlier ones may expire while the first audit replays the ledger.
+	// FirstRetainedRound is the first round whose blobs were retained at the directory's first checkpoint.
 	FirstRetainedRound uint64 `json:"first_retained_round,omitzero"`
-	// FirstRetainedVoidRound is a further limit for void rounds, which only releases up to 0.3 set.
+	// FirstRetainedVoidRound is the further limit for void rounds at that checkpoint.
 	FirstRetainedVoidRound uint64 `json:"first_retained_void_round,omitzero"`
-	// IsAwaitingView is true until FirstRetainedRound is set.
+	// FirstOpenRound is the open round at that checkpoint. An earlier round is not missed if it expires while an
+	// audit is on its way to it, because no frequency of audits prevents that.
+	FirstOpenRound uint64 `json:"first_open_round,omitzero"`
+	// IsAwaitingView is true until those three are set.
 	IsAwaitingView bool `json:"awaiting_view,omitzero"`
 	// MissedCount counts the rounds retained there that joined Expired, until an audit fails for them.
 	MissedCount uint64 `json:"missed_count,omitzero"`
@@ -136,7 +138,9 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 // setFirstView records view if it is the first one of the state directory.
 func (p *progressFile) setFirstView(view *client.View) {
 	if p.record.IsAwaitingView {
-		p.record.FirstRetainedRound, p.record.IsAwaitingView = view.GetRound().Number, false
+		state := view.GetState()
+		p.record.FirstRetainedRound, p.record.FirstRetainedVoidRound = state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom
+		p.record.FirstOpenRound, p.record.IsAwaitingView = state.Round.Number, false
 	}
 }
 
@@ -183,7 +187,13 @@ func (p *progressFile) chooseSampleSeed(requestedSeed uint64) uint64 {
 
 func (p *progressFile) finishSample() { p.record.SampleSeed = 0 }
 
-func (p *progressFile) recordRound(round *RoundReport) error {
+// isRecomputed reports whether a full audit has only the model files of the summary with index left to check.
+func (p *progressFile) isRecomputed(index uint64) bool {
+	return p.readsModels && p.record.Content.containsIndex(index) && !p.record.Models.containsIndex(index)
+}
+
+// recordRound records round, which wasRetained at the head of this audit or not.
+func (p *progressFile) recordRound(round *RoundReport, wasRetained bool) error {
 	record := &p.record
 	record.Ledger = record.Ledger.addIndex(round.Index)
 	switch round.Content {
@@ -193,8 +203,8 @@ func (p *progressFile) recordRound(round *RoundReport) error {
 			record.Models = record.Models.addIndex(round.Index)
 		}
 	case ContentExpired:
-		wasRetained := round.Round >= record.FirstRetainedRound && (round.Outcome != protocol.OutcomeVoid || round.Round >= record.FirstRetainedVoidRound)
-		if wasRetained && !p.isCovered(round.Index) && !record.Content.containsIndex(round.Index) {
+		isRequired := round.Round >= record.FirstRetainedRound && (round.Outcome != protocol.OutcomeVoid || round.Round >= record.FirstRetainedVoidRound)
+		if isRequired && (!wasRetained || round.Round >= record.FirstOpenRound) && !p.isCovered(round.Index) && !record.Content.containsIndex(round.Index) {
 			record.MissedCount++
 		}
 		record.Expired = record.Expired.addIndex(round.Index)

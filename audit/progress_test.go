@@ -39,7 +39,20 @@ func TestEarlierProgressFileCountsWithoutItsModelFiles(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(options.StateDirectory, progressFileName), []byte(record), 0o600))
 	history.AppendRounds(1)
 	runAudit(t, history, Options{StateDirectory: options.StateDirectory, SkipsModelDownloads: true}, url).requireRounds(t, 3)
-	runAudit(t, history, options, url).requireRounds(t, 1, 2, 3)
+	// Round 1 has expired since, and round 2 expires during the audit. Their blobs and models were verified.
+	options.FirstRound, options.OnPlan = 1, func(Plan) { history.AppendRounds(1) }
+	runAudit(t, history, options, url).requireRounds(t, 2, 3)
+	options.OnPlan = nil
+	runAudit(t, history, options, url).requireRounds(t, 4)
+}
+
+func TestRoundThatExpiresAfterAFailedFirstAuditIsMissed(t *testing.T) {
+	history, options := newExpiringHistory(4), Options{StateDirectory: t.TempDir()}
+	runAudit(t, history, options, history.StartServer(t, testhistory.OmitPaths("/v1/blobs/"))).requireClass(t, client.ErrUnavailable)
+	history.AppendRounds(1)
+	url := history.StartServer(t, nil)
+	runAudit(t, history, options, url).requireClass(t, client.ErrExpired)
+	runAudit(t, history, options, url).requireRounds(t)
 }
 
 func TestChangedProgressFileIsRefused(t *testing.T) {

@@ -62,12 +62,17 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 			return nil, err
 		}
 	}
-	if !a.options.hasSelection() || a.options.isSingleRound() {
+	if a.options.isSingleRound() {
 		return selected, nil
 	}
 	selectedCount := len(selected)
-	selected = slices.DeleteFunc(selected, func(summary *protocol.Summary) bool { return a.progress.isVerified(summary.Index) })
-	a.report.ResumedCount += uint64(selectedCount - len(selected))
+	selected = slices.DeleteFunc(selected, func(summary *protocol.Summary) bool {
+		// No source has to serve the model files of an expired round, so nothing of a recomputed one remains to check.
+		return a.progress.isVerified(summary.Index) || a.progress.isRecomputed(summary.Index) && !a.mayBeKept(summary)
+	})
+	if a.options.hasSelection() {
+		a.report.ResumedCount += uint64(selectedCount - len(selected))
+	}
 	return selected, nil
 }
 
@@ -86,6 +91,8 @@ func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (inde
 	a.isPartialArchive = !index.isWholeLedger(a.source.view.GetState())
 	if index.IsContinuous {
 		a.source.isContinuous, a.source.archivedIndexes, a.source.writerTime = true, index.Summaries, index.WriterTime
+	} else if a.source.writerTime, err = a.source.fetchWriterTime(ctx); err != nil {
+		return nil, err
 	}
 	return index.Summaries, a.source.checkArchiveHead(ctx)
 }

@@ -20,7 +20,7 @@ type source struct {
 	view *client.View
 	// viewTime is the local time at the arrival of view.
 	viewTime time.Time
-	// writerTime is archiveIndex.WriterTime of the archive that client reads.
+	// writerTime is zero, unless the head of the archive that client reads was ahead of this time of its writer.
 	writerTime protocol.Timestamp
 	// summaries holds the summaries of view.
 	summaries *summaryLog

@@ -65,6 +65,9 @@ type Options struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observer receives events, possibly from several goroutines at once. It must not block.
 	Observer func(Event)
+	// CheckView, if set, must accept the view of each sync before that is stored or returned. It may call
+	// CompareViews of the client, and is never called concurrently.
+	CheckView func(context.Context, *Client, *View) error
 	// SignatureCache is shared by the clients of one process, if there are many.
 	SignatureCache *SignatureCache
 	// Predecessor is a client of the same network whose verified view and time estimate
@@ -87,6 +90,7 @@ type Client struct {
 	storage       Storage
 	storageLock   io.Closer
 	observer      func(Event)
+	checkView     func(context.Context, *Client, *View) error
 	signatures    *SignatureCache
 	retryDuration time.Duration
 	// failoverTimeout is zero if it follows the round period.
@@ -138,6 +142,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		unitKey:         options.UnitKey,
 		storage:         options.Storage,
 		observer:        options.Observer,
+		checkView:       options.CheckView,
 		signatures:      options.SignatureCache,
 		retryDuration:   cmp.Or(options.RetryDuration, defaultRetryDuration),
 		failoverTimeout: options.FailoverTimeout,

@@ -186,7 +186,14 @@ func (c *Client) adoptHead(ctx context.Context, base *View, heads []*candidate) 
 			return nil, err
 		}
 		view.Roster = *roster
-		if err := c.storeView(view); err != nil {
+	}
+	if c.checkView != nil {
+		if err := c.checkView(ctx, c, result.View); err != nil {
+			return nil, err
+		}
+	}
+	if hasAdvanced {
+		if err := c.storeView(result.View); err != nil {
 			return nil, err
 		}
 	}

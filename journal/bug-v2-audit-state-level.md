@@ -8,4 +8,4 @@
 
 **Test.** `TestProgressCountsOnlyForItsLevel` and `TestEarlierProgressFileCountsWithoutItsModelFiles`.
 
-**Cost.** The first full audit with a state directory of 0.3.0 repeats its rounds. If a selected range has expired meanwhile, it exits with 4, as without `--state`.
+**Cost.** The first full audit with a state directory of 0.3.0 repeats its retained rounds.

@@ -4,8 +4,8 @@
 
 **Cause.** Progress was kept per location, but the checkpoint was shared, and the head of a finished archive never advances.
 
-**Fix.** Each location has a subdirectory with its checkpoint and progress. Its log is still compared with the other checkpoints of the directory. Against another copy, only a proven conflict fails, because neither need have the hashes of a proof. Against a checkpoint of the network a proof is required, and the depots supply it if the archive cannot.
+**Fix.** Each location has a subdirectory with its checkpoint and progress. Its log is still compared with the other checkpoints of the directory. Against another copy, only a conflict or an invalid proof fails, because neither need have the hashes of a proof. Against a checkpoint of the network a proof is required, and the depots supply it if the archive cannot.
 
 **Test.** `TestCopiesWithDifferentHeadsShareAStateDirectory`, `TestArchiveIsComparedWithTheCheckpointOfTheNetwork` and `TestDepotsProveThatAnOlderArchiveBelongsToTheCheckpoint`.
 
-**Cost.** The first audit of a location after the upgrade repeats its rounds. A checkpoint in a directory where 0.3.0 audited only archives counts as that of another copy.
+**Cost.** The first audit of a location after the upgrade repeats its rounds. The checkpoint that 0.3.0 stored counts as one of the network, so an older copy needs the depots or a new directory.

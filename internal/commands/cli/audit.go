@@ -70,7 +70,7 @@ func newAuditCommand() *cobra.Command {
 					return err
 				}
 				defer state.root.Close()
-				options.StateDirectory, runAudit = state.copyDirectory, state.addComparison(runAudit)
+				options.StateDirectory, flags.checkView = state.copyDirectory, state.checkView
 			}
 			if suspectsPath != "" {
 				if err := checkAbsent(suspectsPath); err != nil {

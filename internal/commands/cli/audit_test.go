@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -131,5 +132,62 @@ func TestModelGetReportsADamagedArchiveAfterTheRetention(t *testing.T) {
 		f.runReader(t, exitFailure, "has hash", "model", "get", "--round", "3", "--store", "archive", "--output", "model")
 		testutil.RequireNoError(t, os.Remove(path))
 		f.runReader(t, exitUnavailable, "lacks its model file", "model", "get", "--round", "3", "--store", "archive", "--output", "model")
+	})
+}
+
+// newForkedFixtures returns two networks that differ from round 5, in which the second has the later head.
+func newForkedFixtures(t *testing.T) (original, fork *readerFixture) {
+	original, fork = newReaderFixture(t), newReaderFixture(t)
+	original.AppendRounds(1)
+	original.AppendNext() // No range of blocks of the fork ends at this height.
+	fork.AppendRound(testhistory.Round{UpdateCount: 7})
+	fork.AppendRounds(1)
+	return original, fork
+}
+
+func TestForkedCopyFailsWithoutTheHeaderForEvidence(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f, fork := newForkedFixtures(t)
+		f.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "5", "--output", "first")
+		fork.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "6", "--output", "second")
+		f.runReader(t, exitSuccess, "", "audit", "--archive", "first", "--state", "state")
+		f.runReader(t, exitFailure, "compare the archive with the checkpoint", "audit", "--archive", "second", "--state", "state")
+		f.runReader(t, exitSuccess, "", "audit", "--archive", "first", "--state", "state")
+	})
+}
+
+func TestNetworkIsComparedWithTheCheckpointOfAnArchive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f, fork := newForkedFixtures(t)
+		f.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "5", "--output", "archive")
+		f.runReader(t, exitSuccess, "", "audit", "--archive", "archive", "--state", "state")
+		for _, command := range []string{"sync", "audit"} {
+			fork.runReader(t, exitFailure, "evidence saved to", command, "--state", "state")
+		}
+		f.runReader(t, exitSuccess, "auditing 5 rounds", "audit", "--state", "state")
+	})
+}
+
+// Release 0.3 kept the checkpoint and the progress of an archive in the root of the state directory.
+func TestEarlierStateDirectoryProtectsItsArchive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		older := newReaderFixture(t)
+		f, fork := newForkedFixtures(t)
+		older.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "4", "--output", "truncated")
+		fork.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "6", "--output", "forked")
+		f.runReader(t, exitSuccess, "", "archive", "--follow", "--last-round", "5", "--output", "intact")
+		testutil.RequireNoError(t, os.Symlink("intact", "archive"))
+		f.runReader(t, exitSuccess, "", "audit", "--archive", "archive", "--state", "new")
+		testutil.RequireNoError(t, os.Rename(testutil.RequireValue(filepath.Glob("new/archive-*"))[0], "state"))
+		for _, replacement := range []struct {
+			name     string
+			exitCode int
+		}{{"truncated", exitUnavailable}, {"forked", exitFailure}, {"intact", exitSuccess}} {
+			testutil.RequireNoError(t, errors.Join(os.Remove("archive"), os.Symlink(replacement.name, "archive")))
+			f.runReader(t, replacement.exitCode, "", "audit", "--archive", "archive", "--state", "state")
+		}
 	})
 }

@@ -33,6 +33,8 @@ type readerFlags struct {
 	failoverTimeout time.Duration
 	// acceptsSingleHead is client.Options.AcceptSingleHead.
 	acceptsSingleHead bool
+	// checkView is client.Options.CheckView. With a state directory, the default is newNetworkCheck.
+	checkView func(context.Context, *client.Client, *client.View) error
 	// network is nil until loadNetwork.
 	network *protocol.Network
 	// unitStorage, unless nil, holds the checkpoint from which the client starts.
@@ -81,8 +83,11 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 			printLine(command.ErrOrStderr(), "warning: depot %d at %s: %s", fault.DepotIndex, fault.URL, fault.Message)
 		}
 	}
+	if f.checkView == nil && stateDirectory != "" {
+		f.checkView = newNetworkCheck(stateDirectory)
+	}
 	lightClient, err := client.Open(network, client.Options{
-		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent,
+		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent, CheckView: f.checkView,
 		FailoverTimeout: max(readerFailoverTimeout, f.failoverTimeout), DialContext: dialContext, AcceptSingleHead: f.acceptsSingleHead,
 		Storage: f.unitStorage, ResetDamagedState: f.unitStorage != nil,
 	})

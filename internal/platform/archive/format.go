@@ -19,6 +19,7 @@ package archive
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -69,7 +70,24 @@ func formatSegmentPath(openHeight uint64) string { return fmt.Sprintf("/v1/segme
 
 func formatPagePath(number uint64) string { return fmt.Sprintf("/v1/pages/%d", number) }
 
-func formatClockPath(head *protocol.Head) string {
+// EncodeWriterTime returns the file at FormatClockPath.
+func EncodeWriterTime(writerTime protocol.Timestamp) []byte { return encodeFile(writerTime) }
+
+// ReadWriterTime decodes the file at path, a result of FormatClockPath, from body.
+func ReadWriterTime(path string, body io.Reader) (protocol.Timestamp, error) {
+	data, err := io.ReadAll(io.LimitReader(body, maxRecordSize))
+	if err != nil {
+		return 0, err
+	}
+	writerTime, err := decodeFile[protocol.Timestamp](path, data)
+	if err != nil {
+		return 0, err
+	}
+	return *writerTime, nil
+}
+
+// FormatClockPath returns the path of the writer's clock at head, in an archive of either kind.
+func FormatClockPath(head *protocol.Head) string {
 	return fmt.Sprintf("/v1/clocks/%d", head.Checkpoint.Checkpoint.Size)
 }
 

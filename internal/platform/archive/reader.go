@@ -65,7 +65,7 @@ func (r *reader) buildResponse(ctx context.Context, path string) ([]byte, error)
 	case path == httpapi.PathHead:
 		return protocol.Encode(&index.Head), nil
 	case path == PathRounds:
-		writerTime, err := loadFile[protocol.Timestamp](ctx, r, formatClockPath(&index.Head), maxRecordSize)
+		writerTime, err := loadFile[protocol.Timestamp](ctx, r, FormatClockPath(&index.Head), maxRecordSize)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

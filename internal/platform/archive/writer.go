@@ -56,7 +56,7 @@ func OpenWriter(directory *Directory, networkID protocol.Hash, isLedgerOnly bool
 	if err == nil {
 		w.index = *index
 		var writerTime *protocol.Timestamp
-		if writerTime, err = readFile[protocol.Timestamp](directory, formatClockPath(&index.Head)); err == nil {
+		if writerTime, err = readFile[protocol.Timestamp](directory, FormatClockPath(&index.Head)); err == nil {
 			w.writerTime = *writerTime
 		}
 	}
@@ -132,11 +132,11 @@ func (w *Writer) Commit(addition *Addition) error {
 		return w.writeFiles(&index, addition.Blocks, tiles)
 	}
 	if addition.WriterTime != 0 {
-		if err := w.directory.WriteFile(formatClockPath(&index.Head), encodeFile(addition.WriterTime)); err != nil {
+		if err := w.directory.WriteFile(FormatClockPath(&index.Head), EncodeWriterTime(addition.WriterTime)); err != nil {
 			return err
 		}
 	}
-	previousClockPath := formatClockPath(&w.index.Head)
+	previousClockPath := FormatClockPath(&w.index.Head)
 	if err := w.writeFiles(&index, addition.Blocks, tiles); err != nil {
 		return err
 	}

@@ -3,11 +3,10 @@
 import functools
 from bisect import bisect_right
 from collections.abc import Generator
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
-from fedledger_audit.codec import I64, U64, Hash, decode, encode
+from fedledger_audit.codec import U64, Hash, decode, encode
 from fedledger_audit.errors import UnavailableError, require
 from fedledger_audit.ledger_records import Head, HeaderProof, Summary
 from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
@@ -49,6 +48,11 @@ class Index:
 class Segment:
     headers: tuple[HeaderProof, ...]
     ranges: tuple[bytes, ...]
+
+
+def decode_file(value_type: Any, data: bytes) -> object:  # noqa: ANN401
+    require(hash_bytes(data[:-32]) == data[-32:], "the file does not match its checksum")
+    return decode(value_type, data[:-32])
 
 
 class ContinuousArchive(Sources):
@@ -98,12 +102,6 @@ class ContinuousArchive(Sources):
             require(not next(pack, b""), f"pack {self.pack_round} does not end after its last blob")
             pack.close()
 
-    def check_writer_time(self) -> None:
-        """Requires that the optional file with the writer's clock is intact."""
-        size = self.index.head.checkpoint.checkpoint.size
-        with suppress(UnavailableError):
-            self.load_file(I64, f"/v1/clocks/{size}", MAX_RECORD_SIZE)
-
     def _read_pack(self, round_number: str, blob_size: int) -> Generator[bytes, None, None]:
         address, budget = f"{self.location.rstrip('/')}/v1/packs/{round_number}", Budget()
         budget.allow_body(MAX_TIMEOUT_SECONDS, blob_size)
@@ -113,11 +111,7 @@ class ContinuousArchive(Sources):
                 budget.allow_body(MAX_TIMEOUT_SECONDS, blob_size)
 
     def _fetch_file(self, value_type: Any, path: str, max_size: int) -> Any:  # noqa: ANN401
-        def parse(data: bytes) -> object:
-            require(hash_bytes(data[:-32]) == data[-32:], "the file does not match its checksum")
-            return decode(value_type, data[:-32])
-
-        return self.files.fetch_value(path, max_size, parse)
+        return self.files.fetch_value(path, max_size, functools.partial(decode_file, value_type))
 
     def _get_element(self, element_type: Any, kind: str, length: int, index: int) -> Any:  # noqa: ANN401
         path = f"/v1/{kind}/{index // length}"
