@@ -25,4 +25,4 @@ The forecast of a unit without a state now starts with the zone of the genesis.
 
 **Tests.** `TestEachRowEntersOneNoisyCountInAnySequenceOfChanges` runs seeded sequences of zones, labels, notations, corrections, rotations, swaps and further networks, and follows each row. `TestVersion1RecordKeepsItsCountsAtTheirRows` and `TestGoldenNoiseRecordsOpenWhole` cover the migration.
 
-**Cost.** A record takes 10 instead of 5 bytes per hour. Release 0.3.0 refuses it, so an old unit on the same device stops training until it is upgraded.
+**Cost.** A record takes 10 instead of 5 bytes per hour. Release 0.3.0 refuses it, so an old unit that reads the same file on the same device stops training until it is upgraded. At first that stopped the units of other stops too, because they read all totals of the device, and the rolling upgrade test failed. The totals of version 2 therefore have other file names. An old unit does not recognize a copy that only an upgraded unit has read.

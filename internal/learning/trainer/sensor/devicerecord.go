@@ -24,7 +24,22 @@ const DeviceDirectoryVariable = "FEDLEDGER_NOISE_DIRECTORY"
 const DefaultDeviceDirectory = "/var/lib/fedledger/noise"
 
 // totalsFileNames hold a noiseRecord with the end of buildTotalsRecord in place of noisy counts.
-var totalsFileNames = [2]string{"recent-totals.bin", "recent-totals.backup.bin"}
+var totalsFileNames = [2]string{"totals.bin", "totals.backup.bin"}
+
+// version1TotalsFileNames are never rewritten, because a unit of release 0.3.0 reads those of every stop of its device.
+var version1TotalsFileNames = [2]string{"recent-totals.bin", "recent-totals.backup.bin"}
+
+func (s *FileSource) openTotals(directory string) (*storedRecord, error) {
+	totals, err := openRecord(s.FS, directory, totalsFileNames)
+	if err != nil || len(totals.entries) > 0 {
+		return totals, err
+	}
+	earlier, err := openRecord(s.FS, directory, version1TotalsFileNames)
+	if err == nil {
+		totals.noiseRecord = earlier.noiseRecord
+	}
+	return totals, err
+}
 
 // shareRecord calls update with the noisy counts in own that any unit of the device has drawn for
 // the same readings, and then makes own durable for all of them.
@@ -43,7 +58,7 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	}
 	directory := s.FS.PathJoin(s.DeviceDirectory, protocol.HashValue([][]byte{[]byte(path), []byte(data.countField), []byte(data.stop)}).String())
 	device, deviceErr := openRecord(s.FS, directory, noiseRecordFileNames)
-	totals, totalsErr := openRecord(s.FS, directory, totalsFileNames)
+	totals, totalsErr := s.openTotals(directory)
 	if err := errors.Join(deviceErr, totalsErr); err != nil {
 		return err
 	}
@@ -131,7 +146,7 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
 			continue
 		}
 		directory := s.FS.PathJoin(s.DeviceDirectory, name)
-		totals, err := openRecord(s.FS, directory, totalsFileNames)
+		totals, err := s.openTotals(directory)
 		if err != nil {
 			return err
 		}

@@ -339,3 +339,15 @@ func TestSourceThatOnlyUsesTheRecordDrawsNothing(t *testing.T) {
 	testutil.RequireEqual(t, "counts are the recorded ones", slices.Equal(loadNoisyCounts(t, checker, clock), expected), true)
 	testutil.RequireEqual(t, "marker exists", HasUsedNoise(source.FS, source.Directory), true)
 }
+
+func TestCopyOfAFileWithVersion1RecordsSharesItsCounts(t *testing.T) {
+	source, clock := newTestSource(t, buildFile(time.DateTime, 200, getRampCount)), newClock(200, "UTC")
+	exact := testutil.RequireValue(source.LoadExactSeries(clock))
+	old, directory := exact.AddNoise(NoiseKey{7}), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
+	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
+	writeVersion1Record(t, directory, "UTC", true, exact.StartHour, exact.Counts)
+	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, noiseRecordFileNames[0]), filepath.Join(directory, "recent-totals.bin")))
+	writeVersion1Record(t, directory, "UTC", true, old.StartHour, old.Counts)
+	testutil.RequireEqual(t, "counts are equal", slices.Equal(loadNoisyCounts(t, source, clock), old.Counts), true)
+	testutil.RequireEqual(t, "files that release 0.3.0 reads for every stop", len(testutil.RequireValue(filepath.Glob(filepath.Join(source.DeviceDirectory, "*", "recent-totals*")))), 1)
+}
