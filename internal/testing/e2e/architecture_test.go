@@ -47,7 +47,9 @@ func TestExternalRolloutOfAnArchitectureLosesNoRoundOrForecast(t *testing.T) {
 	// A round holds three starts of PyTorch: training, and a forecast or two evaluations.
 	n := startOperatedNetwork(t, networkOptions{unitCount: 1, sampleSize: 1, minUpdates: 1, period: 20 * time.Second, l2Bound: 1, model: mlp})
 	stop := n.writeUnitFiles(0)
-	editConfig(t, config.NewUnit(), stop+".toml", stop+".toml", func(settings *config.Unit) { settings.TrainerCommand = []string{"python3", scriptPath} })
+	editConfig(t, config.NewUnit(), stop+".toml", stop+".toml", func(settings *config.Unit) {
+		settings.TrainerCommand, settings.TimeZone = []string{"python3", scriptPath}, "UTC" // Without a zone, a forecast has more than 24 hours.
+	})
 	dataDirectory := filepath.Join(filepath.Dir(stop), config.NewUnit().DataDirectory)
 	n.startDaemon("unit", stop)
 	firstRound := n.requireAggregation().Round
