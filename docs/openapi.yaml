@@ -478,7 +478,8 @@ components:
         validator_damaged_database_count: {type: integer, description: The same for the validator of the depot}
         validator_fault: {type: string, description: "Absent unless the depot's validator reports that it is not ready, and then its reason"}
         live_depots: {type: array, items: {type: integer}, description: Depots of which this store reaches a store}
-        unstored: {type: object, description: "`round`, `sequence` and `depot_sequences` of the last verified block, if the disk had no space for it"}
+        active_depots: {type: array, items: {type: integer}, description: "Those, and the depots whose requests or attestations show that they run"}
+        unstored: {type: object, description: "`round`, `sequence` and changed `depots` of the last verified block, if the disk had no space for it"}
         handover:
           type: object
           description: Absent unless the depot has removed or replaced a store

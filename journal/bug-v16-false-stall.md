@@ -4,6 +4,6 @@
 
 **Cause.** Every store that the observer could not reach counted as unable to take uploads.
 
-**Fix.** With fewer than three answers, the verdict is `unknown`, unless the ledger itself shows a stall. With more, an unreachable depot is usable if three depots report that they reach it, so two hostile ones still hide nothing.
+**Fix.** With fewer than three answers and [evidence that the other stores run](bug-k42-silent-stores-hide-stall.md), the verdict is `unknown`, unless the ledger itself shows a stall. With more answers, an unreachable depot is usable if three depots report that they reach it, so two hostile ones still hide nothing.
 
-**Test.** Four cases of `TestVerdictNamesStateAndCause`. `TestQualityIsExportedAsCSVAndMetrics`, whose observer reaches no store, expected the false verdict and now expects `unknown`. No cost.
+**Test.** Cases of `TestVerdictNamesStateAndCause`. No cost.

@@ -57,13 +57,16 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		file := &proposalFile{NetworkID: ledger.network.ID}
 		proposal := &file.Proposal
 		proposal.Version, proposal.Sequence = ledger.view.GetState().Version, sequence
-		unstored := fetchUnstoredLedger(command.Context(), ledger.client)
-		proposal.ExpiryRound = max(ledger.view.GetRound().Number, unstored.Round) + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
+		ledger.unstored = *fetchUnstoredLedger(command.Context(), ledger.client)
+		proposal.ExpiryRound = max(ledger.view.GetRound().Number, ledger.unstored.Round) + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err
 		}
 		proposal.SetBase(ledger.state.Next.Config)
 		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
+		if proposal.Action.SetEndpoints != nil && sequence == 0 && getUnstoredSequence(&ledger.unstored, &proposal.Action) > 0 {
+			file.Overwrites = protocol.Hash{} // The served endpoints are outdated, and the sequence number excludes another change.
+		}
 		file.ExpiryTime = ledger.getExpiryTime(lifetime)
 		if file.RetentionDurations, err = ledger.findRetentionDurations(command.Context(), proposal.Action.SetRetention); err != nil {
 			return err
@@ -72,7 +75,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 			if proposal.Sequence, err = ledger.state.Record.GetNextSequence(&proposal.Action); err != nil {
 				return err
 			}
-			proposal.Sequence = max(proposal.Sequence, getUnstoredSequence(unstored, &proposal.Action))
+			proposal.Sequence = max(proposal.Sequence, getUnstoredSequence(&ledger.unstored, &proposal.Action))
 		}
 		if err := ledger.checkProposal(command.Context(), file); err != nil {
 			return err
@@ -194,7 +197,7 @@ func newEndpointsActionCommand() *cobra.Command {
 			if err != nil {
 				return protocol.Action{}, err
 			}
-			endpoints := ledger.view.Roster[depotIndex].Endpoints
+			endpoints := ledger.getLatestEndpoints(depotIndex)
 			if validatorAddress != "" {
 				endpoints.ValidatorAddress = validatorAddress
 			}

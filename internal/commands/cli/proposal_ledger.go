@@ -26,6 +26,8 @@ type governedLedger struct {
 	view    *client.View
 	// state includes the changes that take effect when the next round opens.
 	state *governance.State
+	// unstored is set while a proposal is created.
+	unstored httpapi.UnstoredLedger
 	// assumedPeriod is set by an actionBuilder whose action is right only with that round period.
 	assumedPeriod protocol.Milliseconds
 	// newestSummaries holds the summaries that were loaded from view backward, and roundPeriods the period by configuration hash.

@@ -20,14 +20,22 @@ func fetchUnstoredLedger(ctx context.Context, lightClient *client.Client) *httpa
 	return diagnosis.CombineUnstoredLedgers(listStoreReports(fetchStoreOutputs(ctx, lightClient)))
 }
 
+// getLatestEndpoints returns the endpoints of a depot to which the sequence number of getUnstoredSequence belongs.
+func (l *governedLedger) getLatestEndpoints(depotIndex uint8) protocol.Endpoints {
+	if depot := l.unstored.Depots[depotIndex]; depot != nil && depot.Sequence > l.state.Record.DepotSequences[depotIndex] {
+		return depot.Endpoints
+	}
+	return l.view.Roster[depotIndex].Endpoints
+}
+
 // getUnstoredSequence returns the next sequence number for an action that can free a disk, and zero for
 // others, whose authors must see the current state.
 func getUnstoredSequence(unstored *httpapi.UnstoredLedger, action *protocol.Action) uint64 {
 	switch {
 	case action.SetRetention != nil:
 		return unstored.Sequence + 1
-	case action.SetEndpoints != nil:
-		return unstored.DepotSequences[action.SetEndpoints.DepotIndex] + 1
+	case action.SetEndpoints != nil && unstored.Depots[action.SetEndpoints.DepotIndex] != nil:
+		return unstored.Depots[action.SetEndpoints.DepotIndex].Sequence + 1
 	default:
 		return 0
 	}

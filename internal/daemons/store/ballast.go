@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -20,6 +21,10 @@ type ballast struct {
 
 	mutex       sync.Mutex
 	isAllocated bool
+	// freeBytesAtRelease is the free space before the last release, until the file is allocated again.
+	freeBytesAtRelease *uint64
+	// proposalTime is when a proposal that may need the space was last pending.
+	proposalTime time.Time
 }
 
 // getFreeBytes treats a filesystem that cannot report its usage as not full.
@@ -28,30 +33,41 @@ func (b *ballast) getFreeBytes() (freeBytes uint64, isKnown bool) {
 	return usage.AvailBytes, err == nil
 }
 
-// releaseIfExhausted deletes the file if the disk is below the floor of the ledger, and reports whether it did.
-func (b *ballast) releaseIfExhausted() bool {
+// releaseIfExhausted deletes the file if the disk is below the floor of the ledger.
+func (b *ballast) releaseIfExhausted(isForProposal bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if freeBytes, isKnown := b.getFreeBytes(); !isKnown || freeBytes >= b.config.DiskReserveBytes/ledgerFloorRatio {
-		return false
+	if isForProposal {
+		b.proposalTime = time.Now()
 	}
-	b.isAllocated = false
-	err := b.config.FS.Remove(b.path)
-	if !errors.Is(err, fs.ErrNotExist) {
+	freeBytes, isKnown := b.getFreeBytes()
+	if !isKnown || freeBytes >= b.config.DiskReserveBytes/ledgerFloorRatio {
+		return
+	}
+	if err := b.config.FS.Remove(b.path); !errors.Is(err, fs.ErrNotExist) {
+		b.isAllocated, b.freeBytesAtRelease = false, &freeBytes
 		b.config.Logger.Warn("disk is exhausted; releasing the ballast file", "path", b.path, "error", err)
 	}
-	return err == nil
 }
 
-// allocate reserves the space that exceeds remainingBytes, up to the size of the ballast.
-func (b *ballast) allocate(remainingBytes uint64) {
+// allocate reserves as much of the ballast as the disk can spare, unless a proposal needs the space. After a
+// release it takes back all that is left, because the validator would use it up before the next proposal.
+func (b *ballast) allocate() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	freeBytes, isKnown := b.getFreeBytes()
-	if b.isAllocated || !isKnown || freeBytes <= remainingBytes {
+	if b.isAllocated || time.Since(b.proposalTime) < ballastReleaseDuration {
 		return
 	}
 	fullSize := b.config.DiskReserveBytes / ballastRatio
+	remainingBytes := fullSize
+	if b.freeBytesAtRelease != nil {
+		remainingBytes = max(*b.freeBytesAtRelease, b.config.DiskReserveBytes/minRemainderRatio)
+	}
+	freeBytes, isKnown := b.getFreeBytes()
+	if !isKnown || freeBytes <= remainingBytes {
+		return
+	}
+	b.freeBytesAtRelease = nil
 	size := min(fullSize, freeBytes-remainingBytes)
 	file, err := b.config.FS.OpenReadWrite(b.path, vfs.Category)
 	if err == nil {
@@ -63,19 +79,19 @@ func (b *ballast) allocate(remainingBytes uint64) {
 	b.isAllocated = err == nil && size == fullSize
 }
 
-// maintain allocates the ballast whenever the disk has clearly more space than a release leaves, until ctx is done.
+// maintain allocates the ballast and enlarges it when the disk has space, until ctx is done.
 func (b *ballast) maintain(ctx context.Context) error {
 	for ; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, ballastCheckInterval) {
-		b.allocate(2 * b.config.DiskReserveBytes / ballastRatio)
+		b.allocate()
 	}
 	return nil
 }
 
 // releaseBallastForProposal lets a validator on the same disk commit a valid proposal that frees it, and
-// the store serve that block.
+// the store serve that block. The submitter calls it with each resend.
 func (s *Store) releaseBallastForProposal(action *protocol.Action) {
 	self, _ := s.peers.GetSelf()
 	if action.SetRetention != nil || action.SetEndpoints != nil && int(action.SetEndpoints.DepotIndex) == self.DepotIndex {
-		s.ballast.releaseIfExhausted()
+		s.ballast.releaseIfExhausted(true)
 	}
 }

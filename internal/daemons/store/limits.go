@@ -13,8 +13,9 @@ const ledgerFloorRatio = 16
 const (
 	// ballastRatio divides the disk reserve to give the size of the ballast file: the floor of both daemons.
 	ballastRatio = ledgerFloorRatio / 2
-	// startupRemainderRatio divides it to give the space that stays free when a store that needed the
-	// ballast to start allocates it again.
-	startupRemainderRatio = 8 * ledgerFloorRatio
-	ballastCheckInterval  = 10 * time.Second
+	// minRemainderRatio divides it to give the least space that stays free when a released ballast is allocated again.
+	minRemainderRatio    = 8 * ledgerFloorRatio
+	ballastCheckInterval = 5 * time.Second
+	// ballastReleaseDuration is the time for which the ballast stays released after its proposal was last pending.
+	ballastReleaseDuration = 15 * time.Second
 )

@@ -108,9 +108,8 @@ func (s *Store) openLedger() error {
 	}
 	s.closers = append(s.closers, lock)
 	s.ballast.config, s.ballast.path = c, s.getPath(BallastFileName)
-	if s.ballast.releaseIfExhausted() {
-		defer s.ballast.allocate(c.DiskReserveBytes / startupRemainderRatio) // The validator would use it up before a proposal arrives.
-	}
+	s.ballast.releaseIfExhausted(false)
+	defer s.ballast.allocate()
 	db, err := ledgerdb.Open(c.FS, s.getPath(LedgerDirectoryName), c.Network, c.Logger)
 	if err != nil {
 		return err
@@ -147,6 +146,7 @@ func (s *Store) openWritePath() (err error) {
 		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetLatestSnapshot().Roster },
 		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
+	s.mirror.Subscribe(s.recordAttesters)
 	s.pacer = pacing.NewPacer(s.peers.GetQueueingDelay, c.Registerer)
 	s.admission = pacing.NewAdmission(c.Registerer)
 	s.holder = replication.NewHolder(replication.HolderOptions{
@@ -159,6 +159,17 @@ func (s *Store) openWritePath() (err error) {
 		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
 	})
 	return nil
+}
+
+// recordAttesters ignores the old blocks of a mirror that is catching up.
+func (s *Store) recordAttesters(result *chain.Result) {
+	var signers protocol.DepotSet
+	for _, update := range result.Updates {
+		signers |= update.Certificate.Attestations.Signers
+	}
+	if signers != 0 && !s.mirror.GetStatus().IsCatchingUp {
+		s.peers.RecordAttesters(signers, 2*result.Snapshot.Config.Parameters.RoundPeriod.ToDuration())
+	}
 }
 
 func (s *Store) listFormerStores() (stores []peers.Peer) {
@@ -311,7 +322,12 @@ func (s *Store) GetStatus() httpapi.Status {
 	usage, _ := s.config.FS.GetDiskUsage(s.config.Directory) // Zero if the filesystem cannot report it.
 	var unstored *httpapi.UnstoredLedger
 	if latest := s.mirror.GetLatestSnapshot(); latest.Header.Height > s.mirror.GetSnapshot().Header.Height {
-		unstored = &httpapi.UnstoredLedger{Round: latest.State.Round.Number, Sequence: latest.Governance.Sequence, DepotSequences: latest.Governance.DepotSequences}
+		unstored = &httpapi.UnstoredLedger{Round: latest.State.Round.Number, Sequence: latest.Governance.Sequence}
+		for depotIndex, sequence := range latest.Governance.DepotSequences {
+			if sequence > snapshot.Governance.DepotSequences[depotIndex] {
+				unstored.Depots[depotIndex] = &httpapi.UnstoredDepot{Sequence: sequence, Endpoints: latest.Roster[depotIndex].Endpoints}
+			}
+		}
 	}
 	return httpapi.Status{
 		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
@@ -323,7 +339,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		IsCatchingUp:                  database.MissingBlockCount > 0 || ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
 		MissingBlobCount: content.MissingBlobCount, MissingModelFileCount: content.MissingModelFileCount, UncheckedRoundCount: content.UncheckedRoundCount,
 		LostBlobCount: content.LostBlobCount, LostModelFileCount: content.LostModelFileCount, ListedStoreName: content.ListedName,
-		LiveDepots: s.peers.GetLiveDepots(), Unstored: unstored,
+		LiveDepots: s.peers.GetLiveDepots(), ActiveDepots: s.peers.GetActiveDepots(), Unstored: unstored,
 		DiskDaysLeft: content.DiskDaysLeft, Handover: content.Handover,
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes, SaturatedResources: s.saturation.ListSaturatedResources(),
 		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,

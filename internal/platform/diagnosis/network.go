@@ -268,20 +268,26 @@ func (a *assessment) findDepotsReachedByOthers() (reached protocol.DepotSet) {
 	return reached
 }
 
-// checkObserver covers an observer that gets blocks, but too few statuses to tell whether the stores or its
-// own connections to them are at fault.
+// isObserverCutOff reports whether too few stores answer to vouch for the others, although each of them
+// knows enough running ones.
+func (a *assessment) isObserverCutOff() bool {
+	return a.faulty != 0 && a.answering != 0 && a.answering.Len() < protocol.WeakQuorum && !slices.ContainsFunc(a.Reports, func(report StoreReport) bool {
+		return report.Status != nil && report.DepotIndex >= 0 && report.Status.ActiveDepots.Len() < int(a.Parameters.WriteQuorum)
+	})
+}
+
 func (a *assessment) checkObserver() *NetworkHealth {
-	if a.faulty == 0 || a.answering.Len() >= protocol.WeakQuorum {
+	if !a.isObserverCutOff() {
 		return nil
 	}
-	return newHealth(NetworkUnknown, CauseDepotsUnreachable, "Check the link and the firewall of this machine. If they work, no update can be saved: start the other stores.",
+	return newHealth(NetworkUnknown, CauseDepotsUnreachable, "Check the link and the firewall of this machine. If they work, the other stores accept no connections.",
 		"the ledger is current, but the stores of only %d of %d depots answer", a.answering.Len(), protocol.DepotCount)
 }
 
 // checkStores does not count a store that only the observer fails to reach.
 func (a *assessment) checkStores() *NetworkHealth {
 	unusable := a.faulty &^ a.stores &^ (a.findDepotsReachedByOthers() &^ a.answering)
-	if a.answering.Len() < protocol.WeakQuorum || protocol.DepotCount-unusable.Len() >= int(a.Parameters.WriteQuorum) {
+	if a.isObserverCutOff() || protocol.DepotCount-unusable.Len() >= int(a.Parameters.WriteQuorum) {
 		return nil
 	}
 	return newHealth(NetworkStalled, CauseTooFewStores,

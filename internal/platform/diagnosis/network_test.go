@@ -90,8 +90,18 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.saturateDisks(0, 1)
 			f.LastSummary.Reason = protocol.ReasonTooFewUpdates
 		}},
-		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 1 of 7", func(f *healthFixture) { clear(f.statuses[1:]) }},
-		{0, CauseTooFewUpdates, "Stalled: round 7 was void", func(f *healthFixture) { clear(f.statuses[1:]); f.LastSummary = voidSummary }},
+		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 1 of 7", func(f *healthFixture) {
+			f.statuses[0].ActiveDepots = protocol.AllDepots
+			clear(f.statuses[1:])
+		}},
+		{0, CauseTooFewUpdates, "Stalled: round 7 was void", func(f *healthFixture) {
+			f.statuses[0].ActiveDepots, f.LastSummary = protocol.AllDepots, voidSummary
+			clear(f.statuses[1:])
+		}},
+		{0, CauseTooFewStores, "Stalled: the stores of 2 of 7", func(f *healthFixture) {
+			f.statuses[0].ActiveDepots, f.statuses[1].ActiveDepots = 0b1111, protocol.AllDepots
+			clear(f.statuses[2:])
+		}},
 		{0, CauseDepotFaults, "Degraded: 4 of 7", func(f *healthFixture) {
 			f.editStatuses(1, func(s *httpapi.Status) { s.LiveDepots = protocol.AllDepots })
 			clear(f.statuses[4:])
@@ -158,10 +168,24 @@ func TestStalledLedgerDoesNotExcuseMissingContent(t *testing.T) {
 func TestTwoDepotsCannotRaiseTheUnstoredSequence(t *testing.T) {
 	var reports []StoreReport
 	for depotIndex, value := range []uint64{900, 900, 2, 1} {
-		unstored := &httpapi.UnstoredLedger{Round: 10 * value, Sequence: value, DepotSequences: [protocol.DepotCount]uint64{6: value}}
+		unstored := &httpapi.UnstoredLedger{Round: 10 * value, Sequence: value}
 		report := StoreReport{DepotIndex: depotIndex, Status: &httpapi.Status{Unstored: unstored}}
 		reports = append(reports, report, report) // A depot may have several stores.
 	}
 	testutil.RequireEqual(t, "result of four depots", CombineUnstoredLedgers(reports), reports[4].Status.Unstored)
 	testutil.RequireEqual(t, "result of two depots", CombineUnstoredLedgers(reports[:4]), &httpapi.UnstoredLedger{})
+}
+
+func TestUnstoredEndpointsNeedThreeDepotsThatAgree(t *testing.T) {
+	newDepot := func(sequence uint64, address string) *httpapi.UnstoredDepot {
+		return &httpapi.UnstoredDepot{Sequence: sequence, Endpoints: protocol.Endpoints{ValidatorAddress: address}}
+	}
+	forged, committed := newDepot(2, "forged:1"), newDepot(2, "committed:1")
+	var reports []StoreReport
+	for depotIndex, claim := range []*httpapi.UnstoredDepot{forged, forged, committed, committed, committed} {
+		testutil.RequireEqual(t, "result without an agreement", CombineUnstoredLedgers(reports).Depots[6], nil)
+		report := StoreReport{DepotIndex: depotIndex, Status: &httpapi.Status{Unstored: &httpapi.UnstoredLedger{Depots: [protocol.DepotCount]*httpapi.UnstoredDepot{6: claim}}}}
+		reports = append(reports, report, report)
+	}
+	testutil.RequireEqual(t, "result", CombineUnstoredLedgers(reports).Depots[6], committed)
 }

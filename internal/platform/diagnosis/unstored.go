@@ -10,7 +10,7 @@ func IsOlderThanIdleInterval(blockTime, now protocol.Timestamp) bool {
 	return now > blockTime.Add(idleBlockInterval)
 }
 
-// CombineUnstoredLedgers returns, for each field, the greatest value that three depots report, or zero. An
+// CombineUnstoredLedgers returns, for each number, the greatest value that three depots report, or zero. An
 // honest depot has verified at least that value.
 func CombineUnstoredLedgers(reports []StoreReport) *httpapi.UnstoredLedger {
 	selectValue := func(getValue func(*httpapi.UnstoredLedger) uint64) uint64 {
@@ -29,8 +29,26 @@ func CombineUnstoredLedgers(reports []StoreReport) *httpapi.UnstoredLedger {
 		Round:    selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return unstored.Round }),
 		Sequence: selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return unstored.Sequence }),
 	}
-	for depotIndex := range combined.DepotSequences {
-		combined.DepotSequences[depotIndex] = selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return unstored.DepotSequences[depotIndex] })
+	for depotIndex := range combined.Depots {
+		combined.Depots[depotIndex] = selectUnstoredDepot(reports, depotIndex)
 	}
 	return combined
+}
+
+// selectUnstoredDepot returns the latest value on which three depots agree, or nil. The sequence number must
+// belong to the endpoints, or the next proposal would undo a change.
+func selectUnstoredDepot(reports []StoreReport, depotIndex int) (selected *httpapi.UnstoredDepot) {
+	witnesses := map[protocol.Hash]protocol.DepotSet{}
+	for _, report := range reports {
+		if report.DepotIndex < 0 || report.Status == nil || report.Status.Unstored == nil || report.Status.Unstored.Depots[depotIndex] == nil {
+			continue
+		}
+		claim := report.Status.Unstored.Depots[depotIndex]
+		hash := protocol.HashValue([]any{claim.Sequence, claim.Endpoints})
+		witnesses[hash] = witnesses[hash].Add(report.DepotIndex)
+		if witnesses[hash].Len() >= protocol.WeakQuorum && (selected == nil || claim.Sequence > selected.Sequence) {
+			selected = claim
+		}
+	}
+	return selected
 }

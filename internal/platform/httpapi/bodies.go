@@ -132,6 +132,8 @@ type Status struct {
 	ValidatorFault string `json:"validator_fault,omitempty"`
 	// LiveDepots holds the depots of which this store reaches a store.
 	LiveDepots protocol.DepotSet `json:"live_depots"`
+	// ActiveDepots adds the depots that it cannot reach, but whose requests or attestations show that they run.
+	ActiveDepots protocol.DepotSet `json:"active_depots"`
 	// Unstored is absent unless the store has verified later blocks than its disk had space for.
 	Unstored *UnstoredLedger `json:"unstored,omitempty"`
 	// Handover is absent unless the depot has removed or replaced a store.
@@ -141,9 +143,16 @@ type Status struct {
 // UnstoredLedger holds what a proposal must know of the blocks that a full store cannot serve.
 type UnstoredLedger struct {
 	Round uint64 `json:"round"`
-	// Sequence and DepotSequences are those of protocol.Governance.
-	Sequence       uint64                      `json:"sequence"`
-	DepotSequences [protocol.DepotCount]uint64 `json:"depot_sequences"`
+	// Sequence is that of protocol.Governance.
+	Sequence uint64 `json:"sequence"`
+	// Depots is nil for a depot without an endpoints proposal in those blocks.
+	Depots [protocol.DepotCount]*UnstoredDepot `json:"depots"`
+}
+
+// UnstoredDepot holds the sequence number of a depot's last endpoints proposal, and its current endpoints.
+type UnstoredDepot struct {
+	Sequence  uint64             `json:"sequence"`
+	Endpoints protocol.Endpoints `json:"endpoints"`
 }
 
 // CheckReadiness returns the reason why the store is not ready, or nil.

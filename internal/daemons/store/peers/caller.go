@@ -24,6 +24,7 @@ func (p *Pool) RequireCaller(handler http.Handler) http.Handler {
 		if !isFound {
 			return protocol.Errorf(protocol.CodeForbidden, "path requires a client certificate with the store key of a depot")
 		}
+		p.activity.setExpiry(&p.activity.requestExpiries[depotIndex], requestActivityLifetime)
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, depotIndex)))
 		return nil
 	})

@@ -54,3 +54,10 @@ const (
 	// stripeTimeout limits one request.
 	stripeTimeout = 15 * time.Second
 )
+
+const (
+	// requestActivityLifetime is the time for which a request shows that its depot runs. It covers several probes.
+	requestActivityLifetime = 3 * time.Second
+	// maxCommitDelay exceeds the usual time from an attestation to the commit of its update.
+	maxCommitDelay = 10 * time.Second
+)

@@ -183,6 +183,7 @@ func (p *Pool) recordProbe(peer Peer, err error) {
 	}
 	p.isLiveGauge.WithLabelValues(strconv.Itoa(peer.DepotIndex), peer.Name).Set(gaugeValue)
 	if hasChanged && isLive {
+		p.activity.setExpiry(&p.activity.signatureExpiries[peer.DepotIndex], 0)
 		p.options.Logger.Info("store is reachable", "depot", peer.DepotIndex, "store", peer.Name)
 	} else if hasChanged {
 		p.options.Logger.Warn("store is unreachable", "depot", peer.DepotIndex, "store", peer.Name, "error", err)

@@ -74,6 +74,7 @@ type Pool struct {
 	probeClient *transport.Client
 	isLiveGauge *prometheus.GaugeVec
 	balancer    hedge.Balancer[Peer]
+	activity    activity
 
 	mutex  sync.Mutex
 	states map[Peer]*peerState

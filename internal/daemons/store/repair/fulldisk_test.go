@@ -121,6 +121,27 @@ func TestStoreWithoutSpaceForTheLedgerHandsBlobsToAnAddedStore(t *testing.T) {
 		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
 		cluster.AddNode(0, endpoints.Stores[1]).Start()
 		waitForPlacement(t, cluster, 0b1, blobs)
+		testutil.RequireEqual(t, "reported depot", cluster.Nodes[0].Daemon.GetStatus().Unstored.Depots[0], &httpapi.UnstoredDepot{Sequence: 1, Endpoints: endpoints})
+	})
+}
+
+func TestStoreWithoutSpaceForTheLedgerCompletesNoLaterHandover(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{StoresPerDepot: 3})
+		setStores := func(storeIndexes ...int) {
+			cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: teststores.NewEndpoints(0, storeIndexes...)}}))
+			cluster.CloseRound()
+		}
+		node := cluster.Nodes[0]
+		setStores(0, 1)
+		waitForHandover(t, node, nil, cluster.Model.Hashes)
+		runRounds(cluster, 1)
+		restartWithoutLedgerSpace(t, cluster, node)
+		setStores(0)
+		time.Sleep(5 * time.Second)
+		expected := &httpapi.Handover{Roster: cluster.Chain.GetSnapshot().State.Roster}
+		testutil.RequireEqual(t, "handover", node.Daemon.GetStatus().Handover, expected)
 	})
 }
 
@@ -183,10 +204,15 @@ func TestStoreStartsWithoutAFreeByteAndMakesSpaceForARetentionProposal(t *testin
 			DepotIndex: 1, Endpoints: teststores.NewEndpoints(1, 1),
 		}})))
 		testutil.RequireEqual(t, "ballast after a restart and a proposal of another depot", hasBallast(node.FS), true)
-		retention := cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}})
+		retention := cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 100}})
 		testutil.RequireNoError(t, submitProposal(node, retention))
 		time.Sleep(time.Minute)
 		testutil.RequireEqual(t, "ballast after the retention proposal", hasBallast(node.FS), false)
+		cluster.CommitEntries(retention)
+		testutil.WaitUntil(t, "the ballast is back after a proposal that freed nothing", func() bool { return hasBallast(node.FS) })
+		retention = cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}})
+		testutil.RequireNoError(t, submitProposal(node, retention))
+		testutil.RequireEqual(t, "ballast after the second proposal", hasBallast(node.FS), false)
 		cluster.CommitEntries(retention)
 		waitForBlobsFrom(t, node, blobs, 3)
 	})

@@ -26,7 +26,8 @@ func (r *Repairer) listLastRemovedStores(layout *placement) []ledgerdb.FormerSto
 // depot. It returns nil if the depot has none, or if the last one was removed long ago. openRound is
 // what the open round and the models in use lack.
 func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpapi.Handover {
-	// The database is at least as recent as the placement.
+	// The database lacks the removals of the blocks for which the disk has no space.
+	isRosterStored := r.config.Mirror.GetSnapshot().State.Roster == layout.rosterHash
 	stores := r.listLastRemovedStores(layout)
 	if len(stores) == 0 {
 		return nil
@@ -37,13 +38,13 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	r.accessProgress(func(state *progress) {
 		isChecked, hasShortfall = state.Placement == layout.computeHash() && state.isCheckedThrough(lastRound), state.hasShortfallThrough(lastRound)
 	})
-	if !hasShortfall && r.config.Mirror.GetSnapshot().Header.Time > stores[0].Time.Add(handoverReportDuration) {
+	if isRosterStored && !hasShortfall && r.config.Mirror.GetSnapshot().Header.Time > stores[0].Time.Add(handoverReportDuration) {
 		return nil
 	}
 	// The stored round stays low if the current model is lost.
 	hasModels := !openRound.isUnknown && openRound.ModelFiles == 0 && (openRound.lostFiles > 0 || r.config.ModelSyncer.GetStoredRound() >= lastRound)
 	// A store whose name the roster lacks is responsible for no blob, so its checks prove nothing.
-	hasBlobs := isChecked && !hasShortfall && layout.isListed() && r.config.Mirror.GetDB().GetGap() == nil
+	hasBlobs := isRosterStored && isChecked && !hasShortfall && layout.isListed() && r.config.Mirror.GetDB().GetGap() == nil
 	return &httpapi.Handover{Roster: layout.rosterHash, IsComplete: hasModels && hasBlobs && !r.losses.mayBeOnFormerStore(lastRound)}
 }
 

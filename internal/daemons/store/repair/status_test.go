@@ -323,3 +323,28 @@ func TestStoreReportsTheReadinessOfItsOwnValidator(t *testing.T) {
 		}
 	})
 }
+
+func TestStoreCountsUnreachableDepotsAsActiveOnlyWhileTheyRun(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		for _, node := range cluster.Nodes[1:] {
+			node.WrapHandler = func(http.Handler) http.Handler { return http.NotFoundHandler() }
+		}
+		cluster.StartDepots(protocol.AllDepots)
+		requireDepots := func(description string, active protocol.DepotSet) {
+			t.Helper()
+			status := cluster.Nodes[0].Daemon.GetStatus()
+			testutil.RequireEqual(t, "live and active depots "+description, []protocol.DepotSet{status.LiveDepots, status.ActiveDepots}, []protocol.DepotSet{0b1, active})
+		}
+		time.Sleep(15 * time.Second)
+		requireDepots("while the others send probes", protocol.AllDepots)
+		cluster.StopDepots(protocol.AllDepots.Remove(0))
+		time.Sleep(5 * time.Second)
+		requireDepots("after they have stopped", 0b1)
+		cluster.Append(testchain.StartTime.Add(20_000)) // The next update is of the present.
+		cluster.CommitBlobs(cluster.NewBlobs(1, testchain.FirstQuorum))
+		time.Sleep(time.Second)
+		requireDepots("after an update with their attestations", testchain.FirstQuorum)
+	})
+}
