@@ -467,6 +467,7 @@ components:
         unchecked_round_count: {type: integer, description: Retained rounds that the store has not compared with its disk since it started}
         lost_blob_count: {type: integer, description: Missing blobs that no store of the roster has}
         lost_model_file_count: {type: integer, description: The same for model files}
+        instance_id: {type: string, description: Random for each start of the store}
         listed_store_name: {type: string, description: Absent unless the roster lists this store under another name}
         replication_delay_ms: {type: integer}
         saturated_resources: {type: array, items: {enum: [cpu, disk, link, memory, descriptors]}, description: Resources for which work waited during most of the last round period}

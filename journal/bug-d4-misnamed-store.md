@@ -4,8 +4,8 @@
 
 **Cause.** A store whose name the roster lacks is responsible for no blob, so all its checks passed. No reader compared the names.
 
-**Fix.** Such a store reports no complete handover. It must stay ready before its proposal and after its removal, so it asks the addresses of its depot for their names, and is unready if it finds its own. `status`, the explorer and the metric compare the reported name with the one listed for the address, and show `wrong_name`. That also covers stores of 0.3.0, and a copy of `store.toml` whose name was not changed.
+**Fix.** Such a store reports no complete handover. It must stay ready before its proposal and after its removal, so it asks the addresses of its depot for their status, and is unready if it finds its own instance under another name. `status`, the explorer and the metric compare the reported name with the one listed for the address, and show `wrong_name`. That also covers stores of 0.3.0, and a copy of `store.toml` whose name was not changed.
 
-**Tests.** `TestMisnamedStoreCompletesNoHandover`, `TestStoreWithAnotherNameThanItsListedOneCompletesNoHandover`.
+**Tests.** `TestStoreWithTheNameOfItsSiblingIsNotReady`, `TestMisnamedStoreCompletesNoHandover`, `TestStoreWithAnotherNameThanItsListedOneCompletesNoHandover`.
 
-**Cost.** An unlisted store requests the status of its depot's stores every second.
+**Cost.** A store requests the status of its depot's other stores every second.

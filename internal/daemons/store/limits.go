@@ -15,7 +15,8 @@ const (
 	ballastRatio = ledgerFloorRatio / 2
 	// minRemainderRatio divides it to give the least space that stays free when a released ballast is allocated again.
 	minRemainderRatio    = 8 * ledgerFloorRatio
-	ballastCheckInterval = 5 * time.Second
+	ballastCheckInterval = time.Second
 	// ballastReleaseDuration is the time for which the ballast stays released after its proposal was last pending.
-	ballastReleaseDuration = 15 * time.Second
+	// It covers the time between two resends, and the checkpoint after the commit.
+	ballastReleaseDuration = 6 * time.Second
 )

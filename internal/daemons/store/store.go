@@ -15,6 +15,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -59,7 +60,8 @@ const (
 
 // Store is one store process of a depot.
 type Store struct {
-	config Config
+	config     Config
+	instanceID string
 	// closers holds what New opened, in that order.
 	closers []io.Closer
 
@@ -88,7 +90,7 @@ func New(config Config) (*Store, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	s := &Store{config: config}
+	s := &Store{config: config, instanceID: rand.Text()}
 	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication, s.openQueries, s.openSaturationMonitor} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.closeStorage())
@@ -213,7 +215,7 @@ func (s *Store) openPublication() (err error) {
 		return err
 	}
 	s.repairer = repair.New(repair.Config{
-		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, ModelSyncer: s.publisher.ModelSyncer,
+		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, InstanceID: s.instanceID,
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
 		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
@@ -330,7 +332,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		}
 	}
 	return httpapi.Status{
-		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
+		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name, InstanceID: s.instanceID,
 		LatestVersion: protocol.LatestVersion, Validator: ledger.Validator, ValidatorFault: ledger.ValidatorFault,
 		Time: protocol.NewTimestamp(s.config.Now()), Height: snapshot.Header.Height, BlockTime: snapshot.Header.Time,
 		CheckpointSize: ledger.CheckpointSize, Round: snapshot.State.Round, UpdateCount: snapshot.Header.UpdateCount,

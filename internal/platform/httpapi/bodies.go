@@ -126,6 +126,8 @@ type Status struct {
 	// has. MissingBlobCount includes the former.
 	LostBlobCount      uint64 `json:"lost_blob_count"`
 	LostModelFileCount uint64 `json:"lost_model_file_count"`
+	// InstanceID is random for each start, so that a store can recognize its own status.
+	InstanceID string `json:"instance_id"`
 	// ListedStoreName is absent unless the roster lists this store under another name than StoreName.
 	ListedStoreName string `json:"listed_store_name,omitempty"`
 	// ValidatorFault is absent unless the depot's validator reports that it is not ready, and then has its reason.

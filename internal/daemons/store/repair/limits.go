@@ -45,7 +45,7 @@ const (
 	newModelTimeout = 10 * time.Second
 	// lossReviewCost lengthens the interval of forgetObsoleteLosses for each loss.
 	lossReviewCost = 100 * time.Microsecond
-	// nameCheckInterval separates the searches of an unlisted store for itself in the roster.
+	// nameCheckInterval separates the searches of a store for itself in the roster.
 	nameCheckInterval = time.Second
 	// expiryRetryInterval separates the attempts of a deletion that cannot proceed.
 	expiryRetryInterval = 500 * time.Millisecond

@@ -51,6 +51,8 @@ type Config struct {
 	Models      *modelfiles.Store
 	ModelSyncer *modelsync.Syncer
 	FS          vfs.FS
+	// InstanceID is that of the status of this store.
+	InstanceID string
 	// BlobDirectory is the directory of Blobs.
 	BlobDirectory string
 	// ReserveBytes is the disk space that Blobs leaves free. Zero selects its default.

@@ -56,7 +56,7 @@ func (r *Repairer) GetStatus() Status {
 			}
 		}
 	})
-	if name := r.listedName.Load(); name != nil && !layout.isListed() {
+	if name := r.listedName.Load(); name != nil {
 		status.ListedName = *name
 	}
 	status.IsCatchingUp = status.MissingBlobCount > 0 || status.MissingModelFileCount > 0 || status.UncheckedRoundCount > 0

@@ -348,3 +348,15 @@ func TestStoreCountsUnreachableDepotsAsActiveOnlyWhileTheyRun(t *testing.T) {
 		requireDepots("after an update with their attestations", testchain.FirstQuorum)
 	})
 }
+
+func TestStoreWithTheNameOfItsSiblingIsNotReady(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 2})
+		sibling, misnamed := cluster.Nodes[0], cluster.Nodes[1]
+		misnamed.Store.Name = sibling.Store.Name
+		cluster.StartDepots(protocol.AllDepots)
+		time.Sleep(10 * time.Second)
+		testutil.RequireEqual(t, "readiness of both stores", []bool{isReady(sibling), isReady(misnamed)}, []bool{true, false})
+	})
+}
