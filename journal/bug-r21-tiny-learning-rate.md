@@ -4,10 +4,10 @@
 
 **Symptom.** The value was accepted, and no unit had an update to send.
 
-**Cause.** The only lower limit was zero.
+**Cause.** The only lower limit was zero, and `devnet` did not check the text at all.
 
-**Fix.** The limit is 1e-8. With one step, 1e-9 gave an update of zero on a synthetic stop, and with 192 steps 1e-10 did.
+**Fix.** `devnet` checks it as proposals do, and the limit is 1e-8. With one step, 1e-9 gave an update of zero on a synthetic stop, and with 192 steps 1e-10 did.
 
-**Test.** A case of the invalid requests in `crowding_test.go`.
+**Test.** `TestInvalidRequestsAreRefused`, `TestDevnetRefusesAConfigThatTheBuiltInTrainerRefuses`.
 
 **Cost.** A network with a lower rate needs a `parameters` proposal before its units are upgraded.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -96,6 +97,9 @@ func resolveDevnetSettings(directory string, settings *devnet.Settings, flags *p
 	if directory == "" || errors.Is(err, os.ErrNotExist) {
 		if (settings.TrainerCommand != "" || hasRecordings) && !flags.Changed("simulated-units") {
 			settings.SimulatedUnitCount = 0
+		}
+		if _, err := crowding.ParseOptions(settings.TrainerConfig); err != nil && settings.TrainerCommand == "" {
+			return fmt.Errorf("the built-in trainer would fail in every round: %w", err)
 		}
 		return settings.Complete()
 	}

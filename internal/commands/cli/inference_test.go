@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -82,4 +83,13 @@ func TestUnitCheckGivesATrainerCommandNoUnrecordedCounts(t *testing.T) {
 		requireOutput(t, exitFailure, "exit status 1", "unit check --config command.toml")
 		testutil.RequireEqual(t, "the input after a training is generated", slices.Equal(testutil.RequireValue(os.ReadFile("seen.csv")), generated), false)
 	})
+}
+
+func TestDevnetRefusesAConfigThatTheBuiltInTrainerRefuses(t *testing.T) {
+	settings := devnet.NewSettings()
+	flags := newDevnetSettingsFlags(&settings)
+	testutil.RequireNoError(t, flags.Set("trainer-config", `{"learning_rate": 1e-20}`))
+	if err := resolveDevnetSettings("", &settings, flags); err == nil || !strings.Contains(err.Error(), "learning_rate is 1e-20") {
+		t.Errorf("error is %v, expected one about learning_rate", err)
+	}
 }
