@@ -78,7 +78,7 @@ type auditor struct {
 	isPartialArchive bool
 	// undrawnExpiredCount counts the expired rounds in the explicit range of a sample.
 	undrawnExpiredCount uint64
-	// recomputedExpiredCount counts the reported rounds that expired after an earlier audit had recomputed them.
+	// recomputedExpiredCount counts the reported rounds that expired after an earlier release had verified them.
 	recomputedExpiredCount uint64
 
 	// mutex guards report and serializes the callbacks.

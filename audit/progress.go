@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
@@ -52,12 +54,14 @@ type progressRecord struct {
 	// FirstIndex is the number of summaries at the checkpoint before the first audit.
 	FirstIndex uint64 `json:"first_index"`
 	// Ledger holds the summaries whose blocks are verified. Content holds those whose blobs and recomputed
-	// model are verified too, and Models those whose model files were also read. Releases up to 0.3
-	// did not record Models. Expired holds those whose content was reported as expired.
+	// model are verified too, and Models those whose model files were also read. Expired
+	// holds those whose content was reported as expired.
 	Ledger  indexSet `json:"ledger"`
 	Content indexSet `json:"content"`
 	Models  indexSet `json:"models"`
 	Expired indexSet `json:"expired"`
+	// EarlierContent holds the Content of releases up to 0.3, which did not record whether they read the model files.
+	EarlierContent indexSet `json:"earlier_content,omitzero"`
 	// FirstRetainedRound is the first round whose blobs were retained at the directory's first checkpoint.
 	FirstRetainedRound uint64 `json:"first_retained_round,omitzero"`
 	// FirstRetainedVoidRound is the further limit for void rounds at that checkpoint.
@@ -81,11 +85,14 @@ func decodeProgressRecord(data []byte, networkID protocol.Hash, summaryCount uin
 	if err := decodeFile(data, networkID, &record); err != nil {
 		return record, err
 	}
+	if !bytes.Contains(data, []byte(`"models":`)) {
+		record.EarlierContent = slices.Clone(record.Content)
+	}
 	if record.FirstIndex > summaryCount {
 		return record, fmt.Errorf("first_index is %d, but the stored checkpoint has %d summaries", record.FirstIndex, summaryCount)
 	}
 	return record, errors.Join(record.Ledger.validate(summaryCount), record.Content.validate(summaryCount),
-		record.Models.validate(summaryCount), record.Expired.validate(summaryCount))
+		record.Models.validate(summaryCount), record.Expired.validate(summaryCount), record.EarlierContent.validate(summaryCount))
 }
 
 // progressFile records which rounds are verified, so that a later audit resumes.
@@ -187,9 +194,9 @@ func (p *progressFile) chooseSampleSeed(requestedSeed uint64) uint64 {
 
 func (p *progressFile) finishSample() { p.record.SampleSeed = 0 }
 
-// isRecomputed reports whether a full audit has only the model files of the summary with index left to check.
+// isRecomputed reports whether a full audit repeats the summary with index only because its earlier level is unknown.
 func (p *progressFile) isRecomputed(index uint64) bool {
-	return p.readsModels && p.record.Content.containsIndex(index) && !p.record.Models.containsIndex(index)
+	return p.readsModels && p.record.EarlierContent.containsIndex(index) && !p.record.Models.containsIndex(index)
 }
 
 // recordRound records round, which wasRetained at the head of this audit or not.
@@ -204,7 +211,7 @@ func (p *progressFile) recordRound(round *RoundReport, wasRetained bool) error {
 		}
 	case ContentExpired:
 		isRequired := round.Round >= record.FirstRetainedRound && (round.Outcome != protocol.OutcomeVoid || round.Round >= record.FirstRetainedVoidRound)
-		if isRequired && (!wasRetained || round.Round >= record.FirstOpenRound) && !p.isCovered(round.Index) && !record.Content.containsIndex(round.Index) {
+		if isRequired && (!wasRetained || round.Round >= record.FirstOpenRound) && !p.isCovered(round.Index) && !p.isRecomputed(round.Index) {
 			record.MissedCount++
 		}
 		record.Expired = record.Expired.addIndex(round.Index)

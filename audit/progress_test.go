@@ -94,3 +94,14 @@ func TestRoundThatExpiresDuringTheFirstReplayIsNotMissed(t *testing.T) {
 		t.Errorf("report is %+v with error %v, expected 5 rounds of which 3 expired, and the interruption", report.Counts, err)
 	}
 }
+
+func TestRoundThatExpiresWithoutItsModelFilesCheckedIsMissed(t *testing.T) {
+	history, full := newExpiringHistory(2), Options{StateDirectory: t.TempDir()}
+	url := history.StartServer(t, nil)
+	runAudit(t, history, Options{StateDirectory: full.StateDirectory, SkipsModelDownloads: true}, url).requireRounds(t, 1, 2)
+	history.AppendRounds(1)
+	runAudit(t, history, full, url).requireClass(t, client.ErrExpired)
+	runAudit(t, history, full, url).requireRounds(t)
+	full.FirstRound = 1
+	runAudit(t, history, full, url).requireClass(t, client.ErrExpired)
+}

@@ -67,7 +67,7 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 	}
 	selectedCount := len(selected)
 	selected = slices.DeleteFunc(selected, func(summary *protocol.Summary) bool {
-		// No source has to serve the model files of an expired round, so nothing of a recomputed one remains to check.
+		// The verdict of an earlier release stands for a round that can no longer be checked.
 		return a.progress.isVerified(summary.Index) || a.progress.isRecomputed(summary.Index) && !a.mayBeKept(summary)
 	})
 	if a.options.hasSelection() {

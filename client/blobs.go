@@ -25,8 +25,12 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 	sources, holderCount := c.sources.listBlobSources(round, update)
 	var isBufferUsed, isExpiryClaimed atomic.Bool
 	siblings := siblingLimit{retryable: map[source]bool{}, maxDuration: 2 * slowBodyFactor * c.getFailoverTimeout()}
+	// One of three depots is honest, so their claims of expiry end the wait for a silent one.
+	jobContext, stopJob := context.WithCancel(ctx)
+	defer stopJob()
+	var claimingDepots protocol.DepotSet
 	err := c.runWithRetries(ctx, sources, "GET "+path, func(policy *retryPolicy) error {
-		blob, _, err := c.blobQueue.AddJob(ctx, hedge.Job[source]{
+		blob, _, err := c.blobQueue.AddJob(jobContext, hedge.Job[source]{
 			Sources: sources, HolderCount: holderCount, InitialDuration: c.getFailoverTimeout() / hedgesPerFailoverTimeout,
 			OnFailure: func(store source, failureIndex int, err error) (time.Duration, bool) {
 				if errors.Is(err, errSiblingOmitted) {
@@ -34,6 +38,11 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 				}
 				delay, isRetryable := policy.recordFailure(store, failureIndex, err)
 				siblings.setRetryable(store, isRetryable)
+				if getResponseCode(err) == protocol.CodeExpired && store.depotIndex >= 0 {
+					if claimingDepots = claimingDepots.Add(store.depotIndex); claimingDepots.Len() >= protocol.WeakQuorum {
+						stopJob()
+					}
+				}
 				return delay, isRetryable
 			},
 			Fetch: func(ctx context.Context, store source) ([]byte, time.Duration, error) {

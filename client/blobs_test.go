@@ -68,3 +68,21 @@ func TestReadOfALostBlobEndsBesideASlowDepot(t *testing.T) {
 		})
 	})
 }
+
+func TestSilentDepotsDoNotDelayTheReadOfAnExpiredBlob(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{Retention: protocol.Retention{BlobRounds: 1}}, func(t *testing.T, network *mockstore.Network) {
+		blobSize := commitUpdate(t, network, network.UnitKeys[0], 1).Size
+		network.FinishRounds(1)
+		c := openSyncedClient(t, network, client.Options{})
+		update := &testutil.RequireValue(c.GetManifest(t.Context(), 1)).Updates[0]
+		commitUpdate(t, network, network.UnitKeys[0], 2)
+		network.FinishRounds(1)
+		setFaults(network.Stores[:2], mockstore.NeverRespond())
+		setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeExpired).RestrictTo("/v1/blobs/"))
+		startTime := time.Now()
+		requireClass(t, c.GetBlob(t.Context(), 1, update, make([]byte, blobSize)), client.ErrExpired)
+		if duration := time.Since(startTime); duration > 15*time.Second {
+			t.Errorf("the read failed after %s, expected at most 15s", duration)
+		}
+	})
+}

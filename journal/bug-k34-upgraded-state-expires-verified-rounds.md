@@ -4,7 +4,7 @@
 
 **Cause.** The progress of 0.3.0 counts without the model files, so those rounds were selected again.
 
-**Fix.** A round whose blobs were verified and whose model was recomputed is complete once it has expired, because no source has to serve its model files any more.
+**Fix.** A round that 0.3.0 verified keeps that verdict once it has expired. Its blobs and its recomputed model were checked at either level, and no source has to serve its model files any more.
 
 **Test.** `TestEarlierProgressFileCountsWithoutItsModelFiles`.
 

@@ -191,3 +191,13 @@ func TestEarlierStateDirectoryProtectsItsArchive(t *testing.T) {
 		}
 	})
 }
+
+func TestStateDirectoryLeavesAnArchiveInsideItUnchanged(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f := newReaderFixture(t)
+		f.runReader(t, exitSuccess, "", "archive", "--output", "state/archive-2027")
+		f.runReader(t, exitSuccess, "", "audit", "--archive", "state/archive-2027", "--state", "state")
+		testutil.RequireEqual(t, "entry count", len(testutil.RequireValue(os.ReadDir("state/archive-2027"))), 1)
+	})
+}
