@@ -116,11 +116,16 @@ func (db *DB) OpenDamagedCopies() (copies []*DB) {
 
 // quarantineDatabase renames the closed database. It is never deleted, because it may hold the only copy of a block.
 func (db *DB) quarantineDatabase() error {
+	path := db.getNextDamagedPath()
+	db.logger.Warn("setting the damaged ledger database aside", "directory", path)
+	return db.renameDirectory(db.directory, path)
+}
+
+func (db *DB) getNextDamagedPath() string {
 	existing := db.listDamagedCopies()
 	for number := 1; ; number++ {
 		if path := fmt.Sprint(db.directory, damagedSuffix, number); !slices.Contains(existing, path) {
-			db.logger.Warn("setting the damaged ledger database aside", "directory", path)
-			return db.renameDirectory(db.directory, path)
+			return path
 		}
 	}
 }

@@ -43,7 +43,13 @@ func TestDamagedLogNeverDropsBlocksSilently(t *testing.T) {
 		for name, content := range map[string][]byte{"flipped bit": flipped, "truncation": data[:offset]} {
 			disk := crashfs.Crash(intact)
 			testutil.RequireNoError(t, vfs.WriteFileAtomic(disk, logPath, content))
-			requireIntactOrSetAside(t, fmt.Sprintf("%s at offset %d", name, offset), disk, ledger)
+			db := openDB(t, disk, ledger)
+			size, isReported := db.GetSize(), db.GetHealth().DamagedCopyCount == 1
+			// Only a flipped bit that later records prove to be damage may cost the blocks before it.
+			if size < uint64(len(ledger.Blocks)) && !isReported || name == "truncation" && offset > len(data)/2 && size == 1 {
+				t.Errorf("%s at offset %d of %d: %d of %d blocks remain, damage is reported: %t", name, offset, len(data), size, len(ledger.Blocks), isReported)
+			}
+			testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, len(ledger.Blocks)), db.Close()))
 		}
 	}
 }

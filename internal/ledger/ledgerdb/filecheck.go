@@ -47,16 +47,21 @@ func (db *DB) checkFiles() error {
 		return fmt.Errorf("%w: the write-ahead log is missing", errDamaged)
 	}
 	if !hasLog && !description.Exists {
-		return db.checkDurableSize(0)
+		return db.checkDurableSize(0, names)
 	}
 	headerCount := maxUnflushedBlockCount
 	if description.Exists && !db.hasOnlyValidRecords(description.ManifestFilename) {
 		headerCount = math.MaxInt
 	}
+	var size uint64
 	if err = db.openStore(checkMode); err == nil {
-		err = cmp.Or(db.checkLastHeaders(headerCount, hasTable), db.closeStore())
+		size, err = db.checkLastHeaders(headerCount, hasTable)
+		err = cmp.Or(err, db.closeStore())
 	}
-	if err != nil && !isEnvironmentError(err) {
+	if err == nil {
+		return db.checkDurableSize(size, names)
+	}
+	if !isEnvironmentError(err) {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return err
@@ -64,12 +69,12 @@ func (db *DB) checkFiles() error {
 
 // checkLastHeaders checks that the last headerCount headers are consecutive outside the gap. A lost
 // flush or log leaves a hole below the blocks of the logs that remain.
-func (db *DB) checkLastHeaders(headerCount int, hasTable bool) error {
+func (db *DB) checkLastHeaders(headerCount int, hasTable bool) (size uint64, _ error) {
 	var gap Gap
 	if err := scanValues(db, tableGap, func(stored *Gap) { gap = *stored }); err != nil {
-		return err
+		return 0, err
 	}
-	var lowestHeight, size uint64
+	var lowestHeight uint64
 	visitedCount := 0
 	lower, upper := tableHeader.getBounds()
 	err := db.scanBackward(lower, upper, headerCount, func(key, _ []byte) error {
@@ -81,9 +86,9 @@ func (db *DB) checkLastHeaders(headerCount int, hasTable bool) error {
 		return nil
 	})
 	if err == nil && visitedCount < headerCount && (lowestHeight > 0 || visitedCount == 0 && hasTable) {
-		return errors.New("the block at height 0 is missing")
+		return 0, errors.New("the block at height 0 is missing")
 	}
-	return cmp.Or(err, db.checkDurableSize(size))
+	return size, err
 }
 
 // rewriteLastHeader puts the last header in the new write-ahead log, so that checkLastHeaders

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"strings"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
@@ -58,10 +61,25 @@ func (db *DB) closeSizeFile() {
 	}
 }
 
-// checkDurableSize fails if the database, which has size blocks, once had more.
-func (db *DB) checkDurableSize(size uint64) error {
-	if durableSize := db.readDurableSize(); size < durableSize {
-		return fmt.Errorf("%w: it has %d blocks, but %d were durable", errDamaged, size, durableSize)
+// checkDurableSize reports damage if the database, which has size consecutive blocks, once had more. It
+// stays in use, because it may hold the only copy of its blocks, and the daemon fetches the rest as
+// after an outage. Only its logs, which the opening deletes, are set aside.
+func (db *DB) checkDurableSize(size uint64, names []string) error {
+	durableSize := db.readDurableSize()
+	if size >= durableSize {
+		return nil
 	}
-	return nil
+	directory := db.getNextDamagedPath()
+	db.logger.Error("ledger database has lost its last blocks and will fetch them again; check the disk",
+		"block_count", size, "durable_block_count", durableSize, "log_directory", directory)
+	err := vfs.MakeDirectory(db.fs, directory)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".log") {
+			err = pebblevfs.Copy(db.fs, db.fs.PathJoin(db.directory, name), db.fs.PathJoin(directory, name))
+		}
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("set the damaged log aside: %w", err), db.fs.RemoveAll(directory))
+	}
+	return vfs.SyncDirectory(db.fs, directory)
 }
