@@ -45,7 +45,7 @@ type Options struct {
 	// that nobody visits recovers. It is off because the client then cannot detect a rewrite of
 	// the history that it had verified; see journal/unit-file-repair.md.
 	ResetDamagedState bool
-	// FindLastReceipt, which may be nil or return nil, is called after such a reset. The first head must then
+	// FindLastReceipt, which may be nil or return nil, is called if no state file is usable. The first head must then
 	// extend the checkpoint of that receipt, if it verifies.
 	FindLastReceipt func() *protocol.Receipt
 	// AcceptSingleHead lets the first Sync of a client without state succeed if fewer than three depots
@@ -120,7 +120,7 @@ type Client struct {
 	view atomic.Pointer[View]
 	// acceptsSingleHead tells that a client without a view needs no comparison.
 	acceptsSingleHead bool
-	// hasLostView tells that Open discarded damaged state files.
+	// hasLostView tells that the state files were damaged, or are missing beside a receipt.
 	hasLostView bool
 	// recoveredStatement is nil unless a receipt has outlasted those files.
 	recoveredStatement *Statement
@@ -161,9 +161,9 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 	if err := c.loadView(options.ResetDamagedState); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	if c.hasLostView && options.FindLastReceipt != nil {
+	if c.GetView() == nil && options.FindLastReceipt != nil {
 		if receipt := options.FindLastReceipt(); receipt != nil && VerifyReceipt(network, receipt) == nil {
-			c.recoveredStatement = &Statement{Checkpoint: receipt.Checkpoint, Transitions: receipt.Transitions}
+			c.hasLostView, c.recoveredStatement = true, &Statement{Checkpoint: receipt.Checkpoint, Transitions: receipt.Transitions}
 		}
 	}
 	if options.Predecessor != nil && c.GetView() == nil {

@@ -108,7 +108,6 @@ type Daemon struct {
 	forecastSettings atomic.Pointer[trainerSettings]
 	forecastRequests chan struct{}
 
-	uploads uploadEstimator
 	// downloadDuration is that of the base model of the current round.
 	downloadDuration time.Duration
 	// downloadSize is the number of bytes received during downloadDuration.

@@ -26,6 +26,8 @@ type comparisonState struct {
 	// CanEvaluate tells that the trainer has declared that task, and HasEvaluated that it had held-out data.
 	CanEvaluate  bool `json:"can_evaluate,omitzero"`
 	HasEvaluated bool `json:"has_evaluated,omitzero"`
+	// LacksEvaluation tells that the trainer has declared its tasks without that one.
+	LacksEvaluation bool `json:"lacks_evaluation,omitzero"`
 	// PostponedRounds is the wait since the last comparison or installation. InstalledFailureCount
 	// counts the attempts in it in which the trainer failed only on the installed model.
 	PostponedRounds       uint64 `json:"postponed_rounds,omitzero"`
@@ -46,7 +48,7 @@ func (d *Daemon) hasDeclaredTasks() bool {
 func (d *Daemon) recordDeclaredTasks() {
 	if d.hasDeclaredTasks() {
 		_, canEvaluate := d.scorer.GetEvaluator()
-		d.state.Comparison.CanEvaluate = canEvaluate
+		d.state.Comparison.CanEvaluate, d.state.Comparison.LacksEvaluation = canEvaluate, !canEvaluate
 		architectures := trainer.ListArchitectures(d.config.Trainer)
 		d.state.Architectures = architectures[:min(len(architectures), len(protocol.UnitReportExtension{}.Architectures))]
 	}
@@ -124,8 +126,8 @@ func (d *Daemon) checkEvaluator(ctx context.Context, view *client.View, content 
 	evaluator, canEvaluate := d.scorer.GetEvaluator()
 	// A state file of release 0.3.0 shows an earlier declaration only by LossRatio.
 	_, isDeclarer := d.config.Trainer.(taskDeclarer)
-	isDeclarationCurrent := isDeclarer && d.hasDeclaredTasks()
-	if canEvaluate || evaluator != nil && !isDeclarationCurrent && (d.state.Comparison.CanEvaluate || d.state.Model.LossRatio > 0) {
+	comparison, isDeclarationCurrent := &d.state.Comparison, isDeclarer && d.hasDeclaredTasks()
+	if canEvaluate || evaluator != nil && !isDeclarationCurrent && (comparison.CanEvaluate || d.state.Model.LossRatio > 0 && (!isDeclarer || !comparison.LacksEvaluation)) {
 		return nil
 	} else if evaluator == nil || d.hasDeclaredTasks() {
 		return errNoEvaluation
@@ -137,7 +139,9 @@ func (d *Daemon) checkEvaluator(ctx context.Context, view *client.View, content 
 	}
 	request := training.NewRequest(view, config, model, forecastTimeout)
 	request.Config, request.GracePeriod = trainerConfig, config.Parameters.RoundPeriod.ToDuration()
-	if _, err := d.config.Trainer.Train(ctx, request); !d.hasDeclaredTasks() {
+	if _, err := d.config.Trainer.Train(ctx, request); !d.hasDeclaredTasks() && comparison.LacksEvaluation && ctx.Err() == nil {
+		return errNoEvaluation // The declaration from before the restart stands.
+	} else if !d.hasDeclaredTasks() {
 		return fmt.Errorf("trainer command has not declared its tasks: %w", err)
 	}
 	return d.checkEvaluator(ctx, view, content)

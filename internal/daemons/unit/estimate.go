@@ -4,21 +4,35 @@ import "time"
 
 // uploadEstimator predicts how long the next submission takes. An outage looks like a slow link,
 // so it takes the shorter of the last two measurements. The zero value has none.
-type uploadEstimator struct{ durations [2]time.Duration }
+type uploadEstimator struct {
+	Durations [2]time.Duration `json:"durations_ns"`
+	// SufficientTime is the Request.TimeLeft of the last successful training.
+	SufficientTime time.Duration `json:"sufficient_time_ns"`
+}
+
+// recordTraining discards the measurements if they may have caused a failure, by leaving the trainer
+// clearly less time than before. Only an upload would correct them.
+func (e *uploadEstimator) recordTraining(timeLeft time.Duration, isSuccessful bool) {
+	if isSuccessful {
+		e.SufficientTime = timeLeft
+	} else if timeLeft < e.SufficientTime*3/4 {
+		*e = uploadEstimator{}
+	}
+}
 
 func (e *uploadEstimator) recordDuration(duration time.Duration) {
-	e.durations = [...]time.Duration{e.durations[1], duration}
+	e.Durations = [...]time.Duration{e.Durations[1], duration}
 }
 
 // getDuration returns fallback in place of a missing measurement.
 func (e *uploadEstimator) getDuration(fallback time.Duration) time.Duration {
 	switch {
-	case e.durations[1] == 0:
+	case e.Durations[1] == 0:
 		return fallback
-	case e.durations[0] == 0:
-		return min(fallback, e.durations[1])
+	case e.Durations[0] == 0:
+		return min(fallback, e.Durations[1])
 	default:
-		return min(e.durations[0], e.durations[1])
+		return min(e.Durations[0], e.Durations[1])
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 // detectsRewriteWithoutCheckpoints lets the unit save round 1 and fail in two further rounds. It then damages
 // both checkpoints, and lets all depots rewrite the history after round forkRound has opened.
-func (u *testUnit) detectsRewriteWithoutCheckpoints(forkRound uint64) bool {
+func (u *testUnit) detectsRewriteWithoutCheckpoints(forkRound uint64, areFilesMissing bool) bool {
 	u.trainer.change = func(round uint64, _ *trainer.Result) error {
 		return map[bool]error{true: trainer.ErrNoData}[round > 1]
 	}
@@ -29,6 +29,9 @@ func (u *testUnit) detectsRewriteWithoutCheckpoints(forkRound uint64) bool {
 	u.stop()
 	for _, path := range []string{"/unit/checkpoint.cbor", "/unit/checkpoint.backup.cbor"} {
 		testutil.RequireNoError(u, vfs.WriteFileAtomic(u.fs, path, nil))
+		if areFilesMissing {
+			testutil.RequireNoError(u, u.fs.Remove(path))
+		}
 	}
 	fork := u.network.Fork(heights[forkRound])
 	fork.AppendEntries()
@@ -46,14 +49,18 @@ func (u *testUnit) detectsRewriteWithoutCheckpoints(forkRound uint64) bool {
 }
 
 func TestLastReceiptRevealsARewriteAfterBothCheckpointsAreLost(t *testing.T) {
-	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
-		testutil.RequireEqual(t, "detection of the rewrite", u.detectsRewriteWithoutCheckpoints(1), true)
-	})
+	for name, areFilesMissing := range map[string]bool{"empty": false, "missing": true} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+				testutil.RequireEqual(t, "detection of the rewrite", u.detectsRewriteWithoutCheckpoints(1, areFilesMissing), true)
+			})
+		})
+	}
 }
 
 func TestRewriteAfterTheLastReceiptIsDetectedWithoutCheckpoints(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
-		hasDetected := u.detectsRewriteWithoutCheckpoints(2)
+		hasDetected := u.detectsRewriteWithoutCheckpoints(2, false)
 		knownissue.ExpectFailure(t, "a unit that lost both checkpoints misses a rewrite after its last receipt", func() error {
 			if !hasDetected {
 				return errors.New("the unit follows a history that conflicts with a head that it had verified")

@@ -316,3 +316,40 @@ func TestAlwaysSampledUnitWithExactModelScores(t *testing.T) {
 		}
 	})
 }
+
+func TestLossOfBothStateFilesInstallsNoDeclinedRelease(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &commandLikeTrainer{}
+		u.startDaemon()
+		u.runUntil(2)
+		released := u.releaseTrainingModel()
+		u.runRounds(0)
+		u.stop()
+		for _, name := range stateFileNames {
+			testutil.RequireNoError(t, u.fs.Remove("/unit/"+name))
+		}
+		u.startDaemon()
+		u.runRounds(1)
+		u.requireInstalledRound(0, released.Round)
+	})
+}
+
+// trainingOnlyTrainer declares that it lacks the task evaluate.
+type trainingOnlyTrainer struct{ commandLikeTrainer }
+
+func (*trainingOnlyTrainer) CanEvaluate() bool { return false }
+
+func TestRestartedTrainerWithoutEvaluationPostponesNoRelease(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &trainingOnlyTrainer{}
+		u.startDaemon()
+		u.runUntil(2)
+		u.cutPower()
+		released, restarted := u.releaseTrainingModel(), &trainingOnlyTrainer{}
+		restarted.cannotTrain.Store(true)
+		u.config.Trainer = restarted
+		u.startDaemon()
+		u.runRounds(0)
+		u.requireInstalledRound(released.Round, 0)
+	})
+}

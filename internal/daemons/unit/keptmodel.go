@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
@@ -14,10 +15,30 @@ import (
 
 // keptModelFileName is a copy of an installed model that the stop keeps in place of the released one.
 // Such a model can outlast its retention at the stores.
-const keptModelFileName = "model.backup.safetensors"
+// keptRecordFileName holds its InstalledModel, which thereby outlasts the state files.
+const keptModelFileName, keptRecordFileName = "model.backup.safetensors", "model.backup.json"
+
+// readKeptRecord returns the record of the kept model, or the zero value if that is missing or damaged.
+func (d *Daemon) readKeptRecord() InstalledModel {
+	var stored state
+	data, err := d.files.readLimitedFile(keptRecordFileName, maxStateSize)
+	if err != nil || durable.ParseChecksummedJSON(keptRecordFileName, data, fileVersion, &stored) != nil {
+		return InstalledModel{}
+	}
+	return stored.Model
+}
 
 // backUpKeptModel ensures that keptModelFileName has the installed model, if that is intact.
 func (d *Daemon) backUpKeptModel() {
+	if d.readKeptRecord() != d.state.Model {
+		data, err := durable.FormatChecksummedJSON(&state{Version: fileVersion, Model: d.state.Model})
+		if err == nil {
+			err = d.files.WriteFile(keptRecordFileName, data)
+		}
+		if err != nil {
+			d.logger.Warn("saving the record of the installed model failed", "error", err)
+		}
+	}
 	expectedHash := d.state.Model.FileHash
 	if d.hashFile(d.files.GetPath(keptModelFileName)) == expectedHash {
 		return

@@ -44,6 +44,11 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	if fileHash != (protocol.Hash{}) && fileHash == d.state.NextModel.FileHash {
 		d.finishInstallation(ctx, view)
 	}
+	if d.state.Model == (InstalledModel{}) && fileHash != (protocol.Hash{}) {
+		if kept := d.readKeptRecord(); kept.FileHash == fileHash {
+			d.recordModel(kept)
+		}
+	}
 	installed := d.state.Model
 	isIntact := fileHash != protocol.Hash{} && fileHash == installed.FileHash
 	isDamaged := !isIntact && installed.FileHash != protocol.Hash{}
@@ -216,6 +221,7 @@ func (d *Daemon) finishInstallation(ctx context.Context, view *client.View) {
 	d.updateTrainerSettings(ctx, view)
 	d.saveState()
 	d.removeFile(d.files.GetPath(keptModelFileName))
+	d.removeFile(d.files.GetPath(keptRecordFileName))
 	delete(d.unsavedFiles, d.state.Model.FileHash)
 	d.logger.Info("model installed", "round", d.state.Model.Round, "source", d.state.Model.Source, "path", d.config.ModelPath)
 }

@@ -131,3 +131,41 @@ func (u *testUnit) appendBlockAfter(duration time.Duration) {
 	blockTime := u.network.GetHead().Last.Header.Time.Add(protocol.NewMilliseconds(duration))
 	u.network.Modify(func(ledger *testchain.Ledger) { ledger.Append(blockTime) })
 }
+
+func TestCrashOrRestartKeepsTheAdaptationToASlowUpload(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		program := &timedTrainer{getDuration: func(timeLeft time.Duration) time.Duration {
+			u.setFaults(refuseUntil(time.Now().Add(timeLeft + 100*time.Second)).RestrictTo("/v1/uploads/"))
+			return timeLeft - time.Second
+		}}
+		program.change = func(round uint64, _ *trainer.Result) error { return map[uint64]error{11: trainer.ErrNoData}[round] }
+		u.config.Trainer = program
+		u.startDaemon()
+		for range 11 {
+			u.runRound()
+		}
+		u.requireSavedRound()
+		u.cutPower()
+		u.startDaemon()
+		u.requireSavedRound()
+	})
+}
+
+func TestTrainerThatAFaultLeftTooLittleTimeRecovers(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		program := &timedTrainer{}
+		program.getDuration = func(timeLeft time.Duration) time.Duration {
+			program.change = func(uint64, *trainer.Result) error {
+				return map[bool]error{true: trainer.ErrNoData}[timeLeft < time.Minute]
+			}
+			return time.Second
+		}
+		u.config.Trainer = program
+		u.setFaults(refuseUntil(time.Now().Add(2 * mockstore.RoundPeriod)).RestrictTo("/v1/uploads/"))
+		u.startDaemon()
+		for range 3 {
+			u.runRound()
+		}
+		u.requireSavedRound()
+	})
+}

@@ -74,7 +74,6 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	}
 	signed, err := d.trainUpdate(ctx, view, config, base)
 	if err != nil {
-		d.uploads = uploadEstimator{} // It may have left the trainer too little time, and only an upload would correct it.
 		return err
 	}
 	// The trainer has just run this model.
@@ -94,9 +93,9 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	startTime, timeLeft := time.Now(), d.client.GetTimeLeft()
 	err = d.submitPendingUpdate(ctx, signed)
 	if duration := min(time.Since(startTime), timeLeft); err == nil {
-		d.uploads.recordDuration(max(1, duration))
+		d.state.Uploads.recordDuration(max(1, duration))
 	} else if errors.Is(err, client.ErrRoundClosed) { // The upload needs more than it had.
-		d.uploads.recordDuration(max(1, 2*duration))
+		d.state.Uploads.recordDuration(max(1, 2*duration))
 	}
 	return err
 }
@@ -147,14 +146,15 @@ func getUploadMargin(config *protocol.Config) time.Duration {
 }
 
 // trainUpdate runs the trainer for the time that the upload leaves, and signs the result.
-func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *protocol.Config, base *tensor.Model) (*client.Update, error) {
+func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *protocol.Config, base *tensor.Model) (_ *client.Update, err error) {
 	round, availableTime := view.GetRound(), d.client.GetTimeLeft()-getUploadMargin(config)
 	if availableTime <= 0 {
 		return nil, fmt.Errorf("%w: the upload needs %v", errTooLittleTime, getUploadMargin(config))
 	}
 	request := training.NewRequest(view, config, base, 0)
-	request.TimeLeft, request.GracePeriod = d.uploads.getTrainingTime(availableTime,
+	request.TimeLeft, request.GracePeriod = d.state.Uploads.getTrainingTime(availableTime,
 		estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration))
+	defer func() { d.state.Uploads.recordTraining(request.TimeLeft, err == nil) }()
 	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft+request.GracePeriod)
 	defer cancel()
 	// Each stage leaves garbage of the size of the model. Releasing its pages between the stages

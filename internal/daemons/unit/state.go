@@ -22,6 +22,7 @@ type state struct {
 	NextModel InstalledModel `json:"next_model,omitzero"`
 	// Architectures holds those that the trainer declared last.
 	Architectures []protocol.Architecture `json:"architectures,omitzero"`
+	Uploads       uploadEstimator         `json:"uploads,omitzero"`
 	Comparison    comparisonState         `json:"comparison,omitzero"`
 	// UnresolvedRounds lists the rounds in which an update may be saved without a receipt. It is never modified in place.
 	UnresolvedRounds []uint64        `json:"unresolved_rounds,omitzero"`

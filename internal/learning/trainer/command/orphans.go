@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"syscall"
 )
@@ -14,9 +15,13 @@ import (
 // result into a request of the next caller.
 
 // SelectWorkDirectory returns a Config.WorkDirectory in parent that no earlier process has used.
-func SelectWorkDirectory(parent string) string { return filepath.Join(parent, rand.Text()) }
+func SelectWorkDirectory(parent string) string { return filepath.Join(parent, "work-"+rand.Text()) }
 
-// RemoveOrphans kills the processes that it finds with a request in parent, and deletes the files there.
+// workFilePattern matches the results of SelectWorkDirectory, and the files that releases up to 0.3.0 wrote
+// in the parent itself. Operators may keep their own files there.
+var workFilePattern = regexp.MustCompile(`^(work-[A-Z2-7]{26,}|trainer-((request|result)\.json|(base|trained)\.safetensors|(log-)?counts\.csv))$`)
+
+// RemoveOrphans kills the processes that it finds with a request in parent, and deletes their files.
 // No Trainer may be running in parent.
 func RemoveOrphans(parent string) error {
 	parent, err := filepath.Abs(parent)
@@ -33,7 +38,9 @@ func RemoveOrphans(parent string) error {
 	}
 	entries, _ := os.ReadDir(parent) // It is missing at the first start.
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(parent, entry.Name())))
+		if workFilePattern.MatchString(entry.Name()) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(parent, entry.Name())))
+		}
 	}
 	return err
 }
