@@ -34,8 +34,7 @@ import (
 // The report is never nil, and after an error it covers the work that was completed. If the
 // content of a round that options or the export of an archive selected has expired, Run audits the other rounds and then fails
 // with client.ErrExpired. So does, once, an audit with Options.StateDirectory for the rounds
-// that have expired unchecked since the directory's first checkpoint, except for earlier rounds that expire
-// while the audit is on its way to them. Other expired rounds are
+// that have expired unchecked since the directory's first checkpoint. Other expired rounds are
 // only reported.
 func Run(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
 	a := newAuditor(lightClient, options)

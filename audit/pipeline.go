@@ -144,7 +144,7 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 	}
 	a.reportRound(round)
 	a.nextRound = round.Round + 1
-	return a.progress.recordRound(&round, a.mayBeKept(replayed.summary))
+	return a.progress.recordRound(&round)
 }
 
 // hasExpiredSince reports whether the download of round failed with err because its blobs

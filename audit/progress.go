@@ -66,10 +66,7 @@ type progressRecord struct {
 	FirstRetainedRound uint64 `json:"first_retained_round,omitzero"`
 	// FirstRetainedVoidRound is the further limit for void rounds at that checkpoint.
 	FirstRetainedVoidRound uint64 `json:"first_retained_void_round,omitzero"`
-	// FirstOpenRound is the open round at that checkpoint. An earlier round is not missed if it expires while an
-	// audit is on its way to it, because no frequency of audits prevents that.
-	FirstOpenRound uint64 `json:"first_open_round,omitzero"`
-	// IsAwaitingView is true until those three are set.
+	// IsAwaitingView is true until those two are set.
 	IsAwaitingView bool `json:"awaiting_view,omitzero"`
 	// MissedCount counts the rounds retained there that joined Expired, until an audit fails for them.
 	MissedCount uint64 `json:"missed_count,omitzero"`
@@ -147,7 +144,11 @@ func (p *progressFile) setFirstView(view *client.View) {
 	if p.record.IsAwaitingView {
 		state := view.GetState()
 		p.record.FirstRetainedRound, p.record.FirstRetainedVoidRound = state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom
-		p.record.FirstOpenRound, p.record.IsAwaitingView = state.Round.Number, false
+		p.record.IsAwaitingView = false
+		// Without a state directory, each attempt to follow would lose the oldest round during its replay.
+		if p.path == "" {
+			p.record.FirstRetainedRound = state.Round.Number
+		}
 	}
 }
 
@@ -199,8 +200,7 @@ func (p *progressFile) isRecomputed(index uint64) bool {
 	return p.readsModels && p.record.EarlierContent.containsIndex(index) && !p.record.Models.containsIndex(index)
 }
 
-// recordRound records round, which wasRetained at the head of this audit or not.
-func (p *progressFile) recordRound(round *RoundReport, wasRetained bool) error {
+func (p *progressFile) recordRound(round *RoundReport) error {
 	record := &p.record
 	record.Ledger = record.Ledger.addIndex(round.Index)
 	switch round.Content {
@@ -210,8 +210,8 @@ func (p *progressFile) recordRound(round *RoundReport, wasRetained bool) error {
 			record.Models = record.Models.addIndex(round.Index)
 		}
 	case ContentExpired:
-		isRequired := round.Round >= record.FirstRetainedRound && (round.Outcome != protocol.OutcomeVoid || round.Round >= record.FirstRetainedVoidRound)
-		if isRequired && (!wasRetained || round.Round >= record.FirstOpenRound) && !p.isCovered(round.Index) && !p.isRecomputed(round.Index) {
+		wasRetained := round.Round >= record.FirstRetainedRound && (round.Outcome != protocol.OutcomeVoid || round.Round >= record.FirstRetainedVoidRound)
+		if wasRetained && !p.isCovered(round.Index) && !p.isRecomputed(round.Index) {
 			record.MissedCount++
 		}
 		record.Expired = record.Expired.addIndex(round.Index)

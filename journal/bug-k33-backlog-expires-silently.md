@@ -4,8 +4,8 @@
 
 **Cause.** That fix exempted every round from before the first checkpoint, for good.
 
-**Fix.** Such a round is exempt only if it expires during the audit that selected it. One that expires between two audits counts as missed again.
+**Fix.** The exemption applies only without a state directory. With one, every round that was retained at the first checkpoint counts again.
 
 **Test.** `TestRoundThatExpiresAfterAFailedFirstAuditIsMissed`.
 
-**Cost.** None.
+**Cost.** As in 0.3.0, the first audit of a long ledger with a retention exits with 4, once, if its oldest retained round expires during the replay.
