@@ -3,6 +3,7 @@ package ledgersync
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -12,6 +13,10 @@ import (
 // findBootstrapStores asks the bootstrap validators for one store of their own depots. Without those, a
 // validator whose roster is outdated finds no snapshot, and peers serve old blocks only slowly.
 func (s *sources) findBootstrapStores(ctx context.Context) {
+	if time.Now().Before(s.nextBootstrapTime) {
+		return
+	}
+	defer func() { s.nextBootstrapTime = time.Now().Add(bootstrapInterval) }()
 	var validators []remoteSource
 	for _, target := range s.options.BootstrapValidators {
 		validators = append(validators, remoteSource{target.Key, target})
@@ -25,7 +30,7 @@ func (s *sources) findBootstrapStores(ctx context.Context) {
 			return remoteSource{}, err
 		}
 		return remoteSource{target.Key, selectStore(endpoints)}, nil
-	}) // The next step asks again.
+	}) // A later step asks again.
 }
 
 func selectStore(endpoints *protocol.Endpoints) transport.Target {

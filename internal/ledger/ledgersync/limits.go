@@ -30,6 +30,8 @@ const (
 	// minRetryDelay doubles up to maxRetryDelay between attempts that change nothing.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 15 * time.Second
+	// bootstrapInterval separates the requests to the bootstrap validators, of which a silent one costs requestTimeout.
+	bootstrapInterval = 30 * time.Second
 	// fillDuration is the time after which the replay of old blocks yields to the search for a snapshot.
 	fillDuration = time.Minute
 	// backlogDelay is the pause while the database has a backlog of compactions.

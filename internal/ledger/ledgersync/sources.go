@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,9 +28,10 @@ type sources struct {
 	client  *transport.Client
 	// localCopies holds the database and its damaged copies.
 	localCopies []*ledgerdb.DB
-	// bootstrapStores is the result of findBootstrapStores.
-	bootstrapStores []remoteSource
-	balancer        hedge.Balancer[remoteSource]
+	// bootstrapStores is the result of findBootstrapStores, which keeps it until nextBootstrapTime.
+	bootstrapStores   []remoteSource
+	nextBootstrapTime time.Time
+	balancer          hedge.Balancer[remoteSource]
 	// verifierSlots leaves half of the cores to the open round.
 	verifierSlots chan struct{}
 }

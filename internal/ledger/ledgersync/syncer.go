@@ -37,7 +37,7 @@ type Options struct {
 	Stack transport.Stack
 	// Mirrors are sources in addition to the stores of the roster.
 	Mirrors []transport.Target
-	// BootstrapValidators name their own stores, which are sources while the database is behind.
+	// BootstrapValidators name their own stores, which become sources once the database is behind.
 	BootstrapValidators []transport.Target
 	// IsValidator enables appendStoredBlocks. A store follows other stores by itself.
 	IsValidator bool
@@ -120,7 +120,7 @@ func (s *Syncer) runStep(ctx context.Context) (hasChanged bool, err error) {
 		err := s.replaceDatabase(ctx)
 		return err == nil, err
 	}
-	if s.sources.bootstrapStores = nil; isBehind {
+	if isBehind {
 		s.sources.findBootstrapStores(ctx)
 		if hasSkipped, err := s.skipToSnapshot(ctx); hasSkipped {
 			return true, nil

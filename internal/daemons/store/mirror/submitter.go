@@ -203,6 +203,12 @@ func (s *Submitter) listDueEntries() (due []*pendingEntry) {
 		if !now.Before(pending.resendTime) {
 			due = append(due, pending)
 		}
+		// The copies of a large entry are far apart. An open request shows a restart of the validator meanwhile.
+		if len(pending.encoded) > engine.MaxSmallMessageSize {
+			for depotIndex := range pending.deliveredTo.All() {
+				s.wakeSender(depotIndex)
+			}
+		}
 	}
 	return due
 }

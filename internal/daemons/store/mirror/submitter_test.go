@@ -3,7 +3,9 @@ package mirror_test
 import (
 	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -139,5 +141,27 @@ func TestRepetitionsOfDeliveredEntriesUseLittleOfAThinLink(t *testing.T) {
 		if repeatedSize := receivedSize.Load() - firstSize; repeatedSize == 0 || repeatedSize > duration*maxBytesPerSecond {
 			t.Errorf("store repeated %d bytes in %d s, expected 1 to %d", repeatedSize, duration, duration*maxBytesPerSecond)
 		}
+	})
+}
+
+func TestLargeEntryIsRepeatedSoonAfterAValidatorRestarts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 0b11)
+		follower := startMirror(t, network, crashfs.New())
+		network.PublishTo(follower)
+		submitter := mirror.NewSubmitter(follower)
+		testutil.RunUntilCleanup(t, submitter.Run)
+		// The mirror has not seen its round, so the entry of 280 KB stays pending.
+		entry := protocol.Entry{Update: &protocol.AvailabilityCertificate{SquaredNorms: slices.Repeat([]uint64{math.MaxUint64}, 31_000)}}
+		entry.Update.Envelope.Envelope.Round = 1000
+		testutil.RequireNoError(t, submitter.Submit(entry))
+		testutil.WaitUntil(t, "the entry is repeated", func() bool { return len(network.ListSubmissions(1)) == 2 })
+		time.Sleep(5 * time.Second)
+		network.StopValidators(0b10)
+		time.Sleep(time.Second)
+		network.StartValidators(0b10)
+		time.Sleep(4 * time.Second)
+		testutil.RequireEqual(t, "copies", network.CountSubmissions(1, entry), 3)
 	})
 }
