@@ -95,8 +95,8 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 }
 
 // broadcastRequest returns the response of each store. Once five depots have accepted a request that is
-// no GET, the others have as long again, and at least stallTimeout, so two slow depots cause no timeout.
-// They keep that time because two of the five may have lied.
+// no GET, the others have half of the time until the deadline of ctx, so two slow depots cause no timeout.
+// They keep that time, and at least stallTimeout, because two of the five may have lied.
 func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duration, newRequest func() transport.Request) []StoreStatus {
 	roster := &c.network.Genesis.Depots
 	if view := c.GetView(); view != nil {
@@ -111,11 +111,12 @@ func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duratio
 	var mutex sync.Mutex
 	var accepted []source
 	var graceTimer *notify.ActiveTimer
-	recordAcceptance := func(acceptor source, duration time.Duration) {
+	recordAcceptance := func(acceptor source) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if accepted = append(accepted, acceptor); graceTimer == nil && countGroups(accepted) >= protocol.Quorum {
-			graceTimer = notify.StartActiveTimer(max(duration, stallTimeout), cancel)
+		deadline, hasDeadline := ctx.Deadline()
+		if accepted = append(accepted, acceptor); hasDeadline && graceTimer == nil && countGroups(accepted) >= protocol.Quorum {
+			graceTimer = notify.StartActiveTimer(max(time.Until(deadline)/2, stallTimeout), cancel)
 		}
 	}
 	for index, source := range sources {
@@ -131,7 +132,7 @@ func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duratio
 			response.Body, response.Err = c.requestBody(ctx, source, &timeouts{stall: stallTimeout}, request, httpapi.MaxProofSize)
 			response.Latency = time.Since(startTime)
 			if response.Err == nil && cmp.Or(request.Method, http.MethodGet) != http.MethodGet {
-				recordAcceptance(source, response.Latency)
+				recordAcceptance(source)
 			}
 		})
 	}

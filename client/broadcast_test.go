@@ -34,6 +34,11 @@ func TestSlowDepotsDoNotDelayTheStagingOfAModel(t *testing.T) {
 		defer cancel()
 		testutil.RequireEqual(t, "number of depots with the model", testutil.RequireValue(c.StageModel(ctx, proposal, model)), 6)
 		testutil.RequireNoError(t, ctx.Err())
+
+		setFaults(network.Stores[5:], readAtRate(150e3)) // Two of the first five may have lied, so a longer timeout must include these.
+		ctx, cancel = context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		testutil.RequireEqual(t, "number of depots within a long timeout", testutil.RequireValue(c.StageModel(ctx, proposal, model)), 7)
 		time.Sleep(time.Minute) // The slow store reads what its socket holds.
 	})
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Each of the three broadcasts of a submission waited for all stores, the first for up to 242 s.
 
-**Fix.** Once five depots have accepted, the others get as long again, and at least the stall timeout. Stopping at five would let two
-lying depots cut off two honest ones.
+**Fix.** Once five depots have accepted, the others get half of the remaining `--timeout`. Stopping at five would let two
+lying depots cut off two honest ones. A first version gave them 30 s whatever the timeout, and a model tester of the fix showed just that with a model of 32 MB.
 
 **Test.** `TestSlowDepotsDoNotDelayTheStagingOfAModel`. **Cost.** A slow depot fetches the model from its peers after the commit.

@@ -57,7 +57,6 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		file := &proposalFile{NetworkID: ledger.network.ID}
 		proposal := &file.Proposal
 		proposal.Version, proposal.Sequence = ledger.view.GetState().Version, sequence
-		ledger.unstored = *fetchUnstoredLedger(command.Context(), ledger.client)
 		proposal.ExpiryRound = max(ledger.view.GetRound().Number, ledger.unstored.Round) + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err

@@ -26,7 +26,7 @@ type governedLedger struct {
 	view    *client.View
 	// state includes the changes that take effect when the next round opens.
 	state *governance.State
-	// unstored is set while a proposal is created.
+	// unstored is what full stores know beyond view.
 	unstored httpapi.UnstoredLedger
 	// assumedPeriod is set by an actionBuilder whose action is right only with that round period.
 	assumedPeriod protocol.Milliseconds
@@ -54,6 +54,7 @@ func (l *governedLedger) loadState(ctx context.Context) error {
 		return err
 	}
 	l.view, l.roundPeriods = result.View, map[protocol.Hash]protocol.Milliseconds{}
+	l.unstored = *fetchUnstoredLedger(ctx, l.client)
 	opening, err := l.client.GetHeader(ctx, l.view.GetRound().OpenHeight)
 	if err != nil {
 		return err

@@ -172,7 +172,11 @@ func (l *governedLedger) printDeletions(ctx context.Context, writer io.Writer, r
 	if durations == nil || err != nil {
 		return err
 	}
-	printLine(writer, "with round-period %s, that is at least: %s", l.state.Next.Config.Parameters.RoundPeriod.ToDuration(), durations)
+	_, period, err := l.getUpcomingPeriods(ctx)
+	if err != nil {
+		return err
+	}
+	printLine(writer, "with round-period %s, that is at least: %s", period.ToDuration(), durations)
 	effects, err := l.computeRetentionEffects(ctx, *retention)
 	if err != nil {
 		return err

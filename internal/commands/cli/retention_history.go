@@ -112,14 +112,24 @@ func (l *governedLedger) getRoundPeriod(ctx context.Context, configHash protocol
 	return l.roundPeriods[configHash], nil
 }
 
+// getUpcomingPeriods returns lower bounds for the periods of the current round and of the later ones. Full
+// stores serve no new block, which may have shortened them.
+func (l *governedLedger) getUpcomingPeriods(ctx context.Context) (current, next protocol.Milliseconds, err error) {
+	current, err = l.getRoundPeriod(ctx, l.view.GetState().Config)
+	next = l.state.Next.Config.Parameters.RoundPeriod
+	if unstored := l.unstored.RoundPeriod; unstored > 0 {
+		current, next = min(current, unstored), min(next, unstored)
+	}
+	return current, next, err
+}
+
 // countRetentionRounds returns the lowest count with which content of kind is kept for duration, whether
 // it is saved already or in the future.
 func (l *governedLedger) countRetentionRounds(ctx context.Context, kind contentKind, duration protocol.Milliseconds) (uint64, error) {
-	currentPeriod, err := l.getRoundPeriod(ctx, l.view.GetState().Config)
+	currentPeriod, nextPeriod, err := l.getUpcomingPeriods(ctx)
 	if err != nil {
 		return 0, err
 	}
-	nextPeriod := l.state.Next.Config.Parameters.RoundPeriod
 	roundCount := countPeriods(duration, nextPeriod)
 	err = l.visitRetainedRounds(ctx, kind, func(round retainedRound) bool {
 		if round.age < duration {
@@ -139,11 +149,10 @@ type retentionEffect struct {
 }
 
 func (l *governedLedger) computeRetentionEffects(ctx context.Context, retention protocol.Retention) (effects [contentKindCount]retentionEffect, _ error) {
-	currentPeriod, err := l.getRoundPeriod(ctx, l.view.GetState().Config)
+	currentPeriod, nextPeriod, err := l.getUpcomingPeriods(ctx)
 	if err != nil {
 		return effects, err
 	}
-	nextPeriod := l.state.Next.Config.Parameters.RoundPeriod
 	for kind, roundCount := range listRoundCounts(retention) {
 		if roundCount == protocol.RetainForever {
 			continue

@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -103,4 +108,24 @@ func TestNoSequenceOfProposalsDeletesContentBelowItsDuration(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRetentionCountsAShorterPeriodThatFullStoresDoNotServe(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()) + time.Hour)
+		for depotIndex, store := range network.Stores {
+			status := httpapi.Status{NetworkID: network.Network.ID, Unstored: &httpapi.UnstoredLedger{Sequence: 1, RoundPeriod: 2000}}
+			if depotIndex < protocol.MaxFaultyDepots {
+				status.Unstored.RoundPeriod = []protocol.Milliseconds{1, 300_000}[depotIndex]
+			}
+			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+				testutil.RequireNoError(t, json.NewEncoder(writer).Encode(status))
+			}).RestrictTo(httpapi.PathStatus))
+		}
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		testutil.RequireEqual(t, "rounds of two minutes", testutil.RequireValue(ledger.countRetentionRounds(t.Context(), contentBlobs, 120_000)), 60)
+	})
 }

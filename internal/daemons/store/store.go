@@ -325,6 +325,7 @@ func (s *Store) GetStatus() httpapi.Status {
 	var unstored *httpapi.UnstoredLedger
 	if latest := s.mirror.GetLatestSnapshot(); latest.Header.Height > s.mirror.GetSnapshot().Header.Height {
 		unstored = &httpapi.UnstoredLedger{Round: latest.State.Round.Number, Sequence: latest.Governance.Sequence}
+		unstored.RoundPeriod = min(latest.Config.Parameters.RoundPeriod, latest.GetNextSettings().Config.Parameters.RoundPeriod)
 		for depotIndex, sequence := range latest.Governance.DepotSequences {
 			if sequence > snapshot.Governance.DepotSequences[depotIndex] {
 				unstored.Depots[depotIndex] = &httpapi.UnstoredDepot{Sequence: sequence, Endpoints: latest.Roster[depotIndex].Endpoints}

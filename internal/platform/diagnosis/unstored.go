@@ -11,7 +11,7 @@ func IsOlderThanIdleInterval(blockTime, now protocol.Timestamp) bool {
 }
 
 // CombineUnstoredLedgers returns, for each number, the greatest value that three depots report, or zero. An
-// honest depot has verified at least that value.
+// honest depot has verified at least that value. Of the periods it returns the shortest that three report.
 func CombineUnstoredLedgers(reports []StoreReport) *httpapi.UnstoredLedger {
 	selectValue := func(getValue func(*httpapi.UnstoredLedger) uint64) uint64 {
 		values := listDepotValues(reports, func(status *httpapi.Status) uint64 {
@@ -28,6 +28,10 @@ func CombineUnstoredLedgers(reports []StoreReport) *httpapi.UnstoredLedger {
 	combined := &httpapi.UnstoredLedger{
 		Round:    selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return unstored.Round }),
 		Sequence: selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return unstored.Sequence }),
+	}
+	// The complement makes the shortest period the greatest value.
+	if complement := selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return ^uint64(unstored.RoundPeriod) }); complement != 0 {
+		combined.RoundPeriod = protocol.Milliseconds(^complement)
 	}
 	for depotIndex := range combined.Depots {
 		combined.Depots[depotIndex] = selectUnstoredDepot(reports, depotIndex)

@@ -147,6 +147,8 @@ type UnstoredLedger struct {
 	Round uint64 `json:"round"`
 	// Sequence is that of protocol.Governance.
 	Sequence uint64 `json:"sequence"`
+	// RoundPeriod is the shorter of the periods of the current and the next round.
+	RoundPeriod protocol.Milliseconds `json:"round_period_ms"`
 	// Depots is nil for a depot without an endpoints proposal in those blocks.
 	Depots [protocol.DepotCount]*UnstoredDepot `json:"depots"`
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -28,6 +29,9 @@ type bufferTable struct {
 	size    int
 	// bucketSizes counts a shared buffer in full for each bucket that holds it.
 	bucketSizes map[*addressBucket]int
+	// isSigned marks the table of signed request bodies. Anyone can repeat a signature, and the real sender
+	// has the largest body. So the victim is the oldest connection of the addresses with the most connections.
+	isSigned bool
 }
 
 // TrackResponseBuffer counts data, which the handler is about to write, against the memory limit
@@ -37,7 +41,7 @@ func TrackResponseBuffer(request *http.Request, data []byte) (release func()) {
 	if len(data) == 0 {
 		return func() {}
 	}
-	return trackBuffer(request, &data[0], len(data))
+	return trackBuffer(request, false, &data[0], len(data))
 }
 
 // CachedBuffer stands for memory that a cache shares with responses. The limit of the cache covers
@@ -62,7 +66,7 @@ func (b *CachedBuffer) MarkEvicted() { b.markEvicted() }
 // Track is TrackResponseBuffer from the eviction of b.
 func (b *CachedBuffer) Track(request *http.Request) (release func()) {
 	releases := make(chan func(), 1)
-	stop := context.AfterFunc(b.eviction, func() { releases <- trackBuffer(request, &b.identity, b.size) })
+	stop := context.AfterFunc(b.eviction, func() { releases <- trackBuffer(request, false, &b.identity, b.size) })
 	return func() {
 		if !stop() {
 			(<-releases)()
@@ -73,6 +77,7 @@ func (b *CachedBuffer) Track(request *http.Request) (release func()) {
 // trackedBody counts twice the bytes that were read from it, which covers a growing buffer.
 type trackedBody struct {
 	request               *http.Request
+	isSigned              bool
 	readSize, trackedSize int
 	releases              []func()
 }
@@ -81,10 +86,19 @@ type trackedBody struct {
 // is that of request. A client is charged for the bytes that it has sent, not for those that it announces.
 func TrackRequestBody(request *http.Request) (body io.Reader, release func()) {
 	tracked := &trackedBody{request: request}
-	return tracked, func() {
-		for _, release := range tracked.releases {
-			release()
-		}
+	return tracked, tracked.release
+}
+
+// TrackSignedBody is TrackRequestBody for the rest of a request whose signatures are verified. Such
+// bodies have a limit of their own, so that no anonymous one evicts them.
+func TrackSignedBody(request *http.Request) (body io.Reader, release func()) {
+	tracked := &trackedBody{request: request, isSigned: true}
+	return tracked, tracked.release
+}
+
+func (b *trackedBody) release() {
+	for _, release := range b.releases {
+		release()
 	}
 }
 
@@ -93,17 +107,20 @@ func (b *trackedBody) Read(buffer []byte) (int, error) {
 	b.readSize += size
 	// A body above the whole limit must not evict itself.
 	if addedSize := min(2*b.readSize, maxTrackedBytes/2) - b.trackedSize; b.readSize > b.trackedSize && addedSize >= minTrackedBufferSize {
-		b.releases, b.trackedSize = append(b.releases, trackBuffer(b.request, nil, addedSize)), b.trackedSize+addedSize
+		b.releases, b.trackedSize = append(b.releases, trackBuffer(b.request, b.isSigned, nil, addedSize)), b.trackedSize+addedSize
 	}
 	return size, err
 }
 
-func trackBuffer(request *http.Request, identity *byte, size int) (release func()) {
+func trackBuffer(request *http.Request, isSigned bool, identity *byte, size int) (release func()) {
 	holder := getRequestState(request).connection
 	if holder == nil || size < minTrackedBufferSize {
 		return func() {}
 	}
 	table := &holder.table.buffers
+	if isSigned {
+		table = &holder.table.signedBodies
+	}
 	buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: size})
 	closeConnections(victims...)
 	return func() { table.removeHolder(holder, buffer) }
@@ -142,6 +159,9 @@ func (t *bufferTable) addHolder(holder *serverConnection, added *trackedBuffer) 
 
 // selectVictims returns the largest address bucket, and the oldest of its least shared buffers.
 func (t *bufferTable) selectVictims() (selected *trackedBuffer, largest *addressBucket) {
+	if t.isSigned {
+		return t.selectSignedVictim()
+	}
 	for bucket, size := range t.bucketSizes {
 		if size > t.bucketSizes[largest] {
 			largest = bucket
@@ -153,6 +173,27 @@ func (t *bufferTable) selectVictims() (selected *trackedBuffer, largest *address
 		}
 	}
 	return selected, largest
+}
+
+// selectSignedVictim requires that no buffer is shared.
+func (t *bufferTable) selectSignedVictim() (selected *trackedBuffer, busiest *addressBucket) {
+	connections := map[*addressBucket]map[*serverConnection]struct{}{}
+	for _, buffer := range t.buffers {
+		for bucket, holders := range buffer.holders {
+			if connections[bucket] == nil {
+				connections[bucket] = map[*serverConnection]struct{}{}
+			}
+			maps.Copy(connections[bucket], holders)
+		}
+	}
+	for _, buffer := range t.buffers {
+		for bucket := range buffer.holders {
+			if len(connections[bucket]) > len(connections[busiest]) {
+				selected, busiest = buffer, bucket
+			}
+		}
+	}
+	return selected, busiest
 }
 
 func (t *bufferTable) removeHolder(holder *serverConnection, buffer *trackedBuffer) {

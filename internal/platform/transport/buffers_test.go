@@ -1,7 +1,12 @@
 package transport
 
 import (
+	"bytes"
+	"context"
 	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -68,5 +73,29 @@ func TestBodiesThatNoHandlerReadsTimeOut(t *testing.T) {
 				t.Errorf("the server has not closed the connection of %q: %v", header, err)
 			}
 		})
+	}
+}
+
+func TestOtherBodiesDoNotEvictASignedOne(t *testing.T) {
+	table := newConnectionTable(1000)
+	readBody := func(bucketIndex, size int, track func(*http.Request) (io.Reader, func())) *serverConnection {
+		_, socket := net.Pipe()
+		connection := newServerConnection(socket, table)
+		connection.bucket = &table.buckets[bucketIndex]
+		ctx := context.WithValue(t.Context(), requestContextKey{}, requestState{connection: connection})
+		body, _ := track(httptest.NewRequestWithContext(ctx, http.MethodPut, "/", bytes.NewReader(make([]byte, size))))
+		testutil.RequireValue(io.Copy(io.Discard, body))
+		return connection
+	}
+	for index := range 200 { // These have repeated the signature, each from its own address.
+		readBody(2+index, 1<<20, TrackSignedBody)
+	}
+	operator := readBody(0, 8<<20, TrackSignedBody)
+	for index := range 200 {
+		readBody(2+index, 1<<20, TrackRequestBody)
+		readBody(1, 1<<20, TrackSignedBody)
+	}
+	if err := operator.lifetime.Err(); err != nil || table.signedBodies.size > maxTrackedBytes {
+		t.Errorf("connection of the operator has error %v, and signed bodies count %d bytes", err, table.signedBodies.size)
 	}
 }

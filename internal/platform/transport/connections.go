@@ -86,7 +86,7 @@ type addressBucket struct {
 type connectionTable struct {
 	maxConnections, maxAnonymousSize int
 	addressSeed                      maphash.Seed
-	buffers                          bufferTable
+	buffers, signedBodies            bufferTable
 	handshakes                       handshakeQueue
 	throttle                         addressThrottle
 
@@ -107,6 +107,7 @@ func newConnectionTable(maxConnections int) *connectionTable {
 		addressSeed:      maphash.MakeSeed(),
 		byOwner:          map[connectionOwner][]*serverConnection{},
 	}
+	table.signedBodies.isSigned = true
 	table.handshakes.slots, table.handshakes.admissionSlot = semaphore.NewWeighted(countHandshakeSlots()), semaphore.NewWeighted(1)
 	for index := range table.buckets {
 		bucket := &table.buckets[index]

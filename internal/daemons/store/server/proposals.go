@@ -68,7 +68,10 @@ func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Req
 	if release(); err != nil {
 		return err
 	}
-	attestation, err := h.ModelSyncer.StageModel(proposal, hash, stagedContent{body, request, hash})
+	releaseBody()
+	content, releaseContent := transport.TrackSignedBody(request)
+	defer releaseContent()
+	attestation, err := h.ModelSyncer.StageModel(proposal, hash, stagedContent{content, request, hash})
 	if attestation != nil {
 		transport.WriteValue(writer, transport.CacheNever, attestation)
 	} else if err == nil {
