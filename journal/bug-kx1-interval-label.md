@@ -6,7 +6,7 @@
 
 **Cause.** The record and the totals that identify a copy were both indexed by the hour in which a row counts.
 
-**Fix.** The label does not enter [the identity of an hour](bug-n1-record-identity.md). Copies are also compared by the totals of the written hours, and at any shift if 24 varying totals in a row are equal.
+**Fix.** [An hour is identified](bug-n1-record-identity.md) by its written times, which a corrected label keeps. Copies are also compared by the totals of the written hours, and at any shift if 24 varying totals in a row are equal.
 
 **Test.** `TestEachRowEntersOneNoisyCountInAnySequenceOfChanges` changes the label of one unit and between copies.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestSumThatLacksAnIntervalIsAGapAtAnyDamageRate`, `TestSumThatLacksADoorIsAGap`, `TestSumsOfIrregularRowsAreComplete`.
 
-**Cost.** A timetable at a fixed interval with fewer trips in the evening needs a column of trips, or those hours are reported gaps. A torn time in a shuffled file still cannot be traced to its hour.
+**Cost.** Timetables and busy files without zeros [lost complete hours at first](bug-k73-irregular-files.md). A torn time in a shuffled file still cannot be traced to its hour.

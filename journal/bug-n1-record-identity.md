@@ -9,8 +9,8 @@
 **Fix.** The record is never converted. Version 2 identifies an entry by what the file writes: the notation (plain, an abbreviation, an offset, or a zone in the header), the hour of written times that it covers, and which occurrence of a repeated time. No setting enters that key. A lookup has three steps:
 
 1. An equal key gives the value.
-2. In the same notation, an hour whose rows are divided differently (another label, a half-hour zone) gets the value that covers its middle row. If any other value covers one of its rows, it is withheld.
-3. Entries of another notation, and those of version 1, are matched by local time or instant. A shift of up to 14 hours is accepted only if the noisy values fit the counts far better there (min-sum forward-backward over shifts, `alignment.go`). This also repairs records that 0.3.0 has shifted. A match is stored as an alias, and uncertain hours are withheld.
+2. In the same notation, an hour whose rows are divided differently (a half-hour zone) gets the value that covers its middle row. If any other value covers one of its rows, it is withheld.
+3. Entries of another notation or [label](bug-k70-end-column.md), and those of version 1, are matched by local time or instant. A shift of up to 14 hours is accepted only if the noisy values fit the counts far better there (min-sum forward-backward over shifts, `alignment.go`). This also repairs records that 0.3.0 has shifted. A match is stored as an alias, and uncertain hours are withheld.
 
 The forecast of a unit without a state now starts with the zone of the genesis.
 
@@ -25,4 +25,4 @@ The forecast of a unit without a state now starts with the zone of the genesis.
 
 **Tests.** `TestEachRowEntersOneNoisyCountInAnySequenceOfChanges` runs seeded sequences of zones, labels, notations, corrections, rotations, swaps and further networks, and follows each row. `TestVersion1RecordKeepsItsCountsAtTheirRows` and `TestGoldenNoiseRecordsOpenWhole` cover the migration.
 
-**Cost.** A record takes 10 instead of 5 bytes per hour. Release 0.3.0 refuses it, so an old unit that reads the same file on the same device stops training until it is upgraded. At first that stopped the units of other stops too, because they read all totals of the device, and the rolling upgrade test failed. The totals of version 2 therefore have other file names. An old unit does not recognize a copy that only an upgraded unit has read.
+**Cost.** A record takes 10 instead of 5 bytes per hour. Release 0.3.0 refuses it, so an old unit that reads the same file on the same device stops training until it is upgraded. At first that stopped the units of other stops too, because they read all totals of the device, and the rolling upgrade test failed. The totals of version 2 therefore have other file names. An old unit that reads a copy [stops too](bug-k74-mixed-releases.md).

@@ -68,6 +68,7 @@ type Table struct {
 	// header is the latest one, and nil for an empty file.
 	header, firstHeader *header
 	headerFields        []string
+	hasRows             bool
 	parser              recordParser
 }
 
@@ -147,6 +148,7 @@ func (t *Table) ReadRow() (Row, error) {
 			return Row{}, NewLineError(line.number, "row has %d fields, but the header has %d; quote fields that contain %q", len(record), len(names), t.Delimiter)
 		}
 		if fields := t.header.selectFields(record); hasText(fields) {
+			t.hasRows = true
 			return Row{Line: line.number, Fields: fields, header: t.header, record: record}, nil
 		}
 	}
@@ -163,12 +165,11 @@ func (t *Table) readLaterHeader(line textLine, record []string) (isHeader bool, 
 		return false, nil
 	}
 	later := t.format.matchLine(line.number, strings.TrimPrefix(line.text, "\ufeff"))
-	isColumnRenamed := hasColumnName && len(record) > 1 && !strings.ContainsAny(line.text, "0123456789")
 	switch {
 	case later != nil && later.adoptOrder(t.firstHeader):
 		t.header, t.Delimiter = later, later.delimiter
 	case slices.Equal(t.header.selectFields(record), t.headerFields):
-	case later != nil || isColumnRenamed:
+	case later != nil && t.hasRows: // A row of units may have words that name columns.
 		return false, fmt.Errorf("line %d: header has other columns than the one on line %d; split the file there, or give both parts the same columns", line.number, t.firstHeader.line)
 	default:
 		return false, nil

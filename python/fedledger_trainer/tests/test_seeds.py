@@ -21,6 +21,7 @@ request_number, script_number = random.Random(5).random(), random.Random(7).rand
 assert draw_number("", "") == request_number
 assert draw_number("", "random.shuffle(list(range(5000)))") == request_number
 assert draw_number("", "torch.manual_seed(0)") == request_number
+assert draw_number("", "random.seed(None)") == request_number
 assert draw_number("random.seed(7)", "") == script_number
 assert draw_number("", "random.seed(7)") == script_number
 for code in [("random.seed('text')", "random.random()"), ("", "random.seed(7); random.random()")]:

@@ -30,7 +30,7 @@ func getShiftSeconds(state int) int64 {
 	return int64(state-maxShiftHours) * secondsPerHour
 }
 
-// alignment finds the hours of entries that a file with another notation has left in the record.
+// alignment finds the hours of entries that a file with another notation or label has left in the record.
 // Each entry belongs to the hour with the same time, unless the counts clearly fit a shift.
 type alignment struct {
 	*recordLookup
@@ -99,7 +99,7 @@ func (a *alignment) hasRival(index int) bool {
 
 // isOpen reports whether hour has no count, and could have been compared with entry by no written time.
 func (a *alignment) isOpen(hour *alignedHour, entry *recordEntry) bool {
-	return a.rows[hour.index].notation != entry.notation && (IsGap(a.counts[hour.index]) || a.counts[hour.index] == withheld)
+	return !entry.hasSameForm(a.rows[hour.index].hourKey) && (IsGap(a.counts[hour.index]) || a.counts[hour.index] == withheld)
 }
 
 // getEntryStart returns the first timestamp that entry covers.
@@ -238,6 +238,9 @@ func (a *alignment) findEndSeconds(entry *recordEntry, costs *stateCosts) int64 
 		maxShiftSeconds = maxShiftHours * secondsPerHour
 	case entry.notation == notationLegacyLocal && entry.localStart != entry.utcStart:
 		// Its local time was derived from UTC, possibly with later rules than those that it was written with.
+		maxShiftSeconds = secondsPerHour
+	case !entry.hasEndLabels() && a.rows[lastHour.index].hasEndLabels():
+		// The file may now write the end of each interval in place of its start.
 		maxShiftSeconds = secondsPerHour
 	}
 	bestState := costs.findBestState()

@@ -92,6 +92,11 @@ func (r *rowReader) removeScatteredHours(f *hourFilter) {
 // removeMergedHours removes an hour that the clock repeats, if it may have the rows of both occurrences.
 func (r *rowReader) removeMergedHours(f *hourFilter) {
 	f.removeHours(causeMergedHours, func(hour int64, total *hourTotal) bool {
+		// The end of the first occurrence has one of two labels, an hour apart, and not both.
+		if other := total.otherWritten; total.isAtRepeatedTime && other != nil &&
+			max(total.written.lastSeconds, other.lastSeconds)-min(total.written.firstSeconds, other.firstSeconds) >= secondsPerHour-maxEndDelaySeconds {
+			return true
+		}
 		if total.written.occurrences == bothOccurrences || total.written.notation != 0 || total.rowCount < 2 {
 			return false
 		}

@@ -154,6 +154,10 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
 			continue
 		}
 		record, err := openRecord(s.FS, directory, noiseRecordFileNames)
+		if err == nil && !s.IsReadOnly {
+			// This migrates version 1, whose unit would not see the counts that are drawn from now on.
+			err = record.saveChanges()
+		}
 		if err != nil {
 			return err
 		}

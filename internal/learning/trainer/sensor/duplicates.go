@@ -134,9 +134,12 @@ type repeatRule struct{ adjacent, distant repeatMeaning }
 // chooseRepeatRule decides by the share of the repeats that have another count. Between a share that
 // suggests copies and one that suggests readings, it decides nothing.
 func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err error) {
-	var equalCount, differentCount int
+	var equalCount, differentCount, rowCount, oneCount, duplicateCount int
 	for _, hour := range filter.hours {
-		repeats := &filter.totals[hour].repeats
+		total := filter.totals[hour]
+		repeats := &total.repeats
+		rowCount, oneCount = rowCount+total.rowCount, oneCount+int(total.oneCount)
+		duplicateCount += max(0, int(repeats.positionCount)-total.rowCount)
 		equalCount, differentCount = equalCount+int(repeats.distantEqualCount), differentCount+int(repeats.distantDifferentCount)
 	}
 	tripHourCount := filter.countHours(func(total *hourTotal) bool { return total.repeats.hasDifferentAdjacent })
@@ -160,6 +163,9 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 	}
 	switch {
 	case hasTrips || copyHourCount == 0 && tripHourCount > 0:
+	// Other trips would often have another count, unless each row is one passenger.
+	case !filter.isFrequent(tripHourCount) && 2*duplicateCount < rowCount && 2*oneCount < rowCount:
+		rule.adjacent = copiesOrReadings
 	case copyHourCount > max(1, busyHourCount/2) || filter.isFrequent(tripHourCount) && 2*minRepeatMajority*tripHourCount > copyHourCount:
 		if !isSumSet {
 			err = errors.New("most hours repeat a row, or many do with equal and with other counts, so it may be a copy or another trip; remove the copies, or add them up with " + formatSetting("aggregation"))
@@ -177,6 +183,8 @@ func (r repeatRule) computeSum(total *hourTotal) float64 {
 		return total.total + repeats.duplicateTotal
 	// An export that starts inside a run of trips moves their positions.
 	case repeats.distantDifferentCount > 0 && (r.distant != copiesAndCorrections || repeats.hasDifferentAdjacent || repeats.hasEqualAdjacent),
+		// One that starts in the second occurrence of a repeated hour is taken for the first.
+		repeats.distantDifferentCount > 0 && total.isAtRepeatedTime,
 		repeats.distantEqualCount > 0 && r.distant == unknownRepeats,
 		repeats.hasDifferentAdjacent && r.adjacent != furtherReadings:
 		return math.NaN()

@@ -59,6 +59,14 @@ const quarterHourSeconds = 900
 // getLabelDelay returns the seconds by which the written times are after the times at which they count.
 func (k hourKey) getLabelDelay() int64 { return k.writtenStart % quarterHourSeconds }
 
+// hasSameForm reports whether equal written times of k and other mean the same rows. After a change between
+// start and end labels, the file may have kept its times or moved them by one interval.
+func (k hourKey) hasSameForm(other hourKey) bool {
+	return k.notation == other.notation && k.hasEndLabels() == other.hasEndLabels()
+}
+
+func (k hourKey) hasEndLabels() bool { return k.getLabelDelay() != 0 }
+
 // hourIdentity adds the start of the hour in seconds, as the settings of the time gave it. That
 // finds the hour in a file with another notation.
 type hourIdentity struct {
@@ -103,5 +111,5 @@ func (w *writtenRows) addRow(row *rowTime) (isAdded bool) {
 
 // isBefore reports whether some row may be earlier than limit.
 func (w *writtenRows) isBefore(limit *hourIdentity) bool {
-	return w.firstSeconds < limit.writtenStart || w.notation != limit.notation && (w.localStart < limit.localStart || w.utcStart < limit.utcStart)
+	return w.firstSeconds < limit.writtenStart || !w.hasSameForm(limit.hourKey) && (w.localStart < limit.localStart || w.utcStart < limit.utcStart)
 }

@@ -8,6 +8,9 @@ import (
 // fixedIntervals holds the minutes between the rows of a regular file, in ascending order.
 var fixedIntervals = [...]int{1, 2, 3, 4, 5, 6, 10, 12, 15, 20, 30}
 
+// minJitterInterval is the shortest interval whose rows may be a minute early or late.
+const minJitterInterval = 10
+
 // rowSpacing describes the times of the rows of consecutive hours.
 type rowSpacing struct {
 	// distanceCounts counts the distances in minutes between consecutive times.
@@ -17,7 +20,7 @@ type rowSpacing struct {
 
 // findInterval returns the fixed interval in minutes, or 60. Missing rows leave multiples of it.
 func (s *rowSpacing) findInterval() int {
-	const minDistanceCount, minJitterInterval = 8, 10
+	const minDistanceCount = 8
 	for _, interval := range fixedIntervals {
 		// Irregular times are often multiples of a short interval, so more of them must equal it.
 		jitter, minTimeFraction := 0, 0.4
@@ -80,13 +83,16 @@ func (f *hourFilter) findIntervals() map[int64]int {
 // count, those that an unusable line may belong to, and those that lack a fixed interval.
 func (r *rowReader) removeIncompleteHours(f *hourFilter) {
 	intervals := f.findIntervals()
+	if r.aggregation == AggregationSum {
+		f.applyHeadways(intervals)
+	}
 	lacksInterval := func(hour int64, total *hourTotal) bool {
 		if r.aggregation == AggregationIncrease {
 			return int(total.getLastCounterSecond()) < 60*(60-intervals[hour])
 		}
-		return bits.OnesCount64(total.countedMinutes) < 60/intervals[hour]
+		return total.countMissingIntervals(intervals[hour]) > 0
 	}
-	isIrregular := r.aggregation == AggregationSum && (r.table.ColumnNames[tripColumn] != "" || !r.hasZeroCount && f.omitsZeros(lacksInterval))
+	isIrregular := r.aggregation == AggregationSum && (r.table.ColumnNames[tripColumn] != "" || !r.hasZeroCount && f.omitsZeros(intervals))
 	isIncomplete := map[int64]bool{}
 	for index, hour := range f.hours {
 		total := f.totals[hour]
@@ -100,16 +106,75 @@ func (r *rowReader) removeIncompleteHours(f *hourFilter) {
 	f.removeHours(causeIncompleteHour, func(hour int64, _ *hourTotal) bool { return isIncomplete[hour] })
 }
 
-// omitsZeros reports whether a file without zeros lacks its intervals because they were empty. It
-// then has many ones beside them.
-func (f *hourFilter) omitsZeros(lacksInterval func(int64, *hourTotal) bool) bool {
-	var rowCount, oneCount int
-	for _, hour := range f.hours {
-		if total := f.totals[hour]; lacksInterval(hour, total) {
-			rowCount, oneCount = rowCount+total.rowCount, oneCount+int(total.oneCount)
+func (h *hourTotal) countMissingIntervals(interval int) int {
+	minutes := h.countedMinutes
+	if interval >= minJitterInterval {
+		minutes &^= minutes << 1 // The doors of one interval may write in consecutive minutes.
+	}
+	return max(0, 60/interval-bits.OnesCount64(minutes))
+}
+
+// applyHeadways lengthens the intervals where a timetable does: consecutive hours of the day have the
+// same evenly spaced times on nearly all days of a kind.
+func (f *hourFilter) applyHeadways(intervals map[int64]int) {
+	const minDayCount = 4
+	for _, getDayKind := range []func(localHour int64) int64{
+		func(int64) int64 { return 0 },
+		func(localHour int64) int64 { return map[bool]int64{true: 1}[IsWeekend(localHour)] },
+		func(localHour int64) int64 { return localHour / HoursPerDay % 7 },
+	} {
+		type slot struct {
+			minutes             uint64
+			dayCount, fullCount int
+		}
+		var slots [7][HoursPerDay]slot
+		findSlot := func(hour int64, step int) *slot {
+			localHour := Zone{{offsetSeconds: f.totals[hour].offsetSeconds}}.getLocalHour(hour)
+			return &slots[getDayKind(localHour)][(int(localHour%HoursPerDay)+HoursPerDay+step)%HoursPerDay]
+		}
+		for _, hour := range f.hours {
+			current, minutes := findSlot(hour, 0), f.totals[hour].countedMinutes
+			if current.dayCount++; minutes&^current.minutes != 0 {
+				current.minutes, current.fullCount = current.minutes|minutes, 0
+			}
+			if minutes == current.minutes {
+				current.fullCount++
+			}
+		}
+		getHeadway := func(s *slot) int {
+			headway, minutes := 60/max(1, bits.OnesCount64(s.minutes)), s.minutes>>bits.TrailingZeros64(s.minutes)
+			if s.dayCount < minDayCount || float64(s.fullCount) < minRegularFraction*float64(s.dayCount) || minutes<<headway|1 != minutes|1<<60 {
+				return 0
+			}
+			return headway
+		}
+		for _, hour := range f.hours {
+			if headway := getHeadway(findSlot(hour, 0)); headway > intervals[hour] && (getHeadway(findSlot(hour, -1)) == headway || getHeadway(findSlot(hour, 1)) == headway) {
+				intervals[hour] = headway
+			}
 		}
 	}
-	return oneCount >= minMisreadRows && float64(oneCount) >= minSparseOneFraction*float64(rowCount)
+}
+
+// omitsZeros reports whether a file without zeros lacks its intervals because they were empty. The
+// other intervals of those hours then have low counts, and the missing ones are about as many as
+// the ones and twos of the file let expect, by Chao's estimator.
+func (f *hourFilter) omitsZeros(intervals map[int64]int) bool {
+	type tally struct{ total, rowCount, oneCount, twoCount, missingCount float64 }
+	var all, incomplete tally
+	for _, hour := range f.hours {
+		total := f.totals[hour]
+		missingCount := total.countMissingIntervals(intervals[hour])
+		for _, t := range []*tally{&all, &incomplete}[:1+min(1, missingCount)] {
+			*t = tally{t.total + total.total, t.rowCount + float64(total.rowCount), t.oneCount + float64(total.oneCount), t.twoCount + float64(total.twoCount), t.missingCount + float64(missingCount)}
+		}
+	}
+	if incomplete.oneCount < minMisreadRows || 2*all.twoCount > all.oneCount && 4*all.missingCount*all.twoCount < all.oneCount*all.oneCount {
+		return false
+	}
+	oneFraction := incomplete.oneCount / incomplete.rowCount
+	isLower := incomplete.total/incomplete.rowCount < maxSparseMeanRatio*(all.total-incomplete.total)/(all.rowCount-incomplete.rowCount)
+	return oneFraction >= minSparseOneFraction || isLower && oneFraction >= minSparseOneFraction/4
 }
 
 // hasUsualRowCount reports whether no neighbor of the hour at index has more rows, and at least half have as many.

@@ -27,8 +27,9 @@ const (
 	minRegularFraction = 0.9
 	// The fixed interval of a day is that of the intervalWindowDays before and after it, and a daily reset that of resetWindowDays.
 	intervalWindowDays, resetWindowDays = 2, 7
-	// minSparseOneFraction is the share of ones among the counts that shows omitted zeros.
-	minSparseOneFraction = 0.2
+	// minSparseOneFraction is the share of ones among the counts that shows omitted zeros. A quarter of it
+	// suffices if the counts are below maxSparseMeanRatio of those in complete hours.
+	minSparseOneFraction, maxSparseMeanRatio = 0.2, 0.8
 	// minRepeatMajority is the ratio of equal to different repeats of rows, or the reverse, that decides what they are.
 	minRepeatMajority = 2
 	// minRunningTotalIncreases is the number of increases per decrease that marks a running total.

@@ -84,9 +84,13 @@ func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
 			r.lookUpOverlap(lookup, index)
 		}
 	}
+	// Entries with end labels are aligned apart from the others of their family.
 	families := map[notation][]recordEntry{}
 	for index, entry := range r.entries {
-		if family := entry.notation.getFamily(); !isMatched[index] {
+		if family := 2 * entry.notation.getFamily(); !isMatched[index] {
+			if entry.hasEndLabels() {
+				family++
+			}
 			families[family] = append(families[family], entry)
 		}
 	}
@@ -103,8 +107,8 @@ func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
 	return lookup
 }
 
-// lookUpOverlap handles an hour whose rows were divided into hours differently, by another interval
-// label or a zone with a fractional offset. It gets the count that covers the middle of its rows, and
+// lookUpOverlap handles an hour whose rows were divided into hours differently, by another delay
+// of its end labels or a zone with a fractional offset. It gets the count that covers the middle of its rows, and
 // is withheld if any other count covers one of them.
 func (r *noiseRecord) lookUpOverlap(lookup *recordLookup, index int) {
 	rows := lookup.rows[index]
@@ -127,7 +131,7 @@ func (r *noiseRecord) listOverlaps(rows *writtenRows) (entries []recordEntry) {
 		return index
 	}
 	for _, entry := range r.entries[findIndex(rows.firstSeconds-secondsPerHour+1):findIndex(rows.lastSeconds+1)] {
-		if entry.occurrences&rows.occurrences != 0 {
+		if entry.occurrences&rows.occurrences != 0 && entry.hasSameForm(rows.hourKey) {
 			entries = append(entries, entry)
 		}
 	}

@@ -26,13 +26,15 @@ type hourTotal struct {
 	rowCount                   int
 	firstLine, lastLine        int
 	firstSecond, offsetSeconds int32
-	// oneCount is the number of rows with the count 1.
-	oneCount int32
+	// oneCount and twoCount are the numbers of rows with the counts 1 and 2.
+	oneCount, twoCount int32
 	// hasConflict tells that a row has the time of the first one, and another count.
 	hasConflict, hasSeveralStops bool
-	repeats                      repeatedRows
-	counters                     []counterReadings
-	written                      writtenRows
+	// isAtRepeatedTime tells that only the row order has placed a row in this hour.
+	isAtRepeatedTime bool
+	repeats          repeatedRows
+	counters         []counterReadings
+	written          writtenRows
 	// otherWritten is nil unless the clock or the notation of the file changes inside the hour.
 	otherWritten *writtenRows
 }
@@ -64,7 +66,9 @@ type rowReader struct {
 	conversion      offsetConversion
 	// earliestSeconds is the earliest written time, also before minHour, and previousEndSeconds the latest end label.
 	earliestSeconds, previousEndSeconds int64
-	coarseTimeCount                     int
+	// shortDistanceScore is positive while the latest end labels are under five minutes apart.
+	shortDistanceScore int
+	coarseTimeCount    int
 
 	// hours holds the UTC hours from minHour, and subtotalHours their rows with a category such as "Total".
 	hours, subtotalHours map[int64]*hourTotal
@@ -129,6 +133,8 @@ func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
 		row.Line = lineError.Line
 	case readErr != nil:
 		return readErr
+	case r.isOtherHeader(row):
+		return fmt.Errorf("line %d: header has other columns than the first; split the file there, or give both parts the same columns", row.Line)
 	case r.isOfOtherStop(row):
 		r.otherStopCount++
 		return nil
@@ -150,6 +156,15 @@ func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
 		r.skipped.addLines(reason, row.Line, 1)
 	}
 	return nil
+}
+
+// isOtherHeader reports whether row names the column of the time again, but another column in place of the count.
+func (r *rowReader) isOtherHeader(row *csvtable.Row) bool {
+	isRepeated := func(column int) bool {
+		return row.Fields[column] != "" && strings.EqualFold(row.Fields[column], r.table.GetHeaderField(column))
+	}
+	return r.rowCount > 0 && (isRepeated(timestampColumn) || isRepeated(dateColumn) || isRepeated(timeColumn)) &&
+		!strings.HasPrefix(r.table.GetHeaderField(countColumn), row.Fields[countColumn])
 }
 
 // isOfOtherStop is false for a torn line that may be of the selected stop.
@@ -213,6 +228,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 		hour = &hourTotal{firstLine: row.Line, offsetSeconds: rowTime.offsetSeconds}
 		hours[rowTime.getHour()] = hour
 	}
+	hour.isAtRepeatedTime = hour.isAtRepeatedTime || rowTime.notation == 0 && rowTime.occurrences != bothOccurrences
 	if isDuplicate := r.recordRow(row, rowTime.zonedTime, identity, count, &hour.repeats); isDuplicate || math.IsNaN(count) {
 		return reason
 	}
@@ -244,8 +260,11 @@ func (h *hourTotal) addReading(line int, second int32, count float64) {
 	if h.rowCount == 0 {
 		h.firstSecond, h.firstCount = second, count
 	}
-	if count == 1 {
+	switch count {
+	case 1:
 		h.oneCount++
+	case 2:
+		h.twoCount++
 	}
 	h.hasConflict = h.hasConflict || second == h.firstSecond && count != h.firstCount
 	h.total, h.rowCount, h.minutes, h.lastLine = h.total+count, h.rowCount+1, h.minutes|1<<(second/60), line

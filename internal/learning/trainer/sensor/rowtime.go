@@ -74,23 +74,30 @@ func (r *rowReader) resolveCountedTime(line int, written timestamp, delay int64,
 // chooseLabelDelay returns the seconds by which written is after a time inside its interval. The longer
 // the intervals of a file are, the later its logger may write their ends.
 func (r *rowReader) chooseLabelDelay(written *timestamp) int64 {
-	const regularSeconds = 5 * 60
+	const regularSeconds, jitterSeconds, maxShortDistanceScore = 5 * 60, 45, 8
 	if r.label.name != labelEnd || written.isRangeStart {
 		return 0
 	}
 	delay := &r.conventions.endDelay
 	if distance := max(written.localSeconds-r.previousEndSeconds, r.previousEndSeconds-written.localSeconds); distance > maxEndDelaySeconds {
-		if distance >= regularSeconds-60 && (distance+60)%regularSeconds <= 120 && r.table.ColumnNames[tripColumn] == "" {
+		isRegular := distance >= regularSeconds-jitterSeconds && (distance+jitterSeconds)%regularSeconds <= 2*jitterSeconds && r.table.ColumnNames[tripColumn] == ""
+		if isRegular {
 			delay.votes[1]++
 		} else {
 			delay.votes[0]++
+		}
+		// The interval can change within a file, so recent short distances overrule the vote.
+		if distance < regularSeconds-jitterSeconds {
+			r.shortDistanceScore = min(2*r.shortDistanceScore+1, maxShortDistanceScore)
+		} else if isRegular || r.shortDistanceScore == 1 {
+			r.shortDistanceScore = max(r.shortDistanceScore-1, 0)
 		}
 	}
 	r.previousEndSeconds = written.localSeconds
 	if second := written.localSeconds % regularSeconds; second >= maxEndDelaySeconds && second < maxLongEndDelaySeconds {
 		delay.ambiguousCount++
 	}
-	if delay.choice == secondInterpretation {
+	if delay.choice == secondInterpretation && r.shortDistanceScore == 0 {
 		return maxLongEndDelaySeconds
 	}
 	return maxEndDelaySeconds

@@ -72,22 +72,24 @@ func (z *statedZones) readHeader(text string) {
 	case match != nil:
 		offset := parseClockGroups([]string{"", "", "", "", "", match[1], match[2], match[3]})
 		location = time.FixedZone("", int(offset.value.offsetSeconds))
-	case headerUTCPattern.MatchString(text):
+	case headerUTCPattern.MatchString(text) && !slices.ContainsFunc(abbreviations, func(word string) bool { return abbreviationOffsetHours[strings.ToLower(word)] != 0 }):
 		location = time.UTC
 	default:
+		offsets := map[int32]bool{}
 		for _, word := range abbreviations {
 			word = strings.ToLower(word)
-			// In a header, an abbreviation of the stop's own zone stands for its local time in all seasons.
 			offsetHours, isKnown := abbreviationOffsetHours[word]
-			if isKnown {
-				z.headerNotation = notationAbbreviation + notation(word[0])
+			if !isKnown && word != "gmt" && word != "utc" {
+				continue
 			}
-			if _, isOwn := z.ownOffsets[word]; isKnown && !isOwn && z.ownOffsets != nil {
-				if location != nil && getOffset(location, 0) != offsetHours*secondsPerHour {
-					z.headerErr = errors.New("header names several time zones; write one IANA name such as America/New_York")
-				}
+			offsets[offsetHours], z.headerNotation = true, notationAbbreviation+notation(word[0])
+			// In a header, an abbreviation of the stop's own zone stands for its local time in all seasons.
+			if _, isOwn := z.ownOffsets[word]; !isOwn && z.ownOffsets != nil {
 				location = time.FixedZone("", int(offsetHours*secondsPerHour))
 			}
+		}
+		if location != nil && len(offsets) > 1 {
+			z.headerErr = errors.New("header names several time zones; write one IANA name such as America/New_York")
 		}
 		z.header.location = cmp.Or(location, z.header.location)
 		return

@@ -1,6 +1,7 @@
 package sensor
 
 import (
+	"cmp"
 	"sort"
 	"time"
 )
@@ -73,6 +74,8 @@ type zoneResolver struct {
 	// occurrence is that of the latest local time, or zero if the clock does not repeat it.
 	occurrence occurrenceSet
 	runs       runHistory
+	// direction is the sign of the latest small step between rows, or zero.
+	direction int
 	// endResolver resolves end labels as they are written, and isEndMoved tells that resolveLabel has moved the latest one.
 	endResolver *zoneResolver
 	isEndMoved  bool
@@ -140,6 +143,9 @@ func (r *zoneResolver) resolveTimestamp(written timestamp, identity uint64) (res
 	}
 	switch {
 	case !fitsBefore || !fitsAfter:
+		if step := seconds - r.previousSeconds; step != 0 && max(step, -step) <= secondsPerHour && r.repetition == nil {
+			r.direction = cmp.Compare(step, 0)
+		}
 		r.repetition, r.occurrence = nil, 0
 	case r.isFirstOccurrence(seconds, identity):
 		r.occurrence = firstOccurrence
@@ -187,7 +193,8 @@ func (r *zoneResolver) resolveLabel(written timestamp, delay int64, identity uin
 func (r *zoneResolver) isFirstOccurrence(seconds int64, identity uint64) bool {
 	switch repetition := r.repetition; {
 	case repetition == nil:
-		r.repetition = &clockRepetition{isDescending: seconds < r.previousSeconds, firstSeconds: seconds, firstIdentity: identity}
+		// An overlapping export may start here, with a jump against the order of the rows.
+		r.repetition = &clockRepetition{isDescending: cmp.Or(r.direction, cmp.Compare(seconds, r.previousSeconds)) < 0, firstSeconds: seconds, firstIdentity: identity}
 	case seconds == repetition.firstSeconds && (identity == repetition.firstIdentity || r.runs.isTooLong()),
 		seconds != r.previousSeconds && (seconds < r.previousSeconds) != repetition.isDescending:
 		repetition.hasWrapped = true

@@ -39,7 +39,10 @@ def _scramble_word(word: int, factor: int) -> int:
 def _is_python_seeded() -> bool:
     """Report whether the script has called random.seed, which the module does not record."""
     words = random.getstate()[1][:_WORD_COUNT]
-    if _has_short_key(words) or _has_short_key(_STATE_AT_IMPORT[1][:_WORD_COUNT]):
+    # Every initialization sets this first word, also random.seed(None).
+    if words[0] == 2**31:
+        return _has_short_key(words)
+    if _has_short_key(_STATE_AT_IMPORT[1][:_WORD_COUNT]):
         return True
     generator = random.Random()
     generator.setstate(_STATE_AT_IMPORT)
