@@ -39,6 +39,8 @@ type alignment struct {
 	// isUTCKnown tells that the file or the settings have a time zone. isInUTC tells that times are
 	// compared in UTC, and otherwise on the local clock.
 	isUTCKnown, isInUTC bool
+	// medianOffset is that of the time zones with which entries were recorded.
+	medianOffset int64
 	// hours holds the hours with a reading, in ascending order of middleSeconds.
 	hours []alignedHour
 }
@@ -58,6 +60,12 @@ type alignedHour struct {
 // time. It withholds the hours that get none of them, but may have the rows of one.
 func (l *recordLookup) alignEntries(entries []recordEntry, isUTCKnown bool) {
 	a := &alignment{recordLookup: l, entries: entries, isUTCKnown: isUTCKnown, isInUTC: isUTCKnown && entries[0].notation.isInstant()}
+	offsets := make([]int64, len(entries))
+	for index, entry := range entries {
+		offsets[index] = entry.localStart - entry.utcStart
+	}
+	slices.Sort(offsets)
+	a.medianOffset = offsets[len(offsets)/2]
 	slices.SortStableFunc(entries, func(first, second recordEntry) int {
 		return cmp.Compare(a.getEntryStart(&first), a.getEntryStart(&second))
 	})
@@ -108,6 +116,10 @@ func (a *alignment) getEntryStart(entry *recordEntry) int64 {
 	case a.isInUTC:
 		return entry.utcStart + entry.getLabelDelay()
 	case entry.notation.isInstant():
+		// An entry that was recorded while the time zone was wrong takes the usual offset.
+		if difference := entry.localStart - entry.utcStart - a.medianOffset; max(difference, -difference) > secondsPerHour {
+			return entry.utcStart + a.medianOffset + entry.getLabelDelay()
+		}
 		return entry.localStart + entry.getLabelDelay()
 	default:
 		return entry.writtenStart

@@ -118,6 +118,9 @@ func TestEachRowEntersOneNoisyCountInAnySequenceOfChanges(t *testing.T) {
 	}
 }
 
+// In this sequence, a few hours are drawn in a wrong zone, and then a network without a zone reads local times.
+func TestCountsFromAWrongZoneStayAtTheirRows(t *testing.T) { runRandomChanges(t, 129) }
+
 func runRandomChanges(t *testing.T, seed uint64) {
 	type simulatedUnit struct {
 		source           *FileSource
