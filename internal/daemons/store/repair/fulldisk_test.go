@@ -161,7 +161,7 @@ func TestStoreWithoutSpaceForTheLedgerAcceptsASecondProposal(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		testchain.RequireCode(t, submitProposal(node, first), protocol.CodeProposalReplayed)
 		testutil.RequireNoError(t, submitProposal(node, cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}})))
-		testutil.RequireEqual(t, "reported ledger", node.Daemon.GetStatus().Unstored, &httpapi.UnstoredLedger{Round: 1, Sequence: 1})
+		testutil.RequireEqual(t, "reported ledger", node.Daemon.GetStatus().Unstored, &httpapi.UnstoredLedger{Round: 1, Sequence: 1, RoundPeriod: 10_000})
 	})
 }
 
