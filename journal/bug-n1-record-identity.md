@@ -21,7 +21,7 @@ The forecast of a unit without a state now starts with the zone of the genesis.
 | The single best alignment (Viterbi) | Misplaces the entries beside each change of the shift |
 | Exact counts in the record | Technicians carry that file |
 
-**Limits.** Step 3 reads exact counts, so which hours it withholds depends on them slightly. It can misplace values if the notation changes while the zone is wrong, and either a change of the clock or another division of the rows hides the shift. The property test omits that combination. Of 200 seeds, one then misplaced hours that were drawn while the zone was briefly wrong, so such entries now take the usual offset of the record (`TestCountsFromAWrongZoneStayAtTheirRows`).
+**Limits.** Step 3 reads exact counts, so which hours it withholds depends on them slightly. It can misplace values if the notation changes while the zone is wrong, and either a change of the clock or another division of the rows hides the shift. The property test omits that combination, and the expected failure `TestNoisyCountsStayAtTheirRowsIfTheNotationChangesInAWrongZone` shows both forms. Beside a change of the clock, a row can also get a second noisy value. Of 200 seeds of the property test, one misplaced hours that were drawn while the zone was briefly wrong, so such entries now take the usual offset of the record (`TestCountsFromAWrongZoneStayAtTheirRows`).
 
 **Tests.** `TestEachRowEntersOneNoisyCountInAnySequenceOfChanges` runs seeded sequences of zones, labels, notations, corrections, rotations, swaps and further networks, and follows each row. `TestVersion1RecordKeepsItsCountsAtTheirRows` and `TestGoldenNoiseRecordsOpenWhole` cover the migration.
 

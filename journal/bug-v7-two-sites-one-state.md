@@ -8,4 +8,6 @@
 
 **Test.** `TestCopiesWithDifferentHeadsShareAStateDirectory`, `TestArchiveIsComparedWithTheCheckpointOfTheNetwork` and `TestDepotsProveThatAnOlderArchiveBelongsToTheCheckpoint`.
 
+**Limit.** Two copies are not compared if neither has the hashes of the proof, so two exports of conflicting ledgers both pass. `sync` with the same `--state` compares the network with each copy and then fails. The expected failure `TestExportsOfConflictingLedgersFailWithOneStateDirectory` shows both.
+
 **Cost.** The first audit of a location after the upgrade repeats its rounds. The checkpoint that 0.3.0 stored counts as one of the network, so an older copy needs the depots or a new directory.
