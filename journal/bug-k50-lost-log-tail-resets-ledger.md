@@ -10,3 +10,6 @@ cut off, all started at height 0 and stalled. Release 0.3.0 recovered.
 **Test.** `TestDamagedLogNeverDropsBlocksSilently` now also requires that a truncation keeps the earlier blocks.
 
 **Cost.** None.
+
+**What stays.** If every daemon sets its whole database aside at once, for example because each log file is missing, no store serves a head. No damaged copy is read then,
+even if it holds every block, and the chain cannot continue. `TestAllDatabasesAreSetAsideAtOnce` is expected to fail for that reason; with one intact validator it recovers.
