@@ -9,6 +9,7 @@ its own listener and starts a rebuild. Neither failed write is damage, so a rebu
 
 **What stays.** A failed write of `MANIFEST` or of the log in a running daemon, or a failed fsync of the directory, can still end it with a panic instead of an error
 message. Pebble raises those on its own goroutines and cannot continue. The effect is the documented one: a failed write stops the daemon, and nothing is lost.
+`TestFailedWriteOfAnOpenDatabaseReturnsAnError` is expected to fail for each of the three writes.
 
 **Test.** `TestOpeningOnAFullDiskFailsAndLosesNothing`.
 
