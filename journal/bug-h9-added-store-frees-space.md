@@ -9,3 +9,6 @@
 **Tests.** `TestCompactionFreesAFullDisk`, `TestStoreWithoutSpaceForTheLedgerHandsBlobsToAnAddedStore`.
 
 **Cost.** Holes need Linux and a filesystem that supports them, such as ext4, XFS, Btrfs or tmpfs. Elsewhere a compaction still needs space for its copies.
+
+**What stays.** A hole frees only whole filesystem blocks, usually of 4 KiB. Deleted blobs under that size free nothing in place if every block still holds part of a used record.
+`TestCompactionFreesAFullDiskOfSmallBlobs` is expected to fail for that reason; with space for the copies, the same pack shrinks.

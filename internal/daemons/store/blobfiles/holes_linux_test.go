@@ -1,6 +1,7 @@
 package blobfiles
 
 import (
+	"fmt"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -9,7 +10,9 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // limitedDisk reports freeBytes, and creates no file while that is zero.
@@ -67,4 +70,39 @@ func TestCompactionFreesAFullDisk(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkCompactionOfSmallBlobs deletes two of every three blobs of 1000 bytes, and compacts with freeBytes.
+func checkCompactionOfSmallBlobs(t *testing.T, freeBytes uint64) error {
+	disk := &limitedDisk{FS: vfs.Default}
+	disk.freeBytes.Store(2 * DefaultReserveBytes)
+	options := Options{FS: disk, Directory: t.TempDir()}
+	store := testutil.RequireValue(Open(options))
+	var keys []Key
+	for unitIndex := range 60 {
+		key, data := newBlob(unitIndex, 0)
+		data = data[:1000]
+		key.Blob = protocol.HashBytes(data)
+		testutil.RequireNoError(t, store.Put(t.Context(), key, data))
+		keys = append(keys, key)
+	}
+	testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+	initialSize := sumAllocatedBytes(t, options.Directory)
+	disk.freeBytes.Store(freeBytes)
+	for index, key := range keys {
+		if index%3 != 2 {
+			testutil.RequireNoError(t, store.DeleteBlob(key))
+		}
+	}
+	testutil.RequireNoError(t, compactRound(store))
+	if size := sumAllocatedBytes(t, options.Directory); size > initialSize/2 {
+		return fmt.Errorf("with %d free bytes, packs take %d of formerly %d bytes", freeBytes, size, initialSize)
+	}
+	return nil
+}
+
+// A hole frees only whole filesystem blocks, and each of those still holds part of a used record.
+func TestCompactionFreesAFullDiskOfSmallBlobs(t *testing.T) {
+	testutil.RequireNoError(t, checkCompactionOfSmallBlobs(t, DefaultReserveBytes/4))
+	knownissue.ExpectFailure(t, "a full disk keeps the space of deleted blobs under 4 KiB", func() error { return checkCompactionOfSmallBlobs(t, 0) })
 }
