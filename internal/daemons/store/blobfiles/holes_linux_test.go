@@ -86,6 +86,7 @@ func checkCompactionOfSmallBlobs(t *testing.T, freeBytes uint64) error {
 		testutil.RequireNoError(t, store.Put(t.Context(), key, data))
 		keys = append(keys, key)
 	}
+	store.lastOverloadTime.Store(nil) // A Put that exceeds maxUploadWait on a busy disk would postpone the compaction.
 	testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
 	initialSize := sumAllocatedBytes(t, options.Directory)
 	disk.freeBytes.Store(freeBytes)
