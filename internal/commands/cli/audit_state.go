@@ -96,8 +96,8 @@ func openArchiveState(command *cobra.Command, flags *readerFlags, directory, arc
 	return &archiveState{root: root, rootDirectory: directory, copyDirectory: filepath.Join(directory, name)}, err
 }
 
-// checkView is the client.Options.CheckView of the copy. It requires a proof for the checkpoint of the root, from the
-// archive or else from the depots. Another copy may go without, because neither need have the hashes of that proof.
+// checkView is the client.Options.CheckView of the copy. It requires a proof for each other checkpoint, from the
+// archive or else from the depots. Without the depots, that for a longer copy is left to the next audit of that copy.
 func (s *archiveState) checkView(ctx context.Context, reader *client.Client, view *client.View) error {
 	views, err := loadCopyViews(s.root.GetNetwork(), s.rootDirectory, s.copyDirectory)
 	if err != nil {
@@ -113,12 +113,14 @@ func (s *archiveState) checkView(ctx context.Context, reader *client.Client, vie
 	for _, path := range slices.Sorted(maps.Keys(views)) {
 		err := reader.CompareViews(ctx, views[path], view)
 		isInvalid := errors.Is(err, client.ErrVerification)
-		if err == nil || !isInvalid && path != s.rootDirectory && ctx.Err() == nil {
+		if err == nil {
 			continue
 		}
 		// After an invalid proof, the depots can only add the evidence, for which the archive lacks a header.
 		if !isConflict(err) {
-			if depotErr := s.root.CompareViews(ctx, views[path], view); depotErr == nil && !isInvalid {
+			depotErr := s.root.CompareViews(ctx, views[path], view)
+			isLongerCopy := path != s.rootDirectory && views[path].GetHeight() > view.GetHeight()
+			if !isInvalid && (depotErr == nil || isLongerCopy && !errors.Is(depotErr, client.ErrVerification) && !isConflict(depotErr) && ctx.Err() == nil) {
 				continue
 			} else if isConflict(depotErr) || !isInvalid {
 				err = fmt.Errorf("through the depots: %w", depotErr)
