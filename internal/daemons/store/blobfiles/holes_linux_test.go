@@ -48,6 +48,7 @@ func TestCompactionFreesAFullDisk(t *testing.T) {
 		options := Options{FS: disk, Directory: t.TempDir()}
 		store := testutil.RequireValue(Open(options))
 		keys := putBlobs(t, store, 40)
+		store.lastOverloadTime.Store(nil) // A slow write of the setup would postpone the compaction.
 		testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
 		initialSize := sumAllocatedBytes(t, options.Directory)
 		disk.freeBytes.Store(freeBytes)
