@@ -19,7 +19,7 @@ version = 2
 seed = 1
 rounds = { count = 2, warmup_count = 1, period_seconds = 15, sample_size = 100, min_updates = 10, retention = 0 }
 model = { parameters = 10_000 }
-fleet = { units = 200 }
+fleet = { units = 10_200 }
 catchup = { units = 10_000, round = 1, missed_rounds = 150, download_model = false }
 limits = { process = "store", descriptors = 1024, cores = 1, shared_cores = true }
 `
