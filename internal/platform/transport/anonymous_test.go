@@ -494,3 +494,13 @@ func TestReconnectingPlainClientHasABoundedRate(t *testing.T) {
 		})
 	})
 }
+
+func TestListenersInMemoryShareNoDescriptorBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t)
+		testutil.RequireNoError(t, sendRawRequest(server.openConnection(), "/", "", 0))
+		if server.table.Load().budget == &processBudget || selectBudget(&net.TCPAddr{}) != &processBudget {
+			t.Error("a listener in memory has the budget of the process, or a TCP listener has another")
+		}
+	})
+}

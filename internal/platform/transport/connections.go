@@ -85,6 +85,7 @@ type addressBucket struct {
 // together to three quarters of what the peers leave.
 type connectionTable struct {
 	maxConnections, maxAnonymousSize int
+	budget                           *descriptorBudget
 	addressSeed                      maphash.Seed
 	buffers, signedBodies            bufferTable
 	handshakes                       handshakeQueue
@@ -104,6 +105,7 @@ func newConnectionTable(maxConnections int) *connectionTable {
 	table := &connectionTable{
 		maxConnections:   maxConnections,
 		maxAnonymousSize: readAnonymousMemoryLimit(),
+		budget:           &processBudget,
 		addressSeed:      maphash.MakeSeed(),
 		byOwner:          map[connectionOwner][]*serverConnection{},
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"math"
+	"net"
 	"runtime/debug"
 	"sync"
 
@@ -24,6 +25,14 @@ type descriptorBudget struct {
 	// countUpperBound is the number of connections at the last scan of tables plus the admissions since.
 	// Below maxConnections, an admission needs no scan and so waits for no other table's mutex.
 	countUpperBound int
+}
+
+// selectBudget returns the budget of the listener at address. Connections in memory take no descriptor.
+func selectBudget(address net.Addr) *descriptorBudget {
+	if _, isInMemory := address.(interface{ IsInMemory() }); isInMemory {
+		return &descriptorBudget{}
+	}
+	return &processBudget
 }
 
 // readConnectionLimit returns how many descriptors the process may use for accepted connections.

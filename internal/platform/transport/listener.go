@@ -31,7 +31,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	connection := newServerConnection(accepted, l.table)
-	victim := processBudget.admitConnection(connection)
+	victim := l.table.budget.admitConnection(connection)
 	closeConnections(victim)
 	l.table.updateConnection(connection, func() {})
 	if victim == nil || victim.isUnused() || l.isPeerOnly {

@@ -107,7 +107,8 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	}
 	table := newConnectionTable(min(cmp.Or(options.MaxConnections, defaultMaxConnections), connectionLimit))
 	table.handshakes.admit = options.AdmitHandshake
-	defer processBudget.addTable(table, connectionLimit)()
+	table.budget = selectBudget(listener.Addr())
+	defer table.budget.addTable(table, connectionLimit)()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var connections sync.WaitGroup

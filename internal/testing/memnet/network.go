@@ -114,3 +114,6 @@ type listenAddress string
 
 func (listenAddress) Network() string  { return "tcp" }
 func (a listenAddress) String() string { return string(a) }
+
+// IsInMemory keeps the listeners of parallel tests from evicting each other's connections at the descriptor limit.
+func (listenAddress) IsInMemory() {}
