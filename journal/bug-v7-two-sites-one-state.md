@@ -8,6 +8,6 @@
 
 **Test.** `TestCopiesWithDifferentHeadsShareAStateDirectory`, `TestArchiveIsComparedWithTheCheckpointOfTheNetwork` and `TestDepotsProveThatAnOlderArchiveBelongsToTheCheckpoint`.
 
-**Limit.** A shorter copy lacks the hashes of its proof against a longer one. If no depot answers, its audit passes, and the next audit of the longer copy compares the two. `TestShorterExportOfAConflictingLedgerFailsWithoutDepots` is expected to fail.
+**Shorter copies.** A shorter copy lacks the hashes of its proof against a longer one, and a second version passed it if no depot answered. The subdirectory now records its location, and the longer copy supplies the proof. Without any proof, a new head exits with 3. A head that is already stored needs none. See `TestLongerCopyProvesTheHeadOfAShorterOne` and `TestShorterExportOfAConflictingLedgerFailsWithoutDepots`.
 
 **Cost.** The first audit of a location after the upgrade repeats its rounds. The checkpoint that 0.3.0 stored counts as one of the network, so an older copy needs the depots or a new directory.

@@ -24,6 +24,8 @@ import (
 // other checkpoints of the directory before it stores its own.
 const (
 	copyDirectoryPrefix = "archive-"
+	// locationFileName holds the absolute path or the URL of a copy.
+	locationFileName = "location"
 	// progressFileSuffix ends the name of a progress file. Releases up to 0.3 kept that of a copy in the root,
 	// beside the one checkpoint of all sources.
 	progressFileSuffix = "audit-progress.json"
@@ -84,6 +86,7 @@ type archiveState struct {
 	// root locks the directory, reads from the depots, and has the view of "sync" or of their audit, if any.
 	root                         *client.Client
 	rootDirectory, copyDirectory string
+	location                     string
 }
 
 func openArchiveState(command *cobra.Command, flags *readerFlags, directory, archiveName string) (*archiveState, error) {
@@ -93,15 +96,18 @@ func openArchiveState(command *cobra.Command, flags *readerFlags, directory, arc
 	}
 	root, err := client.Open(network, client.Options{StateDirectory: directory, FailoverTimeout: readerFailoverTimeout, DialContext: dialContext})
 	name := fmt.Sprintf("%s%.16s", copyDirectoryPrefix, protocol.HashBytes([]byte(archiveName)).String())
-	return &archiveState{root: root, rootDirectory: directory, copyDirectory: filepath.Join(directory, name)}, err
+	return &archiveState{root: root, rootDirectory: directory, copyDirectory: filepath.Join(directory, name), location: archiveName}, err
 }
 
-// checkView is the client.Options.CheckView of the copy. It requires a proof for each other checkpoint, from the
-// archive or else from the depots. Without the depots, that for a longer copy is left to the next audit of that copy.
+// checkView is the client.Options.CheckView of the copy. It requires a proof for each other checkpoint.
 func (s *archiveState) checkView(ctx context.Context, reader *client.Client, view *client.View) error {
 	views, err := loadCopyViews(s.root.GetNetwork(), s.rootDirectory, s.copyDirectory)
 	if err != nil {
 		return err
+	}
+	if storedView := reader.GetView(); storedView != nil && storedView.GetHeight() == view.GetHeight() {
+		// The later of two stored checkpoints was compared with the earlier one, so a finished copy needs no other site.
+		maps.DeleteFunc(views, func(_ string, other *client.View) bool { return other.GetHeight() > view.GetHeight() })
 	}
 	if rootView := s.root.GetView(); rootView != nil {
 		views[s.rootDirectory] = rootView
@@ -111,27 +117,65 @@ func (s *archiveState) checkView(ctx context.Context, reader *client.Client, vie
 	}
 	var firstErr error // A conflict takes precedence, because it has evidence.
 	for _, path := range slices.Sorted(maps.Keys(views)) {
-		err := reader.CompareViews(ctx, views[path], view)
-		isInvalid := errors.Is(err, client.ErrVerification)
+		err := s.compareViews(ctx, reader, view, path, views[path])
 		if err == nil {
 			continue
-		}
-		// After an invalid proof, the depots can only add the evidence, for which the archive lacks a header.
-		if !isConflict(err) {
-			depotErr := s.root.CompareViews(ctx, views[path], view)
-			isLongerCopy := path != s.rootDirectory && views[path].GetHeight() > view.GetHeight()
-			if !isInvalid && (depotErr == nil || isLongerCopy && !errors.Is(depotErr, client.ErrVerification) && !isConflict(depotErr) && ctx.Err() == nil) {
-				continue
-			} else if isConflict(depotErr) || !isInvalid {
-				err = fmt.Errorf("through the depots: %w", depotErr)
-			}
 		}
 		if err = fmt.Errorf("compare the archive with the checkpoint in %s: %w", path, err); isConflict(err) {
 			return err
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return firstErr
+	if firstErr != nil {
+		return firstErr
+	}
+	return durable.WriteFile(durable.OS, filepath.Join(s.copyDirectory, locationFileName), []byte(s.location))
+}
+
+// compareViews proves that view and other, the checkpoint in path, belong to one log. Only the longer log has the
+// hashes of the proof, so it comes from the archive of reader or from that of path, or else from the depots.
+func (s *archiveState) compareViews(ctx context.Context, reader *client.Client, view *client.View, path string, other *client.View) error {
+	err := reader.CompareViews(ctx, other, view)
+	isInvalid := errors.Is(err, client.ErrVerification)
+	if err != nil && !isInvalid && !isConflict(err) && path != s.rootDirectory && other.GetHeight() > view.GetHeight() {
+		err = s.compareThroughCopy(ctx, view, path, other)
+	}
+	if err == nil || isConflict(err) {
+		return err
+	}
+	depotErr := s.root.CompareViews(ctx, other, view)
+	switch {
+	case isInvalid && !isConflict(depotErr):
+		return err // The depots can only add the evidence, for which the archive lacks a header.
+	case depotErr == nil:
+		return nil
+	case isConflict(depotErr):
+		return fmt.Errorf("through the depots: %w", depotErr)
+	default:
+		return fmt.Errorf("%w; through the depots: %w", err, depotErr)
+	}
+}
+
+// compareThroughCopy makes the copy of path prove that its current head, which may have advanced, extends both views.
+func (s *archiveState) compareThroughCopy(ctx context.Context, view *client.View, path string, other *client.View) error {
+	location, err := durable.ReadFile(durable.OS, filepath.Join(path, locationFileName), client.MaxStateSize)
+	if err != nil {
+		return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	}
+	prover, err := client.Open(s.root.GetNetwork(), client.Options{Mirrors: []string{string(location)}, FailoverTimeout: archiveTimeout, DialContext: dialContext})
+	if err == nil {
+		defer prover.Close()
+		if _, err = prover.Sync(ctx); err == nil {
+			err = prover.CompareViews(ctx, other, prover.GetView())
+		}
+	}
+	if err != nil { // A fault of that copy says nothing about the audited one.
+		return fmt.Errorf("%w: the copy at %s does not continue that checkpoint: %s", client.ErrUnavailable, location, err.Error())
+	}
+	if err := prover.CompareViews(ctx, view, prover.GetView()); err != nil {
+		return fmt.Errorf("through the copy at %s: %w", location, err)
+	}
+	return nil
 }
 
 // checkEarlierProgress fails if view is older than what a release up to 0.3 has verified of this copy.

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// auditConflictingExports audits the exports of two forks in the order of names, without depots, and returns the last result.
+func auditConflictingExports(t *testing.T, names ...string) (result commandResult) {
+	t.Chdir(t.TempDir())
+	longer, shorter := newForkedFixtures(t)
+	longer.AppendRounds(3)
+	longer.runReader(t, exitSuccess, "", "archive", "--ledger-only", "--output", "longer")
+	shorter.runReader(t, exitSuccess, "", "archive", "--ledger-only", "--output", "shorter")
+	longer.runReader(t, exitSuccess, "audit passed", "audit", "--ledger-only", "--archive", names[0], "--state", "state")
+	for _, name := range names[1:] {
+		result = runCommand(t, "audit", "--ledger-only", "--archive", name, "--state", "state", "--genesis", longer.genesisPath)
+	}
+	if !slices.Contains([]int{exitSuccess, exitFailure, exitUnavailable}, result.exitCode) {
+		t.Fatalf("result is %+v, expected the exit code of an audit", result)
+	}
+	return result
+}
+
+func TestLongerExportThatCannotBeComparedDoesNotPass(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		if actual := auditConflictingExports(t, "shorter", "longer"); actual.exitCode == exitSuccess {
+			t.Error("the audit of the longer export exited with 0, expected a failure")
+		}
+	})
+}
+
+func TestShorterExportOfAConflictingLedgerFailsWithoutDepots(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		if actual := auditConflictingExports(t, "longer", "shorter"); actual.exitCode == exitSuccess {
+			t.Error("the audit of the shorter export exited with 0, expected a failure")
+		}
+	})
+}
+
+// No depot answers in this test.
+func TestLongerCopyProvesTheHeadOfAShorterOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f, fork := newForkedFixtures(t)
+		writeCopy := func(source *readerFixture, name string, lastRound int) {
+			source.runReader(t, exitSuccess, "", "archive", "--follow", "--ledger-only", "--first-round", "3", "--last-round", strconv.Itoa(lastRound), "--output", name)
+		}
+		auditCopy := func(name string, exitCode int, expectedText string) {
+			t.Helper()
+			f.runReader(t, exitCode, expectedText, "audit", "--ledger-only", "--archive", name, "--state", "state")
+		}
+		writeCopy(f, "shorter", 5)
+		writeCopy(f, "unseen", 5)
+		writeCopy(fork, "fork", 5)
+		f.AppendRounds(3)
+		writeCopy(f, "longer", 7)
+		auditCopy("longer", exitSuccess, "audit passed")
+		f.AppendRounds(1)
+		writeCopy(f, "longer", 8) // Its head is now beyond its stored checkpoint.
+		auditCopy("fork", exitFailure, "through the copy at")
+		auditCopy("shorter", exitSuccess, "audit passed")
+
+		testutil.RequireNoError(t, os.RemoveAll("longer"))
+		auditCopy("shorter", exitSuccess, "audit passed")
+		auditCopy("unseen", exitUnavailable, "does not continue that checkpoint")
+	})
+}
