@@ -72,6 +72,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/commits/{start}:
+    get:
+      operationId: listCommits
+      summary: The same frames for up to 256 blocks from start, including those without a checkpoint; not cacheable
+      parameters:
+        - $ref: "#/components/parameters/start"
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/summaries/{start}/{end}:
     get:
       operationId: listSummaries

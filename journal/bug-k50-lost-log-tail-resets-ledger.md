@@ -11,5 +11,4 @@ cut off, all started at height 0 and stalled. Release 0.3.0 recovered.
 
 **Cost.** None.
 
-**What stays.** If every daemon sets its whole database aside at once, for example because each log file is missing, no store serves a head. No damaged copy is read then,
-even if it holds every block, and the chain cannot continue. `TestAllDatabasesAreSetAsideAtOnce` is expected to fail for that reason; with one intact validator it recovers.
+The case in which every daemon does set its whole database aside is [K120](bug-k120-all-databases-set-aside.md).

@@ -1,12 +1,13 @@
 # S3: no validator has the parent of the last block
 
-**Found by** reasoning about the [vote log](vote-log.md), which keeps only the last block. A model reviewer could not tell whether it still applied.
+**Found by** reasoning about the [vote log](vote-log.md), which keeps only the last block, and then reproduced in one process. Two hostile validators withhold their checkpoint
+signatures while two honest ones are stopped. The other three lose `ledger/`. Five honest validators then stalled for good, although a store had every block.
 
-**It does not, wherever that block has a checkpoint.** A validator whose peers do not advance it appends the blocks of the stores.
-`TestExternalValidatorsRegainTheirLedgersFromTheStores` deletes `ledger/` at all seven validators, and rounds continue.
+**Cause.** A validator whose peers do not advance it appends the blocks of the stores, but those served only blocks with a checkpoint.
 
-Stores serve only blocks with a checkpoint. The five validators that committed the child had stored the parent, and honest ones sign its checkpoint at once. So it lacks one
-only if some of those five withhold their signatures, and it is lost only if the other two validators never received it and the honest signers all lose `ledger/`. That is a fault
-at each of the seven depots, and no receipt covers such a block. It was not reproduced or changed; the manual now states the condition.
+**Fix.** `GET /v1/commits/{start}` serves what a store has, with or without a checkpoint. A validator asks for it if no store has a later head, and verifies the commit certificates.
+Keeping every block since the last checkpoint in the vote log was rejected: hostile validators would decide its size.
 
-The withheld signatures have no test. `TestAllDatabasesAreSetAsideAtOnce`, which is expected to fail, shows a [related stall](bug-k50-lost-log-tail-resets-ledger.md), in which only damaged copies hold the blocks.
+**Tests.** `TestBlocksWithoutACheckpointAreRegainedFromAStore` fails without the fix. `TestExternalValidatorsRegainTheirLedgersFromTheStores` covers blocks with a checkpoint.
+
+**Cost.** While the ledger is stalled, each validator sends one more request to a store of each depot, every 15 s. Stores of 0.3.0 lack the path.

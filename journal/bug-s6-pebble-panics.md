@@ -1,16 +1,15 @@
-# S6: a daemon panics on a failure that Pebble reports through `Fatalf`
+# S6: a daemon panics on a failed write of its ledger database
 
-**Found by** a model reviewer, who could not tell which cases remained.
+**Found by** a model reviewer. Pebble 2.1.7 panics, often on its own goroutines, if a write of the `MANIFEST` or of the log fails, or the fsync of the directory.
+On a full disk, the daemon ended with a stack trace instead of the error. Corruption has its own listener and starts a rebuild; a failed write is no damage and must not.
 
-**Cases**, from the source of Pebble 2.1.7. Apart from violated invariants, `Fatalf` follows a failed write of `MANIFEST` or a failed commit. Corruption has
-its own listener and starts a rebuild. Neither failed write is damage, so a rebuild would be wrong: the daemon must stop, and the next start checks the files.
+**First fix.** During the start, the goroutine that called `Fatalf` was blocked for good. That kept the directory locked, and did not reach the plain panics.
 
-**Fix.** During the start, both now end the daemon with an ordinary error. `rewriteLastHeader` used a call that panicked, and now commits as blocks do.
+**Fix.** Pebble sees no such failure. Its filesystem records the first, and from then on changes nothing on the disk, which is thus as after a crash of the process.
+New files exist only in memory, so Pebble can finish and close. Every commit checks the record after its write and returns the error, which stops the daemon.
+A failed write of a table is still repeated in the background, so a full store keeps serving.
 
-**What stays.** A failed write of `MANIFEST` or of the log in a running daemon, or a failed fsync of the directory, can still end it with a panic instead of an error
-message. Pebble raises those on its own goroutines and cannot continue. The effect is the documented one: a failed write stops the daemon, and nothing is lost.
-`TestFailedWriteOfAnOpenDatabaseReturnsAnError` is expected to fail for each of the three writes.
-
-**Test.** `TestOpeningOnAFullDiskFailsAndLosesNothing`.
+**Tests.** `TestFailedWriteOfAnOpenDatabaseReturnsAnError` fails each write in turn and reopens the disk; it panics without the fix.
+`TestOpeningOnAFullDiskFailsAndLosesNothing` now includes the fsync of the directory.
 
 **Cost.** None.

@@ -16,7 +16,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/head` | Sample, before a signature | A cached proof; one entry in the admission per unit | Small; a poll is parked |
 | `GET /v1/headers/{height}/{size}`, `GET /v1/consistency/{old_size}/{new_size}`, `GET /v1/rounds/{round}`, `GET /v1/transitions/{epoch}` | Range | Logarithmic reads; transitions are cached | Small |
 | `GET /v1/receipts/{round}/{unit}` | - | An old one is charged as 256 KB | Small |
-| `GET /v1/summaries/{start}/{end}`, `GET /tile/`, `GET /v1/objects/{hash}`, `GET /v1/blocks/{start}/{end}` | Range | Charged by size, also for a partial read | Tracked; one block at a time |
+| `GET /v1/summaries/{start}/{end}`, `GET /tile/`, `GET /v1/objects/{hash}`, `GET /v1/blocks/{start}/{end}`, `GET /v1/commits/{start}` | Range | Charged by size, also for a partial read | Tracked; one block at a time |
 | `GET /v1/blobs/{round}/{unit}` | Manifest | Manifests load on one core. The relay's memory covers only the fetch. | A file, or tracked |
 | `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent; a patch budget per address | A file, or tracked from its eviction |
 | `PUT /v1/uploads/{round}/{unit}/{blob}` | Signature, sample | One request and four blobs per unit; credit for one round trip | Segments, within 96 MiB |

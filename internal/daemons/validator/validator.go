@@ -137,7 +137,7 @@ func (v *Validator) openEngine() (err error) {
 	}
 	v.syncer = ledgersync.New(ledgersync.Options{
 		Network: config.Network, DB: v.db, Key: config.Key, Stack: config.Stack, Now: config.Now, Logger: config.Logger, Registerer: config.Registerer,
-		IsValidator: true, BootstrapValidators: bootstrapValidators,
+		BootstrapValidators: bootstrapValidators,
 	})
 	if err := v.openVoteLog(); err != nil {
 		return err

@@ -160,11 +160,7 @@ func (b *Batch) PutMetadata(name string, value []byte) {
 // a failed write, every later commit fails until the database is reopened.
 func (b *Batch) Commit() error {
 	return b.apply(func() error {
-		// Unlike Apply, this pair returns the error of a failed sync instead of exiting.
-		if err := b.db.store.ApplyNoSyncWait(b.writes, pebble.Sync); err != nil {
-			return err
-		}
-		if err := b.writes.SyncWait(); err != nil {
+		if err := b.db.writeBatch(b.writes, pebble.Sync); err != nil {
 			return err
 		}
 		b.db.writeDurableSize(b.index.size)
@@ -178,14 +174,17 @@ func (b *Batch) CommitWithoutSync() error {
 	if b.index.size != b.db.GetSize() {
 		b.recordError(errors.New("a batch with a block must be synced"))
 	}
-	return b.apply(func() error { return b.db.store.Apply(b.writes, pebble.NoSync) })
+	return b.apply(func() error { return b.db.writeBatch(b.writes, pebble.NoSync) })
+}
+
+func (db *DB) writeBatch(writes *pebble.Batch, options *pebble.WriteOptions) error {
+	return db.storeFS.checkWrite(func() error { return db.store.Apply(writes, options) })
 }
 
 func (b *Batch) apply(write func() error) error {
-	b.recordError(b.db.writeErr)
+	b.recordError(b.db.storeFS.getFailure())
 	if b.err == nil && !b.writes.Empty() {
-		b.db.writeErr = write()
-		b.recordError(b.db.writeErr)
+		b.recordError(write())
 	}
 	b.recordError(b.writes.Close())
 	if b.err != nil {

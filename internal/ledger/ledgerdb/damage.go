@@ -14,7 +14,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Suffixes of the directories beside the database. A number follows damagedSuffix.
@@ -31,7 +30,7 @@ var errDamagedRead = fmt.Errorf("%w: %w", errDamaged, ErrIncomplete)
 
 // isDamage reports whether err shows a file that is corrupt, truncated or unreadable.
 func isDamage(err error) bool {
-	return !isEnvironmentError(err) && !errors.Is(err, errOpeningFailed) && (pebble.IsCorruptionError(err) || errors.Is(err, errDamaged) ||
+	return !isEnvironmentError(err) && !errors.Is(err, errWriteFailed) && (pebble.IsCorruptionError(err) || errors.Is(err, errDamaged) ||
 		errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
 }
 
@@ -99,19 +98,6 @@ func (db *DB) listDamagedCopies() (paths []string) {
 		}
 	}
 	return paths
-}
-
-// OpenDamagedCopies opens, for reading only, those databases that were set aside and can be opened.
-// The caller verifies what it reads, and closes them.
-func (db *DB) OpenDamagedCopies() (copies []*DB) {
-	for _, path := range db.listDamagedCopies() {
-		damaged := newDB(db.fs, path, db.network, nil)
-		if damaged.openStore(salvageMode) == nil {
-			damaged.index.Store(&index{size: protocol.MaxLogSize})
-			copies = append(copies, damaged)
-		}
-	}
-	return copies
 }
 
 // quarantineDatabase renames the closed database. It is never deleted, because it may hold the only copy of a block.

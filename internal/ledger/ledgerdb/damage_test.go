@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestFlippedBitInAnyFileIsHarmlessOrDetected(t *testing.T) {
@@ -80,11 +81,12 @@ func TestCrashAtEachStepOfAReplacementKeepsAllBlocks(t *testing.T) {
 	for _, disk := range append(crashed, crashfs.Crash(fs)) {
 		reopened := openDB(t, disk, ledger)
 		testutil.RequireEqual(t, "size", reopened.GetSize(), db.GetSize())
+		getBlock := reopened.GetEncodedBlock
 		for _, damaged := range reopened.OpenDamagedCopies() {
 			defer damaged.Close()
-			reopened = damaged
+			getBlock = damaged.GetEncodedBlock
 		}
-		block, err := reopened.GetBlock(2)
+		block, err := protocol.Decode[protocol.CommittedBlock](testutil.RequireValue(getBlock(2)))
 		requireEncoding(t, block, err, ledger.Blocks[2])
 	}
 }

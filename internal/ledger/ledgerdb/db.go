@@ -66,15 +66,14 @@ type DB struct {
 	logger    *slog.Logger
 	damage    atomic.Pointer[damageSignal]
 
-	// storeMutex guards store, which is nil while it is closed. The writing goroutine reads it freely.
+	// storeMutex guards store, which is nil while it is closed, and storeFS. The writing goroutine reads them freely.
 	storeMutex sync.RWMutex
 	store      *pebble.DB
+	storeFS    *failStopFS
 	// sizeFile is nil until it is first written. Only the writing goroutine uses it.
 	sizeFile vfs.File
 	// index describes the durable content. Batch.Commit replaces it.
 	index atomic.Pointer[index]
-	// writeErr is the first failed write, after which the content of the log file is unknown.
-	writeErr error
 
 	entryTrees   *lru.Cache[uint64, func() (*entryTree, error)]
 	largeObjects *lru.Cache[protocol.Hash, []byte]
@@ -148,8 +147,6 @@ const (
 	writeMode openMode = iota
 	// checkMode changes no file, and fails if a table is missing or has the wrong size.
 	checkMode
-	// salvageMode changes no file, and reads the tables that are intact.
-	salvageMode
 )
 
 func (db *DB) openStore(mode openMode) (err error) {
@@ -161,10 +158,11 @@ func (db *DB) openStore(mode openMode) (err error) {
 			db.reportDamage(signal, fmt.Errorf("table %s: %w", info.Path, info.Details))
 		}
 	}}
-	if mode != writeMode {
-		options.ReadOnly, options.MaxOpenFiles, options.DisableConsistencyCheck = true, maxOpenFilesOfCopy, mode == salvageMode
+	if mode == checkMode {
+		options.ReadOnly, options.MaxOpenFiles = true, maxOpenFilesOfCopy
 	}
-	db.store, err = openPebble(db.directory, options, db.logger)
+	db.storeFS = newFailStopFS(db.fs)
+	db.store, err = openPebble(db.directory, db.storeFS, options)
 	return err
 }
 
@@ -189,6 +187,7 @@ func (db *DB) closeStore() (err error) {
 	db.closeSizeFile()
 	if db.store != nil {
 		err, db.store = db.store.Close(), nil
+		err = cmp.Or(db.storeFS.getFailure(), err)
 	}
 	return err
 }

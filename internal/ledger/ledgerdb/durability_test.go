@@ -74,7 +74,7 @@ func openOnFullDisks(t *testing.T, intact *crashfs.FS, ledger *testchain.Ledger)
 		var isFreed atomic.Bool
 		go func() {
 			db, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				isInDatabase := strings.HasPrefix(operation.Path, "/ledger/") // Pebble panics if the fsync of a directory fails.
+				isInDatabase := strings.HasPrefix(operation.Path, "/ledger")
 				if isInDatabase && slices.Contains(kinds, operation.Kind) && operationCount.Add(1) >= failureIndex && !isFreed.Load() {
 					return syscall.ENOSPC
 				}

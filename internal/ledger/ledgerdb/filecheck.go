@@ -41,7 +41,7 @@ func (db *DB) checkFiles() error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	hasTable := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
+	hasTable := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
 	hasLog := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })
 	if hasTable && !hasLog {
 		return fmt.Errorf("%w: the write-ahead log is missing", errDamaged)

@@ -41,8 +41,9 @@ const (
 // replacements of a depot with the most stores.
 const maxFormerStoresPerDepot = 2 * protocol.MaxStoresPerDepot
 
-// maxOpenFilesOfCopy limits the open tables of a damaged database that is read in sequence.
-const maxOpenFilesOfCopy = 16
+// maxOpenFilesOfCopy limits the open tables of a database that is only read. It covers the tables
+// that can hold a key: those of level 0, and one of each other level.
+const maxOpenFilesOfCopy = 32
 
 // minFreeBytesForBulkWrites is the disk space that a rebuild leaves for new blocks.
 const minFreeBytesForBulkWrites = 256 << 20

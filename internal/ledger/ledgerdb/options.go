@@ -42,7 +42,7 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("ledger database", "message", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return: Pebble would continue as if the failed write had succeeded.
+// Fatalf reports a violated invariant of Pebble, and must not return.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	panic("ledger database: " + fmt.Sprintf(format, arguments...))
 }

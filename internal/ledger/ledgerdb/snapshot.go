@@ -43,7 +43,7 @@ func (db *DB) BuildSnapshot() (*Snapshot, error) {
 // a batch, it may be used by any goroutine.
 func (db *DB) PutObject(object chain.Object) error {
 	return db.useStore(func(store *pebble.DB) error {
-		return store.Set(tableObject.buildKey(object.Hash[:]), object.Data, pebble.NoSync)
+		return db.storeFS.checkWrite(func() error { return store.Set(tableObject.buildKey(object.Hash[:]), object.Data, pebble.NoSync) })
 	})
 }
 

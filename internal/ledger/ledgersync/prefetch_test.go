@@ -70,7 +70,6 @@ func TestPrefetcherOverlapsRequestsBesideTwoHostileSources(t *testing.T) {
 				}
 				reader := &prefetcher{sources: newSources(options), nextHeight: 1, end: uint64(len(ledger.Blocks))}
 				defer reader.sources.client.Close()
-				defer reader.sources.openLocalCopies()()
 				defer reader.downloads.Wait()
 				ctx, cancel := context.WithTimeout(t.Context(), test.maxDuration+time.Nanosecond)
 				defer cancel()

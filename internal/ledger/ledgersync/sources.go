@@ -26,8 +26,8 @@ import (
 type sources struct {
 	options *Options
 	client  *transport.Client
-	// localCopies holds the database and its damaged copies.
-	localCopies []*ledgerdb.DB
+	// damagedCopies is the result of openDamagedCopies.
+	damagedCopies []*ledgerdb.DamagedCopy
 	// bootstrapStores is the result of findBootstrapStores, which keeps it until nextBootstrapTime.
 	bootstrapStores   []remoteSource
 	nextBootstrapTime time.Time
@@ -43,15 +43,33 @@ func newSources(options *Options) *sources {
 	}
 }
 
-// openLocalCopies starts a series of reads, which closeCopies ends.
-func (s *sources) openLocalCopies() (closeCopies func()) {
-	damagedCopies := s.options.DB.OpenDamagedCopies()
-	s.localCopies = append([]*ledgerdb.DB{s.options.DB}, damagedCopies...)
-	return func() {
-		for _, damaged := range damagedCopies {
-			_ = damaged.Close() // Nothing was written.
-		}
+// localCopy is the database or one of its damaged copies.
+type localCopy interface {
+	GetEncodedBlock(height uint64) ([]byte, error)
+	GetObject(hash protocol.Hash) ([]byte, error)
+}
+
+// openDamagedCopies keeps the previous copies, whose first read is slow, if their number is still copyCount.
+func (s *sources) openDamagedCopies(copyCount int) {
+	if len(s.damagedCopies) != copyCount {
+		s.closeDamagedCopies()
+		s.damagedCopies = s.options.DB.OpenDamagedCopies()
 	}
+}
+
+func (s *sources) closeDamagedCopies() {
+	for _, damaged := range s.damagedCopies {
+		damaged.Close()
+	}
+	s.damagedCopies = nil
+}
+
+func (s *sources) listLocalCopies() []localCopy {
+	copies := []localCopy{s.options.DB}
+	for _, damaged := range s.damagedCopies {
+		copies = append(copies, damaged)
+	}
+	return copies
 }
 
 // remoteSource is a mirror, a validator, or one of the stores of a depot.
@@ -143,7 +161,7 @@ func (s *sources) fetchSmallBody(ctx context.Context, remotes []remoteSource, pa
 
 // readLocalObject returns nil unless a local copy has the intact object with hash.
 func (s *sources) readLocalObject(hash protocol.Hash) []byte {
-	for _, db := range s.localCopies {
+	for _, db := range s.listLocalCopies() {
 		if data, err := db.GetObject(hash); err == nil && protocol.HashBytes(data) == hash {
 			return data
 		}
@@ -191,7 +209,7 @@ func (s *sources) verifyBlocks(start uint64, blocks []*protocol.CommittedBlock) 
 
 // readLocalBlocks passes some blocks from start, below end, to consume.
 func (s *sources) readLocalBlocks(start, end uint64, consume blockConsumer) (err error) {
-	for _, db := range s.localCopies {
+	for _, db := range s.listLocalCopies() {
 		if err = s.consumeChunk(start, end, func(height uint64) (*protocol.CommittedBlock, int, error) {
 			data, err := db.GetEncodedBlock(height)
 			if err != nil {

@@ -49,7 +49,6 @@ func TestHostileDepotsGainNothingFromListingManyStores(t *testing.T) {
 			}
 			reader, startTime := newSources(&Options{Network: fixture.Network, DB: db, Stack: stack}), time.Now()
 			defer reader.client.Close()
-			defer reader.openLocalCopies()()
 			for range requestCount {
 				testutil.RequireNoError(t, reader.readBlocks(t.Context(), 1, 2, func([]*protocol.CommittedBlock) error { return nil }))
 			}

@@ -3,7 +3,8 @@
 //   - It scrubs the database. After damage, it builds a replacement from a snapshot of the current
 //     round and exchanges the two at the same height, so the daemon neither stops nor goes backward.
 //   - If the daemon is far behind, it skips to a snapshot, which it verifies as a light client does.
-//   - If a validator is behind and its peers do not advance it, it appends the blocks of the stores.
+//   - Otherwise, it appends the blocks of its damaged copies. A validator that its peers do not
+//     advance also appends those of the stores.
 //   - A snapshot leaves a gap in the history. It fills that by replaying the blocks, from the damaged
 //     copies where they are readable, and otherwise from other depots.
 //
@@ -39,8 +40,9 @@ type Options struct {
 	Mirrors []transport.Target
 	// BootstrapValidators name their own stores, which become sources once the database is behind.
 	BootstrapValidators []transport.Target
-	// IsValidator enables appendStoredBlocks. A store follows other stores by itself.
-	IsValidator bool
+	// DeliverBlocks is nil for a validator. A store appends blocks, and follows other stores, by itself.
+	// The call returns once it has applied or refused the unverified blocks.
+	DeliverBlocks func(context.Context, []*protocol.CommittedBlock) error
 	// Now decides only when to look for a snapshot or for the blocks of the stores.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -83,6 +85,7 @@ func (s *Syncer) GetWrites() <-chan Write { return s.writes }
 func (s *Syncer) Run(ctx context.Context) {
 	s.sources = newSources(&s.options)
 	defer s.sources.client.Close()
+	defer s.sources.closeDamagedCopies()
 	var scrubber sync.WaitGroup
 	defer scrubber.Wait()
 	scrubber.Go(func() { s.scrubDatabase(ctx) })
@@ -113,9 +116,10 @@ func (s *Syncer) runStep(ctx context.Context) (hasChanged bool, err error) {
 	health := s.db.GetHealth()
 	isBehind := !health.IsDamaged && s.isLastBlockOld()
 	if !health.IsDamaged && !isBehind && health.MissingBlockCount == 0 {
+		s.sources.closeDamagedCopies()
 		return false, nil
 	}
-	defer s.sources.openLocalCopies()()
+	s.sources.openDamagedCopies(health.DamagedCopyCount)
 	if health.IsDamaged {
 		err := s.replaceDatabase(ctx)
 		return err == nil, err
@@ -127,8 +131,11 @@ func (s *Syncer) runStep(ctx context.Context) (hasChanged bool, err error) {
 		} else if err != nil { // It is usual in a network that is new or stalled.
 			s.options.Logger.Debug("no snapshot is available", "error", err)
 		}
+		if s.appendLocalBlocks(ctx) {
+			return true, nil
+		}
 	}
-	if isBehind && s.options.IsValidator && s.db.GetSize() == s.previousSize {
+	if isBehind && s.options.DeliverBlocks == nil && s.db.GetSize() == s.previousSize {
 		if hasAppended, err := s.appendStoredBlocks(ctx); hasAppended {
 			return true, nil
 		} else if err != nil {

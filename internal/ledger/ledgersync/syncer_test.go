@@ -194,3 +194,30 @@ func withholdOldBlocks(snapshotHeight *atomic.Uint64, honest http.Handler) http.
 		}
 	})
 }
+
+func TestStoreRegainsTheBlocksOfItsDamagedCopyWithoutAnyOtherDaemon(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		node := cluster.Nodes[0]
+		node.Start()
+		for range 2 * httpapi.MaxBlocksPerRequest {
+			cluster.AppendNext()
+		}
+		cluster.Publish()
+		waitForHead(t, cluster, node)
+		node.Stop()
+		cluster.StopValidators(protocol.AllDepots)
+		for _, name := range testutil.RequireValue(node.FS.List(ledgerDirectory)) {
+			if strings.HasPrefix(name, "MANIFEST") {
+				testutil.RequireNoError(t, node.FS.Remove(ledgerDirectory+"/"+name))
+			}
+		}
+		node.Start()
+		testutil.RequireEqual(t, "number of damaged databases", node.Daemon.GetStatus().DamagedDatabaseCount, 1)
+		lastHeight := cluster.Chain.GetSnapshot().Header.Height
+		testutil.WaitUntil(t, "the store has all blocks", func() bool { return node.Daemon.GetStatus().Height == lastHeight })
+		body := testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatCommitsPath(lastHeight)}))
+		testutil.RequireEqual(t, "last block", body, protocol.AppendFrame(nil, protocol.Encode(cluster.Blocks[lastHeight])))
+	})
+}

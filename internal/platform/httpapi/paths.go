@@ -108,6 +108,9 @@ func FormatObjectPath(hash protocol.Hash) string { return "/v1/objects/" + hash.
 // MaxBlocksPerRequest. The body has one frame per protocol.CommittedBlock.
 func FormatBlocksPath(start, end uint64) string { return fmt.Sprintf("/v1/blocks/%d/%d", start, end) }
 
+// FormatCommitsPath is FormatBlocksPath for the blocks from start that a store has, with or without a checkpoint.
+func FormatCommitsPath(start uint64) string { return fmt.Sprintf("/v1/commits/%d", start) }
+
 // FormatModelPath returns the path of the model, 8-bit copy or optimizer state with hash.
 // GET supports Range. PUT stages the model that a proposal installs; its body is one frame with
 // the protocol.SignedProposal, then the model file if needed. It returns a protocol.Signature.

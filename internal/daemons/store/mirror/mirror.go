@@ -128,7 +128,8 @@ func New(options Options) (*Mirror, error) {
 	m.metrics = newMetrics(m)
 	m.syncer = ledgersync.New(ledgersync.Options{
 		Network: options.Network, DB: options.DB, Key: options.Key, Stack: options.Stack, Mirrors: m.mirrorTargets,
-		Now: options.Now, Logger: options.Logger, Registerer: options.Registerer,
+		DeliverBlocks: m.deliverLocalBlocks,
+		Now:           options.Now, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	return m, nil
 }

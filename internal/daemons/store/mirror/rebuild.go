@@ -1,9 +1,26 @@
 package mirror
 
 import (
+	"context"
+
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
 )
+
+// deliverLocalBlocks applies blocks of a damaged copy as those of any other source.
+func (m *Mirror) deliverLocalBlocks(ctx context.Context, blocks []*protocol.CommittedBlock) error {
+	ctx, origin := m.newSource(ctx, transport.Target{URL: "damaged copy of the ledger database"})
+	defer origin.disconnect(nil)
+	for _, block := range blocks {
+		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, len(protocol.Encode(block))); err != nil {
+			return err
+		}
+	}
+	return origin.waitUntilApplied(ctx)
+}
 
 // executeWrite runs a write of the syncer, and continues from the new last block if there is one.
 func (m *Mirror) executeWrite(write ledgersync.Write) error {

@@ -62,6 +62,7 @@ func (h *LedgerHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+httpapi.PathGenesis, flow.ClassBackground, h.serveGenesis)
 	mux.Handle("GET /v1/objects/{hash}", flow.ClassBackground, h.serveObject)
 	mux.Handle("GET /v1/blocks/{start}/{end}", flow.ClassBackground, h.serveBlocks)
+	mux.Handle("GET /v1/commits/{start}", flow.ClassBackground, h.serveCommits)
 }
 
 // checkCovered checks that the signed checkpoint has at least size blocks.
@@ -220,7 +221,6 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 	return nil
 }
 
-// serveBlocks holds one block in memory at a time.
 func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.Request) error {
 	start, end, err := parseLedgerRange(request, "start", "end", 0, httpapi.MaxBlocksPerRequest)
 	if err != nil {
@@ -229,8 +229,26 @@ func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.R
 	if err := checkCovered(h.mirror.GetHead(), end); err != nil {
 		return err
 	}
+	return h.writeBlocks(writer, request, transport.CacheImmutable, start, end)
+}
+
+// serveCommits does not wait for a checkpoint, which validators that have lost these blocks cannot sign.
+func (h *LedgerHandlers) serveCommits(writer http.ResponseWriter, request *http.Request) error {
+	start, err := transport.ParsePathUint(request, "start")
+	if err != nil {
+		return err
+	}
+	size := h.db.GetSize()
+	if start >= size {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "start is %d, but this store has %d blocks", start, size)
+	}
+	return h.writeBlocks(writer, request, transport.CacheNever, start, min(size, start+httpapi.MaxBlocksPerRequest))
+}
+
+// writeBlocks holds one block in memory at a time.
+func (h *LedgerHandlers) writeBlocks(writer http.ResponseWriter, request *http.Request, cacheControl string, start, end uint64) error {
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Cache-Control", transport.CacheImmutable)
+	writer.Header().Set("Cache-Control", cacheControl)
 	for height := start; height < end; height++ {
 		block, err := h.db.GetEncodedBlock(height)
 		if err != nil && height == start {
