@@ -22,6 +22,9 @@ import (
 // archiveIndexPath is written last, so only a complete export has it.
 const archiveIndexPath = archive.PathRounds
 
+// timedArchiveIndexVersion marks an index with a WriterTime, which earlier releases would ignore.
+const timedArchiveIndexVersion = 4
+
 // archiveIndex lists the rounds of an archive. It is unsigned: it limits what is audited,
 // and an audit reports exactly the rounds that it covered.
 type archiveIndex struct {
@@ -31,16 +34,26 @@ type archiveIndex struct {
 	HasTail bool `json:"has_unfinished_round,omitzero"`
 	// IsContinuous is true for an archive of FollowExport, which has no expired round.
 	IsContinuous bool `json:"continuous,omitzero"`
-	// WriterTime is zero, unless the head of a continuous archive was ahead of this time of its writer's clock.
+	// WriterTime is zero, unless the head was ahead of this time of its writer's clock.
 	WriterTime protocol.Timestamp `json:"writer_time_ms,omitzero"`
 	// Checksum exposes damage that would shorten the audit. Release 0.1 wrote none.
 	Checksum protocol.Hash `json:"checksum,omitzero"`
+}
+
+func (i *archiveIndex) getVersion() uint64 {
+	if i.WriterTime != 0 && !i.IsContinuous { // That of a continuous archive is derived, and is no file.
+		return timedArchiveIndexVersion
+	}
+	return fileVersion
 }
 
 func (i *archiveIndex) computeChecksum() protocol.Hash {
 	values := []any{i.HasTail}
 	for _, summaries := range i.Summaries {
 		values = append(values, summaries.Start, summaries.End)
+	}
+	if i.WriterTime != 0 {
+		values = append(values, i.WriterTime)
 	}
 	return protocol.HashValue(values)
 }
@@ -151,10 +164,11 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 			return err
 		}
 	}
-	if err := source.writeWriterTime(); err != nil {
-		return err
-	}
 	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID), HasTail: hasTail}
+	if source.isHeadAhead() {
+		index.WriterTime = protocol.NewTimestamp(source.viewTime)
+	}
+	index.Version = index.getVersion()
 	for _, summary := range selected {
 		index.Summaries = index.Summaries.addIndex(summary.Index)
 	}
@@ -166,33 +180,13 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 	return source.archive.writeFile(archiveIndexPath, append(data, '\n'))
 }
 
-// writeWriterTime records the local clock in an export whose head is ahead of it.
-func (s *source) writeWriterTime() error {
-	if !s.isHeadAhead() {
-		return nil
-	}
-	return s.archive.writeFile(archive.FormatClockPath(&s.view.Head), archive.EncodeWriterTime(protocol.NewTimestamp(s.viewTime)))
-}
-
-// fetchWriterTime returns the result of writeWriterTime, or zero. The absence of the file is no fault of the source.
-func (s *source) fetchWriterTime(ctx context.Context) (protocol.Timestamp, error) {
-	path := archive.FormatClockPath(&s.view.Head)
-	body, err := s.client.OpenStream(ctx, path)
-	if err != nil {
-		return 0, context.Cause(ctx)
-	}
-	defer body.Close()
-	writerTime, err := archive.ReadWriterTime(path, body)
-	if err != nil {
-		return 0, fmt.Errorf("%w: %w", client.ErrVerification, err)
-	}
-	return writerTime, nil
-}
-
 func decodeArchiveIndex(data []byte, networkID protocol.Hash, summaryCount uint64) (*archiveIndex, error) {
 	var index archiveIndex
-	if err := decodeFile(data, networkID, &index); err != nil {
+	if err := decodeFile(data, networkID, timedArchiveIndexVersion, &index); err != nil {
 		return nil, err
+	}
+	if expected := index.getVersion(); index.Version != expected {
+		return nil, fmt.Errorf("the file has format version %d, expected %d", index.Version, expected)
 	}
 	if actual := index.computeChecksum(); index.Checksum != (protocol.Hash{}) && actual != index.Checksum {
 		return nil, fmt.Errorf("the file has checksum %s, expected %s", actual, index.Checksum)

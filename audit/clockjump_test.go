@@ -3,8 +3,12 @@ package audit
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -145,6 +149,52 @@ func TestExportDuringWrongClocksEndsNoLaterRange(t *testing.T) {
 	directory := createArchive(t, history.History, Options{getLocalTime: history.getTrueTime})
 	runAudit(t, history.History, Options{IsArchive: true, EndTime: exportTime}, directory).requireRounds(t, 1, 2)
 	runAudit(t, history.History, Options{IsArchive: true, EndTime: exportTime.Add(time.Minute)}, directory).requireClass(t, client.ErrUnavailable)
-	testutil.RequireNoError(t, os.Truncate(listFiles(t, filepath.Join(directory, "v1/clocks"))[0], 9))
+	path := filepath.Join(directory, archiveIndexPath)
+	damaged := strings.Replace(string(testutil.RequireValue(os.ReadFile(path))), `"writer_time_ms":1`, `"writer_time_ms":2`, 1)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(damaged), 0o600))
 	runAudit(t, history.History, Options{IsArchive: true}, directory).requireClass(t, client.ErrVerification)
+}
+
+// serveArchive serves directory, and answers the request for a missing file with handleMissing.
+func serveArchive(t *testing.T, directory string, handleMissing http.HandlerFunc) string {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if data, err := os.ReadFile(filepath.Join(directory, request.URL.Path)); err == nil {
+			_, _ = writer.Write(data)
+		} else {
+			handleMissing(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func createArchivesDuringWrongClocks(t *testing.T, history *clockJumpHistory) []string {
+	directory := newArchiveDirectory(t)
+	testutil.RequireNoError(t, history.appendUntilRound(t, directory, Options{LastRound: history.getLastSummary().Round}, 0))
+	return []string{directory.Path, createArchive(t, history.History, Options{getLocalTime: history.getTrueTime})}
+}
+
+func TestNoMissingFileMakesAnArchiveFromWrongClocksPassALaterRange(t *testing.T) {
+	history := newClockJumpHistory()
+	check := Options{IsArchive: true, EndTime: history.getTrueTime().Add(time.Minute)}
+	for _, directory := range createArchivesDuringWrongClocks(t, history) {
+		for _, path := range listFiles(t, directory) {
+			testutil.RequireNoError(t, os.Rename(path, path+".moved"))
+			if runAudit(t, history.History, check, directory).err == nil {
+				t.Errorf("the audit passed without %s", path)
+			}
+			testutil.RequireNoError(t, os.Rename(path+".moved", path))
+		}
+	}
+}
+
+func TestArchivePassesOnAServerWithAFallbackPage(t *testing.T) {
+	history := newClockJumpHistory()
+	history.appendCorrectedRounds(2)
+	for _, directory := range createArchivesDuringWrongClocks(t, history) {
+		url := serveArchive(t, directory, func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, "<!DOCTYPE html><p>Archive")
+		})
+		testutil.RequireNoError(t, runAudit(t, history.History, Options{IsArchive: true}, url).err)
+	}
 }

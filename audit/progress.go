@@ -33,12 +33,12 @@ func newFileHeader(networkID protocol.Hash) fileHeader {
 
 // decodeFile decodes the JSON in data into value, if its fileHeader has a supported version
 // and networkID.
-func decodeFile(data []byte, networkID protocol.Hash, value any) error {
+func decodeFile(data []byte, networkID protocol.Hash, latestVersion uint64, value any) error {
 	var header fileHeader
 	if err := json.Unmarshal(data, &header); err != nil {
 		return err
 	}
-	if err := protocol.CheckVersion("the file", header.Version, fileVersion); err != nil {
+	if err := protocol.CheckVersion("the file", header.Version, latestVersion); err != nil {
 		return err
 	}
 	if header.NetworkID != networkID {
@@ -79,7 +79,7 @@ func decodeProgressRecord(data []byte, networkID protocol.Hash, summaryCount uin
 	if err := durable.ParseChecksummedJSON("the file", data, fileVersion, &record); err != nil {
 		return record, err
 	}
-	if err := decodeFile(data, networkID, &record); err != nil {
+	if err := decodeFile(data, networkID, fileVersion, &record); err != nil {
 		return record, err
 	}
 	if !bytes.Contains(data, []byte(`"models":`)) {

@@ -89,10 +89,8 @@ func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (inde
 		return nil, fmt.Errorf("%w: the archive lists no round", client.ErrUnavailable)
 	}
 	a.isPartialArchive = !index.isWholeLedger(a.source.view.GetState())
-	if index.IsContinuous {
-		a.source.isContinuous, a.source.archivedIndexes, a.source.writerTime = true, index.Summaries, index.WriterTime
-	} else if a.source.writerTime, err = a.source.fetchWriterTime(ctx); err != nil {
-		return nil, err
+	if a.source.writerTime = index.WriterTime; index.IsContinuous {
+		a.source.isContinuous, a.source.archivedIndexes = true, index.Summaries
 	}
 	return index.Summaries, a.source.checkArchiveHead(ctx)
 }

@@ -6,13 +6,13 @@
 
 **Fix.** A head that is more than 5 s ahead of the local clock proves only the local time.
 
-- The writer ends only when that time has reached `--until`. Like an export, it stores its clock beside such a head, in `/v1/clocks/SIZE`, so a reader knows the head's age also after the wrong time has passed.
-- An audit refuses a time range if an archived head without that file is more than a minute ahead of its own clock. That covers the archives of 0.3.0.
+- The writer ends only when that time has reached `--until`. Like an export, it stores its clock beside such a head, in the index, so a reader knows the head's age also after the wrong time has passed.
+- An audit refuses a time range if an archived head without that time is more than a minute ahead of its own clock. That covers the archives of 0.3.0.
 - After the range, the audit checks the first summary of each later time offset, not only the next summary.
 - An archive whose first round has a wall time from `--since` continues without waiting.
 
-An early start is kept, because waiting for the local clock would lose the first rounds if clocks stayed wrong for longer than the retention. The writer's time is a separate file, because a field in the index would make the archive unreadable for 0.3.0.
+An early start is kept, because waiting for the local clock would lose the first rounds if clocks stayed wrong for longer than the retention.
 
 **Test.** `audit/clockjump_test.go`, above all `TestFutureBlockTimeDoesNotEndAContinuousArchive` and `TestWriterThatWrongClocksStartedEarlyContinues`.
 
-**Cost.** `--until` now needs a local clock that has reached it. A writer whose clock is behind ends that much later. One more request per audit of an archive. A head that 0.3.0 archived with a wrong time looks right once that time has passed, so such an archive needs one run of its writer.
+**Cost.** `--until` now needs a local clock that has reached it. A writer whose clock is behind ends that much later. A head that 0.3.0 archived with a wrong time looks right once that time has passed, so such an archive needs one run of its writer.

@@ -4,8 +4,8 @@
 
 **Cause.** Only a continuous archive recorded the clock of its writer. The head of an export looked right once its time had passed.
 
-**Fix.** An export writes the same file, `/v1/clocks/SIZE`.
+**Fix.** An export records it too, [in its index](bug-k210-optional-clock-file.md).
 
 **Test.** `TestExportDuringWrongClocksEndsNoLaterRange`.
 
-**Cost.** One more request per audit of an export.
+**Cost.** None.

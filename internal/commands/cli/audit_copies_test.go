@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"context"
+	"net"
 	"os"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -68,5 +72,23 @@ func TestLongerCopyProvesTheHeadOfAShorterOne(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll("longer"))
 		auditCopy("shorter", exitSuccess, "audit passed")
 		auditCopy("unseen", exitUnavailable, "does not continue that checkpoint")
+	})
+}
+
+func TestComparedCopiesNeedNoDepotsAgain(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		setDialContext(t, network.DialContext)
+		testutil.RequireNoError(t, replaceFile("genesis.json", testutil.RequireValue(network.Network.FormatFile())))
+		names := []string{"shorter", "longer"}
+		for _, name := range names {
+			network.FinishRounds(3)
+			requireOutput(t, exitSuccess, "", "archive --ledger-only --round 1 --output "+name)
+			requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive "+name)
+		}
+		setDialContext(t, func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+		for _, name := range names {
+			requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive "+name)
+		}
 	})
 }

@@ -105,9 +105,11 @@ func (s *archiveState) checkView(ctx context.Context, reader *client.Client, vie
 	if err != nil {
 		return err
 	}
-	if storedView := reader.GetView(); storedView != nil && storedView.GetHeight() == view.GetHeight() {
-		// The later of two stored checkpoints was compared with the earlier one, so a finished copy needs no other site.
-		maps.DeleteFunc(views, func(_ string, other *client.View) bool { return other.GetHeight() > view.GetHeight() })
+	if storedView := reader.GetView(); storedView != nil {
+		// The later of two stored checkpoints was compared with the earlier one, and view extends storedView.
+		maps.DeleteFunc(views, func(_ string, other *client.View) bool {
+			return min(other.GetHeight(), view.GetHeight()) <= storedView.GetHeight()
+		})
 	}
 	if rootView := s.root.GetView(); rootView != nil {
 		views[s.rootDirectory] = rootView

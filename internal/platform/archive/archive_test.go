@@ -54,8 +54,8 @@ func TestTreeProvesWhatTheWholeLogProves(t *testing.T) {
 }
 
 func TestUnknownVersionIsRefused(t *testing.T) {
-	if _, err := decodeFile[Index](PathIndex, encodeFile(&Index{Version: formatVersion + 1})); err == nil || !strings.Contains(err.Error(), "format version 2") {
-		t.Errorf("error is %v, expected one that names format version 2", err)
+	if _, err := decodeIndex(encodeFile(&Index{Version: timedIndexVersion + 1})); err == nil || !strings.Contains(err.Error(), "format version 5") {
+		t.Errorf("error is %v, expected one that names format version 5", err)
 	}
 }
 

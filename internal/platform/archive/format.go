@@ -9,7 +9,6 @@
 //	/v1/pages/N          []protocol.Summary from index N*PageLength
 //	/v1/tiles/N          the log's hashes from tlog.StoredHashIndex N*tileLength, as []protocol.Hash
 //	/v1/packs/ROUND      the blobs of the round's manifest, concatenated
-//	/v1/clocks/SIZE      the writer's clock, only if the head with SIZE is ahead of it
 //
 // All but packs hold the canonical encoding of the value and then its SHA-256. The genesis,
 // transitions, objects and models are plain files at their paths of the API. Only the index, the last
@@ -19,7 +18,6 @@ package archive
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -33,7 +31,11 @@ const (
 	PathRounds = "/v1/archive"
 )
 
-const formatVersion = 1
+// The index has the later version only while it needs Index.WriterTime, which earlier releases would ignore.
+const (
+	formatVersion     = 1
+	timedIndexVersion = 4
+)
 
 // Index describes the committed part of an archive.
 type Index struct {
@@ -52,6 +54,16 @@ type Index struct {
 	// Before holds the siblings that cover the leaves before the tiles, and After those that
 	// cover the leaves from LastHeight+1 to Head.
 	Before, After []Subtree
+	// WriterTime is zero, unless the wall time of Head was ahead of this time of the writer's clock at its arrival.
+	WriterTime protocol.Timestamp `cbor:"-"`
+}
+
+// timedIndex is the file of an Index with a WriterTime.
+type timedIndex struct {
+	_          struct{} `cbor:",toarray"`
+	Version    uint64
+	Index      Index
+	WriterTime protocol.Timestamp
 }
 
 // Segment holds the blocks of one round, or block 1.
@@ -69,27 +81,6 @@ func FormatPackPath(round uint64) string { return fmt.Sprintf("/v1/packs/%d", ro
 func formatSegmentPath(openHeight uint64) string { return fmt.Sprintf("/v1/segments/%d", openHeight) }
 
 func formatPagePath(number uint64) string { return fmt.Sprintf("/v1/pages/%d", number) }
-
-// EncodeWriterTime returns the file at FormatClockPath.
-func EncodeWriterTime(writerTime protocol.Timestamp) []byte { return encodeFile(writerTime) }
-
-// ReadWriterTime decodes the file at path, a result of FormatClockPath, from body.
-func ReadWriterTime(path string, body io.Reader) (protocol.Timestamp, error) {
-	data, err := io.ReadAll(io.LimitReader(body, maxRecordSize))
-	if err != nil {
-		return 0, err
-	}
-	writerTime, err := decodeFile[protocol.Timestamp](path, data)
-	if err != nil {
-		return 0, err
-	}
-	return *writerTime, nil
-}
-
-// FormatClockPath returns the path of the writer's clock at head, in an archive of either kind.
-func FormatClockPath(head *protocol.Head) string {
-	return fmt.Sprintf("/v1/clocks/%d", head.Checkpoint.Checkpoint.Size)
-}
 
 func formatTilePath(number uint64) string { return fmt.Sprintf("/v1/tiles/%d", number) }
 
@@ -115,9 +106,31 @@ func decodeFile[T any](path string, data []byte) (*T, error) {
 		return nil, fmt.Errorf("%s does not match its checksum", path)
 	}
 	if path == PathIndex {
-		if err := protocol.CheckEncodedVersion(path, data[:size], formatVersion); err != nil {
+		if err := protocol.CheckEncodedVersion(path, data[:size], timedIndexVersion); err != nil {
 			return nil, err
 		}
 	}
 	return protocol.Decode[T](data[:size])
+}
+
+func encodeIndex(index *Index) []byte {
+	if index.WriterTime == 0 {
+		return encodeFile(index)
+	}
+	return encodeFile(&timedIndex{Version: timedIndexVersion, Index: *index, WriterTime: index.WriterTime})
+}
+
+func decodeIndex(data []byte) (*Index, error) {
+	if protocol.CheckEncodedVersion(PathIndex, data, formatVersion) == nil {
+		return decodeFile[Index](PathIndex, data)
+	}
+	timed, err := decodeFile[timedIndex](PathIndex, data)
+	if err != nil {
+		return nil, err
+	}
+	if timed.Version != timedIndexVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d or %d", PathIndex, timed.Version, formatVersion, timedIndexVersion)
+	}
+	timed.Index.WriterTime = timed.WriterTime
+	return &timed.Index, nil
 }

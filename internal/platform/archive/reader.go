@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -65,12 +64,8 @@ func (r *reader) buildResponse(ctx context.Context, path string) ([]byte, error)
 	case path == httpapi.PathHead:
 		return protocol.Encode(&index.Head), nil
 	case path == PathRounds:
-		writerTime, err := loadFile[protocol.Timestamp](ctx, r, FormatClockPath(&index.Head), maxRecordSize)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
 		return fmt.Appendf(nil, `{"version":1,"network_id":"%s","summaries":[{"start":%d,"end":%d}],"continuous":true,"writer_time_ms":%d}`,
-			index.NetworkID, index.StartIndex, index.EndIndex, writerTime), nil
+			index.NetworkID, index.StartIndex, index.EndIndex, index.WriterTime), nil
 	case isMatch("/v1/consistency/%d/%d") && 0 < first && first < second && second == size:
 		return encodeResult(log.proveConsistency(first, second))
 	case isMatch("/v1/summaries/%d/%d") && second-first <= httpapi.MaxSummariesPerRequest:

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -16,6 +17,9 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// maxSniffSize is the input size of http.DetectContentType.
+const maxSniffSize = 512
 
 // Transport makes a continuous archive answer like a store, and passes on the requests for any other
 // mirror. Only an archive lacks httpapi.PathHead, so each request for it reads the current index.
@@ -35,7 +39,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	base.Path, base.RawPath, base.RawQuery = base.Path[:prefixSize], "", ""
 	if path == httpapi.PathHead {
 		response, err := t.Next.RoundTrip(request)
-		if err != nil || !isMissing(response) {
+		if err != nil || !isMissing(response) && !isFallbackPage(response) {
 			return response, err
 		}
 		_ = response.Body.Close()
@@ -57,17 +61,34 @@ func isMissing(response *http.Response) bool {
 	return response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden
 }
 
+// isFallbackPage reports whether the response for a head is the HTML page with which some web servers answer
+// every unknown path. A head never starts like markup.
+func isFallbackPage(response *http.Response) bool {
+	if response.StatusCode != http.StatusOK || !strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+		return false
+	}
+	body := bufio.NewReader(response.Body)
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{body, response.Body}
+	prefix, _ := body.Peek(maxSniffSize) // A short body fails its verification.
+	return strings.HasPrefix(http.DetectContentType(prefix), "text/")
+}
+
 func (t *Transport) openReader(ctx context.Context, base url.URL) error {
 	r := &reader{markInvalid: t.MarkInvalid, fetchFile: func(ctx context.Context, path string, maxSize int) ([]byte, error) {
 		return t.fetchFile(ctx, base, path, maxSize)
 	}}
-	index, err := loadFile[Index](ctx, r, PathIndex, maxRecordSize)
+	data, err := r.fetchFile(ctx, PathIndex, maxRecordSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the source has neither a head nor the index of an archive: %w", fs.ErrNotExist)
 	} else if err != nil {
 		return err
 	}
-	r.index = &index
+	if r.index, err = decodeIndex(data); err != nil {
+		return t.MarkInvalid(err)
+	}
 	t.readers.Store(base, r)
 	return nil
 }

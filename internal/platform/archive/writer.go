@@ -14,8 +14,6 @@ import (
 type Writer struct {
 	directory *Directory
 	index     Index
-	// writerTime is the Addition.WriterTime of index.Head.
-	writerTime protocol.Timestamp
 }
 
 // Blocks is a segment with the hashes that it adds to the log.
@@ -52,12 +50,11 @@ type Addition struct {
 // OpenWriter opens the archive in directory, which the caller has locked. isLedgerOnly applies to a new archive.
 func OpenWriter(directory *Directory, networkID protocol.Hash, isLedgerOnly bool) (*Writer, error) {
 	w := &Writer{directory: directory, index: Index{Version: formatVersion, NetworkID: networkID, IsLedgerOnly: isLedgerOnly}}
-	index, err := readFile[Index](directory, PathIndex)
+	data, err := durable.ReadFile(directory.FS, directory.GetFilePath(PathIndex), maxRecordSize)
 	if err == nil {
-		w.index = *index
-		var writerTime *protocol.Timestamp
-		if writerTime, err = readFile[protocol.Timestamp](directory, FormatClockPath(&index.Head)); err == nil {
-			w.writerTime = *writerTime
+		var index *Index
+		if index, err = decodeIndex(data); err == nil {
+			w.index = *index
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -80,7 +77,7 @@ func (w *Writer) GetIndex() *Index { return &w.index }
 // GetHeadTime returns the time up to which the head of the archive holds every finished round.
 func (w *Writer) GetHeadTime() protocol.Timestamp {
 	last := &w.index.Head.Last
-	return cmp.Or(w.writerTime, last.State.ToWallTime(last.Header.Time))
+	return cmp.Or(w.index.WriterTime, last.State.ToWallTime(last.Header.Time))
 }
 
 // WritePage writes the page that starts with the first of summaries. The pages must reach a head
@@ -128,21 +125,10 @@ func (w *Writer) Commit(addition *Addition) error {
 			}
 		}
 	}
-	if index.Head.Checkpoint.Checkpoint == w.index.Head.Checkpoint.Checkpoint {
-		return w.writeFiles(&index, addition.Blocks, tiles)
+	if index.Head.Checkpoint.Checkpoint != w.index.Head.Checkpoint.Checkpoint {
+		index.WriterTime = addition.WriterTime
 	}
-	if addition.WriterTime != 0 {
-		if err := w.directory.WriteFile(FormatClockPath(&index.Head), EncodeWriterTime(addition.WriterTime)); err != nil {
-			return err
-		}
-	}
-	previousClockPath := FormatClockPath(&w.index.Head)
-	if err := w.writeFiles(&index, addition.Blocks, tiles); err != nil {
-		return err
-	}
-	w.writerTime = addition.WriterTime
-	_ = w.directory.RemoveFile(previousClockPath) // No reader of the new index opens it.
-	return nil
+	return w.writeFiles(&index, addition.Blocks, tiles)
 }
 
 func (w *Writer) writeFiles(index *Index, segments []*Blocks, tiles *tileBuffer) error {
@@ -160,7 +146,7 @@ func (w *Writer) writeFiles(index *Index, segments []*Blocks, tiles *tileBuffer)
 			return err
 		}
 	}
-	if err := w.directory.WriteFile(PathIndex, encodeFile(index)); err != nil {
+	if err := w.directory.WriteFile(PathIndex, encodeIndex(index)); err != nil {
 		return err
 	}
 	w.index = *index

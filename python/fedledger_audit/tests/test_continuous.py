@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 
 from conftest import GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, RunAudit
+from fedledger_audit.codec import encode
+from fedledger_audit.merkle import hash_bytes
 
 
 @pytest.fixture
@@ -37,3 +39,17 @@ def test_damaged_or_missing_file_fails(run_audit: RunAudit, archive: Path, patte
         assert run_audit()[0] == 1
     path.unlink()
     assert run_audit()[0] == 3
+
+
+def test_index_with_a_writer_time_is_read(run_audit: RunAudit, archive: Path) -> None:
+    expected, path = run_audit(), archive / "v1/index"
+    timed = b"\x83\x04" + path.read_bytes()[:-32] + encode(1_800_000_000_000)
+    path.write_bytes(timed + hash_bytes(timed))
+    assert run_audit() == expected
+
+
+def test_export_passes_beside_a_fallback_page(run_audit: RunAudit, archive: Path) -> None:
+    shutil.rmtree(archive)
+    shutil.copytree(GOLDEN_V2_DIRECTORY / "archive", archive)
+    (archive / "v1/index").write_text("<!DOCTYPE html><p>Archive")
+    assert run_audit("--round", 10)[0] == 0

@@ -3,12 +3,13 @@
 import functools
 from bisect import bisect_right
 from collections.abc import Generator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
-from fedledger_audit.codec import U64, Hash, decode, encode
-from fedledger_audit.errors import UnavailableError, require
-from fedledger_audit.ledger_records import Head, HeaderProof, Summary
+from fedledger_audit.codec import I64, U64, Hash, decode, decode_json, encode
+from fedledger_audit.errors import AuditError, UnavailableError, VerificationError, require
+from fedledger_audit.ledger_records import ArchiveIndex, Head, HeaderProof, Summary
 from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
 from fedledger_audit.sources import MAX_TIMEOUT_SECONDS, Sources
 from fedledger_audit.transfer import Budget, open_file, read_prefix
@@ -45,6 +46,15 @@ class Index:
 
 
 @dataclass(frozen=True)
+class TimedIndex:
+    LATEST_VERSION = 4
+
+    version: U64
+    index: Index
+    writer_time: I64
+
+
+@dataclass(frozen=True)
 class Segment:
     headers: tuple[HeaderProof, ...]
     ranges: tuple[bytes, ...]
@@ -55,6 +65,13 @@ def decode_file(value_type: Any, data: bytes) -> object:  # noqa: ANN401
     return decode(value_type, data[:-32])
 
 
+def decode_index(data: bytes) -> Index:
+    is_timed = data[1:2] > encode(Index.LATEST_VERSION)  # The version follows the array's head.
+    value: Any = decode_file(TimedIndex if is_timed else Index, data)
+    index: Index = value.index if is_timed else value
+    return index
+
+
 class ContinuousArchive(Sources):
     """Answers like a store. Its responses are as unverified as those of any other source."""
 
@@ -63,7 +80,7 @@ class ContinuousArchive(Sources):
         self.location = location
         self.files = Sources.from_mirrors([location])
         self.load_file = functools.lru_cache(CACHED_FILE_COUNT)(self._fetch_file)
-        self.index: Index = self.load_file(Index, "/v1/index", MAX_RECORD_SIZE)
+        self.index = self.files.fetch_value("/v1/index", MAX_RECORD_SIZE, decode_index)
         self.subtrees: dict[tuple[int, int], bytes] = {
             (s.start, s.end): s.root for s in self.index.before + self.index.after
         }
@@ -162,7 +179,14 @@ class ContinuousArchive(Sources):
 
 def open_archive(location: str) -> Sources:
     """Returns the source for an archive of either kind. Only a continuous one has an index."""
+    export = Sources.from_mirrors([location])
     try:
         return ContinuousArchive(location)
     except UnavailableError:
-        return Sources.from_mirrors([location])
+        return export
+    except VerificationError:  # Some web servers answer every unknown path with a page.
+        parse = functools.partial(decode_json, ArchiveIndex)
+        with suppress(AuditError):
+            export.fetch_value("/v1/archive", MAX_RECORD_SIZE, parse)
+            return export
+        raise

@@ -1,13 +1,11 @@
 """The files of an archive that an audit derives instead of reading. Other readers need them."""
 
 from collections.abc import Iterable
-from contextlib import suppress
-from functools import partial
 
-from fedledger_audit.archive import MAX_RECORD_SIZE, ContinuousArchive, decode_file
+from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.chain import Chain, RoundResult
-from fedledger_audit.codec import I64, encode
-from fedledger_audit.errors import UnavailableError, require_equal
+from fedledger_audit.codec import encode
+from fedledger_audit.errors import require_equal
 from fedledger_audit.genesis_records import ZERO
 from fedledger_audit.ledger_records import Summary
 from fedledger_audit.merkle import hash_value
@@ -40,9 +38,6 @@ class DerivedFiles:
             self._check_value(
                 f"/v1/summaries/{count - 1}/{count}", (reader.get_summary(count - 1),)
             )
-        with suppress(UnavailableError):  # The file with the writer's clock is optional.
-            path = f"/v1/clocks/{reader.checkpoint.size}"
-            reader.sources.fetch_value(path, MAX_RECORD_SIZE, partial(decode_file, I64))
         if not self.is_export and count and covers_first_round:
             reader.get_summary(0)  # This reads every earlier page.
 

@@ -266,10 +266,11 @@ class SummaryRange:
 
 @dataclass(frozen=True)
 class ArchiveIndex:
-    LATEST_VERSION = 1
+    LATEST_VERSION = 4
 
     version: U64
     network_id: Hash
     summaries: tuple[SummaryRange, ...]
     has_unfinished_round: Annotated[bool, Extension(1)] = False
     checksum: Annotated[Hash, Extension(2)] = ZERO
+    writer_time_ms: Annotated[I64, Extension(3)] = 0

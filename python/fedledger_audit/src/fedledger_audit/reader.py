@@ -96,7 +96,10 @@ class Reader:
         index = self.sources.fetch_value("/v1/archive", MAX_RECORD_SIZE, parse)
         require_equal(index.network_id, self.log.network_id, "the network ID of the archive")
         bounds = [bound for span in index.summaries for bound in (span.start, span.end)]
-        checksum = hash_value((index.has_unfinished_round, *bounds))
+        writer_times = [index.writer_time_ms] if index.writer_time_ms else []
+        version = ArchiveIndex.LATEST_VERSION if writer_times else 1
+        require_equal(index.version, version, "the format version of the archive")
+        checksum = hash_value((index.has_unfinished_round, *bounds, *writer_times))
         require(index.checksum in (ZERO, checksum), "the index of the archive is damaged")
         indexes: list[int] = []
         for span in index.summaries:
