@@ -8,6 +8,8 @@
 
 **Fix.** An upgraded unit migrates the device's record of each copy that it recognizes. The old unit then stops training until it is upgraded.
 
-**Test.** `TestVersion1RecordOfACopyIsMigratedSoThatItsUnitDrawsNoMore`.
+A unit of 0.3.0 that was first started beside an upgraded one still drew its history before it was recognized. An upgraded unit therefore also writes its totals in version 1. The old unit recognizes its copy from them, and refuses the record beside them. With the package of 0.3.0 and a file in another time zone, the copy was refused and another stop trained.
 
-**Cost.** That pause. A unit of 0.3.0 that is first started beside an upgraded one draws its history before it is recognized.
+**Tests.** `TestVersion1RecordOfACopyIsMigratedSoThatItsUnitDrawsNoMore`, `TestUnitOfRelease030CanRecognizeACopyBeforeItsFirstDraw`.
+
+**Cost.** That pause, and one more small file for each new hour. Release 0.3.0 recognizes no copy with another `interval_label` ([KX1](bug-kx1-interval-label.md)); an upgraded unit stops it only after its first draw.

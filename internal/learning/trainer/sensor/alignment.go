@@ -5,33 +5,12 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 )
-
-// Costs of an alignment, as negative logarithms of likelihoods. A noisy count at its own hour costs 1 on average.
-const (
-	// maxEntryCost limits the cost of a count that was corrected.
-	maxEntryCost = 4
-	// unexplainedCost applies where no shift fits, as after a change of the aggregation. missingRowCost
-	// is higher, so that no shift wins by moving entries to gaps.
-	unexplainedCost, missingRowCost = 1.4, 1.5
-	// shiftChangeCost is the evidence that a change of the shift needs, and firstShiftCost that for a shift from the start.
-	shiftChangeCost, firstShiftCost = 26, 10
-	// minExclusionCost is the additional cost at which a state is ruled out.
-	minExclusionCost = 9
-)
-
-// The states of an alignment are the shifts from -maxShiftHours to maxShiftHours, and unexplainedState, whose shift is zero.
-const unexplainedState = 2*maxShiftHours + 1
-
-func getShiftSeconds(state int) int64 {
-	if state == unexplainedState {
-		return 0
-	}
-	return int64(state-maxShiftHours) * secondsPerHour
-}
 
 // alignment finds the hours of entries that a file with another notation or label has left in the record.
-// Each entry belongs to the hour with the same time, unless the counts clearly fit a shift.
+// Each entry belongs to the hour with the same time, unless the counts clearly fit a shift. If that
+// time depends on a time zone, which may be wrong, the counts must confirm it.
 type alignment struct {
 	*recordLookup
 	// entries ascend by getEntryStart.
@@ -39,15 +18,13 @@ type alignment struct {
 	// isUTCKnown tells that the file or the settings have a time zone. isInUTC tells that times are
 	// compared in UTC, and otherwise on the local clock.
 	isUTCKnown, isInUTC bool
+	// dependsOnTimeZone tells that only a time zone relates the entries to some rows.
+	dependsOnTimeZone bool
 	// medianOffset is that of the time zones with which entries were recorded.
 	medianOffset int64
 	// hours holds the hours with a reading, in ascending order of middleSeconds.
 	hours []alignedHour
 }
-
-type stateCosts [unexplainedState + 1]float32
-
-func (c *stateCosts) findBestState() int { return slices.Index(c[:], slices.Min(c[:])) }
 
 // alignedHour holds the times of the first, the middle and the last row of the hour at index.
 type alignedHour struct {
@@ -56,7 +33,19 @@ type alignedHour struct {
 	logCount                                 float64
 }
 
-// alignEntries takes entries of one family of notations that no hour has matched by its written
+// alignmentGroup holds the family of a notation, the seconds from a full hour to the start of an entry, and
+// one for end labels. Entries that differ in these can have different shifts at the same time.
+type alignmentGroup [3]int64
+
+func (h hourIdentity) getAlignmentGroup() alignmentGroup {
+	start := h.writtenStart - h.getLabelDelay()
+	if h.notation.isInstant() {
+		start = h.utcStart
+	}
+	return alignmentGroup{int64(h.notation.getFamily()), start % secondsPerHour, min(1, h.getLabelDelay())}
+}
+
+// alignEntries takes entries of one alignmentGroup that no hour has matched by its written
 // time. It withholds the hours that get none of them, but may have the rows of one.
 func (l *recordLookup) alignEntries(entries []recordEntry, isUTCKnown bool) {
 	a := &alignment{recordLookup: l, entries: entries, isUTCKnown: isUTCKnown, isInUTC: isUTCKnown && entries[0].notation.isInstant()}
@@ -72,36 +61,44 @@ func (l *recordLookup) alignEntries(entries []recordEntry, isUTCKnown bool) {
 	for index, rows := range l.rows {
 		if rows != nil {
 			shift := a.getRowShift(rows)
+			a.dependsOnTimeZone = a.dependsOnTimeZone || entries[0].notation.needsTimeZone(rows.notation)
 			a.hours = append(a.hours, alignedHour{index, rows.firstSeconds + shift, (rows.firstSeconds+rows.lastSeconds)/2 + shift, rows.lastSeconds + shift, math.Log1p(float64(l.series.Counts[index]))})
 		}
 	}
 	slices.SortStableFunc(a.hours, func(first, second alignedHour) int { return cmp.Compare(first.middleSeconds, second.middleSeconds) })
-	costs, endSeconds := a.computeCosts(), int64(0)
+	costs, getCoarseCosts, endSeconds := a.computeExactCosts(), sync.OnceValue(a.computeCoarseCosts), int64(0)
 	for index := range entries {
 		entry := &entries[index]
-		if hour := a.findCertainHour(entry, &costs[index]); hour != nil && !a.hasRival(index) && a.isOpen(hour, entry) && l.assignCount(hour.index, entry.count) {
+		hour := a.findCertainHour(entry, &costs[index])
+		if a.dependsOnTimeZone && costs[index][unexplainedState] < minExclusionCost {
+			hour = a.findCertainHour(entry, &getCoarseCosts()[index])
+		}
+		if hour != nil && !a.hasRival(index) && a.isOpen(hour, entry) && l.assignCount(hour.index, entry.count) {
 			l.newEntries = append(l.newEntries, recordEntry{l.rows[hour.index].hourIdentity, entry.count, true})
 		}
-		if !entry.isAlias {
-			endSeconds = max(endSeconds, a.findEndSeconds(entry, &costs[index]))
-		}
+		endSeconds = max(endSeconds, a.findEndSeconds(entry, &costs[index]))
 	}
 	for index := range entries {
 		entry := &entries[index]
 		startSeconds := a.getEntryStart(entry)
 		for _, hour := range a.listHours(startSeconds-(maxShiftHours+1)*secondsPerHour, startSeconds+(maxShiftHours+2)*secondsPerHour) {
-			if !entry.isAlias && hour.firstSeconds < endSeconds && a.isOpen(&hour, entry) {
+			if hour.firstSeconds < endSeconds && a.isOpen(&hour, entry) {
 				l.counts[hour.index] = withheld
 			}
 		}
 	}
 }
 
-// hasRival reports whether another count has the time of the entry at index, as when the clock is set back.
+// hasRival reports whether the clock was set back in the entry at index. Another count then has its time, or
+// a withheld entry beside it holds its other rows, and its key covers times that it lacks.
 func (a *alignment) hasRival(index int) bool {
 	entry := &a.entries[index]
 	return slices.ContainsFunc(a.entries[max(0, index-2):min(len(a.entries), index+3)], func(other recordEntry) bool {
-		return a.getEntryStart(&other) == a.getEntryStart(entry) && other.occurrences == entry.occurrences && other.count != entry.count && other.count != withheld
+		distance := a.getEntryStart(&other) - a.getEntryStart(entry)
+		if other.count == withheld {
+			return other.notation != notationLegacyLocal && other.notation != notationLegacyInstant && max(distance, -distance) <= secondsPerHour
+		}
+		return distance == 0 && other.occurrences == entry.occurrences && other.count != entry.count
 	})
 }
 
@@ -116,11 +113,8 @@ func (a *alignment) getEntryStart(entry *recordEntry) int64 {
 	case a.isInUTC:
 		return entry.utcStart + entry.getLabelDelay()
 	case entry.notation.isInstant():
-		// An entry that was recorded while the time zone was wrong takes the usual offset.
-		if difference := entry.localStart - entry.utcStart - a.medianOffset; max(difference, -difference) > secondsPerHour {
-			return entry.utcStart + a.medianOffset + entry.getLabelDelay()
-		}
-		return entry.localStart + entry.getLabelDelay()
+		// The own offset of an entry may be that of a time zone that was briefly wrong.
+		return entry.utcStart + a.medianOffset + entry.getLabelDelay()
 	default:
 		return entry.writtenStart
 	}
@@ -166,50 +160,6 @@ func (a *alignment) findHour(entry *recordEntry, state int) *alignedHour {
 	}
 }
 
-// computeCosts returns, for each entry and state, by how much the best alignment with that state costs
-// more than the best of all. The shift can change within a record, because the offsets of a zone do.
-func (a *alignment) computeCosts() []stateCosts {
-	entryCosts, costs := make([]stateCosts, len(a.entries)), make([]stateCosts, len(a.entries))
-	for index := range a.entries {
-		entry := &a.entries[index]
-		logCount := math.Log1p(float64(entry.count))
-		for state := range unexplainedState {
-			if entryCosts[index][state] = missingRowCost; entry.count > -1 {
-				if hour := a.findHour(entry, state); hour != nil {
-					entryCosts[index][state] = float32(min(maxEntryCost, math.Abs(logCount-hour.logCount)/NoiseScale))
-				}
-			}
-		}
-		entryCosts[index][unexplainedState] = unexplainedCost
-	}
-	// addCosts adds to total, and makes the lowest sum zero.
-	addCosts := func(total, added *stateCosts, maxCost float32) {
-		for state := range total {
-			total[state] += added[state]
-		}
-		minCost := slices.Min(total[:])
-		for state := range total {
-			total[state] = min(total[state]-minCost, maxCost)
-		}
-	}
-	var earlierCosts, laterCosts stateCosts
-	for state := range earlierCosts {
-		if getShiftSeconds(state) != 0 {
-			earlierCosts[state] = firstShiftCost
-		}
-	}
-	for index := range costs {
-		costs[index] = earlierCosts
-		addCosts(&earlierCosts, &entryCosts[index], shiftChangeCost)
-	}
-	for index := len(costs) - 1; index >= 0; index-- {
-		addCosts(&costs[index], &entryCosts[index], math.MaxFloat32)
-		addCosts(&costs[index], &laterCosts, math.MaxFloat32)
-		addCosts(&laterCosts, &entryCosts[index], shiftChangeCost)
-	}
-	return costs
-}
-
 // findCertainHour returns the hour of entry, or nil if costs leave several possible.
 func (a *alignment) findCertainHour(entry *recordEntry, costs *stateCosts) *alignedHour {
 	bestState := costs.findBestState()
@@ -226,27 +176,14 @@ func (a *alignment) findCertainHour(entry *recordEntry, costs *stateCosts) *alig
 			return nil
 		}
 	}
-	if hour == nil || bestState != unexplainedState || !a.dependsOnTimeZone(entry, hour) {
-		return hour
-	}
-	// The counts do not confirm the hour, so the time zone must be the same or the first.
-	rows := a.rows[hour.index]
-	if offset := entry.localStart - entry.utcStart; offset == 0 && !entry.notation.isInstant() || offset == rows.localStart-rows.utcStart || !a.isUTCKnown {
-		return hour
-	}
-	return nil
-}
-
-// dependsOnTimeZone reports whether only one of entry and hour states its instant.
-func (a *alignment) dependsOnTimeZone(entry *recordEntry, hour *alignedHour) bool {
-	return entry.notation.isInstant() != a.rows[hour.index].notation.isInstant()
+	return hour
 }
 
 // findEndSeconds returns the time up to which entry may cover rows.
 func (a *alignment) findEndSeconds(entry *recordEntry, costs *stateCosts) int64 {
 	maxShiftSeconds, lastHour := int64(0), &a.hours[len(a.hours)-1]
 	switch {
-	case a.dependsOnTimeZone(entry, lastHour):
+	case a.dependsOnTimeZone:
 		maxShiftSeconds = maxShiftHours * secondsPerHour
 	case entry.notation == notationLegacyLocal && entry.localStart != entry.utcStart:
 		// Its local time was derived from UTC, possibly with later rules than those that it was written with.
@@ -255,11 +192,10 @@ func (a *alignment) findEndSeconds(entry *recordEntry, costs *stateCosts) int64 
 		// The file may now write the end of each interval in place of its start.
 		maxShiftSeconds = secondsPerHour
 	}
-	bestState := costs.findBestState()
-	shiftSeconds := getShiftSeconds(bestState)
+	shiftSeconds := getShiftSeconds(costs.findBestState())
 	for state, cost := range costs {
 		// The prior cost of a shift is no evidence against it.
-		if shift := getShiftSeconds(state); cost < minExclusionCost || shift <= maxShiftSeconds && (bestState == unexplainedState || cost < firstShiftCost+minExclusionCost) {
+		if shift := getShiftSeconds(state); cost < minExclusionCost || shift <= maxShiftSeconds && (costs[unexplainedState] < minExclusionCost || cost < firstShiftCost+minExclusionCost) {
 			shiftSeconds = max(shiftSeconds, shift)
 		}
 	}

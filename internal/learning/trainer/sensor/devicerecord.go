@@ -1,12 +1,15 @@
 package sensor
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -26,7 +29,7 @@ const DefaultDeviceDirectory = "/var/lib/fedledger/noise"
 // totalsFileNames hold a noiseRecord with the end of buildTotalsRecord in place of noisy counts.
 var totalsFileNames = [2]string{"totals.bin", "totals.backup.bin"}
 
-// version1TotalsFileNames are never rewritten, because a unit of release 0.3.0 reads those of every stop of its device.
+// version1TotalsFileNames keep version 1, because a unit of release 0.3.0 reads those of every stop of its device.
 var version1TotalsFileNames = [2]string{"recent-totals.bin", "recent-totals.backup.bin"}
 
 func (s *FileSource) openTotals(directory string) (*storedRecord, error) {
@@ -39,6 +42,22 @@ func (s *FileSource) openTotals(directory string) (*storedRecord, error) {
 		totals.noiseRecord = earlier.noiseRecord
 	}
 	return totals, err
+}
+
+// saveVersion1Totals lets a unit of release 0.3.0 recognize that it reads a copy. It then refuses the record in
+// directory, and draws no second noisy counts.
+func (s *FileSource) saveVersion1Totals(directory string, data *hourlyData) error {
+	hours := data.hours[max(0, len(data.hours)-maxComparedHours):]
+	totals := recordVersion1{TimeZone: data.report.TimeZone, HasLocalTimes: data.hasLocalTimes, StartHour: hours[0]}
+	totals.Counts = slices.Repeat([]uint32{math.Float32bits(gap)}, int(hours[len(hours)-1]+1-hours[0]))
+	for _, hour := range hours {
+		totals.Counts[hour-hours[0]] = math.Float32bits(float32(data.totals[hour].total))
+	}
+	path, content := s.FS.PathJoin(directory, version1TotalsFileNames[0]), formatRecordFile(1, protocol.Encode(&totals))
+	if saved, err := vfs.ReadFile(s.FS, path); err == nil && bytes.Equal(saved, content) {
+		return nil
+	}
+	return vfs.WriteFileAtomic(s.FS, path, content)
 }
 
 // shareRecord calls update with the noisy counts in own that any unit of the device has drawn for
@@ -80,6 +99,9 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 		return err
 	}
 	device.forgetOldHours(maxHistoryHours)
+	if err := s.saveVersion1Totals(directory, data); err != nil {
+		return err
+	}
 	// In this order, a crash leaves no used count that another unit would draw again.
 	for _, record := range []*storedRecord{totals, device, own} {
 		if err := record.saveChanges(); err != nil {

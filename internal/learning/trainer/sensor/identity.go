@@ -31,6 +31,14 @@ func (n notation) isInstant() bool {
 	return n == notationLegacyInstant || n.getFamily() >= notationOffset
 }
 
+// needsTimeZone reports whether only a time zone relates recorded timestamps in n to rows in rowNotation.
+func (n notation) needsTimeZone(rowNotation notation) bool {
+	if n == notationLegacyInstant && rowNotation >= notationAbbreviation {
+		return false // Version 1 recorded the instants of abbreviations too.
+	}
+	return n.isInstant() != rowNotation.isInstant()
+}
+
 // occurrenceSet tells apart the two hours that have one written time when the clock is set back.
 type occurrenceSet uint8
 

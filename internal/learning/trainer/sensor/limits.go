@@ -59,7 +59,8 @@ const (
 	// last maxComparedHours of one, and more than minEqualFraction of the nonempty ones are equal.
 	minComparedHours, maxComparedHours, minEqualFraction = HoursPerDay, 2 * HoursPerWeek, 0.75
 	// maxShiftHours is the largest distance at which a noisy count is looked for after the notation of the timestamps changed.
-	maxShiftHours = 14
+	// It is the largest difference of two time zones.
+	maxShiftHours = 26
 	// maxHistoryHours limits the series of a unit, and with it the work of a round.
 	maxHistoryHours = 53 * HoursPerWeek
 	// MinTrainingHours is the number of complete hours with a reading that a unit needs to train.

@@ -20,7 +20,8 @@ type recordEntry struct {
 	hourIdentity
 	// count is a noisy count or withheld, and in a record of totals an exact one.
 	count float32
-	// isAlias tells that count was drawn for an entry in another notation.
+	// isAlias tells that count was drawn for an entry in another notation. Only an equal key gets it, because
+	// a chain of partial overlaps could move it away from the rows of that entry.
 	isAlias bool
 }
 
@@ -84,19 +85,16 @@ func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
 			r.lookUpOverlap(lookup, index)
 		}
 	}
-	// Entries with end labels are aligned apart from the others of their family.
-	families := map[notation][]recordEntry{}
+	groups := map[alignmentGroup][]recordEntry{}
 	for index, entry := range r.entries {
-		if family := 2 * entry.notation.getFamily(); !isMatched[index] {
-			if entry.hasEndLabels() {
-				family++
-			}
-			families[family] = append(families[family], entry)
+		if !isMatched[index] && !entry.isAlias {
+			group := entry.getAlignmentGroup()
+			groups[group] = append(groups[group], entry)
 		}
 	}
-	for _, family := range slices.Sorted(maps.Keys(families)) {
+	for _, group := range slices.SortedFunc(maps.Keys(groups), func(a, b alignmentGroup) int { return slices.Compare(a[:], b[:]) }) {
 		if lookup.hasOpenHour() {
-			lookup.alignEntries(families[family], data.uncertainty == 0)
+			lookup.alignEntries(groups[group], data.uncertainty == 0)
 		}
 	}
 	for index, rows := range lookup.rows {
@@ -118,7 +116,7 @@ func (r *noiseRecord) lookUpOverlap(lookup *recordLookup, index int) {
 	}
 	for _, entry := range r.listOverlaps(rows) {
 		lookup.counts[index] = withheld
-		if middleSeconds >= entry.writtenStart && middleSeconds < entry.writtenStart+secondsPerHour && lookup.assignCount(index, entry.count) {
+		if !entry.isAlias && middleSeconds >= entry.writtenStart && middleSeconds < entry.writtenStart+secondsPerHour && lookup.assignCount(index, entry.count) {
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package sensor
 import (
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -80,6 +81,14 @@ func listRowsOfHour(totals map[int64]*hourTotal, hour int64, firstRow int) (rows
 	return rows
 }
 
+// isOwnDraw reports whether source derives count for hour, which can equal the count of other rows by chance.
+func isOwnDraw(source *FileSource, clock trainer.Clock, hour int64, count float32) bool {
+	exact, key := testutil.RequireValue(source.LoadExactSeries(clock)), DeriveNoiseKey(testutil.RequireValue(source.LoadKey()))
+	return slices.ContainsFunc([]int64{hour, source.follower.rows.hours[hour].written.writtenStart}, func(label int64) bool {
+		return key.addNoise(label, exact.Counts[hour-exact.StartHour]) == count
+	})
+}
+
 // checkTraining returns the share of the hours that have a noisy count. The file of source starts at firstRow.
 func (c *disclosureChecker) checkTraining(source *FileSource, clock trainer.Clock, firstRow int) (usedFraction float64, err error) {
 	noisy, err := source.LoadTrainingSeries(clock)
@@ -91,12 +100,13 @@ func (c *disclosureChecker) checkTraining(source *FileSource, clock trainer.Cloc
 			continue
 		}
 		rows := listRowsOfHour(source.follower.rows.hours, noisy.StartHour+int64(index), firstRow)
-		// Distant hours can have equal noisy counts by chance.
-		if earlierRows, isKnown := c.rowsByCount[count]; isKnown && (c.isRowDisclosed[rows[0]] || rows[0]-earlierRows[0] <= maxShiftHours*len(earlierRows)) {
-			if !slices.ContainsFunc(rows, func(row int) bool { return slices.Contains(earlierRows, row) }) {
-				return 0, fmt.Errorf("rows %v have the noisy count of the rows %v", rows, earlierRows)
-			}
+		earlierRows := c.rowsByCount[count]
+		// A rotation may have removed the common rows from the first hour.
+		isTruncated := rows[0] == firstRow && len(rows) < len(earlierRows) && slices.Contains(earlierRows, firstRow-1)
+		if isTruncated || slices.ContainsFunc(rows, func(row int) bool { return slices.Contains(earlierRows, row) }) {
 			continue
+		} else if len(earlierRows) > 0 && !isOwnDraw(source, clock, noisy.StartHour+int64(index), count) {
+			return 0, fmt.Errorf("rows %v at %v have the noisy count of the rows %v", rows, noisy.GetTime(index), earlierRows)
 		}
 		for _, row := range rows {
 			if c.isRowDisclosed[row] {
@@ -109,19 +119,31 @@ func (c *disclosureChecker) checkTraining(source *FileSource, clock trainer.Cloc
 	return float64(noisy.CountReadings()) / float64(testutil.RequireValue(source.LoadExactSeries(clock)).CountReadings()), nil
 }
 
+var seedCount = flag.Uint64("noise-seeds", 24, "number of sequences of each property test of the noise record")
+
 func TestEachRowEntersOneNoisyCountInAnySequenceOfChanges(t *testing.T) {
-	for seed := range uint64(24) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			runRandomChanges(t, seed)
-		})
+	for seed := range *seedCount {
+		for _, isUnrestricted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed %d unrestricted %t", seed, isUnrestricted), func(t *testing.T) {
+				t.Parallel()
+				runRandomChanges(t, seed, isUnrestricted)
+			})
+		}
 	}
 }
 
 // In this sequence, a few hours are drawn in a wrong zone, and then a network without a zone reads local times.
-func TestCountsFromAWrongZoneStayAtTheirRows(t *testing.T) { runRandomChanges(t, 129) }
+func TestCountsFromAWrongZoneStayAtTheirRows(t *testing.T) { runRandomChanges(t, 129, false) }
 
-func runRandomChanges(t *testing.T, seed uint64) {
+// In these sequences, an hour of a half-hour zone or with end labels spans the time at which the clock is set back.
+func TestCountsAcrossAClockChangeStayAtTheirRows(t *testing.T) {
+	runRandomChanges(t, 105, true)
+	runRandomChanges(t, 445, false)
+}
+
+// runRandomChanges requires that three quarters of the hours have a noisy count. With isUnrestricted, notations
+// change in wrong zones, with other labels and beside a change of the clock, so any hour may be withheld.
+func runRandomChanges(t *testing.T, seed uint64, isUnrestricted bool) {
 	type simulatedUnit struct {
 		source           *FileSource
 		layout, timeZone string
@@ -130,14 +152,18 @@ func runRandomChanges(t *testing.T, seed uint64) {
 	stop := newSimulatedSensor(seed, []time.Duration{time.Hour, 15 * time.Minute}[seed%2], 5*int(seed/2%2))
 	random, checker := stop.random, disclosureChecker{map[float32][]int{}, map[int]bool{}}
 	timeZones := []string{"America/Chicago", "America/Chicago", "", "America/Denver", "Europe/Berlin", "Asia/Kolkata"}
-	layouts := testLayouts
-	switch seed / 4 % 3 {
-	case 0:
+	layouts, minUsedFraction := testLayouts, 0.75
+	switch group := seed / 4 % 3; {
+	case isUnrestricted:
+		timeZones, minUsedFraction = append(timeZones, "America/Bogota", "Pacific/Auckland"), 0
+		if group == 0 { // The clock is set forward after two weeks.
+			stop.endTime = stop.endTime.AddDate(0, 0, 18*7)
+		}
+	case group == 0:
 		layouts = []string{layouts[random.IntN(len(layouts))]}
-	case 1:
+	case group == 1:
 		timeZones = timeZones[:3]
 	default:
-		// Only the counts show that a zone is wrong for a new notation, which needs equal sums and a constant shift.
 		stop.interval, stop.endTime = time.Hour, stop.endTime.AddDate(0, 1, 0)
 	}
 	selectValue := func(values ...string) string { return values[random.IntN(len(values))] }
@@ -184,7 +210,8 @@ func runRandomChanges(t *testing.T, seed uint64) {
 		}
 		history += fmt.Sprintf("\n%s: unit %d, %q, zone %q, label %s", change, slices.Index(units, unit), unit.layout, unit.timeZone, unit.source.Options.IntervalLabel)
 		writeFile(t, unit.source.Path, stop.formatFile(unit.layout, unit.firstRow))
-		if usedFraction, err := checker.checkTraining(unit.source, stop.getClock(unit.timeZone), unit.firstRow); err != nil || usedFraction < 0.75 {
+		usedFraction, err := checker.checkTraining(unit.source, stop.getClock(unit.timeZone), unit.firstRow)
+		if err != nil && !errors.Is(err, ErrWithheldHistory) || usedFraction < minUsedFraction {
 			t.Fatalf("error is %v and %.2f of the hours have a noisy count, after:%s", err, usedFraction, history)
 		}
 	}
@@ -352,5 +379,29 @@ func TestCopyOfAFileWithVersion1RecordsSharesItsCounts(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, noiseRecordFileNames[0]), filepath.Join(directory, "recent-totals.bin")))
 	writeVersion1Record(t, directory, "UTC", true, old.StartHour, old.Counts)
 	testutil.RequireEqual(t, "counts are equal", slices.Equal(loadNoisyCounts(t, source, clock), old.Counts), true)
-	testutil.RequireEqual(t, "files that release 0.3.0 reads for every stop", len(testutil.RequireValue(filepath.Glob(filepath.Join(source.DeviceDirectory, "*", "recent-totals*")))), 1)
+	for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(source.DeviceDirectory, "*", "recent-totals*"))) {
+		readVersion1Record(t, path) // Release 0.3.0 reads those of every stop.
+	}
+}
+
+// readVersion1Record accepts what release 0.3.0 did.
+func readVersion1Record(t *testing.T, path string) *recordVersion1 {
+	data := testutil.RequireValue(os.ReadFile(path))
+	testutil.RequireEqual(t, "checksum of "+path, protocol.Hash(data), protocol.HashBytes(data[32:]))
+	testutil.RequireEqual(t, "version of "+path, binary.BigEndian.Uint64(data[32:]), 1)
+	return testutil.RequireValue(protocol.Decode[recordVersion1](data[40:]))
+}
+
+func TestUnitOfRelease030CanRecognizeACopyBeforeItsFirstDraw(t *testing.T) {
+	const hourCount = 3 * HoursPerWeek
+	source, clock := newTestSource(t, buildFile(time.DateTime, hourCount, getRampCount)), newClock(hourCount+20, "America/Chicago")
+	loadNoisyCounts(t, source, clock)
+	paths := testutil.RequireValue(filepath.Glob(filepath.Join(source.DeviceDirectory, "*", "recent-totals.bin")))
+	testutil.RequireEqual(t, "files with totals of version 1", len(paths), 1)
+	exact := testutil.RequireValue(source.LoadExactSeries(clock)).Slice(hourCount-maxComparedHours, hourCount)
+	expected := recordVersion1{TimeZone: clock.TimeZone, HasLocalTimes: true, StartHour: exact.StartHour}
+	for _, count := range exact.Counts {
+		expected.Counts = append(expected.Counts, math.Float32bits(count))
+	}
+	testutil.RequireEqual(t, "hash of the totals", protocol.HashValue(readVersion1Record(t, paths[0])), protocol.HashValue(&expected))
 }

@@ -81,14 +81,19 @@ func openRecord(fileSystem vfs.FS, directory string, fileNames [2]string) (*stor
 	return record, nil
 }
 
-func (r *storedRecord) saveChanges() error {
-	content := append(binary.BigEndian.AppendUint64(nil, noiseRecordVersion), r.encode()...)
+func formatRecordFile(version uint64, encoded []byte) []byte {
+	content := append(binary.BigEndian.AppendUint64(nil, version), encoded...)
 	hash := protocol.HashBytes(content)
-	if hash == r.savedHash {
+	return append(hash[:], content...)
+}
+
+func (r *storedRecord) saveChanges() error {
+	content := formatRecordFile(noiseRecordVersion, r.encode())
+	if protocol.Hash(content) == r.savedHash {
 		return nil
 	}
 	for _, name := range r.fileNames {
-		if err := vfs.WriteFileAtomic(r.fs, r.fs.PathJoin(r.directory, name), append(hash[:], content...)); err != nil {
+		if err := vfs.WriteFileAtomic(r.fs, r.fs.PathJoin(r.directory, name), content); err != nil {
 			return fmt.Errorf("record the noisy counts: %w", err)
 		}
 	}

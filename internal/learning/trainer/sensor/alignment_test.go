@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -19,6 +18,7 @@ func TestNoisyCountsStayAtTheirRowsIfTheNotationChangesInAWrongZone(t *testing.T
 	}{
 		"across a clock change": {time.Hour, 340, "America/Bogota", labelStart},
 		"with another label":    {15 * time.Minute, 12 * HoursPerDay, "Europe/Berlin", labelEnd},
+		"beyond 14 hours":       {time.Hour, 12 * HoursPerDay, "Pacific/Auckland", labelStart},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checkNotationChange := func(timeZone string) error {
@@ -40,9 +40,7 @@ func TestNoisyCountsStayAtTheirRowsIfTheNotationChangesInAWrongZone(t *testing.T
 				return err
 			}
 			testutil.RequireNoError(t, checkNotationChange("America/Chicago"))
-			knownissue.ExpectFailure(t, "a change of the notation in a wrong time zone misplaces noisy counts", func() error {
-				return checkNotationChange(testCase.wrongZone)
-			})
+			testutil.RequireNoError(t, checkNotationChange(testCase.wrongZone))
 		})
 	}
 }
