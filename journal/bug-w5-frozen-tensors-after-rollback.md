@@ -10,4 +10,6 @@
 
 **Test.** `TestRollbackRestoresFrozenValuesThatTheCopyDoesNotResolve`.
 
-**Cost.** Only with such a schema, and after a replacement or in protocol version 1: a unit reads the blocks that hold proposals, and downloads the model once more after the upgrade and after each rollback or return. A return that an offline unit never sees, to a forced release from the other side of such a rollback, is not covered.
+**Cost.** Only with such a schema, and after a replacement or in protocol version 1: a unit reads the blocks that hold proposals, and downloads the model once more after the upgrade and after each rollback or return.
+
+**A return that an offline unit never sees.** A forced release can come from the other side of such a rollback, so a return to it changes the frozen values, and the state forgets that return. The unit now remembers whether the released model was forced. If it then misses rounds that could hide a return, it discards what it knew about earlier models. Reading all missed summaries instead would cost more than the model after a few weeks. `TestMissedReturnToAForcedReleaseRestoresItsFrozenValues` shows it. It costs one more download after a forced release and after the upgrade.

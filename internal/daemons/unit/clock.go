@@ -22,7 +22,8 @@ type trainerSettings struct {
 func (d *Daemon) buildForecastRequest() *trainer.Request {
 	settings, bounds := d.forecastSettings.Load(), d.ledgerTime.getBounds()
 	now := bounds.selectTime(time.Now())
-	isUnverified := bounds.earliest.IsZero() || now.Sub(bounds.earliest) >= maxPreciseTimeRange
+	// The unit's own clock proves no end of an hour, however little it is ahead of the verified time.
+	isUnverified := !now.Truncate(zoneOffsetStep).Equal(bounds.earliest.Truncate(zoneOffsetStep))
 	return &trainer.Request{Config: settings.Config, Clock: trainer.Clock{Now: now, TimeZone: settings.TimeZone, IsUnverified: isUnverified}}
 }
 

@@ -2,6 +2,7 @@ package unit
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -53,5 +54,18 @@ func TestNewBlockCorrectsAClockThatIsAhead(t *testing.T) {
 		u.appendBlockAfter(time.Second)
 		time.Sleep(20 * time.Second)
 		u.requireForecastFrom(testchain.StartTime.ToTime())
+	})
+}
+
+func TestClockThatIsMinutesAheadEndsNoHour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hourEnd := time.Now().Truncate(time.Hour).Add(time.Hour)
+		time.Sleep(time.Until(hourEnd.Add(2 * time.Minute)))
+		for verifiedTime, isUnverified := range map[time.Time]bool{hourEnd.Add(-8 * time.Minute): true, hourEnd.Add(time.Minute): false, {}: true} {
+			var d Daemon
+			d.forecastSettings.Store(&trainerSettings{})
+			d.ledgerTime.arrivalTime, d.ledgerTime.bounds.earliest = time.Now(), verifiedTime
+			testutil.RequireEqual(t, "clock is unverified after a block of "+verifiedTime.String(), d.buildForecastRequest().Clock.IsUnverified, isUnverified)
+		}
 	})
 }

@@ -123,6 +123,11 @@ type Daemon struct {
 	reporter      reporter
 	installRetry  installRetry
 	background    background
+	override      releaseOverride
+	// abandonedOverrideRound is that of an override whose model the unit could not install.
+	abandonedOverrideRound uint64
+	// lostModel is the hash of a damaged model file that no download can restore.
+	lostModel protocol.Hash
 	// partialDownload is the download that a sampled round preempted last.
 	partialDownload client.PartialDownload
 	// unsavedFiles holds, by hash, the verified downloads that are still needed and are not on the disk.

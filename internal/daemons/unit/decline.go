@@ -32,9 +32,13 @@ type comparisonState struct {
 	// counts the attempts in it in which the trainer failed only on the installed model.
 	PostponedRounds       uint64 `json:"postponed_rounds,omitzero"`
 	InstalledFailureCount int    `json:"installed_failure_count,omitzero"`
+	// OverrideFailureCount counts the failed attempts in it to install the model of a missed override.
+	OverrideFailureCount int `json:"override_failure_count,omitzero"`
 }
 
-func (c *comparisonState) endPostponement() { c.PostponedRounds, c.InstalledFailureCount = 0, 0 }
+func (c *comparisonState) endPostponement() {
+	c.PostponedRounds, c.InstalledFailureCount, c.OverrideFailureCount = 0, 0, 0
+}
 
 // taskDeclarer is a trainer whose tasks are unknown until its first result.
 type taskDeclarer interface{ HasDeclaredTasks() bool }

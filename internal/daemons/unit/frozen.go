@@ -25,7 +25,7 @@ func (d *Daemon) decodeCopy(ctx context.Context, view *client.View, hash protoco
 		return model, err
 	}
 	releaseState := &view.GetState().Release
-	sources := append([]protocol.RoundModel{view.GetTrainingModel()}, releaseState.ListModels()...)
+	sources := slices.Concat([]protocol.RoundModel{view.GetTrainingModel()}, releaseState.ListModels(), []protocol.RoundModel{d.override.model})
 	sourceIndex := slices.IndexFunc(sources, func(source protocol.RoundModel) bool { return source.Model.Quantized == hash })
 	if sourceIndex < 0 {
 		return nil, fmt.Errorf("copy %s is no longer the base model, the released model or the candidate", hash)

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -134,5 +135,45 @@ func TestRollbackRestoresFrozenValuesThatTheCopyDoesNotResolve(t *testing.T) {
 		u.network.RollBackModel(1, target)
 		u.runRounds(1)
 		testutil.RequireEqual(t, "trainer calls with the first mask after the rollback", exactCount.Load(), 4)
+	})
+}
+
+func TestMissedReturnToAForcedReleaseRestoresItsFrozenValues(t *testing.T) {
+	options, mask := newFrozenOptions(protocol.Version2, false)
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		scoring, trainedValue := u.installScoringTrainer(0), atomic.Value{}
+		scoring.change = func(_ uint64, result *trainer.Result) error {
+			trainedValue.Store(result.Model.FindTensor("z.mask").Floats[1])
+			return nil
+		}
+		u.startDaemon()
+		u.runUntil(1)
+		target, replacement := u.network.GetHead().Last.State.Round.BaseModel, options.Model.Clone()
+		replacement.FindTensor("z.mask").Floats[1] += 1e-4
+		u.network.ReplaceModelWithSchema(replacement, options.Schema, "")
+		u.runRounds(1)
+		state := u.network.GetHead().Last.State
+		forced := protocol.RoundModel{Round: state.Round.Number - 1, Model: state.Round.BaseModel, Config: state.Config}
+		u.commitAction(protocol.Action{ForceRelease: &forced})
+		u.runRounds(1)
+		u.network.RollBackModel(1, target)
+		u.commitAction(protocol.Action{ForceRelease: &forced})
+		u.runRounds(1)
+		testutil.RequireEqual(t, "frozen value after the rollback", trainedValue.Load(), any(mask[1]))
+
+		// The same unit, from this state of its disk, misses a return and the release that clears it.
+		offlineFS := crashfs.Crash(u.fs)
+		for scoring.slope.Store(1000); u.network.GetHead().Last.State.Release.ReturnedRound == 0; {
+			u.runRounds(1)
+		}
+		for scoring.slope.Store(-10); u.network.GetHead().Last.State.Release.ReturnedRound != 0; {
+			u.runRounds(1)
+		}
+		u.stop()
+		u.network.FinishRounds(1)
+		u.fs = offlineFS
+		u.startDaemon()
+		u.runRounds(0)
+		testutil.RequireEqual(t, "frozen value after the return", trainedValue.Load(), any(replacement.FindTensor("z.mask").Floats[1]))
 	})
 }

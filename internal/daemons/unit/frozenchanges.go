@@ -16,6 +16,22 @@ type frozenChanges struct {
 	// Height and Governance are those of the view up to which Rounds is complete.
 	Height     uint64        `json:"height"`
 	Governance protocol.Hash `json:"governance"`
+	// Round is that of the same view. ForcedModel is its released model, unless that is known to be an ancestor of
+	// the training model. Only a return to another model can change the frozen tensors.
+	Round       uint64        `json:"round"`
+	ForcedModel protocol.Hash `json:"forced_model,omitzero"`
+	// ForcedRound is the last round in which operators are known to have forced a release.
+	ForcedRound uint64 `json:"forced_round,omitzero"`
+}
+
+// mayHaveMissedReturn reports whether training may have returned to a forced release since c.Round without a
+// trace in state.
+func (c *frozenChanges) mayHaveMissedReturn(state *protocol.State) bool {
+	if state.Round.Number <= c.Round+1 {
+		return false
+	}
+	return c.ForcedRound >= c.Round || c.ForcedModel != protocol.Hash{} &&
+		(c.ForcedModel != state.Release.Released.Model.Model || state.Round.Number-c.Round >= minReturnVisibleRounds)
 }
 
 // findFrozenChange returns the last round before round after which the frozen tensors may have changed, or
@@ -26,7 +42,8 @@ func (d *Daemon) findFrozenChange(ctx context.Context, view *client.View, round 
 		return 0, true
 	}
 	if changes.Rounds == nil {
-		*changes = frozenChanges{Rounds: []uint64{state.Round.Number - 1}, Height: state.Round.OpenHeight}
+		*changes = frozenChanges{Rounds: []uint64{state.Round.Number - 1}, Height: state.Round.OpenHeight,
+			Round: state.Round.Number, ForcedModel: state.Release.Released.Model.Model}
 	}
 	rounds := slices.Clone(changes.Rounds)
 	if changes.Governance != state.Governance && changes.Height < view.GetHeight() {
@@ -35,13 +52,24 @@ func (d *Daemon) findFrozenChange(ctx context.Context, view *client.View, round 
 			return 0, false
 		}
 		for _, record := range records {
-			if record.Action == "roll_back_model" || record.Action == "replace_model" {
+			switch record.Action {
+			case "roll_back_model", "replace_model":
 				rounds = append(rounds, record.Round)
+			case "force_release":
+				changes.ForcedRound = record.Round
 			}
 		}
 	}
 	if changes.Height <= view.GetHeight() {
-		changes.Height, changes.Governance = view.GetHeight(), state.Governance
+		if changes.mayHaveMissedReturn(state) {
+			rounds = []uint64{state.Round.Number - 1}
+		}
+		if released := state.Release.Released.Model.Model; changes.ForcedRound >= changes.Round {
+			changes.ForcedModel = released
+		} else if changes.ForcedModel != released {
+			changes.ForcedModel = protocol.Hash{}
+		}
+		changes.Height, changes.Governance, changes.Round = view.GetHeight(), state.Governance, state.Round.Number
 	}
 	// A return continues from the released model, which may precede a change.
 	if state.Release.ReturnedRound > rounds[0] {

@@ -12,7 +12,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // detectsRewriteWithoutCheckpoints lets the unit save round 1 and fail in two further rounds. It then damages
@@ -64,28 +63,6 @@ func TestRewriteAfterTheLastReceiptIsDetectedWithoutCheckpoints(t *testing.T) {
 		knownissue.ExpectFailure(t, "a unit that lost both checkpoints misses a rewrite after its last receipt", func() error {
 			if !hasDetected {
 				return errors.New("the unit follows a history that conflicts with a head that it had verified")
-			}
-			return nil
-		})
-	})
-}
-
-func TestUnitThatMissedAHoldComparesTheNextRelease(t *testing.T) {
-	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
-		u.config.Trainer = &commandLikeTrainer{}
-		u.startDaemon()
-		u.runUntil(2)
-		u.cutPower()
-		for _, isHeld := range []bool{true, false} {
-			u.commitAction(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: isHeld}})
-			u.network.FinishRounds(1)
-		}
-		released := u.releaseTrainingModel()
-		u.startDaemon()
-		u.runRounds(1)
-		knownissue.ExpectFailure(t, "a unit that missed a hold installs one release without its comparison", func() error {
-			if u.readStatus().Model.Round == released.Round {
-				return fmt.Errorf("the unit installed round %d, which is worse at its stop than the held model that it had", released.Round)
 			}
 			return nil
 		})

@@ -3,6 +3,7 @@ package unit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/ciderlane/fedledger/client"
@@ -52,15 +53,26 @@ func (d *Daemon) backUpKeptModel() {
 }
 
 // restoreKeptModel replaces the damaged file at ModelPath with the model of the record, and reports
-// whether that model was available. mayDownload allows requests to the stores.
-func (d *Daemon) restoreKeptModel(ctx context.Context, mayDownload bool) (bool, error) {
+// whether that model was available. With isComparable, a download that may succeed later is an error for up to
+// maxPostponedRounds, because the release would otherwise be installed without a comparison.
+func (d *Daemon) restoreKeptModel(ctx context.Context, isComparable bool) (bool, error) {
 	installed := d.state.Model
 	content, _ := d.files.readLimitedFile(keptModelFileName, protocol.MaxModelFileSize) // The hash covers a failure.
-	if protocol.HashBytes(content) != installed.FileHash && mayDownload {
+	if protocol.HashBytes(content) != installed.FileHash {
+		if d.removeDamagedModel(); installed.FileHash == d.lostModel {
+			return false, nil
+		}
 		var err error
-		if content, err = d.downloadKeptModel(ctx); err != nil && d.background.downloadContext.Err() != nil {
+		switch content, err = d.downloadKeptModel(ctx); {
+		case err != nil && (d.background.downloadContext.Err() != nil || errors.Is(err, errMonthlyLimit)):
 			return false, err
-		} else if err != nil {
+		case errors.Is(err, client.ErrExpired) || err == nil && protocol.HashBytes(content) != installed.FileHash:
+			d.lostModel = installed.FileHash
+		case err != nil && isComparable && d.state.Comparison.PostponedRounds < maxPostponedRounds:
+			d.state.Comparison.PostponedRounds++
+			return false, fmt.Errorf("restore the model of round %d: %w", installed.Round, err)
+		}
+		if err != nil {
 			d.logger.Warn("the damaged model is not available", "round", installed.Round, "error", err)
 		}
 	}
@@ -98,6 +110,20 @@ func (d *Daemon) downloadKeptModel(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	return model.Encode(), nil
+}
+
+// removeDamagedModel deletes the file at ModelPath. If that is a symbolic link, the link stays.
+func (d *Daemon) removeDamagedModel() {
+	path := d.config.ModelPath
+	if d.config.FS == vfs.Default {
+		if target, err := durable.ResolveLinks(path); err == nil {
+			path = target
+		}
+	}
+	// A link may name a device or a pipe, which the unit neither replaces nor deletes.
+	if info, err := d.config.FS.Stat(path); err == nil && info.Mode().IsRegular() {
+		d.removeFile(path)
+	}
 }
 
 // removeFile deletes the file at path, which may be missing.

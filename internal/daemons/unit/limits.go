@@ -21,12 +21,17 @@ const (
 	maxComparisonRetryRounds = 8
 	maxPostponedRounds       = 288
 	maxInstalledFailureCount = 3
+	// maxOverrideFailureCount limits the rounds in which a unit keeps a model that operators may have
+	// withdrawn, because the one that they chose is unavailable.
+	maxOverrideFailureCount = 8
 	// A unit asks for the outcomes of at most maxUnresolvedCount updates, until an attempt fails
 	// maxUnresolvedRounds after the round.
 	maxUnresolvedCount  = 256
 	maxUnresolvedRounds = 2016
 	// maxFrozenChangeCount limits frozenChanges.Rounds.
 	maxFrozenChangeCount = 16
+	// minReturnVisibleRounds is the least time for which the state shows a return, unless a release follows.
+	minReturnVisibleRounds = 40
 	// maxSavedReceipts limits the receipts directory: about a month of sampled rounds, in 4 MB and as
 	// much again for each change of a validator key.
 	maxSavedReceipts = 1000
@@ -53,6 +58,8 @@ const (
 	// maxPreciseTimeRange is the distance of the bounds on the ledger's time below which a forecast ignores
 	// the unit's own clock. It exceeds the time between two check-ins.
 	maxPreciseTimeRange = 15 * time.Minute
+	// zoneOffsetStep divides the offset of every time zone, so each local hour starts at a multiple of it.
+	zoneOffsetStep = 15 * time.Minute
 	// A clock that is over maxUncheckedClockLead ahead of the first head causes up to maxClockCheckCount
 	// syncs, clockCheckInterval apart.
 	maxUncheckedClockLead = time.Minute

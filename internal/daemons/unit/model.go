@@ -49,6 +49,17 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 			d.recordModel(kept)
 		}
 	}
+	recordedHash := d.state.Model.FileHash
+	if err := d.followMissedOverride(ctx, view, fileHash == recordedHash); errors.Is(err, errInstallationNotDue) {
+		return nil
+	} else if err != nil {
+		if fileHash != recordedHash {
+			d.removeDamagedModel()
+		}
+		return err
+	} else if d.state.Model.FileHash != recordedHash {
+		fileHash = d.state.Model.FileHash
+	}
 	installed := d.state.Model
 	isIntact := fileHash != protocol.Hash{} && fileHash == installed.FileHash
 	isDamaged := !isIntact && installed.FileHash != protocol.Hash{}
@@ -71,12 +82,11 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	release, isDue := &view.GetState().Release, d.installRetry.isDue(view, file)
 	isComparable := release.Released.Round > installed.Round && release.OverrideRound == installed.OverrideRound
 	if isDamaged && pinnedRound == nil && !installed.IsPinned && file.Hash != installed.Source && (isComparable || file.Config != installed.Config) {
-		if isSelected, err = d.restoreKeptModel(ctx, isDue || fileHash != protocol.Hash{}); err != nil {
+		if isSelected, err = d.restoreKeptModel(ctx, isComparable); err != nil {
 			return err
 		} else if isSelected {
 			fileHash = installed.FileHash
 		} else if fileHash != (protocol.Hash{}) {
-			d.removeFile(d.config.ModelPath)
 			isDue = true
 		}
 	}
@@ -141,15 +151,18 @@ func (d *Daemon) replaceModel(ctx context.Context, view *client.View, file clien
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
-	switch {
-	case d.config.PinnedRound != nil:
+	if d.config.PinnedRound != nil {
 		model, err := d.client.GetRoundModel(ctx, *d.config.PinnedRound)
-		return client.GetExactFile(model), err
-	case d.config.IsModelExact:
-		return client.GetExactFile(view.GetReleasedModel()), nil
-	default:
-		return client.GetCopyFile(view.GetReleasedModel()), nil
+		return d.selectFileOf(model), err
 	}
+	return d.selectFileOf(view.GetReleasedModel()), nil
+}
+
+func (d *Daemon) selectFileOf(model protocol.RoundModel) client.ModelFile {
+	if d.isModelExact() {
+		return client.GetExactFile(model)
+	}
+	return client.GetCopyFile(model)
 }
 
 // downloadModel returns file as safetensors with the tensors of the schema.
@@ -235,6 +248,8 @@ func (d *Daemon) describeModel(ctx context.Context, view *client.View, file clie
 	round := view.GetReleasedModel().Round
 	if d.config.PinnedRound != nil {
 		round = *d.config.PinnedRound
+	} else if view.GetState().Version != protocol.Version1 {
+		round = file.Round
 	} else if foundRound, hasRound, err := d.client.FindModelRound(ctx, view, view.GetReleasedModel()); hasRound {
 		round = foundRound
 	} else { // Only protocol version 1 installs a replacement before its first round ends.

@@ -18,9 +18,9 @@ import (
 type reporter struct {
 	lastFailure protocol.UnitFailure
 	extension   protocol.UnitReportExtension
-	// isFailing is true if the last sampled round failed.
-	isFailing bool
-	dueRound  uint64
+	// isFailing is true if lastRound, the latest sampled round with an outcome, failed.
+	isFailing           bool
+	lastRound, dueRound uint64
 	// retryRounds is zero unless the last report was undeliverable, as to stores of release 0.1.
 	retryRounds uint64
 	// registry is the hash of the unit registry at the last attempt.
@@ -48,7 +48,10 @@ func (r *reporter) recordOutcome(round uint64, err error) {
 	if errors.Is(err, context.Canceled) || errors.Is(err, client.ErrPreempted) || errors.Is(err, errNotActive) || errors.Is(err, client.ErrRefused) {
 		return // The unit has no fault.
 	}
-	if err != nil {
+	if round < r.lastRound {
+		return // The outcome of an earlier round arrived late.
+	}
+	if r.lastRound = round; err != nil {
 		cause := classifyFailure(err)
 		if isNew := !r.isFailing || cause != r.lastFailure.Cause; isNew && r.retryRounds == 0 {
 			r.dueRound = 0

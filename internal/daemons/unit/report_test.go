@@ -148,3 +148,14 @@ func TestReportAfterARestartKeepsTheArchitectures(t *testing.T) {
 		testutil.RequireEqual(t, "architecture", testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](<-bodies)).Report.Architectures[0], "0123456789abcdef")
 	})
 }
+
+func TestLateOutcomeKeepsANewerFailure(t *testing.T) {
+	for _, lateErr := range []error{nil, client.ErrRoundClosed, errOutcomeUnknown} {
+		var r reporter
+		r.recordOutcome(5, errOutcomeUnknown)
+		r.recordOutcome(6, trainer.ErrNoData)
+		r.recordOutcome(5, lateErr)
+		testutil.RequireEqual(t, "last failure", r.lastFailure, protocol.UnitFailure{Round: 6, Cause: protocol.CauseData})
+		testutil.RequireEqual(t, "unit is failing", r.isFailing, true)
+	}
+}

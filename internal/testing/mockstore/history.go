@@ -102,6 +102,9 @@ func (h *History) FinishRounds(count int) {
 			}
 			h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, h.files, sum, updates)))
 			ledger.AppendNext(ledger.CertifyModel(h.files.Hashes))
+			if base := ledger.Chain.GetSnapshot().State.Round.BaseModel; base != h.files.Hashes { // Training has returned.
+				h.files = &aggregate.Files{Hashes: base, Model: h.content[base.Model], Quantized: h.content[base.Quantized], Optimizer: h.content[base.Optimizer]}
+			}
 		}
 	})
 }

@@ -1,0 +1,41 @@
+package unit
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestFailedDownloadOfAKeptModelInstallsNoDeclinedRelease(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &commandLikeTrainer{}
+		u.startDaemon()
+		u.runUntil(2)
+		released := u.releaseTrainingModel()
+		u.runRounds(1)
+		u.requireInstalledRound(0, released.Round)
+		u.setFaults(mockstore.RefuseWith(protocol.CodeNotFound).RestrictTo("/v1/models/" + u.readStatus().Model.Source.String()))
+		testutil.RequireNoError(t, u.fs.RemoveAll("/unit/"+keptModelFileName))
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, "/unit/"+modelFileName, nil))
+		u.runRounds(2)
+		u.setFaults(nil)
+		u.runRounds(1)
+		u.requireInstalledRound(0, released.Round)
+	})
+}
+
+func TestRemovalOfADamagedModelKeepsItsSymbolicLink(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "target")
+	testutil.RequireNoError(t, os.WriteFile(target, []byte("damaged"), 0o600))
+	testutil.RequireNoError(t, os.Symlink(target, link))
+	(&Daemon{config: Config{FS: vfs.Default, ModelPath: link}, logger: slog.New(slog.DiscardHandler)}).removeDamagedModel()
+	_, err := os.Stat(target)
+	testutil.RequireEqual(t, "target is missing", os.IsNotExist(err), true)
+	testutil.RequireEqual(t, "link", testutil.RequireValue(os.Readlink(link)), target)
+}
