@@ -10,5 +10,6 @@
 
 **Cost.** Holes need Linux and a filesystem that supports them, such as ext4, XFS, Btrfs or tmpfs. Elsewhere a compaction still needs space for its copies.
 
-**What stays.** A hole frees only whole filesystem blocks, usually of 4 KiB. Deleted blobs under that size free nothing in place if every block still holds part of a used record.
-`TestCompactionFreesAFullDiskOfSmallBlobs` is expected to fail for that reason; with space for the copies, the same pack shrinks.
+**Small blobs.** A hole frees only whole filesystem blocks, so deleted blobs under 4 KiB at first freed nothing. For blobs of up to 16 KiB, the last records in use are now copied over the
+unused ones at the front, which allocates nothing, and synced before the rest becomes one hole. The index file is deleted first, so a crash leaves a scan that finds every blob once or twice.
+A reader copies such a blob into memory and then checks that it has not moved. `TestCompactionFreesAFullDiskOfSmallBlobs` fails without this; `TestInterruptedMoveOfSmallBlobsLosesNone` stops at each write.

@@ -1,16 +1,19 @@
 package blobfiles
 
 import (
-	"fmt"
+	"errors"
+	"io"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -73,38 +76,86 @@ func TestCompactionFreesAFullDisk(t *testing.T) {
 	}
 }
 
-// checkCompactionOfSmallBlobs deletes two of every three blobs of 1000 bytes, and compacts with freeBytes.
-func checkCompactionOfSmallBlobs(t *testing.T, freeBytes uint64) error {
+// A hole frees only whole filesystem blocks, and each of those holds part of a used record.
+func TestCompactionFreesAFullDiskOfSmallBlobs(t *testing.T) {
+	for _, freeBytes := range []uint64{DefaultReserveBytes / 4, 0} {
+		disk := &limitedDisk{FS: vfs.Default}
+		disk.freeBytes.Store(2 * DefaultReserveBytes)
+		options := Options{FS: disk, Directory: t.TempDir()}
+		store := testutil.RequireValue(Open(options))
+		keys := putSmallBlobs(t, store, 120)
+		disk.freeBytes.Store(freeBytes)
+		openBlob := testutil.RequireValue(store.OpenBlob(keys[len(keys)-1]))
+		for range 2 { // The second pass works on a pack with a hole.
+			initialSize := sumAllocatedBytes(t, options.Directory)
+			keys = deleteTwoThirds(t, store, keys)
+			store.lastOverloadTime.Store(nil) // A Put that exceeds maxUploadWait on a busy disk would postpone the compaction.
+			testutil.RequireNoError(t, compactRound(store))
+			if size := sumAllocatedBytes(t, options.Directory); size > initialSize/2 {
+				t.Errorf("with %d free bytes, packs take %d of formerly %d bytes", freeBytes, size, initialSize)
+			}
+			requireSmallBlobs(t, store, keys)
+			requireSmallBlobs(t, testutil.RequireValue(Open(options)), keys)
+		}
+		testutil.RequireNoError(t, keys[len(keys)-1].CheckHash(protocol.HashBytes(testutil.RequireValue(io.ReadAll(openBlob)))))
+		testutil.RequireNoError(t, openBlob.Close())
+	}
+}
+
+// After each write or sync of the pack, a copy of the directory stands for a killed process.
+func TestInterruptedMoveOfSmallBlobsLosesNone(t *testing.T) {
 	disk := &limitedDisk{FS: vfs.Default}
 	disk.freeBytes.Store(2 * DefaultReserveBytes)
-	options := Options{FS: disk, Directory: t.TempDir()}
+	var isCompacting atomic.Bool
+	var copies []string
+	options := Options{Directory: t.TempDir()}
+	options.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isCompacting.Load() && strings.HasSuffix(operation.Path, ".pack") && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			copies = append(copies, t.TempDir())
+			return os.CopyFS(copies[len(copies)-1], os.DirFS(options.Directory))
+		}
+		return nil
+	}))
 	store := testutil.RequireValue(Open(options))
-	var keys []Key
-	for unitIndex := range 60 {
+	keys := deleteTwoThirds(t, store, putSmallBlobs(t, store, 30))
+	disk.freeBytes.Store(1)
+	isCompacting.Store(true)
+	testutil.RequireNoError(t, compactRound(store))
+	testutil.RequireEqual(t, "records were moved", len(copies) > len(keys)/2, true)
+	for _, directory := range append(copies, options.Directory) {
+		requireSmallBlobs(t, testutil.RequireValue(Open(Options{FS: vfs.Default, Directory: directory})), keys)
+	}
+}
+
+const smallBlobSize = 1000
+
+func putSmallBlobs(t *testing.T, store *Store, count int) (keys []Key) {
+	for unitIndex := range count {
 		key, data := newBlob(unitIndex, 0)
-		data = data[:1000]
-		key.Blob = protocol.HashBytes(data)
-		testutil.RequireNoError(t, store.Put(t.Context(), key, data))
+		key.Blob = protocol.HashBytes(data[:smallBlobSize])
+		testutil.RequireNoError(t, store.Put(t.Context(), key, data[:smallBlobSize]))
 		keys = append(keys, key)
 	}
-	store.lastOverloadTime.Store(nil) // A Put that exceeds maxUploadWait on a busy disk would postpone the compaction.
 	testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
-	initialSize := sumAllocatedBytes(t, options.Directory)
-	disk.freeBytes.Store(freeBytes)
+	return keys
+}
+
+// deleteTwoThirds keeps the last of keys.
+func deleteTwoThirds(t *testing.T, store *Store, keys []Key) (remaining []Key) {
 	for index, key := range keys {
-		if index%3 != 2 {
+		if (len(keys)-index)%3 == 1 {
+			remaining = append(remaining, key)
+		} else {
 			testutil.RequireNoError(t, store.DeleteBlob(key))
 		}
 	}
-	testutil.RequireNoError(t, compactRound(store))
-	if size := sumAllocatedBytes(t, options.Directory); size > initialSize/2 {
-		return fmt.Errorf("with %d free bytes, packs take %d of formerly %d bytes", freeBytes, size, initialSize)
-	}
-	return nil
+	return remaining
 }
 
-// A hole frees only whole filesystem blocks, and each of those still holds part of a used record.
-func TestCompactionFreesAFullDiskOfSmallBlobs(t *testing.T) {
-	testutil.RequireNoError(t, checkCompactionOfSmallBlobs(t, DefaultReserveBytes/4))
-	knownissue.ExpectFailure(t, "a full disk keeps the space of deleted blobs under 4 KiB", func() error { return checkCompactionOfSmallBlobs(t, 0) })
+func requireSmallBlobs(t *testing.T, store *Store, keys []Key) {
+	t.Helper()
+	for _, key := range keys {
+		content := make([]byte, smallBlobSize)
+		testutil.RequireNoError(t, errors.Join(store.ReadBlob(key, content), key.CheckHash(protocol.HashBytes(content))))
+	}
 }

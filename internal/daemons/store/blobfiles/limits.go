@@ -20,6 +20,8 @@ const (
 	// compactionReserveRatio divides the reserve to give the space that a compaction leaves free. Model
 	// files take a full disk down to half of the reserve, and compaction is what frees it again.
 	compactionReserveRatio = 8
+	// maxMovableBlobSize is four blocks of a usual filesystem. A reader holds such a blob in memory.
+	maxMovableBlobSize = 16 << 10
 	// maxConcurrentCopies limits the blobs that a compaction holds in memory.
 	maxConcurrentCopies = 8
 	// No compaction runs for compactionPause after an upload waited maxUploadWait for the disk. Overload

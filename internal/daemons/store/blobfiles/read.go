@@ -1,6 +1,7 @@
 package blobfiles
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -59,8 +60,20 @@ func (s *Store) openBlob(key Key) (*Blob, location, error) {
 	if err != nil {
 		return nil, found, fmt.Errorf("open blob of unit %s in round %d: %w", key.Unit, key.Round, err)
 	}
-	if found.pack != nil {
-		blob.SectionReader = io.NewSectionReader(blob.SectionReader, found.offset+int64(recordHeaderSize), int64(found.pack.blobSize))
+	if found.pack == nil {
+		return blob, found, nil
+	}
+	blob.SectionReader = io.NewSectionReader(blob.SectionReader, found.offset+int64(recordHeaderSize), int64(found.pack.blobSize))
+	if found.pack.hasMovableRecords() {
+		content := make([]byte, found.pack.blobSize)
+		size, _ := blob.ReadAt(content, 0) // The caller's read repeats a failure.
+		if current, _, _ := s.findBlob(key); current != found {
+			_ = blob.Close() // Nothing was written.
+			return s.openBlob(key)
+		}
+		if size == len(content) {
+			blob.SectionReader = io.NewSectionReader(bytes.NewReader(content), 0, blob.Size())
+		}
 	}
 	return blob, found, nil
 }
