@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -219,5 +220,37 @@ func TestStoreRegainsTheBlocksOfItsDamagedCopyWithoutAnyOtherDaemon(t *testing.T
 		testutil.WaitUntil(t, "the store has all blocks", func() bool { return node.Daemon.GetStatus().Height == lastHeight })
 		body := testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatCommitsPath(lastHeight)}))
 		testutil.RequireEqual(t, "last block", body, protocol.AppendFrame(nil, protocol.Encode(cluster.Blocks[lastHeight])))
+	})
+}
+
+func TestExpiredModelIsNoLossWhileOlderBlocksAreMissing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{
+			Retention:    protocol.Retention{BlobRounds: 1, ModelRounds: 2},
+			ChangeConfig: func(config *protocol.Config) { config.Parameters.RoundPeriod = 3_600_000 },
+		})
+		var snapshotHeight atomic.Uint64
+		for _, peer := range cluster.Nodes[1:] {
+			peer.WrapHandler = func(honest http.Handler) http.Handler { return withholdOldBlocks(&snapshotHeight, honest) }
+		}
+		cluster.StartDepots(protocol.AllDepots)
+		for range 5 {
+			cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+		}
+		node := cluster.Nodes[0]
+		cluster.WaitForModel(protocol.AllDepots)
+		node.Stop()
+		for range ledgersync.MinSkippedBlockCount {
+			cluster.AppendNext()
+		}
+		prepareSnapshot(t, cluster, &snapshotHeight)
+		waitForHead(t, cluster, cluster.Nodes[1:]...)
+		testutil.RequireNoError(t, node.FS.RemoveAll(ledgerDirectory))
+		node.Start()
+		testutil.WaitUntil(t, "the store has the snapshot", func() bool { return node.Daemon.GetStatus().MissingBlockCount > 0 })
+		if testutil.PollUntil(time.Second, func() bool { return node.Daemon.GetStatus().LostModelFileCount > 0 }) {
+			t.Errorf("store reports %d lost model files, although they have expired", node.Daemon.GetStatus().LostModelFileCount)
+		}
 	})
 }

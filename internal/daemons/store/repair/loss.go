@@ -2,7 +2,9 @@ package repair
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,6 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -174,7 +178,7 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 		r.losses.removeLoss(id)
 		return false
 	}
-	if current != presenceDenied {
+	if current != presenceDenied || !r.losses.contains(id) && !r.isRetainedAfterDenials(ctx, layout, id) {
 		return false
 	}
 	found := loss{round: round, isDeniedByFormerStores: former == presenceDenied, hasExpiredInState: r.isDeletedByEarlierReleases(id)}
@@ -182,6 +186,53 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 		id = newRoundID(round)
 	}
 	return r.losses.addLoss(id, found) && !found.hasExpiredInState
+}
+
+// isRetainedAfterDenials reports whether the content is known to be retained at the height that the other
+// stores have reached. They may have applied an expiry that this store's ledger lacks.
+func (r *Repairer) isRetainedAfterDenials(ctx context.Context, layout *placement, id contentID) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*peerQueryTimeout)
+	defer cancel()
+	height := r.queryHeight(ctx, layout.listOtherStores())
+	snapshot, err := r.config.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.Header.Height >= height })
+	if err != nil {
+		return false
+	} else if id.isBlob() {
+		return !r.config.Mirror.HasExpiredBlobs(id.blob.Round)
+	}
+	// While older blocks are missing, GetModelStatus takes every older model for retained.
+	if _, _, err := r.config.Mirror.GetDB().GetModelRound(id.modelFile); err != nil {
+		return r.isKept(snapshot, id.modelFile)
+	}
+	status, err := r.GetModelStatus(id.modelFile)
+	return err == nil && status == ModelRetained
+}
+
+// queryHeight returns the greatest height that three depots state, of which one is honest. A store that does not
+// answer may have any height.
+func (r *Repairer) queryHeight(ctx context.Context, stores []peers.Peer) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	var heights [protocol.DepotCount]uint64
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, store := range stores {
+		requests.Go(func() {
+			var status struct {
+				Height uint64 `json:"height"`
+			}
+			body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
+			if err != nil || json.Unmarshal(body, &status) != nil {
+				status.Height = math.MaxUint64
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			heights[store.DepotIndex] = max(heights[store.DepotIndex], status.Height)
+		})
+	}
+	requests.Wait()
+	slices.Sort(heights[:])
+	return heights[protocol.DepotCount-protocol.WeakQuorum]
 }
 
 // isDeletedByEarlierReleases reports whether the state has expired the content. For a blob, this store must
