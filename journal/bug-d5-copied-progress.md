@@ -4,8 +4,9 @@
 
 **Cause.** `blobs/repair-progress` recorded which rounds were complete, and the copy had read it after the round directories.
 
-**Fix.** The file proves nothing about rounds any more: every start compares all retained rounds with the disk, newest first. Tying the file to an address or an inode was rejected, because a restore in place keeps both.
+**Fix.** Every start compares all retained rounds with the disk, newest first, and no handover is complete before that. Tying the file to an address or an inode was rejected, because a restore in place keeps both.
 
 **Test.** `TestSavedProgressDoesNotProveRoundsComplete`.
 
-**Cost.** After a restart, `/readyz` waits for one manifest and one index file to be read per retained round. One run with 8 rounds of 2,000 updates, in memory on a busy machine, took 11 ms a round, which would be 23 s for a week and 20 minutes for a year. The store takes uploads and serves readers meanwhile.
+**Cost.** One manifest and one index file are read per retained round. One run with 8 rounds of 2,000 updates, in memory on a busy machine, took 11 ms a round, which would be 23 s for a week and 20 minutes for a year.
+Readiness [waits for that only in a copy](bug-k121-readiness-awaits-all-rounds.md).

@@ -69,12 +69,15 @@ func (r *Repairer) getFirstRetainedRound() uint64 {
 
 // updateQueues brings the queues up to date with the rounds firstRound to end-1.
 func (p *progress) updateQueues(firstRound, end uint64, placementHash protocol.Hash) {
-	if p.Placement != placementHash {
+	if p.Placement != placementHash || p.resumedBelow > end { // The latter means that the ledger has lost blocks.
 		p.Placement = placementHash
 		p.requeueAllRounds()
 	}
 	p.queueRounds(end)
 	p.removeUnchecked(0, firstRound)
+	if p.recheckBelow <= firstRound {
+		p.resumedBelow = 0
+	}
 	p.Incomplete = slices.DeleteFunc(p.Incomplete, func(entry incompleteRound) bool { return entry.Round < firstRound })
 }
 
@@ -119,6 +122,9 @@ func (r *Repairer) inspectRound(layout *placement, round uint64) (*repairPlan, e
 	r.accessProgress(func(state *progress) {
 		if state.Placement != layout.computeHash() { // All rounds have been queued again since.
 			return
+		}
+		if state.contradictsSavedResult(round, found) {
+			state.requeueAllRounds()
 		}
 		state.removeUnchecked(firstRound, lastRound+1)
 		if firstRound < state.recheckBelow && state.recheckBelow <= lastRound+1 {

@@ -48,9 +48,9 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	return &httpapi.Handover{Roster: layout.rosterHash, IsComplete: hasModels && hasBlobs && !r.losses.mayBeOnFormerStore(lastRound)}
 }
 
-// isCheckedThrough reports whether the result of a check is recorded for every retained round up to lastRound.
+// isCheckedThrough reports whether this process has checked every retained round up to lastRound.
 func (p *progress) isCheckedThrough(lastRound uint64) bool {
-	return p.QueuedBelow > lastRound && len(p.Incomplete) < maxIncompleteRounds &&
+	return p.QueuedBelow > lastRound && p.resumedBelow == 0 && len(p.Incomplete) < maxIncompleteRounds &&
 		!slices.ContainsFunc(p.Unchecked, func(rounds roundRange) bool { return rounds.Start <= lastRound })
 }
 

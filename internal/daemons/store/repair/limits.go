@@ -22,6 +22,8 @@ const (
 	maxFailuresPerCheck = 16
 	// maxIncompleteRounds limits the rounds that wait for a retry: two weeks at full size.
 	maxIncompleteRounds = 4096
+	// startupRoundCount is the number of newest rounds that every start checks before the store is ready.
+	startupRoundCount = 256
 	// recentRoundCount is the number of newest rounds that get half of the probes.
 	recentRoundCount = 4
 	// maxProbeCandidates limits the updates that are searched for a blob of each store.

@@ -18,7 +18,7 @@ import (
 // progressVersion is the format version of the progress file.
 const progressVersion = 1
 
-// progress is saved, so that deletion and scrubbing do not start over after a restart. All work is
+// progress is saved, so that deletion, checks and scrubbing do not start over after a restart. All work is
 // idempotent: an old or missing file costs time only.
 type progress struct {
 	_ struct{} `cbor:",toarray"`
@@ -36,8 +36,9 @@ type progress struct {
 	// ScrubRound is the next round to scrub.
 	ScrubRound uint64
 	Suspects   []suspect
-	// recheckBelow is the end of the checked rounds that may need substitute replicas. It is not saved.
-	recheckBelow uint64
+	// recheckBelow is the end of the checked rounds that get another check, which the status does not await.
+	// resumedBelow is that of the rounds whose result may stem from an earlier process. Neither is saved.
+	recheckBelow, resumedBelow uint64
 }
 
 // roundRange holds the round numbers Start to End-1.
@@ -124,9 +125,11 @@ func (r *Repairer) loadProgress() {
 	if err == nil {
 		state, err = decodeProgress(data)
 	}
-	if err == nil {
+	if err == nil && r.isProgressOriginal() {
 		r.progress = *state
-		// The file may be a copy, or newer than the files beside it, so it proves no round complete.
+		r.progress.resumeChecks()
+	} else if err == nil {
+		r.progress = *state
 		r.progress.requeueAllRounds()
 		r.progress.Incomplete = nil
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -156,7 +159,11 @@ func (r *Repairer) saveProgressPeriodically(ctx context.Context) {
 		if slices.Equal(data, saved) {
 			continue
 		}
-		if err := vfs.WriteFileAtomic(r.config.FS, r.getProgressPath(), data); err != nil {
+		err := vfs.WriteFileAtomic(r.config.FS, r.getProgressPath(), data)
+		if err == nil {
+			err = r.saveProgressID()
+		}
+		if err != nil {
 			r.config.Logger.Warn("repair progress was not saved", "error", err)
 			continue
 		}
@@ -178,7 +185,12 @@ func (p *progress) queueRounds(end uint64) {
 }
 
 // requeueAllRounds makes the next queueRounds add every round again.
-func (p *progress) requeueAllRounds() { p.QueuedBelow, p.Unchecked = 1, nil }
+func (p *progress) requeueAllRounds() {
+	if p.resumedBelow > 0 {
+		p.recheckBelow = 0
+	}
+	p.QueuedBelow, p.Unchecked, p.resumedBelow = 1, nil, 0
+}
 
 // removeUnchecked removes the rounds start to end-1 from Unchecked.
 func (p *progress) removeUnchecked(start, end uint64) {

@@ -9,10 +9,10 @@
 //   - probe.go samples the blobs of other stores, and declares a store lost after
 //     repair_delay, which makes substitute depots copy its blobs.
 //
-// Repair, the status and the handover verdict all derive from the comparisons of plan.go, and rely
-// only on those that this process has made.
+// Repair, the status and the handover verdict all derive from the comparisons of plan.go. The verdict
+// relies only on those that this process has made, and the status also on those that resume.go accepts.
 //
-// The cursors of deletion and scrubbing are in <blob directory>/repair-progress, a CBOR array of
+// The results and the cursors are in <blob directory>/repair-progress, a CBOR array of
 // format version, checksum and content.
 //
 // Call New, then Run once. The other methods are safe for concurrent use.

@@ -3,7 +3,7 @@ package repair
 import "github.com/ciderlane/fedledger/internal/platform/httpapi"
 
 // Status describes what a store lacks. The counts cover the open round, the models in use, and the
-// finished rounds that this process has checked.
+// finished rounds that have been checked.
 type Status struct {
 	// MissingBlobCount counts the missing blobs that this depot attested, and LostBlobCount.
 	MissingBlobCount uint64
