@@ -34,7 +34,7 @@ func (a *auditor) findKeptRounds(ctx context.Context, summaries *summaryLog, sel
 			if aggregatedCount == state.Retention.BlobRounds {
 				firstRound = summary.Round
 			}
-		} else if summary.CommittedCount > 0 {
+		} else if summary.IsCountedVoidRound() {
 			voidCount++
 			if voidCount == state.Retention.BlobRounds {
 				firstVoidRound = summary.Round

@@ -40,7 +40,7 @@ func (c *Client) GetStatuses(ctx context.Context) []StoreStatus {
 func (c *Client) SubmitProposal(ctx context.Context, proposal *protocol.SignedProposal) (err error) {
 	if proposal.Proposal.Action.GetInstalledModel() != nil {
 		if proposal, err = c.attestProposal(ctx, proposal); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrNotSubmitted, err)
 		}
 	}
 	body := protocol.Encode(proposal)

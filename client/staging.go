@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,9 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// ErrNotSubmitted is matched by an error of SubmitProposal after which no depot has received enough signatures to commit the proposal.
+var ErrNotSubmitted = errors.New("the proposal was not submitted")
 
 // newStagingRequest returns the request that stages the installed model of proposal, from modelFile
 // unless the store has it. It holds too few signatures for a store to commit the proposal.
@@ -46,7 +50,7 @@ func (c *Client) attestProposal(ctx context.Context, proposal *protocol.SignedPr
 		}
 	}
 	if count := attestations.Signers.Len(); count < protocol.Quorum {
-		return nil, summarizeFailures(fmt.Sprintf("%d of the required %d depots hold the model, so the proposal was not submitted", count, protocol.Quorum), failures)
+		return nil, summarizeFailures(fmt.Sprintf("%d of the required %d depots hold the model", count, protocol.Quorum), failures)
 	}
 	attested := *proposal
 	if result.View.GetState().Version > protocol.Version1 {

@@ -3,11 +3,14 @@
 **Found by** a model tester of the operator's tools.
 
 **Symptom.** An `endpoints` proposal with `--expires-after 14s` committed after 30 s, once the period had grown from 2 s to 1m.
+A shorter period likewise ended a proposal early.
 
-**Cause.** The signed expiry is a round number, which `proposal create` computes with one period.
+**Cause.** The signed expiry was a round number, which `proposal create` computed with one period. No number is right for every later period.
 
-**Fix.** The file also records the time, and `show` and `submit` refuse it afterwards (`TestProposalExpiresInTimeAfterALongerPeriod`).
+**Fix.** From [protocol version 4](version-4-rules.md), the proposal signs a block time, which the chain and both auditors enforce. In
+every version, the file also records the time, and `show` and `submit` refuse it afterwards.
 
-**Still open.** The field is not signed, so a holder of the signed file can delete it or post the proposal directly. No round
-number is right for every later period, so the ledger can only refuse it with a signed expiry time, which is a new protocol
-version. `TestLedgerRefusesAnExpiredProposalAfterALongerPeriod` is expected to fail until then.
+**Tests.** `TestLedgerRefusesAnExpiredProposalAfterALongerPeriod`, `TestProposalKeepsItsLifetimeAfterAShorterPeriod`,
+`TestExpiryTimeIsEnforcedAndNeedsVersion4`, `TestProposalExpiresInTimeAfterALongerPeriod` and Python's `test_expiry.py`.
+
+**Cost.** A protocol upgrade. The rules of earlier versions never change, so the first test is expected to fail in version 3.

@@ -120,10 +120,13 @@ type Proposal struct {
 	ProposalExtension `cbor:"extension" version:"2"`
 }
 
-// ProposalExtension holds the fields that version 2 adds to Proposal.
+// ProposalExtension holds the fields that later versions add to Proposal.
 type ProposalExtension struct {
 	// Base is set exactly if the action changes the configuration.
 	Base *ConfigBase `cbor:"1,keyasint,omitempty,omitzero" json:"base,omitzero"`
+	// ExpiryTime, unless zero, is the last block time at which the proposal can commit. Unlike
+	// ExpiryRound, it does not depend on the round period.
+	ExpiryTime Timestamp `cbor:"2,keyasint,omitempty,omitzero" json:"expiry_time_ms,omitzero" version:"4"`
 }
 
 // BuildMessage returns the message that an operator or delegate signs for p.

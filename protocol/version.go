@@ -13,8 +13,9 @@ const (
 	Version1 = 1
 	Version2 = 2
 	Version3 = 3
+	Version4 = 4
 	// LatestVersion is the version of a new network, and the newest that this release supports.
-	LatestVersion = Version3
+	LatestVersion = Version4
 )
 
 // ReceiptVersion is the format version of a Receipt, whatever the protocol version of its header.

@@ -16,7 +16,7 @@ type VoidRange struct {
 
 // VoidRangeExtension holds the fields that version 3 adds to VoidRange.
 type VoidRangeExtension struct {
-	// HasUpdates is true if each of the rounds has a committed update.
+	// HasUpdates is the result of Summary.IsCountedVoidRound for each of the rounds.
 	HasUpdates bool `cbor:"1,keyasint,omitempty,omitzero" json:"has_updates,omitzero"`
 }
 
@@ -27,4 +27,10 @@ type VoidRangePage struct {
 	Ranges []VoidRange `json:"ranges"`
 	// Previous is the hash of the page with the earlier ranges, or zero.
 	Previous Hash `json:"previous"`
+}
+
+// IsCountedVoidRound reports whether the round of s counts toward the expiry of the blobs of earlier
+// void rounds. An abandoned round can end before its deadline, so from version 4 it does not count.
+func (s *Summary) IsCountedVoidRound() bool {
+	return s.Outcome == OutcomeVoid && s.CommittedCount > 0 && (s.Version < Version4 || s.Reason != ReasonAbandoned)
 }

@@ -175,9 +175,11 @@ func (r *release) applyProposals(history *roundHistory, after *state) {
 	if after.Config != history.configHash { // The checker does not track the config between proposals.
 		rollBackConfig = getField[release](after.Extension, stateReleaseKey).Released.Config
 	}
-	for _, action := range history.releaseActions {
+	isRollBack := func(action releaseAction) bool { return action.key == actionRollBack }
+	for index, action := range history.releaseActions {
 		switch target := action.target; {
 		case target == nil || history.version == 1:
+		case history.version > 3 && isRollBack(action) && slices.ContainsFunc(history.releaseActions[index+1:], isRollBack):
 		case action.key == actionForceRelease:
 			r.releaseModel(*target)
 		case target.Round < r.Released.Round:

@@ -53,7 +53,9 @@ func (c *checker) checkRetention(parent, current *chainBlock) {
 		isVoid := func(finished *summary) bool {
 			return finished.Outcome != outcomeAggregated && finished.Reason != "skipped"
 		}
-		hasUpdates := func(finished *summary) bool { return isVoid(finished) && finished.CommittedCount > 0 }
+		hasUpdates := func(finished *summary) bool {
+			return isVoid(finished) && finished.CommittedCount > 0 && (finished.Version < 4 || finished.Reason != "abandoned")
+		}
 		isCounted := func(finished *summary) bool {
 			if after.Version > 2 {
 				return finished.Version > 2 && hasUpdates(finished)

@@ -47,17 +47,20 @@ type generator struct {
 	faults                      []Fault
 }
 
+// lastGeneratedVersion is fixed, so that a seed yields the same scenario in every release.
+const lastGeneratedVersion = protocol.Version3
+
 // Generate returns the scenario file of seed, in which random proposals coincide with random faults.
 func Generate(seed uint32) ([]byte, error) {
 	g := &generator{Rand: rand.New(rand.NewChaCha8(protocol.HashValue([]any{"generated scenario", seed})))}
 	depots := g.Perm(protocol.DepotCount)
 	g.byzantineDepots, g.honestDepots, g.damagedDepot, g.replacedDepot = depots[:2], depots[2:], depots[2], depots[3]
-	g.protocolVersion = 1 + g.Uint64N(protocol.LatestVersion)
+	g.protocolVersion = 1 + g.Uint64N(lastGeneratedVersion)
 	upgradeRound := 2 * (1 + g.IntN(generatedFaultCount))
 	for round := 2; round <= 2*generatedFaultCount; round += 2 {
 		fault := g.drawFault(round)
 		g.faults = append(g.faults, fault)
-		if round == upgradeRound && g.protocolVersion < protocol.LatestVersion {
+		if round == upgradeRound && g.protocolVersion < lastGeneratedVersion {
 			g.addProposal(ActionUpgrade, &fault)
 		}
 		for range proposalsPerFault {

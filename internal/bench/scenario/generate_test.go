@@ -26,7 +26,7 @@ func TestGeneratedScenariosAreValidAndPairEveryProposalWithEveryFault(t *testing
 
 func TestProposalsThatCannotCommitAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
-		`faults = [{action = "upgrade", round = 1}]`:                                 "upgrade requires protocol_version below 3",
+		`faults = [{action = "upgrade", round = 1}]`:                                 "upgrade requires protocol_version below 4",
 		`faults = [{action = "swap_unit", round = 1}]`:                               "requires an earlier set_delegate",
 		`faults = [{action = "rotate_keys", round = 1}]`:                             "number of depots is 0",
 		`faults = [{action = "replace_store", round = 1, depots = [1]}]`:             "depots.stores is 1",

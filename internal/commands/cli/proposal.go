@@ -172,6 +172,7 @@ func newProposalSubmitCommand() *cobra.Command {
 	var modelPath string
 	var timeout time.Duration
 	var shouldWait bool
+	var maxOutdatedUnitCount uint64
 	command := &cobra.Command{
 		Use:   "submit COPY...",
 		Short: "Submit a proposal, with the signatures of all copies, and wait until it is committed",
@@ -179,13 +180,18 @@ func newProposalSubmitCommand() *cobra.Command {
 	}
 	reader.register(command)
 	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model proposal installs")
+	command.Flags().Uint64Var(&maxOutdatedUnitCount, "max-outdated-units", 0, "`COUNT` of units that an upgrade may stop, because they have not reported support for its version")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the commit")
 	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change but a swap or an upgrade is in force")
 	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governedLedger, file *proposalFile) error {
 		if (modelPath != "") != (file.Proposal.Action.ReplaceModel != nil) {
 			return newUsageError("--model is required for a replace-model proposal, and only for one")
 		}
+		ledger.printSideEffects(command.ErrOrStderr(), &file.Proposal)
 		if err := ledger.printDeletions(command.Context(), command.ErrOrStderr(), file.Proposal.Action.SetRetention); err != nil {
+			return err
+		}
+		if err := ledger.checkUpgradeReadiness(command.Context(), &file.Proposal.Action, maxOutdatedUnitCount); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)

@@ -34,8 +34,8 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	if err := cmp.Or(err, action.CheckKeyStrength(), checkStopNames(action, &l.state.Next.Config.Parameters)); err != nil {
 		return err
 	}
-	if file.Overwrites != (protocol.Hash{}) && file.Overwrites != l.hashOverwrittenValue(&file.Proposal) {
-		return errors.New("the proposal would undo a change that was committed after it was created; create it again")
+	if err := l.checkConcurrentChanges(file); err != nil {
+		return err
 	}
 	if period := l.state.Next.Config.Parameters.RoundPeriod; file.RoundPeriod != 0 && file.RoundPeriod != period {
 		return fmt.Errorf("the proposal counts rounds of %s, but the round period is now %s; create it again", file.RoundPeriod.ToDuration(), period.ToDuration())
@@ -64,12 +64,57 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	return nil
 }
 
+// checkConcurrentChanges refuses a proposal that would undo another one, or that a committed one would undo.
+func (l *governedLedger) checkConcurrentChanges(file *proposalFile) error {
+	proposal := &file.Proposal
+	overwritten, replacement := l.hashOverwrittenValue(proposal), proposal.Action.ReplaceDepot
+	keepsEndpoints := replacement != nil && overwritten == protocol.HashValue(&replacement.Depot.Endpoints)
+	if file.Overwrites != (protocol.Hash{}) && file.Overwrites != overwritten && !keepsEndpoints {
+		return errors.New("the proposal would undo a change that was committed after it was created; create it again")
+	}
+	// Such a change stays possible, because the round may be unable to end without it.
+	roundNumber := l.view.GetRound().Number
+	if change := proposal.Action.SetEndpoints; change != nil && l.state.IsDepotReplaced(int(change.DepotIndex)) &&
+		l.getLatestRoundNumber() == roundNumber && proposal.ExpiryRound > roundNumber {
+		return fmt.Errorf("a committed replace-depot overwrites the endpoints of depot %d when round %d ends; "+
+			"create the proposal again after that, or with --expires-after 0s for a change that lasts until then", change.DepotIndex, roundNumber)
+	}
+	return nil
+}
+
+// checkEndpointsOrder refuses an endpoints proposal whose predecessor is not known to have committed. Stores may
+// know more, and would accept it without the comparison of checkConcurrentChanges.
+func (l *governedLedger) checkEndpointsOrder(proposal *protocol.Proposal) error {
+	if proposal.Action.SetEndpoints == nil {
+		return nil
+	}
+	expected, err := l.state.Record.GetNextSequence(&proposal.Action)
+	if expected = max(expected, getUnstoredSequence(&l.unstored, &proposal.Action)); err == nil && proposal.Sequence > expected {
+		return protocol.Errorf(protocol.CodeProposalOutOfOrder, "sequence number is %d, but proposal %d is not known to have committed", proposal.Sequence, expected)
+	}
+	return err
+}
+
+// getNextEndpoints returns the endpoints that a depot has in the next round.
+func (l *governedLedger) getNextEndpoints(depotIndex uint8) protocol.Endpoints {
+	if l.state.IsDepotReplaced(int(depotIndex)) {
+		return l.state.Next.Roster[depotIndex].Endpoints
+	}
+	return l.getLatestEndpoints(depotIndex)
+}
+
 // hashOverwrittenValue returns the hash of the value that proposal replaces as a whole although its
 // author named only some fields, or zero if there is none.
 func (l *governedLedger) hashOverwrittenValue(proposal *protocol.Proposal) protocol.Hash {
 	switch action := &proposal.Action; {
 	case action.SetEndpoints != nil:
-		return protocol.HashValue(&l.state.Current.Roster[action.SetEndpoints.DepotIndex].Endpoints)
+		return protocol.HashValue(new(l.getLatestEndpoints(action.SetEndpoints.DepotIndex)))
+	case action.ReplaceDepot != nil && action.ReplaceDepot.DepotIndex < protocol.DepotCount:
+		depotIndex := action.ReplaceDepot.DepotIndex
+		if l.state.Next.Roster[depotIndex].OperatorKey != action.ReplaceDepot.Depot.OperatorKey {
+			return protocol.Hash{} // An outgoing operator key must not be able to invalidate its own replacement.
+		}
+		return protocol.HashValue(new(l.getNextEndpoints(depotIndex)))
 	case action.IsChangingConfig() && proposal.Base == nil:
 		return l.state.Record.NextConfig
 	default:

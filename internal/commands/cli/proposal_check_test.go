@@ -39,7 +39,7 @@ func TestProposalThatCannotWorkIsNotCreated(t *testing.T) {
 				"parameters --sample-size 99 --min-updates 99": "min_updates is 99, but the network has",
 				`parameters --trainer-config {"a":1,}`:         "trainer_config starts as JSON, but is malformed",
 				`replace-model crowding.safetensors --l2-bound 1 --trainer-config {"learningrate":0.1}`: `unknown field "learningrate"`,
-				"upgrade 4": "install fedledger 0.4 or later",
+				"upgrade 5": "install fedledger 0.5 or later",
 			} {
 				fixture.runReader(t, exitFailure, expected, strings.Fields("proposal create --output refused.json "+action)...)
 			}
@@ -83,8 +83,8 @@ func TestRetentionDurationIsRefusedAfterThePeriodChanges(t *testing.T) {
 	})
 }
 
-func createProposalBeforeLongerPeriod(t *testing.T) (*readerFixture, *proposalFile) {
-	fixture := serveVersion(t, protocol.LatestVersion)
+func createProposalBeforeLongerPeriod(t *testing.T, version uint64) (*readerFixture, *proposalFile) {
+	fixture := serveVersion(t, version)
 	file := fixture.createProposal(t, "", "endpoints depot-0 --validator-address new.invalid:1 --expires-after 1m")
 	fixture.commitPeriod(time.Hour)
 	fixture.AppendRounds(2)
@@ -93,7 +93,7 @@ func createProposalBeforeLongerPeriod(t *testing.T) (*readerFixture, *proposalFi
 
 func TestProposalExpiresInTimeAfterALongerPeriod(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		fixture, _ := createProposalBeforeLongerPeriod(t)
+		fixture, _ := createProposalBeforeLongerPeriod(t, protocol.Version3)
 		time.Sleep(time.Minute)
 		fixture.runReader(t, exitSuccess, "", "proposal", "show", "proposal.json")
 		time.Sleep(11 * time.Second)
@@ -101,17 +101,55 @@ func TestProposalExpiresInTimeAfterALongerPeriod(t *testing.T) {
 	})
 }
 
+func checkLedgerRefusesAfterALongerPeriod(t *testing.T, version uint64) error {
+	fixture, file := createProposalBeforeLongerPeriod(t, version)
+	file.AddSignature(fixture.Network.ID, fixture.OperatorKeys[0])
+	snapshot := fixture.Chain.GetSnapshot()
+	err := snapshot.CheckProposal(&file.SignedProposal, snapshot.Header.Time)
+	if err == nil {
+		return fmt.Errorf("a proposal with a lifetime of one minute is valid after an hour, in round %d", snapshot.State.Round.Number)
+	}
+	testutil.RequireEqual(t, "error code", protocol.GetErrorCode(err), protocol.CodeProposalExpired)
+	return nil
+}
+
 func TestLedgerRefusesAnExpiredProposalAfterALongerPeriod(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		fixture, file := createProposalBeforeLongerPeriod(t)
-		file.AddSignature(fixture.Network.ID, fixture.OperatorKeys[0])
-		snapshot := fixture.Chain.GetSnapshot()
-		knownissue.ExpectFailure(t, "the ledger counts the lifetime of a proposal in rounds", func() error {
-			if snapshot.CheckProposal(&file.SignedProposal, snapshot.Header.Time) == nil {
-				return fmt.Errorf("a proposal with a lifetime of one minute is valid after an hour, in round %d", snapshot.State.Round.Number)
-			}
-			return nil
+		testutil.RequireNoError(t, checkLedgerRefusesAfterALongerPeriod(t, protocol.Version4))
+		knownissue.ExpectFailure(t, "protocol version 3 counts the lifetime of a proposal in rounds", func() error {
+			return checkLedgerRefusesAfterALongerPeriod(t, protocol.Version3)
 		})
+	})
+}
+
+func TestProposalKeepsItsLifetimeAfterAShorterPeriod(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version4)
+		fixture.commitPeriod(time.Hour)
+		fixture.AppendRounds(1)
+		file := fixture.createProposal(t, "expires at ledger time", "endpoints depot-0 --validator-address new.invalid:1 --expires-after 2h")
+		file.AddSignature(fixture.Network.ID, fixture.OperatorKeys[0])
+		fixture.commitPeriod(10 * time.Second)
+		fixture.AppendRounds(10)
+		fixture.runReader(t, exitSuccess, "", "proposal", "show", "proposal.json")
+		fixture.AppendNext(protocol.Entry{Proposal: &file.SignedProposal})
+	})
+}
+
+func TestProposalLifetimeStartsAtTheClockOrTheLastBlock(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version4)
+		const offset, lifetime = 5000, 60_000
+		fixture.AppendNext(fixture.SignProposal(protocol.Action{SetTimeOffset: &protocol.SetTimeOffset{Offset: offset}}))
+		blockTime := fixture.Chain.GetSnapshot().Header.Time
+		createExpiryTime := func() protocol.Timestamp {
+			return fixture.createProposal(t, "", "hold-release --expires-after 1m").Proposal.ExpiryTime
+		}
+		testutil.RequireEqual(t, "expiry with the last block ahead of the clock", createExpiryTime(), blockTime+lifetime)
+		time.Sleep(time.Until(blockTime.ToTime().Add(time.Hour)))
+		if actual, expected := createExpiryTime(), blockTime+3_600_000+offset+lifetime; actual < expected || actual > expected+lifetime/2 {
+			t.Errorf("expiry time in an outage is %d, expected %d", actual, expected)
+		}
 	})
 }
 

@@ -10,6 +10,10 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// unlimitedExpiryRound is the ExpiryRound of a proposal with an ExpiryTime. It is the largest integer that
+// every JSON tool preserves, and exceeds the number of every round up to protocol.MaxTime.
+const unlimitedExpiryRound = 1<<53 - 1
+
 // actionBuilder returns the action of a new proposal from the arguments and the ledger.
 type actionBuilder func(command *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error)
 
@@ -43,7 +47,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 	command := &cobra.Command{Use: use + " --output FILE", Short: short, Args: cobra.ExactArgs(argumentCount)}
 	reader.register(command)
 	addRequiredFlag(command, &outputPath, "output", "proposal `FILE` to create")
-	command.Flags().DurationVar(&lifetime, "expires-after", 7*24*time.Hour, "time to collect the signatures and submit")
+	command.Flags().DurationVar(&lifetime, "expires-after", 7*24*time.Hour, "time to collect the signatures and submit; 0s means the current round")
 	command.Flags().Uint64Var(&sequence, "sequence", 0, "sequence number, to prepare several proposals at once (default: the next)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if lifetime < 0 {
@@ -57,15 +61,12 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		file := &proposalFile{NetworkID: ledger.network.ID}
 		proposal := &file.Proposal
 		proposal.Version, proposal.Sequence = ledger.view.GetState().Version, sequence
-		proposal.ExpiryRound = max(ledger.view.GetRound().Number, ledger.unstored.Round) + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
+		ledger.setExpiry(proposal, lifetime)
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err
 		}
 		proposal.SetBase(ledger.state.Next.Config)
 		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
-		if proposal.Action.SetEndpoints != nil && sequence == 0 && getUnstoredSequence(&ledger.unstored, &proposal.Action) > 0 {
-			file.Overwrites = protocol.Hash{} // The served endpoints are outdated, and the sequence number excludes another change.
-		}
 		file.ExpiryTime = ledger.getExpiryTime(lifetime)
 		if file.RetentionDurations, err = ledger.findRetentionDurations(command.Context(), proposal.Action.SetRetention); err != nil {
 			return err
@@ -85,6 +86,22 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		return ledger.printProposal(command.Context(), command.OutOrStdout(), file, reader.isJSON)
 	}
 	return command
+}
+
+// setExpiry limits proposal, which has its version, to lifetime. A lifetime of zero ends with the current round.
+func (l *governedLedger) setExpiry(proposal *protocol.Proposal, lifetime time.Duration) {
+	if proposal.Version < protocol.Version4 || lifetime == 0 {
+		proposal.ExpiryRound = l.getLatestRoundNumber() + uint64(lifetime/l.state.Next.Config.Parameters.RoundPeriod.ToDuration())
+		return
+	}
+	// The last block is old in an outage, and ahead of the clock after wrong clocks.
+	ledgerTime := max(l.view.Head.Last.Header.Time, protocol.NewTimestamp(time.Now()).Add(l.view.GetState().TimeOffset))
+	proposal.ExpiryRound, proposal.ExpiryTime = unlimitedExpiryRound, ledgerTime.Add(protocol.NewMilliseconds(lifetime))
+}
+
+// getLatestRoundNumber includes the rounds that full stores do not serve.
+func (l *governedLedger) getLatestRoundNumber() uint64 {
+	return max(l.view.GetRound().Number, l.unstored.Round)
 }
 
 // getExpiryTime extends lifetime by the rest of the last round, which the ledger also permits at an unchanged period.

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
@@ -12,7 +14,7 @@ import (
 func printProposal(writer io.Writer, file *proposalFile) {
 	proposal := &file.Proposal
 	printLine(writer, "proposal %s for network %s", protocol.HashValue(proposal), file.NetworkID)
-	printLine(writer, "sequence %d, expires after round %d, signatures: %d", proposal.Sequence, proposal.ExpiryRound, len(file.Signatures))
+	printLine(writer, "sequence %d, expires %s, signatures: %d", proposal.Sequence, formatExpiry(proposal), len(file.Signatures))
 	switch action := &proposal.Action; {
 	case action.EnrollUnits != nil:
 		printLine(writer, "at the next round: enroll %s", formatCount(len(action.EnrollUnits.Units), "unit"))
@@ -70,6 +72,17 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	}
 }
 
+func formatExpiry(proposal *protocol.Proposal) string {
+	switch roundText := fmt.Sprint("after round ", proposal.ExpiryRound); {
+	case proposal.ExpiryTime == 0:
+		return roundText
+	case proposal.ExpiryRound < unlimitedExpiryRound:
+		return fmt.Sprintf("%s or at ledger time %s", roundText, formatTime(proposal.ExpiryTime))
+	default:
+		return "at ledger time " + formatTime(proposal.ExpiryTime)
+	}
+}
+
 // printProposal writes file with the names of its signers and the parameters that change.
 func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, file *proposalFile, isJSON bool) error {
 	file.Readiness = l.fetchReadiness(ctx, &file.Proposal.Action)
@@ -85,10 +98,7 @@ func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, fi
 	if action.ChangeParameters != nil && file.Proposal.Base == nil {
 		printChanges(writer, &l.state.Next.Config.Parameters, action.ChangeParameters)
 	}
-	l.printUnitEffects(writer, &file.Proposal)
-	if err := l.printReleaseEffects(ctx, writer, action); err != nil {
-		return err
-	}
+	l.printSideEffects(writer, &file.Proposal)
 	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
 	if err := l.printDeletions(ctx, writer, action.SetRetention); err != nil {
 		return err
@@ -118,6 +128,29 @@ func printChanges(writer io.Writer, base, proposed *protocol.Parameters) {
 	}
 }
 
+// printSideEffects names the effects of proposal that depend on the proposals before it.
+func (l *governedLedger) printSideEffects(writer io.Writer, proposal *protocol.Proposal) {
+	l.printUnitEffects(writer, proposal)
+	l.printEndpointEffects(writer, proposal.Action.ReplaceDepot)
+	l.printReleaseEffects(writer, proposal)
+}
+
+// printEndpointEffects names the addresses that action takes out of use. It writes nothing for nil.
+func (l *governedLedger) printEndpointEffects(writer io.Writer, action *protocol.ReplaceDepot) {
+	if action == nil || action.DepotIndex >= protocol.DepotCount {
+		return
+	}
+	previous, proposed := l.getNextEndpoints(action.DepotIndex), &action.Depot.Endpoints
+	if previous.ValidatorAddress != proposed.ValidatorAddress {
+		printLine(writer, "removes the validator at %s", previous.ValidatorAddress)
+	}
+	for _, store := range previous.Stores {
+		if !slices.Contains(proposed.Stores, store) {
+			printLine(writer, "removes store %s at %s", store.Name, store.Address)
+		}
+	}
+}
+
 // printUnitEffects names the effects of an enrollment or revocation that its author may not expect.
 func (l *governedLedger) printUnitEffects(writer io.Writer, proposal *protocol.Proposal) {
 	units := l.state.Next.Units
@@ -125,6 +158,8 @@ func (l *governedLedger) printUnitEffects(writer io.Writer, proposal *protocol.P
 		for _, unit := range enrollment.Units {
 			if _, err := units.FindUnit(unit.Key); err == nil {
 				printLine(writer, "unit %s is already enrolled", unit.Key)
+			} else if protocol.GetErrorCode(err) == protocol.CodeRevokedUnit {
+				printLine(writer, "unit %s is revoked or was swapped, and this restores it", unit.Key)
 			}
 		}
 	}

@@ -134,12 +134,15 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 	} else if err != nil {
 		return 0, err
 	}
+	if err := l.checkEndpointsOrder(&signed.Proposal); err != nil {
+		return 0, err
+	}
 	if modelPath != "" {
 		if err := l.stageModel(ctx, signed, modelPath); err != nil {
 			return 0, err
 		}
 	}
-	if err := l.client.SubmitProposal(ctx, signed); protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
+	if err := l.client.SubmitProposal(ctx, signed); protocol.GetErrorCode(err) == protocol.CodeProposalReplayed || errors.Is(err, client.ErrNotSubmitted) {
 		return l.findEarlyCommit(ctx, &signed.Proposal, err)
 	} else if errors.Is(err, client.ErrRefused) {
 		return 0, err
@@ -154,7 +157,7 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 }
 
 // findEarlyCommit returns refusal unless the ledger holds proposal. A proposal that commits
-// through the first depot is a replay by the time that it reaches the others.
+// through the first depot, or another submission, is a replay by the time that it reaches the others.
 func (l *governedLedger) findEarlyCommit(ctx context.Context, proposal *protocol.Proposal, refusal error) (uint64, error) {
 	const checkpointTimeout = 10 * time.Second
 	ctx, cancel := notify.WithActiveTimeout(ctx, checkpointTimeout)

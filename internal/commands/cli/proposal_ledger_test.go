@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -100,4 +101,29 @@ func TestCommittedReplacementIsStagedAgain(t *testing.T) {
 		fixture.runReader(t, exitSuccess, fmt.Sprint("committed at height ", height), arguments...)
 		testutil.RequireEqual(t, "stores that received the model", stagedCount.Load(), protocol.DepotCount)
 	})
+}
+
+func TestFailedSubmissionStatesWhetherTheProposalCanCommit(t *testing.T) {
+	for path, isSubmitted := range map[string]bool{"/v1/models/": false, httpapi.PathProposals: true} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+			defer reader.Close()
+			ledger := &governedLedger{network: network.Network, client: reader}
+			testutil.RequireNoError(t, ledger.loadState(t.Context()))
+			action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.findRollbackTarget(t.Context(), 0))}
+			if isSubmitted {
+				action = protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}
+			}
+			var entry protocol.Entry
+			network.Modify(func(ledger *testchain.Ledger) { entry = ledger.SignProposal(action) })
+			for _, store := range network.Stores {
+				store.SetFault(mockstore.RefuseWith(protocol.CodeOverloaded).RestrictTo(path))
+			}
+			_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
+			if text := fmt.Sprint(err); !errors.Is(err, client.ErrUnavailable) ||
+				strings.Contains(text, "not submitted") == isSubmitted || strings.Contains(text, "may still commit") != isSubmitted {
+				t.Errorf("error with %s refused is %v, expected an unavailability that states one outcome", path, err)
+			}
+		})
+	}
 }

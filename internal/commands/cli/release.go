@@ -37,36 +37,32 @@ func (l *governedLedger) checkForcedRelease(ctx context.Context, actual protocol
 	return err
 }
 
-// printReleaseEffects names the effects on the released model that the author of action may not expect.
-func (l *governedLedger) printReleaseEffects(ctx context.Context, writer io.Writer, action *protocol.Action) error {
-	state := l.view.GetState()
+// printReleaseEffects names the effects on the released model that the author of proposal may not expect.
+func (l *governedLedger) printReleaseEffects(writer io.Writer, proposal *protocol.Proposal) {
+	state, action := l.view.GetState(), &proposal.Action
 	if action.ForceRelease != nil && state.Version != protocol.Version1 && !state.Release.IsHeld {
 		printLine(writer, "the next candidate that scores no worse replaces it; hold-release prevents that")
 	}
 	if state.Version == protocol.Version1 || action.RollBackModel == nil && action.ReplaceModel == nil {
-		return nil
+		return
 	}
-	// The state does not show the release that a proposal of the current round has scheduled.
-	records, err := l.client.ListProposals(ctx, state.Round.OpenHeight, l.view.GetHeight())
-	if err != nil {
-		return err
+	next, err := l.previewProposal(*proposal)
+	if err != nil { // checkProposal reports it.
+		return
 	}
-	released, height := state.Release.Released.Round, uint64(0)
-	for _, record := range records {
-		if record.TargetRound != nil && (record.Action == "force_release" || *record.TargetRound < released) {
-			released, height = *record.TargetRound, record.Height
-		}
-	}
+	released, scheduled, forced := state.Release.Released.Round, l.state.ReleaseActions.Forced, next.ReleaseActions.Forced
 	switch {
-	case action.RollBackModel != nil && action.RollBackModel.Round < released:
-		printLine(writer, "stops also return to this model, because it discards the released round %d", released)
-	case released != state.Release.Released.Round:
-		printLine(writer, "stops still get the model of round %d, which the proposal at height %d releases; to cancel that, also commit force-release %d in this round",
-			released, height, state.Release.Released.Round)
-	default:
+	case forced == nil || forced.Round == released:
 		printLine(writer, "stops keep the model of round %d until the next release", released)
+	case action.RollBackModel != nil && forced.Round == action.RollBackModel.Round:
+		printLine(writer, "stops also return to this model, instead of the released round %d", released)
+	default:
+		printLine(writer, "stops still get the model of round %d, which an earlier proposal of this round releases; to cancel that, also commit force-release %d in this round",
+			forced.Round, released)
 	}
-	return nil
+	if scheduled != nil && (forced == nil || forced.Round > scheduled.Round) {
+		printLine(writer, "that requires a commit in round %d; after it, stops have the model of round %d, which an earlier rollback releases", state.Round.Number, scheduled.Round)
+	}
 }
 
 var verdictExplanations = map[protocol.Verdict]string{

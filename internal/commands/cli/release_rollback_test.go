@@ -18,7 +18,7 @@ func commitRollback(history *testhistory.History, round uint64, summary *protoco
 func TestCorrectedRollbackIsDescribedByItsEffect(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		t.Chdir(t.TempDir())
-		history := testhistory.New(testchain.Options{UnitCount: 4, Config: testchain.NewConfig(4)})
+		history := testhistory.New(testchain.Options{Version: protocol.Version3, UnitCount: 4, Config: testchain.NewConfig(4)})
 		history.AppendRounds(13) // Round 8 is released.
 		commitRollback(history, 2, &history.Summaries[1])
 		f := serveHistory(t, history)
@@ -37,6 +37,22 @@ func TestCorrectedRollbackIsDescribedByItsEffect(t *testing.T) {
 		f.runReader(t, exitSuccess, expectedText, "audit", "--round", "3")
 		f.runReader(t, exitSuccess, expectedText, "audit", "--round", "14")
 		f.runReader(t, exitSuccess, expectedText, "proposal", "list")
+	})
+}
+
+func TestCorrectedRollbackKeepsTheReleaseFromVersion4(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		history := testhistory.New(testchain.Options{Version: protocol.Version4, UnitCount: 4, Config: testchain.NewConfig(4)})
+		history.AppendRounds(13) // Round 8 is released.
+		commitRollback(history, 2, &history.Summaries[1])
+		f := serveHistory(t, history)
+		f.createProposal(t, "stops also return to this model", "rollback 5")
+		f.createProposal(t, "that requires a commit in round 14; after it, stops have the model of round 2", "rollback 5")
+		file := f.createProposal(t, "stops keep the model of round 8", "rollback 10")
+		history.AppendRound(testhistory.Round{Proposals: []protocol.Action{file.Proposal.Action}})
+		testutil.RequireEqual(t, "released round", history.Chain.GetSnapshot().State.Release.Released.Round, 8)
+		f.runReader(t, exitSuccess, "training never used that model", "audit")
 	})
 }
 

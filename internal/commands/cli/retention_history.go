@@ -62,7 +62,9 @@ func (l *governedLedger) visitRetainedRounds(ctx context.Context, kind contentKi
 			if (length == protocol.RetainForever || voidCount < length) && !visit(retainedRound{summary, max(aggregatedCount, voidCount), age}) {
 				break
 			}
-			voidCount++
+			if summary.IsCountedVoidRound() {
+				voidCount++
+			}
 		}
 		if summary.Reason != protocol.ReasonSkipped && summary.Reason != protocol.ReasonAbandoned {
 			period, err := l.getRoundPeriod(ctx, summary.Config)
@@ -113,14 +115,14 @@ func (l *governedLedger) getRoundPeriod(ctx context.Context, configHash protocol
 }
 
 // getUpcomingPeriods returns lower bounds for the periods of the current round and of the later ones. Full
-// stores serve no new block, which may have shortened them.
+// stores serve no new block, which may have shortened them. If the current round is abandoned, the next takes its position in the count.
 func (l *governedLedger) getUpcomingPeriods(ctx context.Context) (current, next protocol.Milliseconds, err error) {
 	current, err = l.getRoundPeriod(ctx, l.view.GetState().Config)
 	next = l.state.Next.Config.Parameters.RoundPeriod
 	if unstored := l.unstored.RoundPeriod; unstored > 0 {
 		current, next = min(current, unstored), min(next, unstored)
 	}
-	return current, next, err
+	return min(current, next), next, err
 }
 
 // countRetentionRounds returns the lowest count with which content of kind is kept for duration, whether

@@ -70,11 +70,15 @@ func TestRetentionFileWithoutDurationsIsCheckedAgainstItsPeriod(t *testing.T) {
 }
 
 func TestNoSequenceOfProposalsDeletesContentBelowItsDuration(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
+		version := protocol.Version2 + seed%2
+		if seed >= 12 {
+			version = protocol.Version4
+		}
 		runInVirtualTime(t, func(t *testing.T) {
 			t.Chdir(t.TempDir())
 			random := rand.New(rand.NewPCG(seed, 0))
-			fixture := serveHistory(t, testhistory.New(testchain.Options{Version: protocol.Version2 + seed%2}))
+			fixture := serveHistory(t, testhistory.New(testchain.Options{Version: version}))
 			var duration protocol.Milliseconds
 			deadlines := map[uint64]protocol.Timestamp{}
 			expiredCount := 0
@@ -86,6 +90,9 @@ func TestNoSequenceOfProposalsDeletesContentBelowItsDuration(t *testing.T) {
 					fixture.AppendNext(fixture.SignProposal(file.Proposal.Action))
 				case choice == 1:
 					fixture.commitPeriod([]time.Duration{10, 25, 120}[random.IntN(3)] * time.Second)
+				case choice == 2 && version >= protocol.Version4:
+					summary := fixture.AppendRound(testhistory.Round{UpdateCount: 1, IsAbandoned: true})
+					deadlines[summary.Round] = summary.Time
 				default:
 					round := fixture.Chain.GetSnapshot().State.Round
 					deadlines[round.Number] = round.Deadline
@@ -128,4 +135,29 @@ func TestRetentionCountsAShorterPeriodThatFullStoresDoNotServe(t *testing.T) {
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		testutil.RequireEqual(t, "rounds of two minutes", testutil.RequireValue(ledger.countRetentionRounds(t.Context(), contentBlobs, 120_000)), 60)
 	})
+}
+
+func TestAbandonmentDoesNotShortenARetention(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		nextPeriod time.Duration
+		// updateCount is below min_updates for a void round.
+		updateCount, abandonedCount int
+	}{"before a shorter period": {10 * time.Second, 0, 1}, "between void rounds": {time.Minute, 1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				fixture := serveVersion(t, protocol.Version4)
+				fixture.commitPeriod(time.Minute)
+				fixture.AppendRounds(1)
+				saved := fixture.AppendRound(testhistory.Round{UpdateCount: testCase.updateCount})
+				fixture.commitPeriod(testCase.nextPeriod)
+				fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "", "retention --retain-blobs 2min --retain-models forever").Proposal.Action))
+				for index := 0; !fixture.Chain.GetSnapshot().State.HasExpiredBlobs(&saved); index++ {
+					fixture.AppendRound(testhistory.Round{UpdateCount: testCase.updateCount, IsAbandoned: index < testCase.abandonedCount})
+				}
+				if age := fixture.Chain.GetSnapshot().Header.Time - saved.Time; age < 120_000 {
+					t.Errorf("round %d expired after %d ms, expected at least 120000", saved.Round, age)
+				}
+			})
+		})
+	}
 }

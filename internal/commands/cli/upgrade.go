@@ -93,6 +93,30 @@ func (l *governedLedger) fetchReadiness(ctx context.Context, action *protocol.Ac
 	return &output
 }
 
+// checkUpgradeReadiness refuses an upgrade to version 4 or later for which more than maxOutdatedCount units
+// have not reported support. A compromised unit can always withhold its report, so no block rule can require it.
+func (l *governedLedger) checkUpgradeReadiness(ctx context.Context, action *protocol.Action, maxOutdatedCount uint64) error {
+	if action.Upgrade == nil || action.Upgrade.Version < protocol.Version4 {
+		return nil
+	}
+	readiness := l.fetchReadiness(ctx, action)
+	if readiness == nil {
+		return nil
+	}
+	activeCount := uint64(len(l.state.Next.Units.Active))
+	outdatedCount, detail := activeCount, "the readiness of the fleet is unknown: "+readiness.Error
+	if readiness.Error == "" {
+		outdatedCount = max(activeCount-min(uint64(readiness.ReadyCount), activeCount), min(uint64(readiness.NotReadyCount), activeCount))
+		detail = fmt.Sprintf("%d of them were seen in the last %d rounds", readiness.NotReadyCount, httpapi.RecentRoundCount)
+	}
+	if outdatedCount <= maxOutdatedCount {
+		return nil
+	}
+	return fmt.Errorf("%d of %d units have not reported support for protocol version %d (%s); the upgrade cannot be undone, and a unit without fedledger %s "+
+		"then neither trains nor installs models; upgrade the units first, or pass --max-outdated-units %d",
+		outdatedCount, activeCount, action.Upgrade.Version, detail, protocol.FormatRelease(action.Upgrade.Version), outdatedCount)
+}
+
 func (l *governedLedger) printReadiness(writer io.Writer, readiness *readinessOutput) {
 	consequence := "would stop training"
 	if readiness.Architecture != "" {

@@ -115,9 +115,9 @@ func TestCheckpointsOfALaterReleaseAreRefused(t *testing.T) {
 		u.startDaemon()
 		u.stop()
 		for _, path := range []string{"/unit/checkpoint.cbor", "/unit/checkpoint.backup.cbor"} {
-			testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, protocol.Encode([]any{4, "another", "layout"})))
+			testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, protocol.Encode([]any{5, "another", "layout"})))
 		}
 		_, err := New(u.config)
-		testutil.RequireEqual(t, "newer version", protocol.GetNewerVersion(err), 4)
+		testutil.RequireEqual(t, "newer version", protocol.GetNewerVersion(err), 5)
 	})
 }

@@ -65,3 +65,32 @@ func TestUpgradeOverridesTheModelsOfVersion1(t *testing.T) {
 	ledger.activateUpgrade()
 	testutil.RequireEqual(t, "override round", ledger.Chain.GetSnapshot().State.Release.OverrideRound, 2)
 }
+
+func TestRollbackReplacesTheReleaseOfAnEarlierOneFromVersion4(t *testing.T) {
+	// Round 4 is released. A positive step is a rollback to that round, a negative one a forced release, and 0 a replacement.
+	for _, testCase := range []struct {
+		steps              []int
+		version3, version4 uint64
+	}{
+		{[]int{2, 5}, 2, 4}, {[]int{2, 3}, 2, 3}, {[]int{3, 2}, 2, 2}, {[]int{2, 0}, 2, 2}, {[]int{2, 0, 5}, 2, 4},
+		{[]int{-5, 2, 6}, 2, 5}, {[]int{-6, 2, 5}, 2, 5}, {[]int{2, -3, 5}, 3, 3}, {[]int{-2, 5}, 2, 2},
+	} {
+		for version, expected := range map[uint64]uint64{protocol.Version3: testCase.version3, protocol.Version4: testCase.version4} {
+			ledger := newReleaseLedger(t, version)
+			ledger.runUntil(6, 0.9)
+			for _, step := range testCase.steps {
+				switch {
+				case step > 0:
+					ledger.rollBackModel(uint64(step))
+				case step < 0:
+					ledger.AppendNext(ledger.signForcedRelease(uint64(-step)))
+				default:
+					ledger.replaceModel()
+				}
+			}
+			if actual := ledger.AppendCutoff().Snapshot.State.Release.Released.Round; actual != expected {
+				t.Errorf("steps %v release round %d in version %d, expected %d", testCase.steps, actual, version, expected)
+			}
+		}
+	}
+}

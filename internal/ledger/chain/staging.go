@@ -14,3 +14,15 @@ func (s *Snapshot) CheckStaging(proposal *protocol.SignedProposal) error {
 func (s *Snapshot) CheckStagingSignatures(proposal *protocol.SignedProposal) error {
 	return s.governed.CheckSignatures(governance.NewContext(s.NetworkID, &s.State, s.Header.Time), proposal, protocol.WeakQuorum)
 }
+
+// ComputeLastValidRound returns an upper bound for the round in which proposal can commit. proposal has
+// the operators' next sequence number, so no other change of the period and no abandonment can precede it.
+func (s *Snapshot) ComputeLastValidRound(proposal *protocol.Proposal) uint64 {
+	if proposal.ExpiryTime == 0 {
+		return proposal.ExpiryRound
+	}
+	// One more round contains ExpiryTime, and min_round_duration can skip its number.
+	const extraRoundCount = 2
+	remainingTime := protocol.Milliseconds(max(proposal.ExpiryTime, s.State.Round.Deadline) - s.State.Round.Deadline)
+	return min(proposal.ExpiryRound, s.State.Round.Number+uint64(remainingTime/s.governed.Next.Config.Parameters.RoundPeriod)+extraRoundCount)
+}

@@ -23,7 +23,7 @@ func (b *blockBuilder) recordVoidRange(summary *protocol.Summary) {
 		return
 	}
 	added := protocol.VoidRange{FirstRound: summary.FirstRound, LastRound: summary.Round, IsSkipped: summary.Reason == protocol.ReasonSkipped}
-	added.HasUpdates = summary.Version >= protocol.Version3 && summary.CommittedCount > 0
+	added.HasUpdates = summary.Version >= protocol.Version3 && summary.IsCountedVoidRound()
 	page := *cmp.Or(next.voidPages, &voidPage{})
 	switch count := len(page.Ranges); {
 	case count > 0 && canMergeRanges(page.Ranges[count-1], added):

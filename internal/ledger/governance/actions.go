@@ -36,7 +36,7 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 	case action.HoldRelease != nil:
 		return s.holdRelease(context, action.HoldRelease)
 	case action.ForceRelease != nil:
-		s.ReleaseActions.Forced = action.ForceRelease
+		s.ReleaseActions.Forced, s.ReleaseActions.explicitlyForced = action.ForceRelease, action.ForceRelease
 		return checkRetainedModel(context, "release", action.ForceRelease.Round)
 	case action.SetDelegate != nil:
 		return s.setDelegate(action.SetDelegate)
@@ -78,6 +78,9 @@ func (s *State) rollBackModel(context Context, action *protocol.RollBack) error 
 			action.Round, action.Schema, schemaHash)
 	}
 	s.PendingModel, s.ReleaseActions.RollBack = &action.Model, action
+	if context.Version >= protocol.Version4 { // It also replaces the release that an earlier rollback has scheduled.
+		s.ReleaseActions.Forced = s.ReleaseActions.explicitlyForced
+	}
 	releasedRound := context.ReleasedRound
 	if forced := s.ReleaseActions.Forced; forced != nil {
 		releasedRound = forced.Round

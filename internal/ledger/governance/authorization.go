@@ -2,6 +2,7 @@ package governance
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -63,7 +64,7 @@ func (s *State) CheckSignatures(context Context, signed *protocol.SignedProposal
 // maxSignaturesSize is the part of protocol.MaxProposalSize reserved for signatures.
 const maxSignaturesSize = 1024
 
-// checkFreshness checks the version, the sequence number and the expiry round.
+// checkFreshness checks the version, the sequence number and the expiry.
 func (s *State) checkFreshness(context Context, proposal *protocol.Proposal) error {
 	if err := protocol.CheckVersion("proposal", proposal.Version, protocol.LatestVersion); err != nil {
 		return err
@@ -81,6 +82,9 @@ func (s *State) checkFreshness(context Context, proposal *protocol.Proposal) err
 		return protocol.Errorf(protocol.CodeProposalOutOfOrder, "sequence number is %d, but proposal %d has not been committed", proposal.Sequence, expected)
 	case proposal.ExpiryRound < context.RoundNumber:
 		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired after round %d; the current round is %d", proposal.ExpiryRound, context.RoundNumber)
+	case proposal.ExpiryTime != 0 && proposal.ExpiryTime < context.Time:
+		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired at ledger time %s; the ledger time is %s",
+			proposal.ExpiryTime.ToTime().UTC().Format(time.RFC3339), context.Time.ToTime().UTC().Format(time.RFC3339))
 	default:
 		return nil
 	}

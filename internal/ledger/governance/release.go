@@ -11,6 +11,9 @@ type ReleaseActions struct {
 	// RollBack is nil if a replacement has followed it.
 	RollBack   *protocol.RollBack
 	IsReplaced bool
+
+	// explicitlyForced is the last ForceRelease action.
+	explicitlyForced *protocol.RoundModel
 }
 
 // checkRetainedModel checks that roundNumber has finished and that its model has not expired.

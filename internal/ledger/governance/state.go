@@ -56,6 +56,9 @@ func (s *State) OpenRound() (opened *State, newVersion uint64) {
 	return opened, newVersion
 }
 
+// IsDepotReplaced reports whether a proposal of the current round has replaced the depot with depotIndex.
+func (s *State) IsDepotReplaced(depotIndex int) bool { return s.replacedDepots.Contains(depotIndex) }
+
 func cloneRecord(record *protocol.Governance) *protocol.Governance {
 	clone := *record
 	clone.Delegates, clone.WaitingUnits = slices.Clone(record.Delegates), slices.Clone(record.WaitingUnits)

@@ -208,6 +208,38 @@ func TestExternalAuditorsAndRestoredChainsAgreeOnRandomHistories(t *testing.T) {
 	}
 }
 
+func TestExternalAuditorsFollowTheRulesOfEachVersionAcrossAnUpgradeToVersion4(t *testing.T) {
+	history := testhistory.New(testchain.Options{Version: protocol.Version3, UnitCount: 4, Config: testchain.NewConfig(4), Retention: protocol.Retention{BlobRounds: 2}})
+	schema := history.Network.Genesis.Config.Schema.HashWithoutEncodings()
+	for _, isVersion4 := range []bool{false, true} {
+		if isVersion4 {
+			history.AppendUpgrade()
+		}
+		var rollbacks []protocol.Action
+		var last protocol.Summary
+		for range 3 {
+			last = history.AppendRound(testhistory.Round{})
+			rollbacks = append(rollbacks, protocol.Action{RollBackModel: &protocol.RollBack{Round: last.Round, Model: last.Model, Schema: schema}})
+		}
+		released := protocol.RoundModel{Round: last.Round, Model: last.Model, Config: last.Config}
+		history.AppendRound(testhistory.Round{Proposals: []protocol.Action{{ForceRelease: &released}}})
+		history.AppendRound(testhistory.Round{Proposals: rollbacks})
+		void := history.AppendRound(testhistory.Round{UpdateCount: 1})
+		for range 2 {
+			history.AppendRound(testhistory.Round{UpdateCount: 1, IsAbandoned: true})
+		}
+		state := &history.Chain.GetSnapshot().State
+		testutil.RequireEqual(t, "kept release and kept void round", []bool{state.Release.Released == released, !state.HasExpiredBlobs(&void)}, []bool{isVersion4, isVersion4})
+	}
+	url := history.StartServer(t, nil)
+	reader := testutil.RequireValue(client.Open(history.Network, client.Options{Mirrors: []string{url}}))
+	defer reader.Close()
+	_, err := audit.Run(t.Context(), reader, audit.Options{})
+	testutil.RequireNoError(t, err)
+	_, err = runPython(nil, "-m", "fedledger_audit", "--genesis", writeGenesis(t, history), "--store", url)
+	testutil.RequireNoError(t, err)
+}
+
 func TestExternalAuditorsNeedTheUnitListOfAPagedGenesis(t *testing.T) {
 	history := testhistory.New(testchain.Options{Version: protocol.Version3, UnitCount: 2, ExtraUnitCount: protocol.MaxUnpagedUnitCount, Config: testchain.NewConfig(8)})
 	history.AppendRound(testhistory.Round{IsEmpty: true})

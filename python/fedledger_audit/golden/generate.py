@@ -2,7 +2,7 @@
 
 The data directories and the receipt are those after the first rounds. The network then resumes,
 trains with every encoding, releases a model, returns to it, commits every kind of proposal but
-upgrade and time-offset, and is exported as the archive.
+upgrade and time-offset, corrects a rollback, and is exported as the archive.
 """
 
 import json
@@ -155,6 +155,17 @@ def expire_first_round(network: Network) -> None:
     network.commit_proposal("retention --retain-blobs forever --retain-models forever")
 
 
+def correct_rollback(network: Network, released_round: int) -> None:
+    """Commits a rollback to before released_round, and in the same round one that replaces it."""
+    network.commit_proposal("parameters --round-period 12s --release-interval 100")
+    last_round = network.wait_for_round(is_aggregated)
+    network.commit_proposal(f"rollback {released_round - 1}")
+    network.commit_proposal(f"rollback {last_round}")
+    network.wait_for_round(is_aggregated)
+    if network.list_rounds()[-2].get("released"):
+        raise RuntimeError(f"the rollbacks after round {last_round} committed in different rounds")
+
+
 def commit_proposals(network: Network) -> None:
     network.wait_for_round(has_bound_exclusion)
     expire_first_round(network)
@@ -180,7 +191,7 @@ def commit_proposals(network: Network) -> None:
     network.commit_proposal("resume-release")
     network.commit_proposal(f"rollback {rollback_round}")
     network.commit_proposal("parameters --trainer-config noise --momentum 0.5")
-    network.wait_for_round(is_aggregated)
+    correct_rollback(network, rollback_round)
 
 
 def record_network(network: Network, output_directory: Path) -> None:

@@ -9,7 +9,13 @@ from pathlib import Path
 
 import pytest
 
-from conftest import GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, RunAudit
+from conftest import (
+    GOLDEN_DIRECTORY,
+    GOLDEN_V2_DIRECTORY,
+    GOLDEN_V3_DIRECTORY,
+    GOLDEN_V4_DIRECTORY,
+    RunAudit,
+)
 from fedledger_audit.codec import decode
 from fedledger_audit.genesis_records import Config
 from fedledger_audit.merkle import hash_value
@@ -41,7 +47,9 @@ def test_archive_has_every_outcome_and_exclusion(run_audit: RunAudit) -> None:
     assert rules == {"l2_bound", "replayed_content"}
 
 
-@pytest.mark.parametrize("golden_directory", [GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY])
+@pytest.mark.parametrize(
+    "golden_directory", [GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, GOLDEN_V4_DIRECTORY]
+)
 def test_later_archive_has_every_encoding_and_effect(
     run_audit: RunAudit, archive: Path, golden_directory: Path
 ) -> None:
@@ -50,7 +58,7 @@ def test_later_archive_has_every_encoding_and_effect(
     rounds = [r for r in report["rounds"] if r["content"] == "verified" and r["included_count"]]
     configs = [(archive / "v1" / "objects" / r["config"]).read_bytes() for r in rounds]
     groups = [group for data in configs for group in decode(Config, data).schema.groups]
-    sliced = {"1bit/8"} if golden_directory == GOLDEN_V3_DIRECTORY else set()
+    sliced = set() if golden_directory == GOLDEN_V2_DIRECTORY else {"1bit/8"}
     assert {group.encoding for group in groups if group.momentum} == {"", "1bit", "2bit", *sliced}
     assert {r["decision"]["effect"] for r in rounds if r["decision"]} >= {"released", "returned"}
     assert {exclusion["rule"] for r in rounds for exclusion in r["exclusions"]} == {"l2_bound"}
@@ -58,7 +66,8 @@ def test_later_archive_has_every_encoding_and_effect(
 
 
 @pytest.mark.parametrize(
-    "golden_directory", [GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY]
+    "golden_directory",
+    [GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, GOLDEN_V4_DIRECTORY],
 )
 def test_each_round_verifies_from_its_starting_point(run_audit: RunAudit) -> None:
     for expected in run_audit()[1]["rounds"]:
@@ -103,7 +112,7 @@ def test_changed_byte_fails(
     ("file_name", "original", "replacement", "message"),
     [
         ("genesis.json", '"devnet"', '"devnes"', "network_id is"),
-        ("genesis.json", '"version": 1', '"version": 4', "format version of Genesis is 4"),
+        ("genesis.json", '"version": 1', '"version": 5', "format version of Genesis is 5"),
         ("genesis.json", '"name"', '"title"', "field list"),
         ("archive/v1/archive", '"version": 1', '"version": 2', "format version"),
         ("archive/v1/archive", '"start": 0', '"start": 999', "invalid range"),

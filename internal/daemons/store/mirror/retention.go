@@ -180,7 +180,7 @@ func appendCountedRounds(aggregatedRounds, voidRounds []uint64, summaries []prot
 	for index := range summaries {
 		if summary := &summaries[index]; summary.Outcome == protocol.OutcomeAggregated {
 			aggregatedRounds = append(aggregatedRounds, summary.Round)
-		} else if summary.CommittedCount > 0 {
+		} else if summary.IsCountedVoidRound() {
 			voidRounds = append(voidRounds, summary.Round)
 		}
 	}

@@ -25,7 +25,7 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	replacement := signed.Proposal.Action.ReplaceModel
 	switch {
 	case refusal == nil:
-		err = s.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: signed.Proposal.ExpiryRound})
+		err = s.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: snapshot.ComputeLastValidRound(&signed.Proposal)})
 		if replacement != nil {
 			schema = &replacement.Config.Schema
 		}

@@ -83,9 +83,9 @@ func TestReportsAreVerifiedExchangedAndKept(t *testing.T) {
 
 func TestFileOfANewerReleaseIsRefused(t *testing.T) {
 	fs := crashfs.New()
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, "/reports", []byte(`{"version":4}`)))
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, "/reports", []byte(`{"version":5}`)))
 	_, err := unitreports.Open(unitreports.Options{FS: fs, Path: "/reports"})
-	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 4)
+	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 5)
 }
 
 func TestDowngradedAndSilentUnits(t *testing.T) {

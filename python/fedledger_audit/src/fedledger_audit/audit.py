@@ -37,6 +37,7 @@ from fedledger_audit.rounds import UpdateSet, draw_sample
 from fedledger_audit.sources import Sources
 from fedledger_audit.units import load_units
 from fedledger_audit.versions import hash_schema
+from fedledger_audit.windows import is_counted_void_round
 
 
 @dataclass(frozen=True)
@@ -318,7 +319,7 @@ class Auditor:
                 aggregated_count += 1
                 if aggregated_count == length:
                     return summary.round, void_kept_from
-            elif summary.committed_count > 0:
+            elif is_counted_void_round(summary):
                 void_count += 1
                 void_kept_from = summary.round if void_count == length else void_kept_from
         return 0, void_kept_from

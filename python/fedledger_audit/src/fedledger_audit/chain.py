@@ -153,7 +153,9 @@ class Chain:
                 self._verify_model_certificate(entry)
                 effects.certified_model = entry.statement.model
             case SignedProposal():
-                self.governor.authorize_proposal(entry, self.network_id, current.number)
+                self.governor.authorize_proposal(
+                    entry, self.network_id, current.number, header.time_ms
+                )
                 check_version_rules(entry.proposal, self.state.version)
                 self._verify_staging(entry)
                 action = merge_action(entry.proposal, self.governor.next_config)

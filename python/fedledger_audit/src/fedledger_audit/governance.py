@@ -89,6 +89,7 @@ class Governor:
         self.upgrade = governance.upgrade
         self.pending_model: ModelHashes | None = None
         self.release_actions = ReleaseActions()
+        self.explicitly_forced: RoundModel | None = None
         self.replaced_depots: set[int] = set()
         self.endpoint_changes: Counter[int] = Counter()
 
@@ -134,7 +135,7 @@ class Governor:
         return version
 
     def authorize_proposal(
-        self, signed: SignedProposal, network_id: bytes, round_number: int
+        self, signed: SignedProposal, network_id: bytes, round_number: int, time_ms: int
     ) -> None:
         """Verifies the signatures, expiry and sequence number, and consumes that number."""
         proposal = signed.proposal
@@ -162,7 +163,8 @@ class Governor:
                 last_sequence, self.sequence = self.sequence, proposal.sequence
         require_equal(proposal.sequence, last_sequence + 1, "the proposal's sequence number")
         check_encoding_version(proposal.action, proposal.version)
-        require(proposal.expiry_round >= round_number, "the proposal has expired")
+        is_timely = proposal.expiry_time_ms == 0 or proposal.expiry_time_ms >= time_ms
+        require(proposal.expiry_round >= round_number and is_timely, "the proposal has expired")
         message = build_message("proposal", network_id, proposal)
         check_range(len(message), 0, MAX_MESSAGE_SIZE, "the proposal's size")
         check_ascending((signature.key for signature in signed.signatures), "the signer keys")
@@ -193,6 +195,8 @@ class Governor:
                 _check_retained_model(number, state, "the rollback round")
                 require_equal(schema, hash_schema(self.next_config.schema), "the rollback schema")
                 self.pending_model, self.release_actions.rollback = model, action
+                if state.version > 3:
+                    self.release_actions.forced = self.explicitly_forced
                 release = state.release
                 if release and number < (self.release_actions.forced or release.released).round:
                     config_hash = hash_value(self.next_config)
@@ -206,7 +210,7 @@ class Governor:
                 self.release_actions.held = held
             case RoundModel(number):
                 _check_retained_model(number, state, "the released round")
-                self.release_actions.forced = action
+                self.release_actions.forced = self.explicitly_forced = action
             case SetDelegate(key, swaps_per_day):
                 self._set_delegate(key, swaps_per_day)
             case SwapUnit():

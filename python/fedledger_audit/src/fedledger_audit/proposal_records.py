@@ -199,6 +199,7 @@ class Proposal:
     expiry_round: U64
     action: Action
     base: Annotated[ConfigBase | None, Extension(1)] = None
+    expiry_time_ms: Annotated[I64, Extension(2)] = 0
 
 
 @dataclass(frozen=True)

@@ -46,6 +46,7 @@ def set_encoding(config: Config, action: SetEncoding) -> Config:
 def check_version_rules(proposal: Proposal, version: int) -> None:
     action = proposal.action
     require(proposal.version <= version, "the proposal's version is not in force")
+    require(proposal.version > 3 or not proposal.expiry_time_ms, "an expiry time needs version 4")
     if proposal.version == 1:
         is_version_1 = isinstance(action, VERSION_1_ACTIONS) and not has_extension(proposal)
         require(is_version_1, "the proposal needs version 2")

@@ -47,7 +47,7 @@ class VoidRanges:
         """Records a finished round and the numbers that are skipped after it."""
         self.created_hashes = []
         if finished.version > 1 and finished.outcome == "void":
-            has_updates = finished.version > 2 and finished.committed_count > 0
+            has_updates = finished.version > 2 and is_counted_void_round(finished)
             self.add_range(VoidRange(finished.round, finished.round, False, has_updates))
         if finished.version > 1 and opened_number > finished.round + 1:
             self.add_range(VoidRange(finished.round + 1, opened_number - 1, True))
@@ -75,6 +75,11 @@ class VoidRanges:
                     return start if start > blobs_retained_from else 0
                 length -= void.last_round - void.first_round + 1
         return 0
+
+
+def is_counted_void_round(summary: Summary) -> bool:
+    """Reports whether the void summary counts toward the expiry of earlier void rounds."""
+    return summary.committed_count > 0 and (summary.version < 4 or summary.reason != "abandoned")
 
 
 def scale_retention(state: State, previous_period_ms: int, period_ms: int) -> State:

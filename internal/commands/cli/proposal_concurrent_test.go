@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// createRotation writes rotation.json, which replaces the store key of depot 0 and what edit changes.
+func (f *readerFixture) createRotation(t *testing.T, edit func(*protocol.Depot)) protocol.Action {
+	depot := f.Chain.GetSnapshot().Roster[0]
+	depot.StoreKey = testchain.DeriveKey("rotated store", 0).GetPublicKey()
+	edit(&depot)
+	testutil.RequireNoError(t, os.WriteFile("depot.json", formatJSONFile(depotDescriptor{Version: descriptorVersion, Depot: depot}), 0o600))
+	file := f.createProposal(t, "", "replace-depot depot-0 depot.json")
+	testutil.RequireNoError(t, os.Rename("proposal.json", "rotation.json"))
+	return file.Proposal.Action
+}
+
+const addedStoreArguments = "endpoints depot-0 --set-store added=added.invalid:1"
+
+func TestDepotReplacementDoesNotUndoAnEndpointsChange(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		edit     func(*protocol.Depot)
+		exitCode int
+		text     string
+	}{
+		"same operator": {func(*protocol.Depot) {}, exitFailure, "would undo a change"},
+		"same change": {func(depot *protocol.Depot) {
+			depot.Endpoints.Stores = []protocol.Store{depot.Endpoints.Stores[0], {Name: "added", Address: "added.invalid:1"}}
+		}, exitSuccess, ""},
+		"outgoing operator": {func(depot *protocol.Depot) {
+			depot.OperatorKey = testchain.DeriveKey("new operator", 0).GetPublicKey()
+		}, exitSuccess, "removes store added at added.invalid:1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				fixture := serveVersion(t, protocol.LatestVersion)
+				fixture.createRotation(t, testCase.edit)
+				fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "", addedStoreArguments).Proposal.Action))
+				for range 2 {
+					fixture.runReader(t, testCase.exitCode, testCase.text, "proposal", "show", "rotation.json")
+					fixture.AppendRounds(1)
+				}
+			})
+		})
+	}
+}
+
+func TestEndpointsChangeThatAReplacementWouldDropIsRefused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		for version := uint64(1); version <= protocol.LatestVersion; version++ {
+			const expectedText = "a committed replace-depot overwrites the endpoints of depot 0 when round 2 ends"
+			fixture := serveVersion(t, version)
+			rotation := fixture.createRotation(t, func(*protocol.Depot) {})
+			fixture.createProposal(t, "", addedStoreArguments)
+			fixture.AppendNext(fixture.SignProposal(rotation))
+			fixture.runReader(t, exitFailure, expectedText, "proposal", "show", "proposal.json")
+			fixture.runReader(t, exitFailure, expectedText, strings.Fields("proposal create --output refused.json "+addedStoreArguments)...)
+			fixture.createProposal(t, "expires after round 2,", addedStoreArguments+" --expires-after 0s")
+			fixture.createProposal(t, "", "endpoints depot-1 --set-store added=added.invalid:1")
+		}
+	})
+}
+
+func TestEnrollmentNamesAUnitThatWasRevokedSinceItsCreation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.LatestVersion)
+		key := fixture.UnitKeys[0].GetPublicKey()
+		testutil.RequireNoError(t, os.WriteFile("units.csv", []byte("key,name\n"+key.String()+",a\n"), 0o600))
+		fixture.createProposal(t, "is already enrolled", "enroll units.csv --sequence 2")
+		fixture.AppendNext(fixture.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{key}}}))
+		fixture.runReader(t, exitSuccess, "this restores it", "proposal", "show", "proposal.json")
+		fixture.runReader(t, exitFailure, "this restores it", "proposal", "submit", "proposal.json")
+	})
+}
+
+func TestPreparedEndpointsChangeDoesNotUndoOneThatFullStoresDoNotServe(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		first, second := ledger.getLatestEndpoints(0), ledger.getLatestEndpoints(0)
+		first.Stores = []protocol.Store{first.Stores[0], {Name: "first", Address: "first.invalid:1"}}
+		second.Stores = []protocol.Store{second.Stores[0], {Name: "second", Address: "second.invalid:1"}}
+		file := &proposalFile{}
+		file.Proposal = protocol.Proposal{Version: protocol.LatestVersion, Sequence: 2, ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: second}}}
+		file.Overwrites = ledger.hashOverwrittenValue(&file.Proposal)
+		network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
+		for expected, unstored := range map[string]*httpapi.UnstoredDepot{"is not known to have committed": nil, "would undo a change": {Sequence: 1, Endpoints: first}} {
+			ledger.unstored.Depots[0] = unstored
+			if _, err := ledger.commitProposal(t.Context(), file, ""); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("error is %v, expected one with %q", err, expected)
+			}
+		}
+	})
+}
