@@ -170,6 +170,10 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 		if !isSumSet {
 			err = errors.New("most hours repeat a row, or many do with equal and with other counts, so it may be a copy or another trip; remove the copies, or add them up with " + formatSetting("aggregation"))
 		}
+	case oneCount == rowCount: // Each row may be one passenger.
+		if !isSumSet {
+			rule.adjacent = unknownRepeats
+		}
 	default:
 		rule.adjacent = copiesOrReadings
 	}
@@ -186,6 +190,7 @@ func (r repeatRule) computeSum(total *hourTotal) float64 {
 		// One that starts in the second occurrence of a repeated hour is taken for the first.
 		repeats.distantDifferentCount > 0 && total.isAtRepeatedTime,
 		repeats.distantEqualCount > 0 && r.distant == unknownRepeats,
+		repeats.hasEqualAdjacent && r.adjacent == unknownRepeats,
 		repeats.hasDifferentAdjacent && r.adjacent != furtherReadings:
 		return math.NaN()
 	case r.adjacent == furtherReadings:

@@ -1,6 +1,7 @@
 package sensor
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -47,13 +48,89 @@ func (s *rowSpacing) findInterval() int {
 	return 60
 }
 
-// findIntervals returns the fixed interval around each of f.hours. It can change within a file.
-func (f *hourFilter) findIntervals() map[int64]int {
+// rowGrid describes the times of the rows of one hour.
+type rowGrid struct {
+	// minutes has a bit for each time with a row. Rows that are up to maxGridDelayMinutes late share one.
+	minutes uint64
+	// interval is the fixed interval in minutes, or 60.
+	interval int
+}
+
+// rowGrids holds the rowGrid of each hour of an hourFilter.
+type rowGrids map[int64]*rowGrid
+
+func (g *rowGrid) countTimes() int {
+	minutes := g.minutes
+	if g.interval >= minJitterInterval {
+		minutes &^= minutes << 1 // The doors of one interval may write in consecutive minutes.
+	}
+	return bits.OnesCount64(minutes)
+}
+
+func (g *rowGrid) countMissingIntervals() int { return max(0, 60/g.interval-g.countTimes()) }
+
+// findEvenSpacing returns the distance between minutes, if they are evenly spaced in an hour, and otherwise zero.
+func findEvenSpacing(minutes uint64) int {
+	distance, minutes := 60/max(1, bits.OnesCount64(minutes)), minutes>>bits.TrailingZeros64(minutes)
+	if minutes<<distance|1 != minutes|1<<60 {
+		return 0
+	}
+	return distance
+}
+
+// findDelayWindow returns a step in minutes, and the minutes of an hour that hold nearly all rows of hours: the
+// same maxGridDelayMinutes + 1 in each step. It returns zeros if there are none.
+func (f *hourFilter) findDelayWindow(hours []int64) (step int, window uint64) {
+	const minFraction = 0.97
+	var minuteCounts [60]int
+	totalCount := 0
+	for _, hour := range hours {
+		for minutes := f.totals[hour].countedMinutes; minutes != 0; minutes &= minutes - 1 {
+			minuteCounts[bits.TrailingZeros64(minutes)]++
+			totalCount++
+		}
+	}
+	for _, step := range []int{15, 12, 10} {
+		bestCount := 0
+		for firstMinute := range step - maxGridDelayMinutes {
+			count, minutes := 0, uint64(0)
+			for minute, minuteCount := range minuteCounts {
+				if delay := minute%step - firstMinute; delay >= 0 && delay <= maxGridDelayMinutes {
+					count, minutes = count+minuteCount, minutes|1<<minute
+				}
+			}
+			if count > bestCount {
+				bestCount, window = count, minutes
+			}
+		}
+		if float64(bestCount) >= minFraction*float64(totalCount) {
+			return step, window
+		}
+	}
+	return 0, 0
+}
+
+// findGrids returns the times and the fixed interval of each of f.hours. The interval can change within a file.
+func (f *hourFilter) findGrids() rowGrids {
 	days := slices.Collect(slices.Chunk(f.hours, HoursPerDay))
-	spacings := make([]rowSpacing, len(days))
+	grids, spacings := make(rowGrids, len(f.hours)), make([]rowSpacing, len(days))
+	getWindow := func(dayIndex int) (first, end int) {
+		return max(0, dayIndex-intervalWindowDays), min(len(days), dayIndex+intervalWindowDays+1)
+	}
+	for dayIndex, hours := range days {
+		first, end := getWindow(dayIndex)
+		step, window := f.findDelayWindow(slices.Concat(days[first:end]...))
+		for _, hour := range hours {
+			minutes := f.totals[hour].countedMinutes
+			grids[hour] = &rowGrid{minutes: minutes &^ window}
+			for late := minutes & window; late != 0; late &= late - 1 {
+				grids[hour].minutes |= 1 << (bits.TrailingZeros64(late) / step * step)
+			}
+		}
+	}
 	var previousMinute int64
 	for index, hour := range f.hours {
-		spacing, minutes := &spacings[index/HoursPerDay], f.totals[hour].countedMinutes
+		spacing, minutes := &spacings[index/HoursPerDay], grids[hour].minutes
 		for spacing.minutes |= minutes; minutes != 0; minutes &= minutes - 1 {
 			minute := 60*hour + int64(bits.TrailingZeros64(minutes))
 			if previousMinute/60 >= hour-1 {
@@ -62,10 +139,10 @@ func (f *hourFilter) findIntervals() map[int64]int {
 			previousMinute = minute
 		}
 	}
-	intervals := make(map[int64]int, len(f.hours))
 	for dayIndex, hours := range days {
 		var window rowSpacing
-		for _, spacing := range spacings[max(0, dayIndex-intervalWindowDays):min(len(days), dayIndex+intervalWindowDays+1)] {
+		first, end := getWindow(dayIndex)
+		for _, spacing := range spacings[first:end] {
 			window.minutes |= spacing.minutes
 			for distance, count := range spacing.distanceCounts {
 				window.distanceCounts[distance] += count
@@ -73,50 +150,15 @@ func (f *hourFilter) findIntervals() map[int64]int {
 		}
 		interval := window.findInterval()
 		for _, hour := range hours {
-			intervals[hour] = interval
+			grids[hour].interval = interval
 		}
 	}
-	return intervals
-}
-
-// removeIncompleteHours removes the hours whose sum would be too low: those with a row without a
-// count, those that an unusable line may belong to, and those that lack a fixed interval.
-func (r *rowReader) removeIncompleteHours(f *hourFilter) {
-	intervals := f.findIntervals()
-	if r.aggregation == AggregationSum {
-		f.applyHeadways(intervals)
-	}
-	lacksInterval := func(hour int64, total *hourTotal) bool {
-		if r.aggregation == AggregationIncrease {
-			return int(total.getLastCounterSecond()) < 60*(60-intervals[hour])
-		}
-		return total.countMissingIntervals(intervals[hour]) > 0
-	}
-	isIrregular := r.aggregation == AggregationSum && (r.table.ColumnNames[tripColumn] != "" || !r.hasZeroCount && f.omitsZeros(intervals))
-	isIncomplete := map[int64]bool{}
-	for index, hour := range f.hours {
-		total := f.totals[hour]
-		isIncomplete[hour] = total.repeats.missingCount > 0 || !isIrregular && lacksInterval(hour, total) ||
-			r.aggregation == AggregationSum && r.isBesideDamage(hour) && !f.hasUsualRowCount(index)
-	}
-	// A file that ends inside an hour is not damaged.
-	if last := len(f.hours) - 1; last >= 0 && isIncomplete[f.hours[last]] {
-		f.hours = f.hours[:last]
-	}
-	f.removeHours(causeIncompleteHour, func(hour int64, _ *hourTotal) bool { return isIncomplete[hour] })
-}
-
-func (h *hourTotal) countMissingIntervals(interval int) int {
-	minutes := h.countedMinutes
-	if interval >= minJitterInterval {
-		minutes &^= minutes << 1 // The doors of one interval may write in consecutive minutes.
-	}
-	return max(0, 60/interval-bits.OnesCount64(minutes))
+	return grids
 }
 
 // applyHeadways lengthens the intervals where a timetable does: consecutive hours of the day have the
 // same evenly spaced times on nearly all days of a kind.
-func (f *hourFilter) applyHeadways(intervals map[int64]int) {
+func (f *hourFilter) applyHeadways(grids rowGrids) {
 	const minDayCount = 4
 	for _, getDayKind := range []func(localHour int64) int64{
 		func(int64) int64 { return 0 },
@@ -133,7 +175,7 @@ func (f *hourFilter) applyHeadways(intervals map[int64]int) {
 			return &slots[getDayKind(localHour)][(int(localHour%HoursPerDay)+HoursPerDay+step)%HoursPerDay]
 		}
 		for _, hour := range f.hours {
-			current, minutes := findSlot(hour, 0), f.totals[hour].countedMinutes
+			current, minutes := findSlot(hour, 0), grids[hour].minutes
 			if current.dayCount++; minutes&^current.minutes != 0 {
 				current.minutes, current.fullCount = current.minutes|minutes, 0
 			}
@@ -142,76 +184,51 @@ func (f *hourFilter) applyHeadways(intervals map[int64]int) {
 			}
 		}
 		getHeadway := func(s *slot) int {
-			headway, minutes := 60/max(1, bits.OnesCount64(s.minutes)), s.minutes>>bits.TrailingZeros64(s.minutes)
-			if s.dayCount < minDayCount || float64(s.fullCount) < minRegularFraction*float64(s.dayCount) || minutes<<headway|1 != minutes|1<<60 {
+			if s.dayCount < minDayCount || float64(s.fullCount) < minRegularFraction*float64(s.dayCount) {
 				return 0
 			}
-			return headway
+			return findEvenSpacing(s.minutes)
 		}
 		for _, hour := range f.hours {
-			if headway := getHeadway(findSlot(hour, 0)); headway > intervals[hour] && (getHeadway(findSlot(hour, -1)) == headway || getHeadway(findSlot(hour, 1)) == headway) {
-				intervals[hour] = headway
+			if headway := getHeadway(findSlot(hour, 0)); headway > grids[hour].interval && (getHeadway(findSlot(hour, -1)) == headway || getHeadway(findSlot(hour, 1)) == headway) {
+				grids[hour].interval = headway
 			}
 		}
 	}
 }
 
-// omitsZeros reports whether a file without zeros lacks its intervals because they were empty. The
-// other intervals of those hours then have low counts, and the missing ones are about as many as
-// the ones and twos of the file let expect, by Chao's estimator.
-func (f *hourFilter) omitsZeros(intervals map[int64]int) bool {
-	type tally struct{ total, rowCount, oneCount, twoCount, missingCount float64 }
-	var all, incomplete tally
-	for _, hour := range f.hours {
-		total := f.totals[hour]
-		missingCount := total.countMissingIntervals(intervals[hour])
-		for _, t := range []*tally{&all, &incomplete}[:1+min(1, missingCount)] {
-			*t = tally{t.total + total.total, t.rowCount + float64(total.rowCount), t.oneCount + float64(total.oneCount), t.twoCount + float64(total.twoCount), t.missingCount + float64(missingCount)}
+// applyIntervalChanges lengthens the intervals beside a change of the logger's interval. Most of many consecutive
+// hours then have the same evenly spaced times, and the others have some of these.
+func (f *hourFilter) applyIntervalChanges(grids rowGrids) {
+	const minHourCount, maxDamagedRun = 12, 3
+	for hours := f.hours; len(hours) > 0; {
+		minutes, length, equalCount := grids[hours[0]].minutes, 0, 0
+		for index := 0; index < min(len(hours), length+maxDamagedRun+1) && grids[hours[index]].minutes&^minutes == 0; index++ {
+			if grids[hours[index]].minutes == minutes {
+				length, equalCount = index+1, equalCount+1
+			}
+		}
+		if interval := findEvenSpacing(minutes); equalCount >= minHourCount && f.hasUsualSums(grids, hours[:length], interval) {
+			for _, hour := range hours[:length] {
+				grids[hour].interval = max(grids[hour].interval, interval)
+			}
+		}
+		hours = hours[length:]
+	}
+}
+
+// hasUsualSums reports whether the sums of hours, whose rows are interval minutes apart, are nearer to those of
+// complete hours on other days than to the share that lost rows would leave.
+func (f *hourFilter) hasUsualSums(grids rowGrids, hours []int64, interval int) bool {
+	var sum, minSum float64
+	for _, hour := range hours {
+		for _, dayCount := range []int64{-7, 7, -1, 1, -2, 2, -3, 3} {
+			other := hour + dayCount*HoursPerDay
+			if grid := grids[other]; grids[hour].interval < interval && grid != nil && grid.interval < interval && grid.countMissingIntervals() == 0 {
+				sum, minSum = sum+f.totals[hour].total, minSum+f.totals[other].total*math.Sqrt(float64(grid.interval)/float64(interval))
+				break
+			}
 		}
 	}
-	if incomplete.oneCount < minMisreadRows || 2*all.twoCount > all.oneCount && 4*all.missingCount*all.twoCount < all.oneCount*all.oneCount {
-		return false
-	}
-	oneFraction := incomplete.oneCount / incomplete.rowCount
-	isLower := incomplete.total/incomplete.rowCount < maxSparseMeanRatio*(all.total-incomplete.total)/(all.rowCount-incomplete.rowCount)
-	return oneFraction >= minSparseOneFraction || isLower && oneFraction >= minSparseOneFraction/4
-}
-
-// hasUsualRowCount reports whether no neighbor of the hour at index has more rows, and at least half have as many.
-func (f *hourFilter) hasUsualRowCount(index int) bool {
-	const radius = 6
-	countRows := func(hour int64) int32 { return f.totals[hour].repeats.positionCount }
-	neighbors, rowCount, equalCount := f.hours[max(0, index-radius):min(len(f.hours), index+radius+1)], countRows(f.hours[index]), 0
-	for _, hour := range neighbors {
-		if countRows(hour) > rowCount {
-			return false
-		} else if countRows(hour) == rowCount {
-			equalCount++
-		}
-	}
-	return 2*equalCount >= len(neighbors)
-}
-
-// markDamage notes that a line without a usable time follows the previous row.
-func (r *rowReader) markDamage() {
-	r.damagedHours[r.lastHour], r.damagedLineCount = true, min(r.damagedLineCount+1, HoursPerWeek)
-}
-
-// isBesideDamage reports whether a line without a usable time may belong to hour.
-func (r *rowReader) isBesideDamage(hour int64) bool {
-	return r.damagedHours[hour] || r.damagedLineCount > 0 && max(hour-r.lastHour, r.lastHour-hour) <= r.damagedLineCount
-}
-
-// advanceToHour notes that the latest row is in hour.
-func (r *rowReader) advanceToHour(hour int64) {
-	if r.damagedLineCount > 0 {
-		r.damagedHours[hour] = true
-		// In a file that is sorted by door or route first, each of the lines was another hour.
-		for distance := -r.damagedLineCount; distance <= r.damagedLineCount && max(hour-r.lastHour, r.lastHour-hour) > 1; distance++ {
-			r.damagedHours[r.lastHour+distance], r.damagedHours[hour+distance] = true, true
-		}
-	}
-	if r.lastHour, r.damagedLineCount = hour, 0; r.firstHour == 0 {
-		r.firstHour = hour
-	}
+	return sum > minSum
 }

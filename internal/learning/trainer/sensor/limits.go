@@ -23,6 +23,8 @@ const (
 	// A regular series is rounded to the minute within maxJitterSeconds, and recognized as hourly
 	// within maxJitterMinutes.
 	maxJitterSeconds, maxJitterMinutes = 5, 10
+	// maxGridDelayMinutes is the most by which the delays of the rows may vary, with intervals of ten minutes or more.
+	maxGridDelayMinutes = 4
 	// minRegularFraction is the share of rows that must follow a pattern, such as a fixed interval.
 	minRegularFraction = 0.9
 	// The fixed interval of a day is that of the intervalWindowDays before and after it, and a daily reset that of resetWindowDays.

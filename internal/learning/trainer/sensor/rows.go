@@ -64,11 +64,10 @@ type rowReader struct {
 	// hasNumericDates tells that a date starts with a number of one or two digits.
 	hasNumericDates bool
 	conversion      offsetConversion
-	// earliestSeconds is the earliest written time, also before minHour, and previousEndSeconds the latest end label.
-	earliestSeconds, previousEndSeconds int64
-	// shortDistanceScore is positive while the latest end labels are under five minutes apart.
-	shortDistanceScore int
-	coarseTimeCount    int
+	// earliestSeconds is the earliest written time, also before minHour.
+	earliestSeconds int64
+	endLabels       endLabelHistory
+	coarseTimeCount int
 
 	// hours holds the UTC hours from minHour, and subtotalHours their rows with a category such as "Total".
 	hours, subtotalHours map[int64]*hourTotal

@@ -28,7 +28,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 	}
 	written.localSeconds = r.roundSeconds(row.Line, written.localSeconds)
 	r.label.addTimestamp(&written)
-	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written)}
+	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, identity)}
 	if r.earliestSeconds = min(cmp.Or(r.earliestSeconds, written.localSeconds), written.localSeconds); written.isCoarse {
 		r.coarseTimeCount++
 	}
@@ -69,38 +69,6 @@ func (r *rowReader) resolveCountedTime(line int, written timestamp, delay int64,
 		return zonedTime{}, causeMixedTimeKinds
 	}
 	return zonedTime{written.localSeconds - delay, written.offsetSeconds}, noCause
-}
-
-// chooseLabelDelay returns the seconds by which written is after a time inside its interval. The longer
-// the intervals of a file are, the later its logger may write their ends.
-func (r *rowReader) chooseLabelDelay(written *timestamp) int64 {
-	const regularSeconds, jitterSeconds, maxShortDistanceScore = 5 * 60, 45, 8
-	if r.label.name != labelEnd || written.isRangeStart {
-		return 0
-	}
-	delay := &r.conventions.endDelay
-	if distance := max(written.localSeconds-r.previousEndSeconds, r.previousEndSeconds-written.localSeconds); distance > maxEndDelaySeconds {
-		isRegular := distance >= regularSeconds-jitterSeconds && (distance+jitterSeconds)%regularSeconds <= 2*jitterSeconds && r.table.ColumnNames[tripColumn] == ""
-		if isRegular {
-			delay.votes[1]++
-		} else {
-			delay.votes[0]++
-		}
-		// The interval can change within a file, so recent short distances overrule the vote.
-		if distance < regularSeconds-jitterSeconds {
-			r.shortDistanceScore = min(2*r.shortDistanceScore+1, maxShortDistanceScore)
-		} else if isRegular || r.shortDistanceScore == 1 {
-			r.shortDistanceScore = max(r.shortDistanceScore-1, 0)
-		}
-	}
-	r.previousEndSeconds = written.localSeconds
-	if second := written.localSeconds % regularSeconds; second >= maxEndDelaySeconds && second < maxLongEndDelaySeconds {
-		delay.ambiguousCount++
-	}
-	if delay.choice == secondInterpretation && r.shortDistanceScore == 0 {
-		return maxLongEndDelaySeconds
-	}
-	return maxEndDelaySeconds
 }
 
 // parseWrittenTime applies the conventions of the file to the date and time fields of row.

@@ -1,0 +1,11 @@
+# K158: passengers of one minute counted once at a quiet stop
+
+**Found by** a model tester of the clients.
+
+**Symptom.** With one row for each passenger, a quarter of the hours were too low, also with `aggregation = "sum"`.
+
+**Cause.** Equal rows were taken for copies unless most hours had some.
+
+**Fix.** If all counts are 1, equal adjacent rows add up with that setting. Without it, their hours are gaps.
+
+**Test.** `TestRowsOfSinglePassengersInOneMinuteAreNoCopies`. No cost.
