@@ -64,7 +64,7 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 	var latest *View
 	var contents [len(stateFileNames)][]byte
 	var failures []error
-	// No checksum covers the version. A later release would have written both files, and in another layout.
+	// No checksum covers the version. A later release would have written another layout.
 	hasDamage := false
 	for index, name := range stateFileNames {
 		var view *View
@@ -77,7 +77,7 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 		case err != nil:
 			failures = append(failures, fmt.Errorf("state file %s is unusable: %w", c.storage.GetPath(name), err))
 			isNewer := protocol.GetErrorCode(err) == protocol.CodeUnsupportedVersion
-			hasDamage = hasDamage || durable.IsDamage(err) || isNewer && len(failures) > 1 && hasCurrentLayout(contents[index])
+			hasDamage = hasDamage || durable.IsDamage(err) || isNewer && hasCurrentLayout(contents[index])
 			shouldResetDamagedState = shouldResetDamagedState && (isNewer || durable.IsDamage(err))
 		case latest == nil || view.GetHeight() > latest.GetHeight() || view.Checkpoint.Checkpoint.Size > latest.Checkpoint.Checkpoint.Size:
 			latest = view

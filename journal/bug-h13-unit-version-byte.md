@@ -6,8 +6,8 @@
 
 **Cause.** The second byte was read as a version, which no checksum covers.
 
-**Fix.** A later release would write well-formed CBOR, to both files, in another layout. The unit now refuses only that, and a single file with a later version, and treats the rest as damage. `pending.bin` must be well-formed too before its version counts.
+**Fix.** A later release would write well-formed CBOR in another layout. The unit now refuses only that, and treats the rest as damage. At first it also refused a single file with a later version in the current layout, so a missing copy beside one flipped bit still prevented the start. `pending.bin` must be well-formed too before its version counts.
 
-**Tests.** `TestDamagedVersionOfBothCheckpointsPreventsNoStart`, `TestCheckpointsOfALaterReleaseAreRefused`.
+**Tests.** `TestDamagedVersionOfBothCheckpointsPreventsNoStart`, `TestCheckpointsOfALaterReleaseAreRefused`. `TestUnknownVersionIsRefused` required the refusal of exactly that flip, and now also changes the layout.
 
-**Cost.** None. A missing copy together with a flip of exactly the version in the other file still looks like a later release.
+**Cost.** None. A release that raises the version of this file must change its layout.

@@ -93,6 +93,7 @@ func TestDamagedVersionOfBothCheckpointsPreventsNoStart(t *testing.T) {
 	garbage := func([]byte) []byte { return []byte("\x9f\x12 no CBOR") }
 	for name, changes := range map[string][2]func([]byte) []byte{
 		"both versions": {flipVersion, flipVersion}, "version and empty": {flipVersion, empty}, "garbage": {garbage, garbage},
+		"version and missing": {flipVersion, nil}, "missing and version": {nil, flipVersion},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
@@ -100,6 +101,10 @@ func TestDamagedVersionOfBothCheckpointsPreventsNoStart(t *testing.T) {
 				u.runUntil(0)
 				u.stop()
 				for index, path := range []string{"/unit/checkpoint.cbor", "/unit/checkpoint.backup.cbor"} {
+					if changes[index] == nil {
+						testutil.RequireNoError(t, u.fs.Remove(path))
+						continue
+					}
 					testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, changes[index](testutil.RequireValue(vfs.ReadFile(u.fs, path)))))
 				}
 				u.startDaemon()

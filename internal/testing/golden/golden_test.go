@@ -192,6 +192,10 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, protocol.Version1)
 			changed := raiseVersion(f.readFile(name))
+			if name == "unit/checkpoint.cbor" { // No checksum covers its version, so only a further element shows a later release.
+				changed = append(changed, 0)
+				changed[0]++
+			}
 			testutil.RequireNoError(t, os.WriteFile(f.getPath(name), changed, 0o600))
 			requireVersionError(t, open(f))
 			if !bytes.Equal(f.readFile(name), changed) {
