@@ -2,6 +2,7 @@ package sensor
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -15,11 +16,10 @@ type alignment struct {
 	*recordLookup
 	// entries ascend by getEntryStart.
 	entries []recordEntry
-	// isUTCKnown tells that the file or the settings have a time zone. isInUTC tells that times are
-	// compared in UTC, and otherwise on the local clock.
-	isUTCKnown, isInUTC bool
-	// dependsOnTimeZone tells that only a time zone relates the entries to some rows.
-	dependsOnTimeZone bool
+	// isInUTC tells that times are compared in UTC, and otherwise on the local clock.
+	isInUTC bool
+	// isShiftUnknown is the result of hasUnknownShift for any row.
+	isShiftUnknown bool
 	// medianOffset is that of the time zones with which entries were recorded.
 	medianOffset int64
 	// hours holds the hours with a reading, in ascending order of middleSeconds.
@@ -45,10 +45,24 @@ func (h hourIdentity) getAlignmentGroup() alignmentGroup {
 	return alignmentGroup{int64(h.notation.getFamily()), start % secondsPerHour, min(1, h.getLabelDelay())}
 }
 
-// alignEntries takes entries of one alignmentGroup that no hour has matched by its written
-// time. It withholds the hours that get none of them, but may have the rows of one.
-func (l *recordLookup) alignEntries(entries []recordEntry, isUTCKnown bool) {
-	a := &alignment{recordLookup: l, entries: entries, isUTCKnown: isUTCKnown, isInUTC: isUTCKnown && entries[0].notation.isInstant()}
+// groupEntries returns the entries for which isSelected is true, by their alignmentGroup in ascending order.
+func (r *noiseRecord) groupEntries(isSelected func(index int) bool) (sorted [][]recordEntry) {
+	groups := map[alignmentGroup][]recordEntry{}
+	for index, entry := range r.entries {
+		if isSelected(index) {
+			group := entry.getAlignmentGroup()
+			groups[group] = append(groups[group], entry)
+		}
+	}
+	for _, group := range slices.SortedFunc(maps.Keys(groups), func(a, b alignmentGroup) int { return slices.Compare(a[:], b[:]) }) {
+		sorted = append(sorted, groups[group])
+	}
+	return sorted
+}
+
+// newAlignment takes entries of one alignmentGroup, and sorts them.
+func (l *recordLookup) newAlignment(entries []recordEntry) *alignment {
+	a := &alignment{recordLookup: l, entries: entries, isInUTC: l.isUTCKnown && entries[0].notation.isInstant()}
 	offsets := make([]int64, len(entries))
 	for index, entry := range entries {
 		offsets[index] = entry.localStart - entry.utcStart
@@ -61,16 +75,23 @@ func (l *recordLookup) alignEntries(entries []recordEntry, isUTCKnown bool) {
 	for index, rows := range l.rows {
 		if rows != nil {
 			shift := a.getRowShift(rows)
-			a.dependsOnTimeZone = a.dependsOnTimeZone || entries[0].notation.needsTimeZone(rows.notation)
+			a.isShiftUnknown = a.isShiftUnknown || entries[0].notation.hasUnknownShift(rows.notation)
 			a.hours = append(a.hours, alignedHour{index, rows.firstSeconds + shift, (rows.firstSeconds+rows.lastSeconds)/2 + shift, rows.lastSeconds + shift, math.Log1p(float64(l.series.Counts[index]))})
 		}
 	}
 	slices.SortStableFunc(a.hours, func(first, second alignedHour) int { return cmp.Compare(first.middleSeconds, second.middleSeconds) })
+	return a
+}
+
+// alignEntries takes entries of one alignmentGroup that no hour has matched by its written
+// time. It withholds the hours that get none of them, but may have the rows of one.
+func (l *recordLookup) alignEntries(entries []recordEntry) {
+	a := l.newAlignment(entries)
 	costs, getCoarseCosts, endSeconds := a.computeExactCosts(), sync.OnceValue(a.computeCoarseCosts), int64(0)
 	for index := range entries {
 		entry := &entries[index]
 		hour := a.findCertainHour(entry, &costs[index])
-		if a.dependsOnTimeZone && costs[index][unexplainedState] < minExclusionCost {
+		if a.isShiftUnknown && costs[index][unexplainedState] < minExclusionCost {
 			hour = a.findCertainHour(entry, &getCoarseCosts()[index])
 		}
 		if hour != nil && !a.hasRival(index) && a.isOpen(hour, entry) && l.assignCount(hour.index, entry.count) {
@@ -183,7 +204,7 @@ func (a *alignment) findCertainHour(entry *recordEntry, costs *stateCosts) *alig
 func (a *alignment) findEndSeconds(entry *recordEntry, costs *stateCosts) int64 {
 	maxShiftSeconds, lastHour := int64(0), &a.hours[len(a.hours)-1]
 	switch {
-	case a.dependsOnTimeZone:
+	case a.isShiftUnknown:
 		maxShiftSeconds = maxShiftHours * secondsPerHour
 	case entry.notation == notationLegacyLocal && entry.localStart != entry.utcStart:
 		// Its local time was derived from UTC, possibly with later rules than those that it was written with.

@@ -158,10 +158,10 @@ func listClockChanges(startSeconds, endSeconds int64) (localSeconds []int64) {
 }
 
 // computeClockChangeDistances returns for each entry the seconds from the interval since the entry before it to the
-// nearest change of any clock. The result has one more element. The distance is infinite where no time zone matters.
+// nearest change of any clock. The result has one more element. The distance is infinite unless isShiftUnknown.
 func (a *alignment) computeClockChangeDistances() []int64 {
 	distances := slices.Repeat([]int64{math.MaxInt64}, len(a.entries)+1)
-	if !a.dependsOnTimeZone {
+	if !a.isShiftUnknown {
 		return distances
 	}
 	getLocalStart := func(index int) int64 {

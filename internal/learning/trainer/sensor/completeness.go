@@ -93,13 +93,15 @@ func (f *hourFilter) omitsZeros(grids rowGrids) bool {
 				t.timeCount + float64(grid.countTimes()), t.missingCount + float64(missingCount)}
 		}
 	}
-	const doorTolerance, maxExcessRatio = 0.1, 1.5
+	const doorTolerance, maxExcessRatio, maxSparseMean = 0.1, 1.5, 8
 	// With several doors, the rows show only a lower bound on their number, and so on the missing rows.
 	doorCount := math.Ceil(all.rowCount/all.timeCount - doorTolerance)
 	if all.oneCount >= minMisreadRows && 2*all.twoCount > all.oneCount {
 		missingCount, expectedCount := doorCount*(all.timeCount+all.missingCount)-all.rowCount, all.oneCount*all.oneCount/(2*all.twoCount)
-		if missingCount <= maxExcessRatio*expectedCount {
-			return doorCount > 1 || 4*missingCount >= expectedCount
+		if doorCount == 1 && 4*missingCount < expectedCount {
+			return false
+		} else if missingCount <= maxExcessRatio*expectedCount && incomplete.total <= maxSparseMean*incomplete.rowCount {
+			return true
 		}
 	}
 	if incomplete.oneCount < minMisreadRows {

@@ -87,7 +87,7 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	totals.addEntries(earlierTotals)
 	totals.forgetOldHours(maxComparedHours)
 	own.addEntries(device.entries)
-	if err := s.addCountsOfCopies(&own.noiseRecord, &ownTotals); err != nil {
+	if err := s.addCountsOfCopies(&own.noiseRecord, &ownTotals, data); err != nil {
 		return err
 	}
 	updateErr := update()
@@ -157,8 +157,9 @@ func (s *FileSource) findOwner(path string, defaultID int) int {
 	return int(status.Uid)
 }
 
-// addCountsOfCopies adds to own each record of the device whose file has the same readings as ownTotals.
-func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
+// addCountsOfCopies adds to own each record of the device whose file has the same readings as data, whose
+// totals are ownTotals.
+func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord, data *hourlyData) error {
 	names, err := s.FS.List(s.DeviceDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -172,7 +173,7 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
 		if err != nil {
 			return err
 		}
-		if !ownTotals.hasSameReadings(&totals.noiseRecord) {
+		if !ownTotals.hasSameReadings(data, &totals.noiseRecord) {
 			continue
 		}
 		record, err := openRecord(s.FS, directory, noiseRecordFileNames)
@@ -186,80 +187,4 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord) error {
 		own.addEntries(record.entries)
 	}
 	return nil
-}
-
-// buildTotalsRecord returns the sums of the rows, whatever the aggregation, which identify the readings
-// in a copy of the file. Those by written hour match a copy under any settings, and those by counted hour
-// match one in another notation.
-func (d *hourlyData) buildTotalsRecord() (record noiseRecord) {
-	var entries []recordEntry
-	for _, hour := range d.hours {
-		entries = append(entries, recordEntry{d.totals[hour].written.hourIdentity, float32(d.totals[hour].total), false})
-	}
-	// Rows in the future would displace the others from the record.
-	lastSeconds := d.totals[d.hours[len(d.hours)-1]].written.lastSeconds
-	for hour, total := range d.writtenTotals {
-		if start := hour * secondsPerHour; start <= lastSeconds {
-			entries = append(entries, recordEntry{hourIdentity{hourKey{notationWrittenTotal, start, bothOccurrences}, start, start}, float32(total), false})
-		}
-	}
-	record.addEntries(entries)
-	return record
-}
-
-// hasSameReadings compares two records of totals by written hour, by local hour and by UTC hour.
-func (r *noiseRecord) hasSameReadings(other *noiseRecord) bool {
-	listTotals := func(record *noiseRecord) [3]map[int64]float32 {
-		totals := [3]map[int64]float32{{}, {}, {}}
-		for _, entry := range record.entries {
-			if entry.notation == notationWrittenTotal {
-				totals[0][entry.writtenStart] = entry.count
-			} else {
-				totals[1][entry.localStart], totals[2][entry.utcStart] = entry.count, entry.count
-			}
-		}
-		return totals
-	}
-	totals, otherTotals := listTotals(r), listTotals(other)
-	return hasSameTotals(totals[0], otherTotals[0]) || hasSameTotals(totals[1], otherTotals[1]) || hasSameTotals(totals[2], otherTotals[2]) ||
-		other.hasShiftedRun(totals[0])
-}
-
-// hasShiftedRun reports whether the written totals of r repeat those of writtenTotals at any shift, as in
-// a copy with another notation that is read with other settings. Only varying, large totals are evidence.
-func (r *noiseRecord) hasShiftedRun(writtenTotals map[int64]float32) bool {
-	for shift := int64(-maxShiftHours); shift <= maxShiftHours; shift++ {
-		runLength, previousTotal := 0, float32(0)
-		for _, entry := range r.entries {
-			switch total, isCommon := writtenTotals[entry.writtenStart+shift*secondsPerHour]; {
-			case entry.notation != notationWrittenTotal || !isCommon:
-			case total != entry.count:
-				runLength = 0
-			case total > maxQuietCount && total != previousTotal:
-				if runLength, previousTotal = runLength+1, total; runLength == minComparedHours {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-// hasSameTotals ignores the hours that are empty in both, because any two quiet stops have them.
-func hasSameTotals(totals, otherTotals map[int64]float32) bool {
-	var commonCount, busyCount, equalCount int
-	for start, otherTotal := range otherTotals {
-		total, isCommon := totals[start]
-		if !isCommon {
-			continue
-		}
-		commonCount++
-		if total > 0 || otherTotal > 0 {
-			busyCount++
-		}
-		if total > 0 && total == otherTotal {
-			equalCount++
-		}
-	}
-	return commonCount >= minComparedHours && float64(equalCount) > minEqualFraction*float64(busyCount)
 }

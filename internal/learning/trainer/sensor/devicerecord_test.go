@@ -172,3 +172,44 @@ func TestUnitsWithoutACommonDirectoryShareEachNoisyCount(t *testing.T) {
 		return nil
 	})
 }
+
+func TestCopyOfAQuietStopIsRecognizedAfterItsLabelWasCorrected(t *testing.T) {
+	stop := newSimulatedSensor(1, time.Hour, 0)
+	stop.advanceHours(12 * HoursPerDay)
+	for index := range stop.counts {
+		stop.counts[index] %= 2
+	}
+	first, clock := newTestSource(t, stop.formatFile(time.DateTime, 0)), stop.getClock("America/Chicago")
+	loadNoisyCounts(t, restartSource(first, Options{IntervalLabel: labelEnd}), clock)
+	expected := loadNoisyCounts(t, restartSource(first, Options{IntervalLabel: labelStart}), clock)
+	second := joinOtherNetwork(t, first, 2, Options{IntervalLabel: labelEnd})
+	second.Path = filepath.Join(t.TempDir(), "copy.csv")
+	writeFile(t, second.Path, stop.formatShiftedFile(time.DateTime, time.Hour))
+	// The last hours, beside a possible change of the clock, may be withheld.
+	if actual := loadNoisyCounts(t, second, clock); len(actual) < len(expected)-HoursPerDay || !hasEqualCounts(actual, expected[:len(actual)]) {
+		t.Errorf("noisy counts are %v, expected %v", actual, expected)
+	}
+}
+
+func TestCopyOfAFileWithVersion1RecordsIsRecognizedWithAnotherLabel(t *testing.T) {
+	for _, interval := range []time.Duration{time.Hour, 15 * time.Minute} {
+		for _, labels := range [][2]string{{labelStart, labelEnd}, {labelEnd, labelStart}} {
+			stop := newSimulatedSensor(1, interval, 0)
+			stop.advanceHours(12 * HoursPerDay)
+			source, clock := newTestSource(t, stop.formatFile(time.DateTime, 0)), stop.getClock("America/Chicago")
+			exact := testutil.RequireValue(restartSource(source, Options{IntervalLabel: labels[0]}).LoadExactSeries(clock))
+			old, directory := exact.AddNoise(NoiseKey{7}), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
+			testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
+			writeVersion1Record(t, directory, clock.TimeZone, true, exact.StartHour, exact.Counts)
+			testutil.RequireNoError(t, os.Rename(filepath.Join(directory, noiseRecordFileNames[0]), filepath.Join(directory, "recent-totals.bin")))
+			writeVersion1Record(t, directory, clock.TimeZone, true, old.StartHour, old.Counts)
+			newCounts := slices.DeleteFunc(loadNoisyCounts(t, restartSource(source, Options{IntervalLabel: labels[1]}), clock), func(count float32) bool {
+				return IsGap(count) || slices.Contains(old.Counts, count)
+			})
+			// The unit of release 0.3.0 has not used the rows of an incomplete last hour.
+			if len(newCounts) > 1 {
+				t.Errorf("interval %v, labels %v: %d hours have a second noisy count", interval, labels, len(newCounts))
+			}
+		}
+	}
+}

@@ -72,7 +72,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 		f.offset, f.checksums, f.uncheckedCount = 0, nil, 0
 		opened, err := newRowReader(f, options, true)
 		if err == nil {
-			opened.minHour, opened.writtenTotals = minHour, map[int64]float64{}
+			opened.minHour, opened.writtenTotals, opened.endTotals = minHour, map[int64]float64{}, map[int64]float64{}
 		}
 		return opened, err
 	})
@@ -88,6 +88,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 	deleteHoursBefore(rows.subtotalHours, minHour)
 	deleteHoursBefore(rows.damagedHours, minHour)
 	deleteHoursBefore(rows.writtenTotals, minHour)
+	deleteHoursBefore(rows.endTotals, minHour)
 	return rows.buildHourlyData(maxHour)
 }
 

@@ -16,24 +16,32 @@ const (
 	notationAbbreviation notation = 1 << 8
 	notationOffset       notation = 1 << 20
 	notationHeader       notation = 1 << 32
+	// notationRevision is added once for each rewrite that has moved the written times of recorded rows. No file states it.
+	notationRevision notation = 1 << 40
 )
+
+// getRevision returns the multiple of notationRevision in n.
+func (n notation) getRevision() notation { return n - n%notationRevision }
 
 // getFamily returns one notation for all that state an offset, because their instants are comparable.
 func (n notation) getFamily() notation {
-	if n > notationOffset/2 && n < notationHeader {
-		return notationOffset
+	if stated := n % notationRevision; stated > notationOffset/2 && stated < notationHeader {
+		return notationOffset + n.getRevision()
 	}
 	return n
 }
 
 // isInstant reports whether timestamps in n tell their instant whatever the settings.
 func (n notation) isInstant() bool {
-	return n == notationLegacyInstant || n.getFamily() >= notationOffset
+	return n == notationLegacyInstant || n.getFamily()%notationRevision >= notationOffset
 }
 
-// needsTimeZone reports whether only a time zone relates recorded timestamps in n to rows in rowNotation.
-func (n notation) needsTimeZone(rowNotation notation) bool {
-	if n == notationLegacyInstant && rowNotation >= notationAbbreviation {
+// hasUnknownShift reports whether only a time zone, which may be wrong, or a correction of the sensor's clock
+// relates recorded timestamps in n to rows in rowNotation.
+func (n notation) hasUnknownShift(rowNotation notation) bool {
+	if n.getRevision() != rowNotation.getRevision() {
+		return true
+	} else if n == notationLegacyInstant && rowNotation >= notationAbbreviation {
 		return false // Version 1 recorded the instants of abbreviations too.
 	}
 	return n.isInstant() != rowNotation.isInstant()

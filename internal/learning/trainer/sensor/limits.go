@@ -63,6 +63,8 @@ const (
 	// maxShiftHours is the largest distance at which a noisy count is looked for after the notation of the timestamps changed.
 	// It is the largest difference of two time zones.
 	maxShiftHours = 26
+	// maxRevisionCount limits the corrections of a sensor's clock in one record, each of which adds an alias for every hour.
+	maxRevisionCount = 16
 	// maxHistoryHours limits the series of a unit, and with it the work of a round.
 	maxHistoryHours = 53 * HoursPerWeek
 	// MinTrainingHours is the number of complete hours with a reading that a unit needs to train.

@@ -2,7 +2,6 @@ package sensor
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -56,6 +55,9 @@ type recordLookup struct {
 	series *Series
 	totals map[int64]*hourTotal
 	rows   []*writtenRows
+	// revision is part of the notations of rows. isUTCKnown tells that the file or the settings have a time zone.
+	revision   notation
+	isUTCKnown bool
 	// counts holds a noisy count, withheld, or a gap if the hour has no count yet or no reading.
 	counts []float32
 	// usedIndexes holds the index of an hour that has each noisy count.
@@ -64,17 +66,36 @@ type recordLookup struct {
 	newEntries []recordEntry
 }
 
+func newRecordLookup(data *hourlyData, revision notation) *recordLookup {
+	series := data.series
+	lookup := &recordLookup{
+		series: series, totals: data.totals, revision: revision, isUTCKnown: data.uncertainty == 0,
+		rows: make([]*writtenRows, len(series.Counts)), counts: slices.Repeat([]float32{gap}, len(series.Counts)), usedIndexes: map[float32]int{},
+	}
+	for index, count := range series.Counts {
+		if !IsGap(count) {
+			lookup.rows[index] = lookup.applyRevision(&data.totals[series.StartHour+int64(index)].written)
+		}
+	}
+	return lookup
+}
+
+func (l *recordLookup) applyRevision(rows *writtenRows) *writtenRows {
+	if rows == nil || l.revision == 0 {
+		return rows
+	}
+	revised := *rows
+	revised.notation += l.revision
+	return &revised
+}
+
 // lookUpCounts finds the noisy count of each hour of data, and changes nothing.
 func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
-	series := data.series
-	lookup := &recordLookup{series: series, totals: data.totals, rows: make([]*writtenRows, len(series.Counts)), counts: slices.Repeat([]float32{gap}, len(series.Counts)), usedIndexes: map[float32]int{}}
-	isMatched := make([]bool, len(r.entries))
-	for index, count := range series.Counts {
-		if IsGap(count) {
+	lookup, isMatched := newRecordLookup(data, r.selectRevision(data)), make([]bool, len(r.entries))
+	for index, rows := range lookup.rows {
+		if rows == nil {
 			continue
 		}
-		rows := &data.totals[series.StartHour+int64(index)].written
-		lookup.rows[index] = rows
 		if entryIndex, isFound := slices.BinarySearchFunc(r.entries, rows.hourKey, recordEntry.compare); isFound {
 			lookup.assignCount(index, r.entries[entryIndex].count)
 			isMatched[entryIndex] = true
@@ -85,16 +106,9 @@ func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
 			r.lookUpOverlap(lookup, index)
 		}
 	}
-	groups := map[alignmentGroup][]recordEntry{}
-	for index, entry := range r.entries {
-		if !isMatched[index] && !entry.isAlias {
-			group := entry.getAlignmentGroup()
-			groups[group] = append(groups[group], entry)
-		}
-	}
-	for _, group := range slices.SortedFunc(maps.Keys(groups), func(a, b alignmentGroup) int { return slices.Compare(a[:], b[:]) }) {
+	for _, entries := range r.groupEntries(func(index int) bool { return !isMatched[index] && !r.entries[index].isAlias }) {
 		if lookup.hasOpenHour() {
-			lookup.alignEntries(groups[group], data.uncertainty == 0)
+			lookup.alignEntries(entries)
 		}
 	}
 	for index, rows := range lookup.rows {
@@ -137,7 +151,7 @@ func (r *noiseRecord) listOverlaps(rows *writtenRows) (entries []recordEntry) {
 }
 
 func (l *recordLookup) getOtherRows(index int) *writtenRows {
-	return l.totals[l.series.StartHour+int64(index)].otherWritten
+	return l.applyRevision(l.totals[l.series.StartHour+int64(index)].otherWritten)
 }
 
 func (l *recordLookup) hasOpenHour() bool {
@@ -196,7 +210,7 @@ func (r *noiseRecord) drawMissingCounts(lookup *recordLookup, key NoiseKey) *Ser
 		label := lookup.series.StartHour + int64(index)
 		if isHourUsed[label] {
 			// Other rows had this UTC hour under another time zone. Equal noise would reveal that their counts are equal.
-			label = lookup.rows[index].writtenStart
+			label = lookup.rows[index].writtenStart + int64(lookup.revision)
 		}
 		count := key.addNoise(label, lookup.series.Counts[index])
 		lookup.newEntries = append(lookup.newEntries, recordEntry{lookup.rows[index].hourIdentity, count, false})

@@ -72,8 +72,9 @@ type rowReader struct {
 	// hours holds the UTC hours from minHour, and subtotalHours their rows with a category such as "Total".
 	hours, subtotalHours map[int64]*hourTotal
 	minHour              int64
-	// writtenTotals holds the sum of the rows by the hour of their timestamps as written. It is nil except in a follower.
-	writtenTotals map[int64]float64
+	// writtenTotals holds the sum of the rows by the hour of their timestamps as written, and endTotals by the hour
+	// that they would count in as end labels. Both are nil except in a follower.
+	writtenTotals, endTotals map[int64]float64
 	// rowCount omits the otherStopCount rows that Options.Stop does not select.
 	rowCount, otherStopCount     int
 	instantCount, localTimeCount int
@@ -245,6 +246,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 	}
 	if r.writtenTotals != nil {
 		r.writtenTotals[rowTime.writtenSeconds/secondsPerHour] += count
+		r.endTotals[(rowTime.writtenSeconds-maxEndDelaySeconds)/secondsPerHour] += count
 	}
 	second := int32(rowTime.localSeconds % secondsPerHour)
 	if r.aggregation == AggregationIncrease {

@@ -1,0 +1,51 @@
+package sensor
+
+import (
+	"maps"
+	"slices"
+)
+
+// selectRevision returns the revision of the record whose written times mean the same rows as those of data. A file
+// whose times have moved without another notation, as after a correction of the sensor's clock, gets a new one.
+func (r *noiseRecord) selectRevision(data *hourlyData) notation {
+	forms := map[hourKey]bool{}
+	getForm := func(key hourKey) hourKey {
+		return hourKey{notation: key.notation % notationRevision, writtenStart: min(1, key.getLabelDelay())}
+	}
+	for _, hour := range data.hours {
+		forms[getForm(data.totals[hour].written.hourKey)] = true
+	}
+	hasForm, latest := map[notation]bool{}, notation(0)
+	for _, entry := range r.entries {
+		revision := entry.notation.getRevision()
+		hasForm[revision], latest = hasForm[revision] || forms[getForm(entry.hourKey)], max(latest, revision)
+	}
+	isMoved := false
+	for _, revision := range slices.Backward(slices.Sorted(maps.Keys(hasForm))) {
+		if !hasForm[revision] {
+			continue
+		}
+		groups := r.groupEntries(func(index int) bool {
+			return r.entries[index].notation.getRevision() == revision && forms[getForm(r.entries[index].hourKey)]
+		})
+		if isMoved = slices.ContainsFunc(groups, newRecordLookup(data, revision).hasMovedRows); !isMoved {
+			return revision
+		}
+	}
+	if isMoved && len(hasForm) < maxRevisionCount {
+		return latest + notationRevision
+	}
+	return latest
+}
+
+// hasMovedRows reports whether some of entries, which have the form of the rows, clearly fit other hours than their own.
+func (l *recordLookup) hasMovedRows(entries []recordEntry) bool {
+	a := l.newAlignment(entries)
+	for index, costs := range a.computeExactCosts() {
+		state := costs.findBestState()
+		if getShiftSeconds(state) != 0 && costs[maxShiftHours] >= minExclusionCost && a.findHour(&entries[index], state) != nil {
+			return true
+		}
+	}
+	return false
+}

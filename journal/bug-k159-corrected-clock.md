@@ -1,0 +1,20 @@
+# K159: a corrected sensor clock shifted the noisy counts
+
+**Found by** a model tester of the clients. **Partly open.**
+
+**Symptom.** A file was exported again with its times moved by 9 hours, in the same notation. The last 9 rows got a second noisy count, and all others the count of another row.
+
+**Cause.** An equal written time always selected the recorded count.
+
+**Fix.** Each lookup first aligns the entries of its own notation with the rows. If some clearly fit a shift, the rows get a new *revision* of that notation. The earlier entries are then aligned like those of another notation, and no entry changes. A copy that is not corrected yet keeps the earlier revision.
+
+| Rejected | Why |
+| --- | --- |
+| Moving the entries | Records are merged by key, so another unit's record would bring them back |
+| Deriving the shift at each lookup without a revision | The first entries after the correction are too few to show that the shift has ended |
+
+**Tests.** `TestCorrectionOfTheSensorClockKeepsEachNoisyCountAtItsRows`, `TestUncorrectedCopySharesTheNoisyCountsOfACorrectedFile`.
+
+**Cost.** Loading the training series of a full year of hourly rows takes about 0.13 s (three calls, busy machine), most of it for this check.
+
+**Still open.** A shift of more than 26 hours looks like a correction of the counts. Searching all shifts would let daily and weekly patterns compete with the true one, and costs the square of the record's length; it was not tried. `TestCorrectionOfTheSensorClockByDaysKeepsEachNoisyCountAtItsRows` is expected to fail. Noisy counts also cannot show a shift of only a few rows, or of part of an hour.
