@@ -40,6 +40,24 @@ func (m *comparison) listUnpinnedSources() (sources []source) {
 	return sources
 }
 
+// listProvers returns the sources that may have a proof for views: the stores of their rosters, and those of the client.
+func (c *Client) listProvers(views ...*View) []source {
+	provers := c.sources.listForRead()
+	for _, view := range views {
+		if len(c.sources.mirrors) == 0 && view.Roster.Validate() == nil {
+			provers = append(provers, slices.DeleteFunc(c.sources.listForRoster(&view.Roster), func(store source) bool {
+				return slices.ContainsFunc(provers, func(known source) bool { return known.target.URL == store.target.URL })
+			})...)
+		}
+	}
+	for index := range provers {
+		if provers[index].depotIndex >= 0 { // A proof verifies itself, and the store key may have changed.
+			provers[index].target.Key = protocol.PublicKey{}
+		}
+	}
+	return provers
+}
+
 func isKeyMismatch(err error) bool { return errors.Is(err, transport.ErrKeyMismatch) }
 
 // isRosterOutdated reports whether, given failures, store keys have changed and all the other sources

@@ -20,7 +20,7 @@ func replaceCurrentDepots(t *testing.T, network *mockstore.Network, staleCount i
 		store.FreezeAt(network.GetHead().Checkpoint.Checkpoint.Size)
 	}
 	for depotIndex := range protocol.DepotCount - staleCount {
-		network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), !movedDepots.Contains(depotIndex))
+		network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", network.GetHead().Last.Header.Height), !movedDepots.Contains(depotIndex))
 		network.FinishRounds(1)
 	}
 }
@@ -81,4 +81,42 @@ func TestSubmitFromAStoredViewFollowsKeyRotations(t *testing.T) {
 		_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
 		testutil.RequireNoError(t, err)
 	})
+}
+
+// A store with a full disk, or without a connection to the validators, serves its last head.
+func TestFrozenStoresDoNotHideCurrentOnesFromAReader(t *testing.T) {
+	for frozenCount, addedCount := range map[int]int{3: 0, 6: 0, 7: 1, 5: 5} {
+		for name, sync := range map[string]func(*client.Client, context.Context) (*client.SyncResult, error){
+			"Sync": (*client.Client).Sync, "SyncAll": (*client.Client).SyncAll,
+		} {
+			t.Run(fmt.Sprint(name, frozenCount), func(t *testing.T) {
+				mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+					for depotIndex := range addedCount {
+						network.AddStore(t, depotIndex, "store-1")
+					}
+					for _, store := range network.Stores[:frozenCount] {
+						store.FreezeAt(network.GetHead().Checkpoint.Checkpoint.Size)
+					}
+					network.FinishRounds(1)
+					time.Sleep(time.Until(network.GetHead().Last.Header.Time.ToTime()))
+					reader := openClient(t, network, client.Options{PreferredDepots: []int{0, 1, 2, 3, 4, 5, 6}})
+					result := testutil.RequireValue(sync(reader, newContext(t)))
+					testutil.RequireEqual(t, "height", result.View.GetHeight(), network.GetHead().Last.Header.Height)
+				})
+			})
+		}
+	}
+}
+
+func TestViewsAreComparedAfterAllKeysAndAddressesHaveChanged(t *testing.T) {
+	for _, movedDepots := range []protocol.DepotSet{0, 0b1111111} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			reader := openSyncedClient(t, network, client.Options{})
+			older := reader.GetView()
+			replaceCurrentDepots(t, network, 0, movedDepots)
+			newer := openSyncedClient(t, network, client.Options{Mirrors: []string{network.Stores[0].GetURL()}}).GetView()
+			replaceCurrentDepots(t, network, 0, 0)
+			testutil.RequireNoError(t, reader.CompareViews(newContext(t), older, newer))
+		})
+	}
 }

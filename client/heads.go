@@ -47,7 +47,7 @@ func (v *View) getStatement() *Statement {
 }
 
 // CompareViews makes the sources of c prove that two views, such as those of other clients, belong to one
-// log. Only their checkpoints, heads and transitions matter. The error is a *ConflictError if they
+// log. A roster is optional, and names further stores to ask. The error is a *ConflictError if they
 // conflict, and matches ErrUnavailable if no source has the larger log and its proof.
 func (c *Client) CompareViews(ctx context.Context, first, second *View) error {
 	older, newer := first.getStatement(), second.getStatement()
@@ -61,7 +61,7 @@ func (c *Client) CompareViews(ctx context.Context, first, second *View) error {
 	}
 	// A source that lacks the larger log must not hide a conflict that another one can prove.
 	var failures []error
-	for _, prover := range c.sources.listForRead() {
+	for _, prover := range c.listProvers(first, second) {
 		proofContext, cancel := notify.WithActiveTimeout(ctx, c.retryDuration+c.getFailoverTimeout())
 		err := c.proveExtension(proofContext, []source{prover}, c.newTimeouts(), older, newer, nil)
 		cancel()

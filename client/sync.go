@@ -36,6 +36,8 @@ type SyncResult struct {
 // A new client needs three depots or one mirror, because two depots may be stale. Otherwise one
 // answer is enough.
 //
+// If the largest head is older than 10 s by the local clock, a client without Options.UnitKey asks every store.
+//
 // Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
 // validators signed.
 func (c *Client) Sync(ctx context.Context) (*SyncResult, error) {
@@ -75,6 +77,9 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 		if err := c.compareAddedSources(ctx, m); err != nil {
 			return nil, err
 		}
+	}
+	if err := m.findCurrentHead(ctx); err != nil {
+		return nil, err
 	}
 	result, err := c.adoptHead(ctx, m.base, m.heads)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -119,6 +120,18 @@ func (n *Network) ReplaceDepot(scope Scope, depotIndex int, name string, shouldK
 		ledger.AddKeys(operatorKey, validatorKey, storeKey)
 		ledger.AppendNext(ledger.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: uint8(depotIndex), Depot: depot}}))
 	})
+}
+
+// AddStore starts a further store of a depot, and commits the proposal that lists it.
+func (n *Network) AddStore(scope Scope, depotIndex int, name string) (store *Store) {
+	listener := openSocket(scope, n.openListener())
+	store = startStore(scope, n.History, listener, n.StoreKeys[depotIndex])
+	n.Modify(func(ledger *testchain.Ledger) {
+		endpoints := ledger.Chain.GetSnapshot().Roster[depotIndex].Endpoints
+		endpoints.Stores = append(slices.Clip(endpoints.Stores), protocol.Store{Name: name, Address: listener.Addr().String()})
+		ledger.AppendNext(ledger.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
+	})
+	return store
 }
 
 func newEndpoints(address string) protocol.Endpoints {

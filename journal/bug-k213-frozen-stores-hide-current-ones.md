@@ -1,0 +1,11 @@
+# K213: commands answered from full stores beside current ones
+
+**Found** by a model tester of the operator's tools. Every depot had added a store, and the first stores were full. `model get` wrote a withdrawn model, `proposal list` omitted a proposal, `audit` passed 18 of 33 rounds, and `status` reported a stall.
+
+**Cause.** A sync took the largest head of three depots, one store each. That excludes two hostile depots, but any number of honest stores may be full, cut off or catching up.
+
+**Fix.** If that head is more than 10 s old by the local clock, a client that is no unit asks every other store of its roster at once.
+
+**Test.** `TestFrozenStoresDoNotHideCurrentOnesFromAReader`.
+
+**Cost.** During a stall, a command sends one request per store, and waits up to 10 s for silent ones. A reader whose clock is behind notices an old head that much later.
