@@ -23,3 +23,5 @@ Blocks older than those come at 8 KiB/s per peer, so a long ledger needs a snaps
 one from. It now asks those peers for the stores of their own depots. `TestValidatorWithAnOutdatedRosterFindsTheStoreOfABootstrapPeer` fails on 0.3.0.
 
 A store that catches up still reads three feeds, so it may receive each block up to three times. That is its protection against two hostile validators.
+
+On real daemons, a validator that had caught up once lost `ledger/` and reached no store. It had all 231 blocks, 40 MB, from its peers after 5 s (one run).

@@ -24,6 +24,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `POST /v1/unit-reports` | 336 bytes; enrollment, before the signature | One report per unit and round | Small |
 | `GET /v1/explorer/overview`, `GET /v1/explorer/health`, `GET /v1/explorer/depots` | - | One status request per store and second | Small, or tracked |
 | `GET /v1/explorer/faults`, `GET /v1/explorer/events`, `GET /v1/explorer/proposal-heights`, `GET /v1/explorer/series`, `GET /v1/explorer/search`, `GET /v1/explorer/rounds`, `GET /v1/explorer/rounds/{round}`, `GET /v1/explorer/rounds/{round}/events`, `GET /v1/explorer/blocks/{height}`, `GET /v1/explorer/units/{unit}`, `GET /v1/explorer/units/{unit}/rounds`, `GET /v1/explorer/rounds.csv`, `GET /v1/explorer/faults.csv` | - | One core for all, with a wait of at most 5 s | Tracked |
+| `GET /v1/peer/probe` | Store key | One `statfs` | None |
 | `GET /v1/peer/replicas` | Store key, then envelope | Streams, offers and messages per depot | Reports, up to 256 KiB |
 | `GET /v1/peer/blobs/{round}/{name}`, `GET /v1/peer/models/{hash}` | Store key | The depot's share of the link; 64 model transfers per depot | A file, or tracked from its eviction |
 | `GET /v1/peer/aggregations/{manifest}/attestations`, `GET /v1/peer/aggregations/{manifest}/sums/{holders}` | Store key | 64 sums per depot | Shared, and tracked from its withdrawal |

@@ -35,6 +35,8 @@ type statusOutput struct {
 	QuantizedFrozenTensors []string `json:"quantized_frozen_tensors,omitzero"`
 	// Handovers is derived from Stores.
 	Handovers []handoverOutput `json:"handovers"`
+	// rosterHash is that of the head.
+	rosterHash protocol.Hash
 }
 
 type storeOutput struct {
@@ -76,10 +78,11 @@ The command succeeds if it verifies a head, also if depots are down.`,
 func waitUntilHealthy(command *cobra.Command, lightClient *client.Client, timeout time.Duration) (*statusOutput, error) {
 	const pollInterval = time.Second
 	ctx, lastReason := command.Context(), ""
+	var roster rosterObservation
 	for deadline := time.Now().Add(timeout); ; {
 		output, err := collectStatus(ctx, lightClient)
 		if err == nil && timeout > 0 {
-			err = output.checkHealth()
+			err = cmp.Or(output.checkHealth(), roster.checkStores(output))
 		}
 		if !errors.Is(err, client.ErrUnavailable) || !time.Now().Before(deadline) {
 			return output, err
@@ -139,7 +142,8 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 		return output, err
 	}
 	output.QuantizedFrozenTensors = config.Schema.ListQuantizedFrozenTensors()
-	output.Handovers = listHandovers(output.Stores, result.View.GetState().Roster)
+	output.rosterHash = result.View.GetState().Roster
+	output.Handovers = listHandovers(output.Stores, output.rosterHash)
 	if summary := result.View.LastSummary; summary != nil {
 		roundNumber := summary.Round
 		if summary.Reason == protocol.ReasonSkipped {

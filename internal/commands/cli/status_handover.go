@@ -49,6 +49,26 @@ func checkHandovers(handovers []handoverOutput) error {
 	return nil
 }
 
+// rosterObservation holds the first verified height at which the roster had hash.
+type rosterObservation struct {
+	hash   protocol.Hash
+	height uint64
+}
+
+// checkStores fails while a store may lack the roster of output, and so cannot report its handover. It
+// does not require the latest height, which a store on a thin link may never have.
+func (r *rosterObservation) checkStores(output *statusOutput) error {
+	if r.hash != output.rosterHash {
+		r.hash, r.height = output.rosterHash, output.Height
+	}
+	for _, store := range output.Stores {
+		if store.Status != nil && store.Status.Height < r.height {
+			return fmt.Errorf("%w: store at %s has not reached height %d", client.ErrUnavailable, store.URL, r.height)
+		}
+	}
+	return nil
+}
+
 func printHandovers(writer io.Writer, handovers []handoverOutput) {
 	for _, handover := range handovers {
 		advice := "is not complete: keep its former stores running, with their disks"

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
@@ -36,5 +37,19 @@ func TestStoreWithAnotherNameThanItsListedOneCompletesNoHandover(t *testing.T) {
 		store := assessStore(client.StoreStatus{DepotIndex: 3, URL: transport.NewPinnedTarget(listed.Address, protocol.PublicKey{}).URL, Body: body}, protocol.Hash{}, view)
 		testutil.RequireEqual(t, "health of "+name, store.Health, expected)
 		testutil.RequireEqual(t, "handover to "+name, listHandovers([]storeOutput{store}, protocol.Hash{}), []handoverOutput{{DepotIndex: 3, IsComplete: name == listed.Name}})
+	}
+}
+
+func TestWaitRequiresThatEveryStoreHasTheVerifiedRoster(t *testing.T) {
+	var roster rosterObservation
+	for _, step := range []struct {
+		rosterHash          protocol.Hash
+		height, storeHeight uint64
+		isComplete          bool
+	}{{protocol.Hash{1}, 10, 9, false}, {protocol.Hash{1}, 12, 10, true}, {protocol.Hash{2}, 14, 13, false}, {protocol.Hash{2}, 16, 14, true}} {
+		output := &statusOutput{
+			headOutput: &headOutput{Height: step.height}, rosterHash: step.rosterHash, Stores: []storeOutput{{Status: &httpapi.Status{Height: step.storeHeight}}},
+		}
+		testutil.RequireEqual(t, fmt.Sprintf("success of %+v", step), roster.checkStores(output) == nil, step.isComplete)
 	}
 }

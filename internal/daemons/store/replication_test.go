@@ -5,9 +5,13 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
@@ -138,6 +142,36 @@ func TestSiblingReplacesFailedStore(t *testing.T) {
 		c.RankNodes(1, teststores.Blob{Key: submitted.getKey()})[0].Stop()
 		c.uploadUpdate(c.getNode(0), submitted)
 		c.requireReplicas(submitted, c.commitUpdate(submitted))
+	})
+}
+
+func TestSiblingKeepsTheBlobsOfAFullStoreUntilItHasSpace(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{StoresPerDepot: 2})
+		submitted := c.newUpdate(0, 0)
+		blob := teststores.Blob{Key: submitted.getKey(), Data: submitted.blob}
+		nodes := c.RankNodes(1, blob)
+		var handoverCount atomic.Int32
+		nodes[0].WrapHandler = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.Contains(request.URL.Path, "/handovers/") {
+					handoverCount.Add(1)
+				}
+				honest.ServeHTTP(writer, request)
+			})
+		}
+		c.startDepots(testchain.FirstQuorum)
+		nodes[0].FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 400 << 20, TotalBytes: 1 << 40})
+		time.Sleep(2 * time.Second)
+		c.uploadUpdate(c.getNode(0), submitted)
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
+		c.closeRound()
+		time.Sleep(time.Minute)
+		testutil.RequireEqual(t, "handover requests to the full store", handoverCount.Load(), 0)
+		nodes[0].FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+		time.Sleep(3 * time.Minute)
+		testutil.RequireEqual(t, "replicas at the two stores", []bool{nodes[0].HasBlob(blob), nodes[1].HasBlob(blob)}, []bool{true, false})
 	})
 }
 

@@ -1,6 +1,7 @@
 package ledgerdb
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 // newerFormatText identifies Pebble's error for a newer format, which has no type or sentinel.
@@ -68,19 +70,28 @@ func (db *DB) checkFiles() error {
 }
 
 // checkLastHeaders checks that the last headerCount headers are consecutive outside the gap. A lost
-// flush or log leaves a hole below the blocks of the logs that remain.
+// flush or log leaves a hole below the blocks of the logs that remain. The log hash stands for the
+// rest of a block, whose header may remain because of rewriteLastHeader.
 func (db *DB) checkLastHeaders(headerCount int, hasTable bool) (size uint64, _ error) {
 	var gap Gap
 	if err := scanValues(db, tableGap, func(stored *Gap) { gap = *stored }); err != nil {
 		return 0, err
 	}
+	hashes, err := db.store.NewIter(nil)
+	if err != nil {
+		return 0, err
+	}
+	defer hashes.Close()
 	var lowestHeight uint64
 	visitedCount := 0
 	lower, upper := tableHeader.getBounds()
-	err := db.scanBackward(lower, upper, headerCount, func(key, _ []byte) error {
+	err = db.scanBackward(lower, upper, headerCount, func(key, _ []byte) error {
 		height := parseLastNumber(key)
 		if visitedCount > 0 && height+1 != lowestHeight && (height+1 < gap.Start || lowestHeight > gap.End) {
 			return fmt.Errorf("the block at height %d is missing", lowestHeight-1)
+		}
+		if hashKey := buildLogHashKey(tlog.StoredHashIndex(0, int64(height))); !hashes.SeekGE(hashKey) || !bytes.Equal(hashes.Key(), hashKey) {
+			return cmp.Or(hashes.Error(), fmt.Errorf("the block at height %d has only its header", height))
 		}
 		lowestHeight, size, visitedCount = height, max(size, height+1), visitedCount+1
 		return nil

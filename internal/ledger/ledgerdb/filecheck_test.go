@@ -83,6 +83,32 @@ func TestMissingOrTruncatedFileStartsARebuildAndDeletesNothing(t *testing.T) {
 	}
 }
 
+// The start after each block writes its header again, so the headers stay consecutive without its table.
+func TestLostTableOfOneBlockStartsARebuild(t *testing.T) {
+	ledger := buildLedger()
+	for size := 3; size <= len(ledger.Blocks); size++ {
+		disk := crashfs.New()
+		for _, storedSize := range []int{size - 1, size, len(ledger.Blocks)} {
+			db := openDB(t, disk, ledger)
+			testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, storedSize), db.Close()))
+		}
+		names := listFiles(disk, "ledger")
+		manifestPath := path.Join("ledger", slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })))
+		data := testutil.RequireValue(vfs.ReadFile(disk, manifestPath))
+		data[len(data)-1] ^= 1
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(disk, manifestPath, data))
+		testutil.RequireEqual(t, fmt.Sprint("rebuild without block ", size-1), requireIntactOrSetAside(t, fmt.Sprint("block ", size-1), disk, ledger), true)
+	}
+}
+
+func TestReadOfABlockThatIsMissingOutsideTheGapIsDamage(t *testing.T) {
+	db := openFilledDB(t, crashfs.New(), buildLedger())
+	testutil.RequireNoError(t, db.store.Delete(tableBody.buildKey(nil, 2), nil))
+	_, err := db.GetBlock(2)
+	testutil.RequireEqual(t, "error is retryable", errors.Is(err, ErrIncomplete), true)
+	testutil.RequireEqual(t, "health", db.GetHealth(), Health{IsDamaged: true})
+}
+
 func TestDamagedNameOfAMarkerStartsARebuildButANewerFormatDoesNot(t *testing.T) {
 	ledger := buildLedger()
 	intact := buildDisk(t, ledger)

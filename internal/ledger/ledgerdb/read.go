@@ -77,10 +77,15 @@ func (db *DB) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 
 // loadBlockPart hides a block that Pebble already shows while its sync is in progress.
 func (db *DB) loadBlockPart(source table, height uint64) ([]byte, error) {
-	if height >= db.GetSize() {
+	signal, current := db.damage.Load(), db.index.Load() // Replace changes the signal last.
+	if height >= current.size {
 		return nil, describeNotFound(pebble.ErrNotFound, "block at height %d", height)
 	}
 	data, err := db.loadBytes(source.buildKey(nil, height))
+	if errors.Is(err, pebble.ErrNotFound) && !current.gap.lacksHeader(height) {
+		db.reportDamage(signal, fmt.Errorf("the block at height %d is missing", height))
+		return nil, errDamagedRead
+	}
 	return data, describeMissing(err, true, "block at height %d", height)
 }
 

@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -95,15 +96,18 @@ func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnow
 	return times[len(times)/2], true
 }
 
-// listDepotValues returns, in descending order, one value for each depot that answered.
+// listDepotValues returns, in descending order, the greatest value of each depot that answered.
 func listDepotValues[Value cmp.Ordered](reports []StoreReport, getValue func(*httpapi.Status) Value) []Value {
-	var values []Value
-	var depots protocol.DepotSet
+	byDepot := map[int]Value{}
 	for _, report := range reports {
-		if report.Status != nil && report.DepotIndex >= 0 && !depots.Contains(report.DepotIndex) {
-			depots, values = depots.Add(report.DepotIndex), append(values, getValue(report.Status))
+		if report.Status == nil || report.DepotIndex < 0 {
+			continue
+		}
+		if previous, isKnown := byDepot[report.DepotIndex]; !isKnown || getValue(report.Status) > previous {
+			byDepot[report.DepotIndex] = getValue(report.Status)
 		}
 	}
+	values := slices.Collect(maps.Values(byDepot))
 	slices.Sort(values)
 	slices.Reverse(values)
 	return values
@@ -138,7 +142,9 @@ func DescribeUnreachableNetwork(reports []StoreReport) NetworkHealth {
 }
 
 // depotSets classifies depots by the reports of their stores.
-type depotSets struct{ answering, validators, stores, damaged, faulty, withLosses protocol.DepotSet }
+type depotSets struct {
+	answering, validators, stores, damaged, faulty, withLosses, withUnstoredBlocks protocol.DepotSet
+}
 
 func collectDepotSets(reports []StoreReport) (sets depotSets) {
 	for _, report := range reports {
@@ -151,6 +157,7 @@ func collectDepotSets(reports []StoreReport) (sets depotSets) {
 		if status := report.Status; status != nil {
 			addIf(&sets.answering, true)
 			addIf(&sets.withLosses, status.LostBlobCount > 0 || status.LostModelFileCount > 0)
+			addIf(&sets.withUnstoredBlocks, status.Unstored != nil)
 			addIf(&sets.validators, status.IsValidatorReachable)
 			addIf(&sets.stores, !status.IsDiskFull)
 			addIf(&sets.damaged, status.DamagedDatabaseCount > 0 || status.ValidatorDamagedDatabaseCount > 0)
@@ -224,6 +231,8 @@ func (a *assessment) checkBlocks() *NetworkHealth {
 			"%d of %d validators are up, and %d are needed", a.validators.Len(), protocol.DepotCount, protocol.Quorum)
 	case isOverdue && a.answering.Len() < protocol.WeakQuorum:
 		return new(DescribeUnreachableNetwork(a.Reports))
+	case isOverdue && a.withUnstoredBlocks.Len() >= protocol.WeakQuorum && a.checkStores() != nil:
+		return a.checkStores() // An honest store has later blocks than it can serve.
 	case isOverdue:
 		description := "no block for " + formatDuration(max(age, idleDuration))
 		if blockTime == 0 {

@@ -73,6 +73,16 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 		{0, CauseTooFewStores, "Stalled: the stores of 4 of 7 depots take uploads, and 5 are needed", func(f *healthFixture) { clear(f.statuses[4:]) }},
 		{0, CauseTooFewStores, "Stalled: the stores of 3 of 7", func(f *healthFixture) { f.editStatuses(3, func(s *httpapi.Status) { s.IsDiskFull = true }) }},
 		{20_000, CauseNoBlocks, "Stalled: no block for 20s, although 7 depots", func(*healthFixture) {}},
+		{20_000, CauseTooFewStores, "Stalled: the stores of 0 of 7", func(f *healthFixture) {
+			f.editStatuses(0, func(s *httpapi.Status) { s.IsDiskFull, s.Unstored = true, &httpapi.UnstoredLedger{} })
+		}},
+		{20_000, CauseNoBlocks, "Stalled: no block for 20s", func(f *healthFixture) { f.editStatuses(0, func(s *httpapi.Status) { s.IsDiskFull = true }) }},
+		{20_000, CauseObserverBehind, "Unknown", func(f *healthFixture) { // Each depot lists a store with an old ledger first.
+			for depotIndex, status := range f.statuses {
+				f.Reports = append(f.Reports, StoreReport{DepotIndex: depotIndex, Health: HealthDiskFull, Status: new(*status)})
+				status.BlockTime = status.Time
+			}
+		}},
 		{9001, CauseNoBlocks, "Stalled: no block for 9s", func(f *healthFixture) { f.IdleDuration = 9001 }},
 		{20_000, CauseDepotsUnreachable, "Unknown: no recent block is known, and 1 of 7", func(f *healthFixture) { clear(f.statuses[1:]) }},
 		{20_000, CauseObserverBehind, "Unknown", func(f *healthFixture) { f.editStatuses(4, func(s *httpapi.Status) { s.BlockTime = s.Time }) }},

@@ -119,7 +119,7 @@ type Status struct {
 	// SaturatedResources holds those for which work waited during most of the last round period.
 	SaturatedResources []Resource `json:"saturated_resources,omitempty"`
 	// MissingModelFileCount excludes lost files, and UncheckedRoundCount counts the retained rounds that
-	// the store has not compared with its disk since it started.
+	// the store has not compared with its disk.
 	MissingModelFileCount uint64 `json:"missing_model_file_count"`
 	UncheckedRoundCount   uint64 `json:"unchecked_round_count"`
 	// LostBlobCount and LostModelFileCount count what this store must hold and no store of the roster

@@ -17,12 +17,17 @@ import (
 // PathProbe is the path of ServeProbe.
 const PathProbe = httpapi.PathPeerPrefix + "probe"
 
+// HeaderDiskFull is present in a response of PathProbe while the store refuses blobs for lack of space.
+const HeaderDiskFull = "Fedledger-Disk-Full"
+
 // peerState is what the pool knows about one store. The mutex of the pool guards it.
 type peerState struct {
 	// downTime is zero while the store is live.
 	downTime time.Time
 	// wasProbed is false while the store is only assumed to be live.
 	wasProbed bool
+	// isDiskFull is what the last response to a probe stated.
+	isDiskFull bool
 	// probeTrigger wakes the probe loop. It is nil until Run has started one.
 	probeTrigger chan struct{}
 	// triggerTime is when GetQueueingDelay last asked for a probe.
@@ -53,6 +58,12 @@ func (p *Pool) accessState(peer Peer, access func(*peerState)) {
 func (p *Pool) IsLive(peer Peer) (isLive bool) {
 	p.accessState(peer, func(state *peerState) { isLive = state.downTime.IsZero() })
 	return isLive
+}
+
+// IsDiskFull reports whether another store has stated that it refuses blobs for lack of space.
+func (p *Pool) IsDiskFull(peer Peer) (isDiskFull bool) {
+	p.accessState(peer, func(state *peerState) { isDiskFull = state.isDiskFull })
+	return isDiskFull
 }
 
 // ConfirmLiveness is IsLive, except that it probes a store that has not been probed yet.
@@ -153,8 +164,16 @@ func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 	defer cancel()
 	startTime := time.Now()
 	p.accessState(peer, func(state *peerState) { state.delay.pendingTime = cmp.Or(state.delay.pendingTime, startTime) })
-	body, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, maxProbeSize)
+	var body []byte
+	response, err := p.probeClient.Send(ctx, peer.GetTarget(), transport.Request{Path: PathProbe})
+	if err == nil {
+		defer response.Body.Close()
+		body, err = transport.ReadLimited(response.Body, maxProbeSize)
+	}
 	p.accessState(peer, func(state *peerState) {
+		if err == nil {
+			state.isDiskFull = response.Header.Get(HeaderDiskFull) != ""
+		}
 		isWithinTimeout := time.Since(startTime) < probeTimeout
 		if remoteTime, isValid := parseProbeResponse(body); isValid && isWithinTimeout {
 			state.delay.recordProbe(startTime, remoteTime, time.Now())

@@ -156,6 +156,12 @@ func (p *Pool) RankStores(depotIndex int, round uint64, unit protocol.PublicKey)
 	return append(liveStores, downStores...)
 }
 
+// SelectHolder returns the first of RankStores that is live and has disk space, or else the first.
+func (p *Pool) SelectHolder(depotIndex int, round uint64, unit protocol.PublicKey) Peer {
+	stores := p.RankStores(depotIndex, round, unit)
+	return stores[max(slices.IndexFunc(stores, func(peer Peer) bool { return p.IsLive(peer) && !p.IsDiskFull(peer) }), 0)]
+}
+
 // ConvertStores returns stores, which belong to depot, as peers.
 func ConvertStores(depotIndex int, depot *protocol.Depot, stores []protocol.Store) []Peer {
 	converted := make([]Peer, len(stores))

@@ -84,12 +84,13 @@ func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []
 	for _, key := range localKeys {
 		isLocal[key] = true
 	}
+	fullSiblings := r.listFullSiblings(layout, plan.blobSize)
 	rand.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] }) // Unavailable blobs must not always be first.
 	for _, blob := range blobs {
 		switch id, isHolder := (contentID{blob: blob.key}), blob.holders.Contains(layout.self.depotIndex); {
 		case !layout.isResponsible(blob.key):
 			r.losses.removeLoss(id)
-			if isLocal[blob.key] {
+			if isLocal[blob.key] && !slices.Contains(fullSiblings, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name) {
 				plan.misplacedBlobs = append(plan.misplacedBlobs, blob.key)
 			}
 		case isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key):
@@ -104,4 +105,15 @@ func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []
 		}
 	}
 	return len(localKeys), nil
+}
+
+// listFullSiblings returns the names of the siblings whose blobs this store keeps, because only it has space.
+// Scrubbing starts their handover once that changes.
+func (r *Repairer) listFullSiblings(layout *placement, blobSize int) (names []string) {
+	for _, store := range r.config.Peers.ListStores(layout.self.depotIndex) {
+		if r.config.Peers.IsDiskFull(store) && r.config.Blobs.CheckSpace(blobSize) == nil {
+			names = append(names, store.Name)
+		}
+	}
+	return names
 }

@@ -62,6 +62,11 @@ func (h *Holder) IsCommitted(envelope *protocol.Envelope) (bool, error) {
 	return committed != nil, nil
 }
 
+// IsDiskFull reports whether the holder refuses new blobs for lack of space.
+func (h *Holder) IsDiskFull() bool {
+	return h.options.Blobs.CheckSpace(h.options.Ledger.GetSnapshot().Config.Schema.GetBlobSize()) != nil
+}
+
 func (h *Holder) checkUncommitted(envelope *protocol.Envelope) error {
 	if h.options.Ledger.FindUpdate(envelope.Round, envelope.Unit) != nil {
 		return protocol.Errorf(protocol.CodeDuplicateUpdate, "update of unit %s is already committed", envelope.Unit)

@@ -162,7 +162,7 @@ func (j *Job) abort() { j.replicator.updateScheduler(func(time.Time) { j.replica
 
 func (j *Job) enqueueOffer(depotIndex int) {
 	if j.offers[depotIndex] == nil {
-		peer := j.replicator.options.Peers.RankStores(depotIndex, j.incoming.round.Number, j.envelope.Envelope.Unit)[0]
+		peer := j.replicator.options.Peers.SelectHolder(depotIndex, j.incoming.round.Number, j.envelope.Envelope.Unit)
 		j.offers[depotIndex] = j.replicator.selectStream(peer).addOffer(j)
 	}
 	j.offers[depotIndex].enqueue()

@@ -26,6 +26,14 @@ type ReplicaHandlers struct {
 func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+replication.PathReplicas, flow.ClassControl, h.serveStream)
 	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", flow.ClassBackground, h.serveReplica)
+	mux.Handle("GET "+peers.PathProbe, flow.ClassControl, h.serveProbe)
+}
+
+func (h ReplicaHandlers) serveProbe(writer http.ResponseWriter, request *http.Request) error {
+	if h.Holder.IsDiskFull() {
+		writer.Header().Set(peers.HeaderDiskFull, "true")
+	}
+	return peers.ServeProbe(writer, request)
 }
 
 func (h ReplicaHandlers) serveStream(writer http.ResponseWriter, request *http.Request) error {

@@ -29,7 +29,6 @@ func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, admission *pacing.Admissio
 	mux := pacedMux{routes: http.NewServeMux(), pacer: pacer, admission: admission}
 	mux.Handle("/", flow.ClassControl, refuseUnknownPath)
 	mux.Handle("OPTIONS /", flow.ClassControl, serveOptions)
-	mux.Handle("GET "+peers.PathProbe, flow.ClassControl, peers.ServeProbe)
 	for _, group := range groups {
 		group.RegisterRoutes(mux)
 	}
