@@ -150,7 +150,7 @@ paths:
   /v1/models/{hash}/patches/{base}/{segment}:
     get:
       operationId: getPatch
-      summary: The cacheable form of a model path with the queries base and segment
+      summary: The cacheable form of a model path with the queries base and segment; a patch is immutable, and plain frames are cacheable for a minute
       parameters:
         - $ref: "#/components/parameters/hash"
         - {name: base, in: path, required: true, description: Hash of an 8-bit copy that the reader has, schema: {type: string}}

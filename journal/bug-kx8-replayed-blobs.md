@@ -6,6 +6,6 @@
 
 **Cause.** A compromised unit can put old content into a new envelope. The rule compares exact hashes within `replay_window`, so an older blob, or one with a changed byte, is included.
 
-**Why it stays open.** A longer window costs memory in every verifier, and one changed byte evades [any length](million-units.md#the-replay-index). A rule on similarity fails too: nearly empty stops submit [nearly equal updates](suspects.md#similarity-and-dominance), and the attacker can add noise up to any threshold. The holder of a unit key can sign any vector within the bound, so an old blob gives it no influence that it lacks. Either rule would also change which blocks are valid.
+**Why it stays open.** A longer window costs memory in every verifier, and one changed byte evades [any length](million-units.md#the-replay-index). A rule on similarity fails too: nearly empty stops submit [nearly equal updates](suspects.md#similarity-and-dominance), and the attacker can add noise up to any threshold. The holder of a unit key can sign any vector within the bound, so an old blob gives it no influence that it lacks. [Version 4](version-4-rules.md) therefore adds neither rule. Binding a blob to its round, by a mask or a tag, fails too: blobs are public, so the unit can decode an old one and bind it again.
 
 **Test.** `TestNewlySignedCopyOfAnOldBlobIsExcluded` is expected to fail.
