@@ -2,8 +2,8 @@
 
 **Found by** a model that read the fix of D1; reproduced in the test below.
 
-**Symptom.** Under a retention of 2min, updates were deleted earlier in two cases: a round was abandoned while a shorter period
-was pending, or rounds with updates were abandoned after a void round.
+**Symptom.** Under a retention of 2min, updates were deleted earlier in two cases: a long round was abandoned between
+shorter ones, or rounds with updates were abandoned after a void round.
 
 **Cause.** `proposal create` assumed that the current round lasts its whole period and counts. And the ledger counted an abandoned
 round toward the expiry of earlier void rounds, however short it was.

@@ -1,10 +1,10 @@
 # KX11: biased sampling, public samples, plain check-ins and missed overrides
 
-**Found by** the developers of each mechanism. Two parts are **open**, and two break no promise.
+**Found by** the developers of each mechanism. One part is **open**, one is fixed, and two break no promise.
 
-**Two depots lower a chosen unit's sampling rate** (152 of 175 expected samples in the test). In the two rounds of seven in which a hostile depot supplies the seed, it can withhold it. [seed.md](seed.md) records the designs that were tried. Every one in which a single party reveals the seed leaves it that choice; only a threshold signature removes it, which needs distributed key generation at each depot change, and a new protocol version. `TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate` checks the bound of one half, and is expected to fail on the bias.
+**Two depots lower a chosen unit's sampling rate** (152 of 175 expected samples in the test). In the two rounds of seven in which a hostile depot supplies the seed, it can withhold it. [seed.md](seed.md) records the designs that were tried. Every one in which a single party reveals the seed leaves it that choice; only a threshold signature removes it, which needs distributed key generation at each depot change. A rule that mixes all revealed seeds gives the same choice to the last depot that reveals, and one that waits for a withheld seed lets that depot stall the rounds. [Version 4](version-4-rules.md) therefore has no rule for it. `TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate` checks the bound of one half, and is expected to fail on the bias.
 
-**A unit that missed a hold or rollback installs the next release without its comparison.** Its model may be the one that operators withdrew, and comparing with a backdoored model could make it decline every later release. The state does not say which model was in force at the override. [operator-overrides.md](operator-overrides.md) records why the summaries and the proposals were rejected as sources. `TestUnitThatMissedAHoldComparesTheNextRelease` is expected to fail.
+**A unit that missed a hold or rollback installed the next release without its comparison.** That needed no rule, and is [fixed](bug-k150-missed-override.md).
 
 **Samples are public two rounds ahead.** That is what lets unsampled units stay offline ([advance-notice.md](advance-notice.md)), and anyone must be able to verify a sample. No promise hides it.
 

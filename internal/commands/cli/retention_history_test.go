@@ -139,17 +139,23 @@ func TestRetentionCountsAShorterPeriodThatFullStoresDoNotServe(t *testing.T) {
 
 func TestAbandonmentDoesNotShortenARetention(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		nextPeriod time.Duration
+		// periods holds those of the last finished rounds, of the current one and of the next.
+		periods []time.Duration
 		// updateCount is below min_updates for a void round.
-		updateCount, abandonedCount int
-	}{"before a shorter period": {10 * time.Second, 0, 1}, "between void rounds": {time.Minute, 1, 3}} {
+		updateCount, abandonedCount, savedIndex int
+	}{
+		"before a shorter period": {[]time.Duration{10 * time.Second, 10 * time.Second, 10 * time.Second, time.Hour, time.Minute}, 0, 1, 0},
+		"between void rounds":     {[]time.Duration{time.Minute, time.Minute}, 1, 3, 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				fixture := serveVersion(t, protocol.Version4)
-				fixture.commitPeriod(time.Minute)
-				fixture.AppendRounds(1)
-				saved := fixture.AppendRound(testhistory.Round{UpdateCount: testCase.updateCount})
-				fixture.commitPeriod(testCase.nextPeriod)
+				for index, period := range testCase.periods {
+					if fixture.commitPeriod(period); index < len(testCase.periods)-1 {
+						fixture.AppendRound(testhistory.Round{UpdateCount: testCase.updateCount})
+					}
+				}
+				saved := fixture.Summaries[testCase.savedIndex]
 				fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "", "retention --retain-blobs 2min --retain-models forever").Proposal.Action))
 				for index := 0; !fixture.Chain.GetSnapshot().State.HasExpiredBlobs(&saved); index++ {
 					fixture.AppendRound(testhistory.Round{UpdateCount: testCase.updateCount, IsAbandoned: index < testCase.abandonedCount})
