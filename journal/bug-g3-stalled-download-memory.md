@@ -14,3 +14,5 @@ the connections of the largest address, so a client cannot end a unit's download
 **Tests.** `TestStalledDownloadsHoldBoundedMemory`, `TestFloodLosesOnlyItsOwnConnectionsToASharedBuffer`.
 
 **Cost.** Up to five more cached copies, 10 MB at full size.
+
+The second test was checked later: it fails if an eviction closes all holders of a buffer.

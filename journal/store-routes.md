@@ -5,7 +5,7 @@ checked before costly work, is decoding proportional to the bytes received, is e
 share per key or address? `TestEveryRouteIsReviewed` fails for a route that is missing here.
 The [messages of validators](bug-g1-unrequested-blocks.md) have their own table.
 
-All public routes are within the listener's limits per address on connections, request bytes and response bytes. `protocol.Decode` allocates
+All public routes are within the listener's limits per address on connections, [their rate](bug-kx4-plain-connections.md), request bytes and response bytes. `protocol.Decode` allocates
 in proportion to its input. "Tracked" means that the buffer counts toward the listener's 128 MiB, which evicts by address. A "small" body is
 below 32 KiB, and is covered by the memory of its connection.
 
@@ -17,22 +17,16 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/headers/{height}/{size}`, `GET /v1/consistency/{old_size}/{new_size}`, `GET /v1/rounds/{round}`, `GET /v1/transitions/{epoch}` | Range | Logarithmic reads; transitions are cached | Small |
 | `GET /v1/receipts/{round}/{unit}` | - | An old one is charged as 256 KB | Small |
 | `GET /v1/summaries/{start}/{end}`, `GET /tile/`, `GET /v1/objects/{hash}`, `GET /v1/blocks/{start}/{end}`, `GET /v1/commits/{start}` | Range | Charged by size, also for a partial read | Tracked; one block at a time |
-| `GET /v1/blobs/{round}/{unit}` | Manifest | Manifests load on one core. The relay's memory covers only the fetch. | A file, or tracked |
-| `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent; a patch budget per address | A file, or tracked from its eviction |
+| `GET /v1/blobs/{round}/{unit}` | Manifest | Manifests load on one core, in turn for each address. The relay's memory covers only the fetch. | A file, or tracked |
+| `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent, and [last beyond its share](bug-g9-whole-downloads-on-thin-links.md); a patch budget per address | A file, or tracked from its eviction |
 | `PUT /v1/uploads/{round}/{unit}/{blob}` | Signature, sample | One request and four blobs per unit; credit for one round trip | Segments, within 96 MiB |
-| `POST /v1/proposals`, `PUT /v1/models/{hash}` | Shape, then signatures | One decoder per route; a staging slot only for the complete, right file | The request is tracked |
+| `POST /v1/proposals`, `PUT /v1/models/{hash}` | Shape, then signatures | One decoder per route, in turn for each address; a staging slot only for the complete, right file | The request is tracked |
 | `POST /v1/unit-reports` | 336 bytes; enrollment, before the signature | One report per unit and round | Small |
 | `GET /v1/explorer/overview`, `GET /v1/explorer/health`, `GET /v1/explorer/depots` | - | One status request per store and second | Small, or tracked |
-| `GET /v1/explorer/faults`, `GET /v1/explorer/events`, `GET /v1/explorer/proposal-heights`, `GET /v1/explorer/series`, `GET /v1/explorer/search`, `GET /v1/explorer/rounds`, `GET /v1/explorer/rounds/{round}`, `GET /v1/explorer/rounds/{round}/events`, `GET /v1/explorer/blocks/{height}`, `GET /v1/explorer/units/{unit}`, `GET /v1/explorer/units/{unit}/rounds`, `GET /v1/explorer/rounds.csv`, `GET /v1/explorer/faults.csv` | - | One core for all, with a wait of at most 5 s | Tracked |
+| `GET /v1/explorer/faults`, `GET /v1/explorer/events`, `GET /v1/explorer/proposal-heights`, `GET /v1/explorer/series`, `GET /v1/explorer/search`, `GET /v1/explorer/rounds`, `GET /v1/explorer/rounds/{round}`, `GET /v1/explorer/rounds/{round}/events`, `GET /v1/explorer/blocks/{height}`, `GET /v1/explorer/units/{unit}`, `GET /v1/explorer/units/{unit}/rounds`, `GET /v1/explorer/rounds.csv`, `GET /v1/explorer/faults.csv` | - | One core for all, in turn for each address, with a wait of at most 5 s | Tracked |
 | `GET /v1/peer/probe` | Store key | One `statfs` | None |
 | `GET /v1/peer/replicas` | Store key, then envelope | Streams, offers and messages per depot | Reports, up to 256 KiB |
 | `GET /v1/peer/blobs/{round}/{name}`, `GET /v1/peer/models/{hash}` | Store key | The depot's share of the link; 64 model transfers per depot | A file, or tracked from its eviction |
 | `GET /v1/peer/aggregations/{manifest}/attestations`, `GET /v1/peer/aggregations/{manifest}/sums/{holders}` | Store key | 64 sums per depot | Shared, and tracked from its withdrawal |
 | `GET /v1/peer/aggregations/{manifest}/running-sums/{holders}`, `GET /v1/peer/aggregations/{manifest}/subtotals/{holders}`, `GET /v1/peer/handovers/{roster}/{round}/{name}` | The depot's own store key | Trusted | Not counted |
 | `GET /v1/peer/stored-round`, `GET /v1/peer/unit-reports/{cursor}` | Store key | One page | Small, or tracked |
-
-## Without a share per address
-
-- The queue of explorer queries, the proposal decoders and the loads of uncached manifests serve in order of arrival. One address can delay the others, but no round.
-- Compromised units that [read whole copies](bug-g9-whole-downloads-on-thin-links.md) take their bytes from the round's share.
-- Connections without TLS have [no rate per address](bug-kx4-plain-connections.md).

@@ -41,6 +41,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -306,6 +307,10 @@ func (s *Store) renewAllowances(ctx context.Context) error {
 		snapshot := s.mirror.GetSnapshot()
 		modelSize, _, _ := aggregate.GetFileSizes(&snapshot.Config.Schema)
 		s.pacer.StartRound(modelSize)
+		s.pacer.SetRoundParameters(flow.RoundParameters{
+			Period: snapshot.Config.Parameters.RoundPeriod.ToDuration(), SampleSize: int(snapshot.State.Round.SampledCount),
+			StoreCount: len(peers.ConvertRoster(snapshot.Roster)), HasExpiry: snapshot.State.Retention != protocol.Retention{},
+		})
 		round := snapshot.State.Round.Number
 		// The waits fail only with ctx.
 		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.IsClosed(round) })

@@ -62,8 +62,8 @@ const (
 	throughputDuration = 2 * time.Second
 )
 
-// Weights of the shares of a Link. Beside a busy round, the public takes at most 7% of the link
-// and a depot 1.3%.
+// Weights of the shares of a Link. Beside a busy round, the public takes at most 7% of the link,
+// unless it is starved, and a depot 1.3%.
 const (
 	roundWeight        = 100
 	publicWeight       = 3
@@ -72,12 +72,20 @@ const (
 	// Downloads get downloadFraction of roundWeight while replicas wait, and start at that fraction of the
 	// link while uploads wait. An update takes 1.4 downloads and 4 replicas.
 	downloadFraction = 0.22
+	// The shares of all sampled units take unitDownloadFraction of a round at all stores, which is half of
+	// a round at five of seven. A download beyond a share is an excess download.
+	unitDownloadFraction = 0.5 * 5 / protocol.DepotCount
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
 	minSpareFraction = 0.06
 	spareStep        = 0.02
 	// idleSpareFraction drains a long queue between rounds, which would delay the votes.
 	idleSpareFraction = 0.6
+	// An audit needs up to a quarter of the bytes of its round. If content expires and rounds throttle the readers
+	// for over maxBusyFraction of a period, these replace their publicWeight and minSpareFraction.
+	maxBusyFraction      = 0.5
+	starvedReaderWeight  = 28
+	starvedSpareFraction = 0.25
 )
 
 // Allowances of a Link, per round.

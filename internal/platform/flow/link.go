@@ -27,8 +27,17 @@ type Link struct {
 	// emptyTime is when the link last had no queue.
 	emptyTime time.Time
 	// downloadTime is when the next download may start. A new connection takes only its socket buffer,
-	// so a short pause of the others would otherwise start seconds of work.
-	downloadTime time.Time
+	// so a short pause of the others would otherwise start seconds of work. Only excessDownloadTime, that
+	// of the next excess download, is also postponed by the bytes of excess downloads.
+	downloadTime, excessDownloadTime time.Time
+	// unitDuration is the link time of a round that is the share of one sampled unit, or zero without a limit.
+	unitDuration time.Duration
+	// patchCounts holds the patches within the share of their unit, of the previous and the current round.
+	patchCounts [2]int
+	// busyDurations holds the time for which the previous and the current round have throttled the readers.
+	// Beyond maxBusyDuration, unless that is zero, they get a larger share.
+	busyDurations   [2]time.Duration
+	maxBusyDuration time.Duration
 	// downloadRate, in bytes per second, is that at which the latest download was admitted.
 	downloadRate float64
 	// spareTime is when the next write outside the open round may go, at spareFraction of the link.
@@ -57,6 +66,7 @@ func (l *Link) GetCapacity() float64 { return l.controller.getUsableCapacity() }
 // reads of the previous model into ClassBackground. A model has modelSize bytes.
 func (l *Link) StartRound(modelSize int) {
 	l.isPublishing = false
+	l.busyDurations, l.patchCounts = [2]time.Duration{l.busyDurations[1], 0}, [2]int{l.patchCounts[1], 0}
 	publication, background := &l.shares[publicationShare], &l.shares[backgroundShare]
 	for outdated := range l.publications {
 		publication.removeTransfer(outdated)
@@ -76,11 +86,41 @@ func (l *Link) StartRound(modelSize int) {
 // CloseRound makes the public yield to the exchange of sums, until StartRound.
 func (l *Link) CloseRound() { l.isPublishing = true }
 
-// TryStartDownload reports whether the running downloads leave room for one of size bytes. The caller
-// tries again within AdvanceInterval. Only the start of a download is charged here, and the rest as it is
-// sent, so a unit that stalls delays the others by at most maxPrepaidDuration.
+// RoundParameters holds what the shares of units and readers depend on.
+type RoundParameters struct {
+	Period time.Duration
+	// SampleSize units download from StoreCount stores.
+	SampleSize, StoreCount int
+	// HasExpiry is set unless all content is retained forever.
+	HasExpiry bool
+}
+
+// SetRoundParameters applies the parameters of the open round.
+func (l *Link) SetRoundParameters(round RoundParameters) {
+	l.unitDuration = time.Duration(float64(round.Period) * unitDownloadFraction * float64(round.StoreCount) / float64(max(1, round.SampleSize)))
+	if l.maxBusyDuration = 0; round.HasExpiry {
+		l.maxBusyDuration = time.Duration(float64(round.Period) * maxBusyFraction)
+	}
+}
+
+// areReadersStarved reports whether the rounds leave too little idle time to read their content before it expires.
+func (l *Link) areReadersStarved() bool {
+	return l.maxBusyDuration > 0 && max(l.busyDurations[0], l.busyDurations[1]) > l.maxBusyDuration
+}
+
+// IsExcessDownload reports whether a download exceeds the share of its unit. See TransferSpec.UnitSize.
+func (l *Link) IsExcessDownload(unitSize int) bool {
+	return l.unitDuration > 0 && computeDuration(unitSize, l.GetCapacity()) > l.unitDuration
+}
+
+// CountRecentPatches returns the number of patches, other than excess ones, of the previous or the current round.
+func (l *Link) CountRecentPatches() int { return max(l.patchCounts[0], l.patchCounts[1]) }
+
+// TryStartDownload reports whether the running downloads, other than excess ones, leave room for one of size
+// bytes. The caller tries again within AdvanceInterval. Only the start of a download is charged here, and the
+// rest as it is sent, so a unit that stalls delays the others by at most maxPrepaidDuration.
 func (l *Link) TryStartDownload(now time.Time, size int, hasWaitingUploads bool) bool {
-	if l.downloadTime.After(now) || len(l.shares[downloadShare].writes) >= maxWaitingDownloads {
+	if l.downloadTime.After(now) || l.countWaitingDownloads(0) >= maxWaitingDownloads {
 		return false
 	}
 	gain := downloadGain
@@ -88,8 +128,24 @@ func (l *Link) TryStartDownload(now time.Time, size int, hasWaitingUploads bool)
 		gain = downloadFraction
 	}
 	l.downloadRate = gain * l.GetCapacity()
-	l.chargeDownload(now, l.getPrepaidSize(size))
+	l.chargeDownload(now, l.getPrepaidSize(size), false)
 	return true
+}
+
+// TryStartExcessDownload is TryStartDownload for an excess download, which also waits for the running
+// excess downloads of the units with no more bytes.
+func (l *Link) TryStartExcessDownload(now time.Time, spec TransferSpec, hasWaitingUploads bool) bool {
+	return !l.excessDownloadTime.After(now) && l.countWaitingDownloads(float64(spec.UnitSize)) < maxWaitingDownloads &&
+		l.TryStartDownload(now, spec.Size, hasWaitingUploads)
+}
+
+func (l *Link) countWaitingDownloads(maxRank float64) (count int) {
+	for _, waiting := range l.shares[downloadShare].writes {
+		if waiting.Transfer.rank <= maxRank {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *Link) getPrepaidSize(size int) int {
@@ -97,9 +153,15 @@ func (l *Link) getPrepaidSize(size int) int {
 }
 
 // chargeDownload postpones the next download for size bytes.
-func (l *Link) chargeDownload(now time.Time, size int) {
-	if l.downloadRate > 0 {
-		l.downloadTime = now.Add(max(l.downloadTime.Sub(now), -AdvanceInterval) + computeDuration(size, l.downloadRate))
+func (l *Link) chargeDownload(now time.Time, size int, isExcess bool) {
+	if l.downloadRate == 0 {
+		return
+	}
+	postpone := func(startTime time.Time) time.Time {
+		return now.Add(max(startTime.Sub(now), -AdvanceInterval) + computeDuration(size, l.downloadRate))
+	}
+	if l.excessDownloadTime = postpone(l.excessDownloadTime); !isExcess {
+		l.downloadTime = postpone(l.downloadTime)
 	}
 }
 
@@ -115,6 +177,9 @@ func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 	l.shares[shareIndex].addTransfer(opened)
 	if spec.Class == ClassDownload {
 		opened.prepaidSize = l.getPrepaidSize(spec.Size)
+		if spec.IsPatch && !l.IsExcessDownload(spec.UnitSize) {
+			l.patchCounts[1]++
+		}
 	}
 	if shareIndex == publicationShare {
 		l.publications[opened] = true
@@ -129,7 +194,8 @@ func (l *Link) CloseTransfer(closed *Transfer) {
 	closed.share.removeTransfer(closed)
 	delete(l.publications, closed)
 	if closed.prepaidSize > 0 && l.downloadRate > 0 {
-		l.downloadTime = l.downloadTime.Add(-computeDuration(closed.prepaidSize, l.downloadRate))
+		refund := computeDuration(closed.prepaidSize, l.downloadRate)
+		l.downloadTime, l.excessDownloadTime = l.downloadTime.Add(-refund), l.excessDownloadTime.Add(-refund)
 	}
 	if closed.spec.Class.isOpenRound() {
 		l.roundTransferCount--
@@ -139,6 +205,10 @@ func (l *Link) CloseTransfer(closed *Transfer) {
 // RequestWrite reports whether requested is granted at once. Otherwise it waits for Advance.
 func (l *Link) RequestWrite(now time.Time, requested *Write) (isGranted bool) {
 	transfer := requested.Transfer
+	// The capacity may have been overestimated at the admission.
+	if transfer.spec.Class == ClassDownload && l.IsExcessDownload(transfer.spec.UnitSize) {
+		transfer.rank = float64(transfer.spec.UnitSize)
+	}
 	// A probe must not measure the queue of the process.
 	isSparse := transfer.spec.Class == ClassControl && requested.Size <= maxSparseWriteSize && transfer.share.finishTag <= l.virtualTime
 	// Advance charges such a write to its allowance. Here it would postpone spareTime without waiting for it.
@@ -227,6 +297,8 @@ func (l *Link) grantWrite(now time.Time, granted *Write) {
 		weight *= downloadFraction
 	} else if transfer.spec.Class == ClassReplica && len(l.shares[downloadShare].writes) > 0 {
 		weight *= 1 - downloadFraction
+	} else if share == &l.shares[backgroundShare] && l.areReadersStarved() {
+		weight = starvedReaderWeight
 	}
 	share.finishTag = l.virtualTime + float64(granted.Size)/weight
 	l.chargeBytes(now, granted)
@@ -244,7 +316,7 @@ func (l *Link) chargeBytes(now time.Time, granted *Write) {
 	}
 	transfer.hasStarted = true
 	if transfer.spec.Class == ClassDownload {
-		l.chargeDownload(now, max(0, granted.Size-transfer.prepaidSize))
+		l.chargeDownload(now, max(0, granted.Size-transfer.prepaidSize), transfer.isExcess())
 		transfer.prepaidSize = max(0, transfer.prepaidSize-granted.Size)
 	}
 	share.addressSize += float64(granted.Size) / float64(max(1, len(share.addressLoads)))
@@ -264,10 +336,16 @@ func (l *Link) endInterval(now time.Time) {
 	switch {
 	case l.CountRoundBacklog() > 0, delay > minQueueDelay && (l.roundTransferCount > 0 || l.isPublishing):
 		l.spareFraction = max(minSpareFraction, l.spareFraction/2)
+		if l.areReadersStarved() {
+			l.spareFraction = max(starvedSpareFraction, l.spareFraction)
+		}
 	case delay > longQueueDelay:
 		l.spareFraction = idleSpareFraction
 	default:
 		l.spareFraction = min(1, l.spareFraction+spareStep*duration.Seconds()/controlInterval.Seconds())
+	}
+	if l.spareFraction < idleSpareFraction {
+		l.busyDurations[1] += min(duration, idleInterval)
 	}
 	if delay < minQueueDelay/4 {
 		l.emptyTime = now

@@ -14,6 +14,9 @@ type TransferSpec struct {
 	Address netip.Prefix
 	// Size is the expected number of bytes.
 	Size int
+	// UnitSize, for ClassDownload, is Size plus the bytes of the unit's earlier downloads in the round.
+	UnitSize int
+	IsPatch  bool
 }
 
 // Transfer is an open transfer of a Link.
@@ -28,6 +31,9 @@ type Transfer struct {
 	// prepaidSize is the number of unsent bytes of a download for which its admission was charged.
 	prepaidSize int
 }
+
+// isExcess reports whether a transfer of ClassDownload has exceeded the share of its unit.
+func (t *Transfer) isExcess() bool { return t.rank > 0 }
 
 // hasAllowance is false for the repair reads of a depot, which would use up that of its sums.
 func (t *Transfer) hasAllowance() bool {

@@ -18,7 +18,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -478,20 +477,74 @@ func TestFullListenerSkipsConnectionsThatWaitedTooLong(t *testing.T) {
 	testutil.RequireEqual(t, "accepted address", accepted.RemoteAddr().String(), recent.LocalAddr().String())
 }
 
+func (s *limitedServer) sendPlainRequest(headerSize int) error {
+	socket := testutil.RequireValue(s.network.OpenConnection(s.t.Context(), "tcp", s.address))
+	return errors.Join(sendRawRequest(socket, "/plain", "Connection: close\r\nPadding: "+strings.Repeat("x", headerSize)+"\r\n", 0), socket.Close())
+}
+
 func TestReconnectingPlainClientHasABoundedRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requestCount, headerSize = 1000, 4000
-		server, startTime := startLimitedServer(t), time.Now()
-		for range requestCount {
-			socket := testutil.RequireValue(server.network.OpenConnection(t.Context(), "tcp", server.address))
-			testutil.RequireNoError(t, errors.Join(sendRawRequest(socket, "/plain", "Padding: "+strings.Repeat("x", headerSize)+"\r\n", 0), socket.Close()))
-		}
-		knownissue.ExpectFailure(t, "connections without TLS have no rate per address", func() error {
-			if time.Since(startTime) == 0 {
-				return fmt.Errorf("one address sent %d bytes in %d connections without a delay", requestCount*headerSize, requestCount)
+	const largeCount, excessCount = 1000, plainConnectionsPerSecond / 5
+	for _, test := range []struct {
+		requestCount, headerSize int
+		minDuration              time.Duration
+	}{
+		{largeCount, 4000, largeCount * (4000 - plainReadAllowance) * time.Second / idleBytesPerSecond},
+		{largeCount, 1500, largeCount * (1500 - plainReadAllowance) * time.Second / idleBytesPerSecond},
+		{plainConnectionBurstCount + excessCount + 1, 0, excessCount * time.Second / plainConnectionsPerSecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server, startTime := startLimitedServer(t), time.Now()
+			for range test.requestCount {
+				testutil.RequireNoError(t, server.sendPlainRequest(test.headerSize))
 			}
-			return nil
+			if duration := time.Since(startTime); duration < test.minDuration {
+				t.Errorf("%d connections with headers of %d bytes took %s, expected at least %s", test.requestCount, test.headerSize, duration, test.minDuration)
+			}
+			startTime = time.Now()
+			testutil.RequireNoError(t, sendRawRequest(server.openConnection(), "/unit", "", 0))
+			testutil.RequireEqual(t, "duration of a unit's request", time.Since(startTime), 0)
 		})
+	}
+}
+
+func TestCheckInsOfALargeFleetAtOneAddressAreNotDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The 85,000 units of one address check in at seven stores within 6 s.
+		const checkInCount, duration = 85_000 / protocol.DepotCount, 6 * time.Second
+		server := startLimitedServer(t)
+		for range checkInCount {
+			startTime := time.Now()
+			testutil.RequireNoError(t, server.sendPlainRequest(300))
+			testutil.RequireEqual(t, "duration of a check-in", time.Since(startTime), 0)
+			time.Sleep(duration / checkInCount)
+		}
+	})
+}
+
+func TestAddressesHoldAMutexInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mutex AddressMutex
+		var flood, other addressBucket
+		var requests sync.WaitGroup
+		holdMutex := func(ctx context.Context, bucket *addressBucket) error {
+			unlock, err := mutex.Lock(context.WithValue(ctx, requestContextKey{}, requestState{connection: &serverConnection{bucket: bucket}}))
+			if err == nil {
+				time.Sleep(time.Second)
+				unlock()
+			}
+			return err
+		}
+		for range 100 {
+			requests.Go(func() { testutil.RequireNoError(t, holdMutex(t.Context(), &flood)) })
+		}
+		synctest.Wait()
+		cancelled, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		startTime := time.Now()
+		testutil.RequireEqual(t, "is cancelled", errors.Is(holdMutex(cancelled, &other), context.DeadlineExceeded), true)
+		testutil.RequireNoError(t, holdMutex(t.Context(), &other))
+		testutil.RequireEqual(t, "time until the other address has finished", time.Since(startTime), 2*time.Second)
+		requests.Wait()
 	})
 }
 

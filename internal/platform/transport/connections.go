@@ -68,10 +68,10 @@ func getOldestConnection(connections *list.List) *serverConnection {
 // addressBucket holds the state of the source addresses with one hash.
 type addressBucket struct {
 	// anonymous is guarded by the mutex of the table, and throttledCount by that of its addressThrottle.
-	anonymous                         connectionQueue
-	throttledCount                    int
-	resumeSlots, handshakeSlots       *semaphore.Weighted
-	responseLimiter, handshakeLimiter *rate.Limiter
+	anonymous                                       connectionQueue
+	throttledCount                                  int
+	resumeSlots, handshakeSlots, plainSlot          *semaphore.Weighted
+	responseLimiter, handshakeLimiter, plainLimiter *rate.Limiter
 	// hasPeer is set once a peer has authenticated from one of the addresses.
 	hasPeer atomic.Bool
 }
@@ -116,6 +116,7 @@ func newConnectionTable(maxConnections int) *connectionTable {
 		bucket.resumeSlots, bucket.handshakeSlots = semaphore.NewWeighted(resumeSlotsPerBucket), semaphore.NewWeighted(countHandshakeSlots())
 		bucket.responseLimiter = rate.NewLimiter(responseBytesPerSecond, responseBurstSize)
 		bucket.handshakeLimiter = rate.NewLimiter(handshakesPerSecond, handshakeBurstCount)
+		bucket.plainSlot, bucket.plainLimiter = semaphore.NewWeighted(1), rate.NewLimiter(plainConnectionsPerSecond, plainConnectionBurstCount)
 	}
 	return table
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 var errClientLeft = errors.New("client closed the connection before its handshake")
@@ -39,7 +40,7 @@ func (q *handshakeQueue) acquireSlot(connection *serverConnection) error {
 	if err := connection.bucket.handshakeSlots.Acquire(connection.lifetime, 1); err != nil {
 		return err
 	}
-	err := waitForHandshakeToken(connection)
+	err := waitForToken(connection, connection.bucket.handshakeLimiter)
 	if err == nil {
 		err = q.waitForAdmission(connection)
 	}
@@ -58,10 +59,10 @@ func (q *handshakeQueue) acquireSlot(connection *serverConnection) error {
 	return nil
 }
 
-// waitForHandshakeToken limits an address to handshakesPerSecond. The caller holds a slot of that
+// waitForToken limits the address of connection to the rate of limiter. The caller holds a slot of that
 // address, so the connections that are evicted from its queue have reserved no tokens.
-func waitForHandshakeToken(connection *serverConnection) error {
-	if connection.bucket.handshakeLimiter.Allow() {
+func waitForToken(connection *serverConnection, limiter *rate.Limiter) error {
+	if limiter.Allow() {
 		return nil
 	}
 	if hasClientLeft(connection.Conn) {
@@ -69,7 +70,7 @@ func waitForHandshakeToken(connection *serverConnection) error {
 	}
 	// The queue has made it the oldest connection, which would be evicted before it could authenticate.
 	connection.table.updateConnection(connection, func() {})
-	return connection.bucket.handshakeLimiter.Wait(connection.lifetime)
+	return limiter.Wait(connection.lifetime)
 }
 
 // waitForAdmission spends no admission on a client that has left.

@@ -82,6 +82,10 @@ const (
 	// address need up to 2,000 a second, and a restarted fleet of 20,000 sends 4,000 at once.
 	handshakesPerSecond = 2500
 	handshakeBurstCount = 4 * handshakesPerSecond
+	// An address also has plainConnectionsPerSecond after plainConnectionBurstCount. Those 85,000 units check in
+	// 135 times a second at each store in rounds of 300 s, and 2,000 times in rounds of 20 s.
+	plainConnectionsPerSecond = 2500
+	plainConnectionBurstCount = 4 * plainConnectionsPerSecond
 )
 
 // Limits of addressThrottle.
@@ -89,6 +93,8 @@ const (
 	// maxReadAllowance covers a handshake and a dozen requests, and allowanceBytesPerSecond refills it.
 	maxReadAllowance        = 8 << 10
 	allowanceBytesPerSecond = 64
+	// plainReadAllowance covers the one check-in of a connection without TLS.
+	plainReadAllowance = sniffedSize + requestOverheadSize
 	// transferBytesPerAllowanceByte lets a client of large responses send its requests without a delay.
 	transferBytesPerAllowanceByte = 16
 	// requestOverheadSize is charged for the CPU time of each request.

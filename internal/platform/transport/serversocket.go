@@ -28,8 +28,9 @@ type serverConnection struct {
 	// receivedSize counts the unauthenticated bytes since the last idle state, all of which may be a
 	// pipelined header. sentSize counts those of the response.
 	receivedSize, sentSize atomic.Int64
-	// unread holds the bytes that sniffingListener has read.
-	unread []byte
+	// unread holds the bytes that sniffingListener has read, and isPlain is set if they start no handshake.
+	unread  []byte
+	isPlain bool
 	// maxHeaderSize belongs to the goroutine that reads, which changes it under the table's mutex.
 	maxHeaderSize int
 

@@ -48,7 +48,10 @@ func (t *addressThrottle) readData(connection *serverConnection, buffer []byte) 
 		if allowance <= 0 {
 			allowance = t.waitForAllowance(connection, throttledReadSize-allowance)
 		}
-		buffer = buffer[:min(len(buffer), max(allowance, throttledReadSize))]
+		if !connection.isPlain { // It would close instead of repaying the bytes beyond its allowance.
+			allowance = max(allowance, throttledReadSize)
+		}
+		buffer = buffer[:min(len(buffer), allowance)]
 	}
 	size, err := connection.Conn.Read(buffer)
 	if connection.isAuthenticated.Load() {

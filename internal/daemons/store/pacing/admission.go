@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -28,6 +29,9 @@ const (
 	// beyond the offset of an old one, so the unit would decline its response and queue again.
 	PriorityResumedDownload
 	PriorityDownload
+	// priorityExcessDownload takes over the downloads that exceed the share of their unit, and starts that of
+	// the unit with the fewest bytes first.
+	priorityExcessDownload
 	// PriorityOpening is the long poll that tells a unit of its round. The unit waits there for a
 	// quarter of the memory of a download, and sends this store no other request.
 	PriorityOpening
@@ -48,6 +52,9 @@ const (
 	// handshakesPerRequest gives each unit that starts the connections of its polls. Without a limit, the
 	// handshakes of the units that will miss the round take a saturated processor.
 	handshakesPerRequest = protocol.WeakQuorum
+	// For each recent patch, excessDownloadsPerPatch may wait for the link without delaying the openings. Those
+	// of a fleet that needs whole copies would only lengthen the queue.
+	excessDownloadsPerPatch = 8
 )
 
 // MaxStartsPerSecond limits the requests of each priority.
@@ -63,11 +70,20 @@ type Admission struct {
 	batchSize      float64
 	isRunning      bool
 	idleBatchCount int
+	// hasTrialOpening is set by the start of an excess download. It lets one opening pass the waiting
+	// ones, whose unit may show that the fleet takes patches.
+	hasTrialOpening bool
 }
 
 type waiter struct {
 	tryStart func() bool
 	started  chan struct{}
+	// element is in the queue of priority.
+	priority Priority
+	element  *list.Element
+	// pacer and unitSize are set for a download.
+	pacer    *Pacer
+	unitSize int
 }
 
 // NewAdmission returns an empty Admission. registerer may be nil.
@@ -86,11 +102,15 @@ func NewAdmission(registerer prometheus.Registerer) *Admission {
 // Wait returns once tryStart has reported that it has taken its resources, or with the cause of ctx.
 // tryStart is called for the next request of priority, and does not block.
 func (a *Admission) Wait(ctx context.Context, priority Priority, tryStart func() bool) error {
-	added := &waiter{tryStart: tryStart, started: make(chan struct{})}
+	return a.waitForStart(ctx, &waiter{priority: priority, tryStart: tryStart})
+}
+
+func (a *Admission) waitForStart(ctx context.Context, added *waiter) error {
+	added.started = make(chan struct{})
 	a.mutex.Lock()
-	element := a.queues[priority].PushBack(added)
-	if priority == PriorityResumedDownload {
-		a.queues[priority].MoveToFront(element)
+	added.element = a.queues[added.priority].PushBack(added)
+	if added.priority == PriorityResumedDownload {
+		a.queues[added.priority].MoveToFront(added.element)
 	}
 	a.startRequests()
 	a.mutex.Unlock()
@@ -99,20 +119,46 @@ func (a *Admission) Wait(ctx context.Context, priority Priority, tryStart func()
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.queues[priority].Remove(element)
+	a.queues[added.priority].Remove(added.element)
 	return context.Cause(ctx)
 }
 
-// WaitForDownload is Wait for a download of size bytes over the link of pacer.
-func (a *Admission) WaitForDownload(ctx context.Context, priority Priority, pacer *Pacer, size int) error {
-	return a.Wait(ctx, priority, func() bool { return pacer.tryStartDownload(size, a.queues[PriorityUpload].Len() > 0) })
+// WaitForDownload is Wait for the download with spec over the link of pacer.
+func (a *Admission) WaitForDownload(ctx context.Context, priority Priority, pacer *Pacer, spec flow.TransferSpec) error {
+	added := &waiter{priority: priority, pacer: pacer, unitSize: spec.UnitSize}
+	added.tryStart = func() bool {
+		return pacer.tryStartDownload(spec, added.priority == priorityExcessDownload, a.queues[PriorityUpload].Len() > 0)
+	}
+	return a.waitForStart(ctx, added)
+}
+
+// findNextRequest returns the first request of priority, or nil. It moves the excess downloads before that
+// to their own queue. Their admission is not decided at their arrival, when the capacity may be unmeasured.
+func (a *Admission) findNextRequest(priority Priority) *waiter {
+	for queue, excess := &a.queues[priority], &a.queues[priorityExcessDownload]; queue.Len() > 0; {
+		next := queue.Front().Value.(*waiter)
+		if queue == excess || next.pacer == nil || !next.pacer.isExcessDownload(next.unitSize) {
+			return next
+		}
+		queue.Remove(next.element)
+		previous := excess.Back()
+		for previous != nil && previous.Value.(*waiter).unitSize > next.unitSize {
+			previous = previous.Prev()
+		}
+		if next.priority = priorityExcessDownload; previous == nil {
+			next.element = excess.PushFront(next)
+		} else {
+			next.element = excess.InsertAfter(next, previous)
+		}
+	}
+	return nil
 }
 
 // HasWaitingDownloads reports whether a new download waits for its admission.
 func (a *Admission) HasWaitingDownloads() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.queues[PriorityDownload].Len() > 0
+	return a.queues[PriorityDownload].Len()+a.queues[priorityExcessDownload].Len() > 0
 }
 
 // WaitForHandshake is Wait for a TLS handshake.
@@ -132,15 +178,32 @@ func (a *Admission) startRequests() {
 		if priority == priorityHandshake {
 			cost /= handshakesPerRequest
 		}
-		for queue.Len() > 0 && a.startedCounts[priority] < a.batchSize && queue.Front().Value.(*waiter).tryStart() {
-			close(queue.Remove(queue.Front()).(*waiter).started)
+		for next := a.findNextRequest(priority); next != nil && a.startedCounts[priority] < a.batchSize && a.tryStartRequest(next); next = a.findNextRequest(priority) {
+			queue.Remove(next.element)
+			close(next.started)
 			a.startedCounts[priority] += cost
+		}
+		if priority == priorityExcessDownload && a.startedCounts[priority] < a.batchSize {
+			continue // They wait for the link, and tryStartRequest decides about the openings.
 		}
 		// Beside waiting uploads, downloads get a part of the link, but none of a saturated processor.
 		if queue.Len() > 0 && (priority > PriorityUpload || priority == PriorityUpload && a.batchSize <= maxBatchSize/4) {
 			return
 		}
 	}
+}
+
+// tryStartRequest requires the mutex.
+func (a *Admission) tryStartRequest(next *waiter) bool {
+	excess := &a.queues[priorityExcessDownload]
+	if next.priority == PriorityOpening && excess.Len() > 0 && !a.hasTrialOpening &&
+		excess.Len() > excessDownloadsPerPatch*excess.Front().Value.(*waiter).pacer.countRecentPatches() || !next.tryStart() {
+		return false
+	}
+	if next.priority >= priorityExcessDownload {
+		a.hasTrialOpening = next.priority == priorityExcessDownload
+	}
+	return true
 }
 
 func (a *Admission) startBatch(dueTime time.Time) {

@@ -74,10 +74,30 @@ func (p *Pacer) StartRound(modelSize int) {
 // CloseRound is flow.Link.CloseRound.
 func (p *Pacer) CloseRound() { p.updateLink(func(time.Time) { p.link.CloseRound() }) }
 
-func (p *Pacer) tryStartDownload(size int, hasWaitingUploads bool) bool {
+// SetRoundParameters is flow.Link.SetRoundParameters.
+func (p *Pacer) SetRoundParameters(round flow.RoundParameters) {
+	p.updateLink(func(time.Time) { p.link.SetRoundParameters(round) })
+}
+
+func (p *Pacer) countRecentPatches() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.link.TryStartDownload(time.Now(), size, hasWaitingUploads)
+	return p.link.CountRecentPatches()
+}
+
+func (p *Pacer) isExcessDownload(unitSize int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.link.IsExcessDownload(unitSize)
+}
+
+func (p *Pacer) tryStartDownload(spec flow.TransferSpec, isExcess, hasWaitingUploads bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isExcess {
+		return p.link.TryStartExcessDownload(time.Now(), spec, hasWaitingUploads)
+	}
+	return p.link.TryStartDownload(time.Now(), spec.Size, hasWaitingUploads)
 }
 
 // Transfer is an open transfer of a Pacer.

@@ -11,11 +11,11 @@ import (
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -26,7 +26,7 @@ type Service struct {
 	history historyIndex
 	// core admits one query at a time, so readers cannot starve the rounds of CPU. It guards the
 	// fields below.
-	core       *semaphore.Weighted
+	core       transport.AddressMutex
 	manifests  *lru.Cache[protocol.Hash, *protocol.Manifest]
 	faultLists *lru.Cache[faultListID, []UnitHealth]
 	names      nameIndex
@@ -35,7 +35,7 @@ type Service struct {
 
 // NewService returns the service of the ledger in source.
 func NewService(source *mirror.Mirror, reports UnitReports) *Service {
-	s := &Service{mirror: source, reports: reports, core: semaphore.NewWeighted(1)}
+	s := &Service{mirror: source, reports: reports}
 	s.manifests, _ = lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
 	s.faultLists, _ = lru.New[faultListID, []UnitHealth](maxCachedFaultLists)
 	s.history.current.installedModels = []installedModel{{model: source.GetNetwork().Genesis.Model}}
@@ -51,15 +51,16 @@ type Ledger struct {
 	retained mirror.RetainedRounds
 }
 
-// Execute calls query with the current ledger, after all earlier queries of service have returned.
-// It fails with protocol.CodeOverloaded if that takes longer than queueTimeout.
+// Execute calls query with the current ledger, one query of service at a time and in turn for each address.
+// It fails with protocol.CodeOverloaded if the wait takes longer than queueTimeout.
 func Execute[T any](ctx context.Context, service *Service, query func(*Ledger) (T, error)) (result T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	if service.core.Acquire(ctx, 1) != nil {
+	unlock, err := service.core.Lock(ctx)
+	if err != nil {
 		return result, protocol.Errorf(protocol.CodeOverloaded, "query did not start within %v", queueTimeout)
 	}
-	defer service.core.Release(1)
+	defer unlock()
 	return query(service.getLedger())
 }
 

@@ -89,7 +89,7 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound,
 	} else if h.options.Mirror.HasExpiredBlobs(roundNumber) {
 		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of the void round %d have expired", roundNumber)
 	}
-	round, err := h.rounds.getValue(roundNumber, maxCachedManifests, func() (*closedRound, error) { return loadClosedRound(h.options.Mirror, roundNumber) })
+	round, err := h.rounds.getValue(request.Context(), roundNumber, maxCachedManifests, func() (*closedRound, error) { return loadClosedRound(h.options.Mirror, roundNumber) })
 	if err != nil {
 		return nil, nil, convertNotFound(err)
 	}

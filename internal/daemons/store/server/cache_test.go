@@ -11,7 +11,7 @@ func TestLoadingCacheKeepsTheLatestSuccessfulResults(t *testing.T) {
 	var cache loadingCache[int, int]
 	var loadedKeys []int
 	for _, key := range []int{1, 2, -1, -1, 1, 2, 3, 2, 1} {
-		value, err := cache.getValue(key, 2, func() (int, error) {
+		value, err := cache.getValue(t.Context(), key, 2, func() (int, error) {
 			if loadedKeys = append(loadedKeys, key); key < 0 {
 				return 0, fs.ErrNotExist
 			}

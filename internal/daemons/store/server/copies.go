@@ -61,8 +61,8 @@ func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) err
 }
 
 // loadCopy returns the schema and the verified content of used, which all requests share.
-func (h *ModelHandlers) loadCopy(used usedCopy) (loadedCopy, error) {
-	loaded, err := h.copies.getValue(used, maxCachedCopies, func() (loadedCopy, error) {
+func (h *ModelHandlers) loadCopy(ctx context.Context, used usedCopy) (loadedCopy, error) {
+	loaded, err := h.copies.getValue(ctx, used, maxCachedCopies, func() (loadedCopy, error) {
 		config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), used.config)
 		if err != nil {
 			return loadedCopy{}, err

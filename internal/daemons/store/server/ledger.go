@@ -164,7 +164,7 @@ func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *ht
 	if epoch == 0 {
 		return protocol.Errorf(protocol.CodeNotFound, "epoch 0 has no transition; its validators are in the genesis file")
 	}
-	transition, err := h.transitions.getValue(epoch, maxCachedTransitions, func() (*protocol.Transition, error) { return h.db.BuildTransition(epoch) })
+	transition, err := h.transitions.getValue(request.Context(), epoch, maxCachedTransitions, func() (*protocol.Transition, error) { return h.db.BuildTransition(epoch) })
 	return writeImmutableValue(writer, transition, convertNotFound(err))
 }
 

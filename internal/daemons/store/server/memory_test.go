@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -23,7 +24,7 @@ func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var handlers ModelHandlers
 		actual := stalledreaders.CountHeldResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-			loaded, _ := handlers.copies.getValue(usedCopy{hash: hash}, maxCachedCopies, func() (loadedCopy, error) { return newLoadedCopy(nil, body), nil })
+			loaded, _ := handlers.copies.getValue(context.Background(), usedCopy{hash: hash}, maxCachedCopies, func() (loadedCopy, error) { return newLoadedCopy(nil, body), nil })
 			return handlers.serveCopy(writer, request, hash, transport.CacheImmutable, loaded)
 		})
 		testutil.RequireEqual(t, "held copies", actual, maxCachedCopies+uncachedCount)

@@ -65,11 +65,9 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 	snapshot := h.waitForSummary(request.Context())
 	current := &snapshot.State.Round.BaseModel
 	_, isCopy := current.FindCopyVariant(hash)
-	isSampled := isCopy && h.SampledUnits.AcceptDownload(snapshot, request)
+	isSampled := isCopy && h.SampledUnits.AcceptDownload(snapshot, writer, request)
 	if hash == current.Model {
 		setTrafficClass(writer, flow.ClassPublication)
-	} else if isSampled {
-		setTrafficClass(writer, flow.ClassDownload)
 	}
 	if request.URL.Query().Has(httpapi.QueryBase) {
 		return h.servePatch(writer, request, snapshot, hash, isSampled)
@@ -97,7 +95,7 @@ func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Re
 // serveFile streams a verified file from the page cache or h.copies.
 func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) error {
 	if used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash); used.variant != protocol.PlainCopy {
-		loaded, err := h.loadCopy(used)
+		loaded, err := h.loadCopy(request.Context(), used)
 		if err != nil {
 			return err
 		}
@@ -123,7 +121,7 @@ func (h *ModelHandlers) serveContent(writer http.ResponseWriter, request *http.R
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", selectCacheControl(request, cacheControl))
 	if request.URL.Query().Has(httpapi.QuerySegment) {
-		chain, err := h.getSegmentChain(hash, file, int(size))
+		chain, err := h.getSegmentChain(request.Context(), hash, file, int(size))
 		if err != nil {
 			return err
 		}
@@ -135,8 +133,8 @@ func (h *ModelHandlers) serveContent(writer http.ResponseWriter, request *http.R
 }
 
 // getSegmentChain returns the chain of the file with hash, which has size bytes.
-func (h *ModelHandlers) getSegmentChain(hash protocol.Hash, file io.ReaderAt, size int) (protocol.SegmentChain, error) {
-	return h.chains.getValue(hash, maxCachedChains, func() (protocol.SegmentChain, error) {
+func (h *ModelHandlers) getSegmentChain(ctx context.Context, hash protocol.Hash, file io.ReaderAt, size int) (protocol.SegmentChain, error) {
+	return h.chains.getValue(ctx, hash, maxCachedChains, func() (protocol.SegmentChain, error) {
 		segmentChain, err := protocol.ComputeSegmentChain(file, size)
 		if err == nil && segmentChain.GetHash() != hash {
 			err = protocol.Errorf(protocol.CodeNotYetAvailable, "model file %s of this store is corrupt", hash)

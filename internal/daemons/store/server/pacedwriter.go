@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -42,6 +43,13 @@ func setTrafficClass(writer http.ResponseWriter, class flow.Class) {
 	}
 }
 
+// setUnitDownload gives one response flow.ClassDownload, before its first byte. Its bytes count toward unitSize.
+func setUnitDownload(writer http.ResponseWriter, unitSize *atomic.Int64) {
+	if paced, isPaced := writer.(*pacedWriter); isPaced {
+		paced.class, paced.unitSize = flow.ClassDownload, unitSize
+	}
+}
+
 // disableQueueTimeout lets a public response wait for the link as long as its client does.
 func disableQueueTimeout(writer http.ResponseWriter) {
 	if paced, isPaced := writer.(*pacedWriter); isPaced {
@@ -62,6 +70,9 @@ type pacedWriter struct {
 	headerErr                 error
 	hasSentHeader, isHijacked bool
 	hasNoQueueTimeout         bool
+	// unitSize, unless nil, counts the bytes of a unit's downloads. unsentSize of them are returned at the end.
+	unitSize   *atomic.Int64
+	unsentSize int
 }
 
 func (w *pacedWriter) WriteHeader(status int) {
@@ -104,7 +115,11 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 		if firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0); firstIndex > 0 { // The handler has checked it.
 			priority = pacing.PriorityResumedDownload
 		}
-		if err := w.mux.admission.WaitForDownload(ctx, priority, w.mux.pacer, totalSize); err != nil {
+		spec.IsPatch = w.Header().Get(httpapi.HeaderPatchBase) != ""
+		if w.unitSize != nil {
+			spec.UnitSize, w.unsentSize = int(w.unitSize.Add(int64(totalSize))), w.unsentSize+totalSize
+		}
+		if err := w.mux.admission.WaitForDownload(ctx, priority, w.mux.pacer, spec); err != nil {
 			return err
 		}
 	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl && !w.hasNoQueueTimeout {
@@ -164,7 +179,7 @@ func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 			transport.ChargeUnsentBytes(w.request, len(part))
 		}
 		size, err := w.ResponseWriter.Write(part)
-		writtenSize += size
+		writtenSize, w.unsentSize = writtenSize+size, max(0, w.unsentSize-size)
 		if err != nil {
 			return writtenSize, err
 		}
@@ -190,5 +205,8 @@ func (w *pacedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 func (w *pacedWriter) closeTransfer() {
 	if w.transfer != nil {
 		w.transfer.Close()
+	}
+	if w.unitSize != nil {
+		w.unitSize.Add(-int64(w.unsentSize))
 	}
 }

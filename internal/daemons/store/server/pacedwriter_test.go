@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -136,10 +134,10 @@ func TestOnlySampledUnitsDownloadAsPartOfTheRound(t *testing.T) {
 	units, round, sampledKey := SampledUnits{StoreKey: storeKey}, snapshot.State.Round.Number, ledger.ListSampledKeys()[0]
 	isAccepted := func(key *protocol.PrivateKey, round uint64, storeKey protocol.PublicKey) bool {
 		value := httpapi.FormatHeaderValue(protocol.AuthorizeDownload(snapshot.NetworkID, key, round, storeKey))
-		return units.AcceptDownload(snapshot, &http.Request{Header: http.Header{httpapi.HeaderSampledUnit: {value}}})
+		return units.AcceptDownload(snapshot, nil, &http.Request{Header: http.Header{httpapi.HeaderSampledUnit: {value}}})
 	}
 	for name, actual := range map[string]bool{
-		"unsigned":      units.AcceptDownload(snapshot, &http.Request{}),
+		"unsigned":      units.AcceptDownload(snapshot, nil, &http.Request{}),
 		"unknown unit":  isAccepted(ledger.StoreKeys[1], round, storeKey),
 		"another round": isAccepted(sampledKey, round+1, storeKey),
 		"another depot": isAccepted(sampledKey, round, ledger.StoreKeys[1].GetPublicKey()),
@@ -175,37 +173,5 @@ func TestResponsesWithoutQueueTimeoutAreNeverRefused(t *testing.T) {
 			})
 		}
 		requests.Wait()
-	})
-}
-
-// The ratio of copies to link is that of 60 units with copies of 2 MB at 10 Mbit/s, where a patch then waits for 288 s.
-func TestWholeDownloadsOfCompromisedUnitsDoNotDelayAPatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const downloadCount, copySize, patchSize = 60 * maxDownloadsPerUnit, 2_000_000, 220_000
-		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil), admission: pacing.NewAdmission(nil)}
-		body := make([]byte, copySize)
-		for path, size := range map[string]int{"/copy": copySize, "/patch": patchSize} {
-			mux.Handle("GET "+path, flow.ClassDownload, func(writer http.ResponseWriter, _ *http.Request) error {
-				transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body[:size])
-				return nil
-			})
-		}
-		download := func(path string) {
-			mux.routes.ServeHTTP(&countingWriter{ResponseRecorder: httptest.NewRecorder()}, httptest.NewRequest(http.MethodGet, path, nil))
-		}
-		var requests sync.WaitGroup
-		defer requests.Wait()
-		for range downloadCount {
-			requests.Go(func() { download("/copy") })
-		}
-		synctest.Wait()
-		startTime := time.Now()
-		download("/patch")
-		knownissue.ExpectFailure(t, "whole downloads of compromised units fill a thin link", func() error {
-			if copyCount := time.Since(startTime).Seconds() * mux.pacer.GetCapacity() / copySize; copyCount > downloadCount/4 {
-				return fmt.Errorf("the patch waited for %.0f of %d copies", copyCount, downloadCount)
-			}
-			return nil
-		})
 	})
 }

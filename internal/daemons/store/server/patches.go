@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"sync"
 
@@ -71,7 +72,7 @@ func (h *ModelHandlers) findPatchKey(name protocol.Hash, target usedCopy) (key p
 }
 
 func (h *ModelHandlers) encodePatch(key patchKey) (*encodedPatch, error) {
-	target, err := h.loadCopy(key.target)
+	target, err := h.loadCopy(context.Background(), key.target) // Other requests wait for the patch too.
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +94,7 @@ func (h *ModelHandlers) encodeRecords(schema *protocol.Schema, key patchKey, tar
 		return nil, err
 	}
 	base, _ = base.ConvertToVariant(key.target.variant) // A key has no two different dithered variants.
-	segmentChain, err := h.getSegmentChain(key.target.hash, bytes.NewReader(target), len(target))
+	segmentChain, err := h.getSegmentChain(context.Background(), key.target.hash, bytes.NewReader(target), len(target))
 	if err != nil {
 		return nil, err
 	}

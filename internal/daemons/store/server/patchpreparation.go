@@ -116,7 +116,7 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 		if next.snapshot.Manifest == nil && h.forecast.waitForPending(ctx, state.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime())-preparationLeadTime) {
 			continue
 		}
-		_, _ = h.getSegmentChain(next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
+		_, _ = h.getSegmentChain(context.Background(), next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
 		keys := h.forecast.listLikelyPatches(state, &next.files.Hashes)
 		usedTargets := []protocol.Hash{next.files.Hashes.Quantized}
 		for _, model := range state.Release.ListModels() {
@@ -125,7 +125,7 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 		h.patches.retainTargets(usedTargets)
 		h.patches.preparePatches(keys, func() bool { return ctx.Err() != nil || h.forecast.hasPending() }, func(key patchKey) (*encodedPatch, error) {
 			schema := &next.snapshot.Config.Schema
-			target, _ := h.copies.getValue(key.target, maxCachedCopies, func() (loadedCopy, error) { // It cannot fail.
+			target, _ := h.copies.getValue(context.Background(), key.target, maxCachedCopies, func() (loadedCopy, error) { // It cannot fail.
 				return newLoadedCopy(schema, aggregate.DeriveCopy(schema, next.files.Quantized, key.target.source, key.target.variant)), nil
 			})
 			return h.encodeRecords(schema, key, target.content)

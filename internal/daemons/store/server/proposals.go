@@ -5,28 +5,23 @@ import (
 	"net/http"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // proposalDecoder admits the proposals of anonymous clients one at a time, because a decoded one
 // takes several times the memory of its encoding. The zero value is ready.
-type proposalDecoder struct {
-	initialization sync.Once
-	slot           *semaphore.Weighted
-}
+type proposalDecoder struct{ mutex transport.AddressMutex }
 
 // decodeProposal returns the proposal in data. The caller calls release, any number of times, once it
 // has checked the signatures or has dropped the proposal.
 func (d *proposalDecoder) decodeProposal(request *http.Request, data []byte) (_ *protocol.SignedProposal, release func(), _ error) {
-	d.initialization.Do(func() { d.slot = semaphore.NewWeighted(1) })
-	if err := d.slot.Acquire(request.Context(), 1); err != nil {
+	unlock, err := d.mutex.Lock(request.Context())
+	if err != nil {
 		return nil, func() {}, err
 	}
 	proposal, err := protocol.Decode[protocol.SignedProposal](data)
-	return proposal, sync.OnceFunc(func() { d.slot.Release(1) }), err
+	return proposal, sync.OnceFunc(unlock), err
 }
 
 func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *http.Request) error {

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -16,13 +18,20 @@ type SampledUnits struct {
 	StoreKey protocol.PublicKey
 
 	mutex sync.Mutex
-	// downloadCounts holds the accepted downloads of each unit in round.
-	round          uint64
-	downloadCounts map[protocol.PublicKey]int
+	// downloads holds those of each unit in round.
+	round     uint64
+	downloads map[protocol.PublicKey]*unitDownloads
 }
 
-// AcceptDownload reports whether request gets flow.ClassDownload, and then protects its connection.
-func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, request *http.Request) bool {
+type unitDownloads struct {
+	count int
+	// size is the number of bytes that they have sent, or are about to send.
+	size atomic.Int64
+}
+
+// AcceptDownload reports whether request is a download of the open round. If so, it gives the response to
+// writer flow.ClassDownload, and protects its connection.
+func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, writer http.ResponseWriter, request *http.Request) bool {
 	authorization, err := httpapi.ParseHeaderValue[protocol.DownloadAuthorization](httpapi.HeaderSampledUnit, request.Header.Get(httpapi.HeaderSampledUnit))
 	if err != nil {
 		return false
@@ -35,8 +44,13 @@ func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, request *http.Re
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.round < authorization.Round {
-		s.round, s.downloadCounts = authorization.Round, map[protocol.PublicKey]int{}
+		s.round, s.downloads = authorization.Round, map[protocol.PublicKey]*unitDownloads{}
 	}
-	s.downloadCounts[authorization.Unit]++
-	return s.downloadCounts[authorization.Unit] <= maxDownloadsPerUnit
+	downloads := cmp.Or(s.downloads[authorization.Unit], &unitDownloads{})
+	s.downloads[authorization.Unit] = downloads
+	if downloads.count++; downloads.count > maxDownloadsPerUnit {
+		return false
+	}
+	setUnitDownload(writer, &downloads.size)
+	return true
 }
