@@ -106,6 +106,18 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 	return nil
 }
 
+// archiveSkippedModel writes the model of skipped round numbers, because the round that produced it may not be selected.
+func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *protocol.Summary) error {
+	if c.latest != nil && c.latest.Hashes == summary.Model || summary.Round < c.source.view.GetState().ModelsRetainedFrom {
+		return nil
+	}
+	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config})
+	if errors.Is(err, client.ErrExpired) {
+		return nil
+	}
+	return location{summary.Round, summary.Height}.wrapFetchError(modelFileNames[0], err)
+}
+
 // loadBaseModel returns the base model of round. One that this audit has not recomputed is
 // downloaded, and its 8-bit copy, on which the units trained, is derived again.
 func (c *contentAuditor) loadBaseModel(ctx context.Context, round *replayedStep) (*aggregate.Files, error) {

@@ -124,6 +124,11 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 			return err
 		}
 	}
+	if round.Content == ContentNone && a.source.archive != nil && !a.options.IsLedgerOnly {
+		if err := a.content.archiveSkippedModel(ctx, replayed.summary); err != nil {
+			return err
+		}
+	}
 	if a.appender != nil {
 		if round.Content == ContentExpired {
 			a.nextRound = round.Round + 1

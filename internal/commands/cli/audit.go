@@ -71,6 +71,7 @@ func newAuditCommand() *cobra.Command {
 				}
 				defer state.root.Close()
 				options.StateDirectory, flags.checkView = state.copyDirectory, state.checkView
+				runAudit = state.addEvidenceSearch(runAudit)
 			}
 			if suspectsPath != "" {
 				if err := checkAbsent(suspectsPath); err != nil {

@@ -92,3 +92,30 @@ func TestComparedCopiesNeedNoDepotsAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestDepotsSupplyTheEvidenceAgainstAForkedCopy(t *testing.T) {
+	for _, forkName := range []string{"other", "copy"} { // The fork has a location of its own, or replaces the intact copy.
+		t.Chdir(t.TempDir())
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			setDialContext(t, network.DialContext)
+			testutil.RequireNoError(t, replaceFile("genesis.json", testutil.RequireValue(network.Network.FormatFile())))
+			exportHistory := func(history *mockstore.History, name string) {
+				for _, store := range network.Stores {
+					store.SetHistory(history)
+				}
+				testutil.RequireNoError(t, os.RemoveAll(name))
+				requireOutput(t, exitSuccess, "", "archive --ledger-only --round 1 --output "+name)
+			}
+			fork := network.Fork(1)
+			fork.AppendEntries()
+			fork.FinishRounds(6)
+			network.FinishRounds(3)
+			exportHistory(network.History, "copy")
+			requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive copy")
+			exportHistory(fork, forkName)
+			network.FinishRounds(9)
+			exportHistory(network.History, "unused")
+			requireOutput(t, exitFailure, "evidence saved to state/evidence-", "audit --ledger-only --state state --archive "+forkName)
+		})
+	}
+}

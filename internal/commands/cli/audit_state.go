@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
@@ -164,18 +165,70 @@ func (s *archiveState) compareThroughCopy(ctx context.Context, view *client.View
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	}
-	prover, err := client.Open(s.root.GetNetwork(), client.Options{Mirrors: []string{string(location)}, FailoverTimeout: archiveTimeout, DialContext: dialContext})
+	prover, err := s.openSyncedReader(ctx, string(location))
 	if err == nil {
 		defer prover.Close()
-		if _, err = prover.Sync(ctx); err == nil {
-			err = prover.CompareViews(ctx, other, prover.GetView())
-		}
+		err = prover.CompareViews(ctx, other, prover.GetView())
 	}
 	if err != nil { // A fault of that copy says nothing about the audited one.
 		return fmt.Errorf("%w: the copy at %s does not continue that checkpoint: %s", client.ErrUnavailable, location, err.Error())
 	}
 	if err := prover.CompareViews(ctx, view, prover.GetView()); err != nil {
 		return fmt.Errorf("through the copy at %s: %w", location, err)
+	}
+	return nil
+}
+
+// openSyncedReader returns a client without state for the copy at location, or for the depots if that is empty.
+func (s *archiveState) openSyncedReader(ctx context.Context, location string) (*client.Client, error) {
+	options := client.Options{FailoverTimeout: readerFailoverTimeout, DialContext: dialContext, AcceptSingleHead: true}
+	if location != "" {
+		options.Mirrors, options.FailoverTimeout = []string{location}, archiveTimeout
+	}
+	reader, err := client.Open(s.root.GetNetwork(), options)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := reader.Sync(ctx); err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return reader, nil
+}
+
+// addEvidenceSearch makes runAudit look for evidence if the head of the copy fails without any. An archive rarely
+// has the header that proves a conflict, and the depots have only one of two conflicting logs.
+func (s *archiveState) addEvidenceSearch(runAudit auditFunction) auditFunction {
+	return func(ctx context.Context, reader *client.Client, options audit.Options) (*audit.Report, error) {
+		report, err := runAudit(ctx, reader, options)
+		if report.Checkpoint.Size == 0 && !isConflict(err) && (errors.Is(err, client.ErrVerification) || errors.Is(err, client.ErrUnavailable)) {
+			err = cmp.Or(s.findConflictWithDepots(ctx, reader.GetView()), err)
+		}
+		return report, err
+	}
+}
+
+// findConflictWithDepots returns the conflict between the depots' head and that of the copy or a stored checkpoint, or nil.
+func (s *archiveState) findConflictWithDepots(ctx context.Context, storedView *client.View) error {
+	copyReader, err := s.openSyncedReader(ctx, s.location)
+	if err != nil {
+		return nil
+	}
+	defer copyReader.Close()
+	depotReader, err := s.openSyncedReader(ctx, "")
+	if err != nil {
+		return nil
+	}
+	defer depotReader.Close()
+	views, err := loadCopyViews(s.root.GetNetwork(), s.rootDirectory, s.copyDirectory)
+	if err != nil {
+		return nil
+	}
+	views[s.location], views[s.copyDirectory], views[s.rootDirectory] = copyReader.GetView(), storedView, s.root.GetView()
+	maps.DeleteFunc(views, func(_ string, view *client.View) bool { return view == nil })
+	for _, name := range slices.Sorted(maps.Keys(views)) {
+		if err := s.root.CompareViews(ctx, views[name], depotReader.GetView()); isConflict(err) {
+			return fmt.Errorf("compare the depots with the checkpoint of %s: %w", name, err)
+		}
 	}
 	return nil
 }

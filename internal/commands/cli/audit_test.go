@@ -112,9 +112,11 @@ func TestModelGetReadsSkippedRoundsOfAnExport(t *testing.T) {
 		history.AppendRound(testhistory.Round{PublicationDelay: 15_000}) // Skips rounds 2 and 3.
 		history.AppendRounds(1)
 		f := serveHistory(t, history)
-		f.runReader(t, exitSuccess, "", "archive", "--output", "export")
-		for _, round := range []string{"2", "3"} {
-			f.runReader(t, exitSuccess, history.Summaries[0].Model.Model.String(), "model", "get", "--round", round, "--store", "export", "--output", "model")
+		for name, flags := range map[string][]string{"whole": nil, "skipped": {"--first-round", "2", "--last-round", "3"}} {
+			f.runReader(t, exitSuccess, "", append([]string{"archive", "--output", name}, flags...)...)
+			for _, round := range []string{"2", "3"} {
+				f.runReader(t, exitSuccess, history.Summaries[0].Model.Model.String(), "model", "get", "--round", round, "--store", name, "--output", "model")
+			}
 		}
 	})
 }
