@@ -1,5 +1,6 @@
 """Tests of saving and loading modules."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -86,3 +87,29 @@ def test_sparse_buffer_is_saved_densely_and_stays_sparse(tmp_path: Path) -> None
     load_model(loaded, tmp_path / "model")
     assert loaded.get_buffer("adjacency").is_sparse
     torch.testing.assert_close(loaded.get_buffer("adjacency").to_dense(), 2 * torch.eye(3))
+
+
+@pytest.mark.filterwarnings("ignore:Sparse .* tensor support is in beta state")
+@pytest.mark.parametrize("is_parameter", [False, True])
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda dense: dense.to_sparse(1),
+        lambda dense: dense.to_sparse_csr(),
+        lambda dense: dense.to_sparse_csc(),
+        lambda dense: dense.to_sparse_bsr((2, 1)),
+        lambda dense: dense.to_sparse_bsc((1, 2)),
+        lambda dense: torch.stack([dense, dense]).to_sparse_csr(),
+        lambda dense: torch.stack([dense, dense], 2).to_sparse_csr(dense_dim=1),
+    ],
+)
+def test_each_sparse_layout_loads_another_pattern(
+    tmp_path: Path, convert: Callable[[torch.Tensor], torch.Tensor], is_parameter: bool
+) -> None:
+    saved, loaded = nn.Linear(2, 1), nn.Linear(2, 1)
+    for model, dense in ((saved, 2 * torch.eye(4)), (loaded, torch.ones(4, 4))):
+        sparse = convert(dense)
+        model.adjacency = nn.Parameter(sparse) if is_parameter else nn.Buffer(sparse)
+    save_model(saved, tmp_path / "model")
+    load_model(loaded, tmp_path / "model")
+    torch.testing.assert_close(loaded.state_dict()["adjacency"], saved.state_dict()["adjacency"])

@@ -5,6 +5,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
+import pytest
+
+from fedledger_trainer import seeds
+
 SCRIPT = """
 import importlib, random, torch
 from fedledger_trainer import seeds
@@ -34,3 +39,12 @@ def test_random_gets_the_seed_of_the_request_unless_the_script_has_seeded_it() -
     subprocess.check_call(
         [sys.executable, "-c", SCRIPT], env=os.environ | {"PYTHONPATH": source_directory}
     )
+
+
+@pytest.mark.parametrize(("seed", "is_seeded"), [(None, 0), (7, 1), (2**31, 1), ([7, 8], 1)])
+def test_numpy_gets_the_seed_of_the_request_unless_the_script_has_seeded_it(
+    seed: int | list[int] | None, is_seeded: int
+) -> None:
+    np.random.seed(seed)
+    seeds.RandomState().restore_generators(5)
+    assert (np.random.random() != np.random.RandomState([0, 5]).random()) == is_seeded

@@ -29,13 +29,13 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
 
     Unlike load_state_dict, it accepts one name for tied weights, and complex numbers as pairs.
     """
-    tensors, whole_state = load_file(path), model.state_dict()
+    tensors, whole_state = load_file(path), model.state_dict(keep_vars=True)
     state = select_tensors(whole_state)
     for name in tensors.keys() & state.keys():
         if state[name].is_complex() and not tensors[name].is_complex():
             tensors[name] = torch.view_as_complex(tensors[name].clone())
         if whole_state[name].layout != torch.strided:
-            tensors[name] = tensors[name].to_sparse(layout=whole_state[name].layout)
+            tensors[name] = _convert_layout(tensors[name], whole_state[name])
     owners = find_owners(state, tensors)
     other_state = {name: value for name, value in whole_state.items() if name not in state}
     result = model.load_state_dict(tensors | other_state, strict=False)
@@ -47,6 +47,26 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
             f"unexpected tensors {unexpected_names}"
         )
     return list(tensors)
+
+
+def _convert_layout(dense: torch.Tensor, target: torch.Tensor) -> torch.Tensor:
+    """Return dense in the layout of target, which gets room for its specified elements."""
+    if dense.shape != target.shape:
+        return dense  # load_state_dict reports the mismatch.
+    if target.is_mkldnn:
+        return dense.to_mkldnn()
+    if target.layout == torch.sparse_coo:
+        return dense.to_sparse(target.sparse_dim())
+    block_size = None
+    if target.layout in (torch.sparse_bsr, torch.sparse_bsc):
+        end = target.values().dim() - target.dense_dim()
+        block_size = target.values().shape[end - 2 : end]
+    sparse = dense.to_sparse(
+        layout=target.layout, blocksize=block_size, dense_dim=target.dense_dim()
+    )
+    with torch.no_grad():
+        target.resize_as_sparse_(sparse)
+    return sparse
 
 
 def select_tensors(state: Mapping[str, object]) -> dict[str, torch.Tensor]:

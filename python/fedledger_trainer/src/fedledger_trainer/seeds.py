@@ -53,14 +53,25 @@ def _is_python_seeded() -> bool:
     return True
 
 
+def _is_numpy_seeded() -> bool:
+    """Report whether the script has called numpy.random.seed with a seed other than None."""
+    generator = np.random.get_bit_generator()
+    # numpy.random.seed discards the default seed sequence.
+    if generator.seed_seq is not None:
+        return False
+    words = [int(word) for word in generator.state["state"]["key"]]
+    # None and an array set this first word. An integer is the first word itself.
+    is_integer_seed = words[1] == (_scramble_word(words[0], 1812433253) + 1) % 2**32
+    return words[0] != 2**31 or is_integer_seed or _has_short_key(words)
+
+
 class RandomState:
     """The state in which the script has left the global generators of torch, NumPy and random."""
 
     def __init__(self) -> None:
         # The default seed of torch has 64 random bits.
         self._is_torch_seeded = torch.initial_seed() < 2**32
-        # numpy.random.seed discards the default seed sequence.
-        self._is_numpy_seeded = np.random.get_bit_generator().seed_seq is None
+        self._is_numpy_seeded = _is_numpy_seeded()
         self._torch_state, self._python_state = torch.get_rng_state(), random.getstate()
         self._is_python_seeded = _is_python_seeded()
 

@@ -1,0 +1,11 @@
+# K163: `simulate` depended on `--jobs` after `numpy.random.seed(None)`
+
+**Found by** a model tester of the clients.
+
+**Cause.** That call discards NumPy's seed sequence as any other seed does, so the script counted as seeded, and each process kept its own random state.
+
+**Fix.** The state tells the kinds of seed apart, as it does for `random`.
+
+**Test.** `test_numpy_gets_the_seed_of_the_request_unless_the_script_has_seeded_it`.
+
+**Cost.** None. A script that also draws from that generator before `run_trainer` still counts as seeded.
