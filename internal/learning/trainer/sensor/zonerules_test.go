@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -31,10 +30,26 @@ func TestZoneChangesCoverAntarcticaAndTheYearsBefore2021(t *testing.T) {
 	}
 }
 
-func TestZoneChangeThatTheBinaryDoesNotListApplies(t *testing.T) {
-	knownissue.ExpectFailure(t, "a zone change that neither the system nor the binary lists gives wrong local hours", func() error {
-		return checkOutdatedZone("Europe/Istanbul", "EET-2EEST,M3.5.0/3,M10.5.0/4", 3)
-	})
+func TestZoneChangesCoverDatabasesSince2011(t *testing.T) {
+	testutil.RequireNoError(t, checkOutdatedZone("Europe/Istanbul", "EET-2EEST,M3.5.0/3,M10.5.0/4", 3))
+	testutil.RequireNoError(t, checkOutdatedZone("Europe/Moscow", "MSK-4", 3))
+	testutil.RequireNoError(t, checkOutdatedZone("America/Montevideo", "<-03>3<-02>,M10.1.0,M3.2.0", -3))
+	// This rule agrees with the current one in January and July.
+	santiago := testutil.RequireValue(newRuleLocation("America/Santiago", "<-04>4<-03>,M8.2.6/24,M5.2.6/24"))
+	testutil.RequireEqual(t, "offset of Santiago in April", getOffset(santiago, time.Date(2027, 4, 20, 0, 0, 0, 0, time.UTC).Unix()), -4*secondsPerHour)
+}
+
+// A listed change must not hide a later one that only the system's database has.
+func TestDatabaseThatHasAListedChangeTakesPrecedence(t *testing.T) {
+	for name, changes := range getZoneChanges() {
+		location := testutil.RequireValue(LoadLocation(name))
+		for _, probe := range changes[0].probes {
+			_, expected := probe.In(changes[0].rule).Zone()
+			if _, actual := probe.In(location).Zone(); changes[0].startTime.Year() < 2021 && actual != expected {
+				t.Errorf("%s has the offset %d at %v, and its listed rule %d", name, actual, probe, expected)
+			}
+		}
+	}
 }
 
 func TestFilesWithoutACountForEachTimeAreRefused(t *testing.T) {
