@@ -36,7 +36,7 @@ The last row is the forecast for the hour after the last reading. The file is no
 			if err != nil {
 				return err
 			}
-			removeStuckPeriods(command, []sensor.StopSeries{{Name: arguments[0], Series: series}})
+			removeStuckPeriods(command, []sensor.StopSeries{{Name: arguments[0], Series: series}}, false)
 			counts, err := flags.predictSeries(command, models[0], series, 0)
 			if err != nil {
 				return err

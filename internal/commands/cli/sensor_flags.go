@@ -56,14 +56,19 @@ func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkT
 	}
 	stops := slices.Concat(files...)
 	describeStops(command, stops)
-	removeStuckPeriods(command, stops)
+	removeStuckPeriods(command, stops, true)
 	return stops, nil
 }
 
-// removeStuckPeriods gives stops the series that a unit would use.
-func removeStuckPeriods(command *cobra.Command, stops []sensor.StopSeries) {
+// removeStuckPeriods gives stops the series that a unit would use. includesFinal also removes a period at the end,
+// in which a unit has no data.
+func removeStuckPeriods(command *cobra.Command, stops []sensor.StopSeries, includesFinal bool) {
 	for _, stop := range stops {
-		if hourCount := stop.Series.RemoveStuckPeriods(); hourCount > 0 {
+		hourCount := stop.Series.RemoveStuckPeriods()
+		if includesFinal {
+			hourCount += stop.Series.RemoveFinalStuckPeriod()
+		}
+		if hourCount > 0 {
 			printLine(command.ErrOrStderr(), "warning: %s: ignored %s in which the sensor was stuck, as a unit does", stop.Name, formatCount(hourCount, "hour"))
 		}
 	}

@@ -8,15 +8,13 @@ type uploadEstimator struct {
 	Durations [2]time.Duration `json:"durations_ns"`
 	// SufficientTime is the Request.TimeLeft of the last successful training.
 	SufficientTime time.Duration `json:"sufficient_time_ns"`
+	// HasFailed tells that a training has failed since, possibly because the measurements left it less.
+	HasFailed bool `json:"has_failed,omitzero"`
 }
 
-// recordTraining discards the measurements if they may have caused a failure, by leaving the trainer
-// clearly less time than before. Only an upload would correct them.
 func (e *uploadEstimator) recordTraining(timeLeft time.Duration, isSuccessful bool) {
-	if isSuccessful {
+	if e.HasFailed = !isSuccessful; isSuccessful {
 		e.SufficientTime = timeLeft
-	} else if timeLeft < e.SufficientTime*3/4 {
-		*e = uploadEstimator{}
 	}
 }
 
@@ -43,6 +41,9 @@ func (e *uploadEstimator) getTrainingTime(availableTime, estimateFromDownload ti
 	estimateFromDownload = min(estimateFromDownload, availableTime/2)
 	uploadDuration := e.getDuration(estimateFromDownload)
 	timeLeft = max(availableTime-uploadDuration, availableTime/minTrainingDivisor)
+	if e.HasFailed { // Only an upload would correct the measurements.
+		timeLeft = max(timeLeft, min(e.SufficientTime, availableTime-estimateFromDownload))
+	}
 	return timeLeft, max(0, availableTime-estimateFromDownload-timeLeft)
 }
 

@@ -169,3 +169,15 @@ func TestTrainerThatAFaultLeftTooLittleTimeRecovers(t *testing.T) {
 		u.requireSavedRound()
 	})
 }
+
+func TestTrainerThatNeedsMostOfItsTimeRecoversFromSlowUploads(t *testing.T) {
+	const availableTime, downloadEstimate, trainingTime = 9 * time.Second, 100 * time.Millisecond, 7300 * time.Millisecond
+	var estimator uploadEstimator
+	for index, uploadDuration := range []time.Duration{2 * time.Second, 2 * time.Second, 0, downloadEstimate, downloadEstimate} {
+		timeLeft, _ := estimator.getTrainingTime(availableTime, downloadEstimate)
+		testutil.RequireEqual(t, fmt.Sprint("success of training ", index), timeLeft >= trainingTime, uploadDuration > 0)
+		if estimator.recordTraining(timeLeft, uploadDuration > 0); uploadDuration > 0 {
+			estimator.recordDuration(uploadDuration)
+		}
+	}
+}

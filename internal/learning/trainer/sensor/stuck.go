@@ -16,6 +16,18 @@ func (s *Series) RemoveStuckPeriods() int {
 	return readingCount - s.CountReadings()
 }
 
+// RemoveFinalStuckPeriod cuts off the readings that would be such a period if another count followed,
+// and returns their number.
+func (s *Series) RemoveFinalStuckPeriod() int {
+	extended := Series{Counts: append(slices.Clone(s.Counts), -1)}
+	removedCount := extended.RemoveStuckPeriods()
+	if removedCount > 0 {
+		copy(s.Counts, extended.Counts)
+		*s = *s.trimGaps()
+	}
+	return removedCount
+}
+
 // removeStuckRuns turns each long run of equal readings into a gap, and returns the number of
 // readings in such a run at the end of s. Gaps do not interrupt a run. Earlier runs of up to
 // maxQuietCount stay, because the stop may have been closed.
