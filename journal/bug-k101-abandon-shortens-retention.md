@@ -9,7 +9,8 @@ shorter ones, or rounds with updates were abandoned after a void round.
 round toward the expiry of earlier void rounds, however short it was.
 
 **Fix.** The command assumes the shorter of the current and the next period. From [protocol version 4](version-4-rules.md), an
-abandoned round does not count. Earlier versions keep that second case, which affects only the updates of void rounds.
+abandoned round does not count. Earlier versions keep that second case, which affects only the updates of void rounds,
+and is an expected failure of the first test.
 
 **Tests.** `TestAbandonmentDoesNotShortenARetention`, and `TestNoSequenceOfProposalsDeletesContentBelowItsDuration`, which now abandons rounds.
 

@@ -187,7 +187,7 @@ func newProposalSubmitCommand() *cobra.Command {
 		if (modelPath != "") != (file.Proposal.Action.ReplaceModel != nil) {
 			return newUsageError("--model is required for a replace-model proposal, and only for one")
 		}
-		ledger.printSideEffects(command.ErrOrStderr(), &file.Proposal)
+		ledger.printSideEffects(command.Context(), command.ErrOrStderr(), &file.Proposal)
 		if err := ledger.printDeletions(command.Context(), command.ErrOrStderr(), file.Proposal.Action.SetRetention); err != nil {
 			return err
 		}

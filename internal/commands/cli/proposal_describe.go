@@ -98,7 +98,7 @@ func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, fi
 	if action.ChangeParameters != nil && file.Proposal.Base == nil {
 		printChanges(writer, &l.state.Next.Config.Parameters, action.ChangeParameters)
 	}
-	l.printSideEffects(writer, &file.Proposal)
+	l.printSideEffects(ctx, writer, &file.Proposal)
 	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
 	if err := l.printDeletions(ctx, writer, action.SetRetention); err != nil {
 		return err
@@ -128,8 +128,9 @@ func printChanges(writer io.Writer, base, proposed *protocol.Parameters) {
 	}
 }
 
-// printSideEffects names the effects of proposal that depend on the proposals before it.
-func (l *governedLedger) printSideEffects(writer io.Writer, proposal *protocol.Proposal) {
+// printSideEffects names the effects of proposal that depend on the state of the network.
+func (l *governedLedger) printSideEffects(ctx context.Context, writer io.Writer, proposal *protocol.Proposal) {
+	l.printOutdatedDepots(ctx, writer, proposal.Action.Upgrade)
 	l.printUnitEffects(writer, proposal)
 	l.printEndpointEffects(writer, proposal.Action.ReplaceDepot)
 	l.printReleaseEffects(writer, proposal)

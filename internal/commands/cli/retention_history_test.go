@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
@@ -137,33 +139,40 @@ func TestRetentionCountsAShorterPeriodThatFullStoresDoNotServe(t *testing.T) {
 	})
 }
 
-func TestAbandonmentDoesNotShortenARetention(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		// periods holds those of the last finished rounds, of the current one and of the next.
-		periods []time.Duration
-		// updateCount is below min_updates for a void round.
-		updateCount, abandonedCount, savedIndex int
-	}{
-		"before a shorter period": {[]time.Duration{10 * time.Second, 10 * time.Second, 10 * time.Second, time.Hour, time.Minute}, 0, 1, 0},
-		"between void rounds":     {[]time.Duration{time.Minute, time.Minute}, 1, 3, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T) {
-				fixture := serveVersion(t, protocol.Version4)
-				for index, period := range testCase.periods {
-					if fixture.commitPeriod(period); index < len(testCase.periods)-1 {
-						fixture.AppendRound(testhistory.Round{UpdateCount: testCase.updateCount})
-					}
-				}
-				saved := fixture.Summaries[testCase.savedIndex]
-				fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "", "retention --retain-blobs 2min --retain-models forever").Proposal.Action))
-				for index := 0; !fixture.Chain.GetSnapshot().State.HasExpiredBlobs(&saved); index++ {
-					fixture.AppendRound(testhistory.Round{UpdateCount: testCase.updateCount, IsAbandoned: index < testCase.abandonedCount})
-				}
-				if age := fixture.Chain.GetSnapshot().Header.Time - saved.Time; age < 120_000 {
-					t.Errorf("round %d expired after %d ms, expected at least 120000", saved.Round, age)
-				}
-			})
-		})
+// abandonmentCase commits a retention of two minutes, and then abandons rounds.
+type abandonmentCase struct {
+	// periods holds those of the last finished rounds, of the current one and of the next.
+	periods []time.Duration
+	// updateCount is below min_updates for a void round. savedIndex is that of the observed summary.
+	updateCount, abandonedCount, savedIndex int
+}
+
+func (c abandonmentCase) checkExpiry(t *testing.T, version uint64) error {
+	fixture := serveVersion(t, version)
+	for index, period := range c.periods {
+		if fixture.commitPeriod(period); index < len(c.periods)-1 {
+			fixture.AppendRound(testhistory.Round{UpdateCount: c.updateCount})
+		}
 	}
+	saved := fixture.Summaries[c.savedIndex]
+	fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "", "retention --retain-blobs 2min --retain-models forever").Proposal.Action))
+	for index := 0; !fixture.Chain.GetSnapshot().State.HasExpiredBlobs(&saved); index++ {
+		fixture.AppendRound(testhistory.Round{UpdateCount: c.updateCount, IsAbandoned: index < c.abandonedCount})
+	}
+	if age := fixture.Chain.GetSnapshot().Header.Time - saved.Time; age < 120_000 {
+		return fmt.Errorf("round %d expired after %d ms in version %d, expected at least 120000", saved.Round, age, version)
+	}
+	return nil
+}
+
+func TestAbandonmentDoesNotShortenARetention(t *testing.T) {
+	longRound := abandonmentCase{periods: []time.Duration{10 * time.Second, 10 * time.Second, 10 * time.Second, time.Hour, time.Minute}, abandonedCount: 1}
+	voidRounds := abandonmentCase{periods: []time.Duration{time.Minute, time.Minute}, updateCount: 1, abandonedCount: 3, savedIndex: 1}
+	runInVirtualTime(t, func(t *testing.T) {
+		testutil.RequireNoError(t, errors.Join(
+			longRound.checkExpiry(t, protocol.Version3), longRound.checkExpiry(t, protocol.Version4), voidRounds.checkExpiry(t, protocol.Version4)))
+		knownissue.ExpectFailure(t, "in protocol version 3, abandoned rounds shorten the retention of void rounds", func() error {
+			return voidRounds.checkExpiry(t, protocol.Version3)
+		})
+	})
 }

@@ -103,10 +103,10 @@ func (l *governedLedger) checkUpgradeReadiness(ctx context.Context, action *prot
 	if readiness == nil {
 		return nil
 	}
-	activeCount := uint64(len(l.state.Next.Units.Active))
-	outdatedCount, detail := activeCount, "the readiness of the fleet is unknown: "+readiness.Error
+	unitCount := l.countEnrolledUnits()
+	outdatedCount, detail := unitCount, "the readiness of the fleet is unknown: "+readiness.Error
 	if readiness.Error == "" {
-		outdatedCount = max(activeCount-min(uint64(readiness.ReadyCount), activeCount), min(uint64(readiness.NotReadyCount), activeCount))
+		outdatedCount = max(unitCount-min(uint64(readiness.ReadyCount), unitCount), min(uint64(readiness.NotReadyCount), unitCount))
 		detail = fmt.Sprintf("%d of them were seen in the last %d rounds", readiness.NotReadyCount, httpapi.RecentRoundCount)
 	}
 	if outdatedCount <= maxOutdatedCount {
@@ -114,7 +114,30 @@ func (l *governedLedger) checkUpgradeReadiness(ctx context.Context, action *prot
 	}
 	return fmt.Errorf("%d of %d units have not reported support for protocol version %d (%s); the upgrade cannot be undone, and a unit without fedledger %s "+
 		"then neither trains nor installs models; upgrade the units first, or pass --max-outdated-units %d",
-		outdatedCount, activeCount, action.Upgrade.Version, detail, protocol.FormatRelease(action.Upgrade.Version), outdatedCount)
+		outdatedCount, unitCount, action.Upgrade.Version, detail, protocol.FormatRelease(action.Upgrade.Version), outdatedCount)
+}
+
+// countEnrolledUnits counts the active units, which are those that stores count, and those that await their activation.
+func (l *governedLedger) countEnrolledUnits() uint64 {
+	count := len(l.state.Current.Units.Active) + len(l.state.Record.WaitingUnits)
+	for _, unit := range l.state.Next.Units.Active {
+		if _, err := l.state.Current.Units.FindUnit(unit.Key); err != nil {
+			count++
+		}
+	}
+	return uint64(count)
+}
+
+// printOutdatedDepots names the stores and validators that say that they cannot follow upgrade. It writes nothing for nil.
+func (l *governedLedger) printOutdatedDepots(ctx context.Context, writer io.Writer, upgrade *protocol.Upgrade) {
+	if upgrade == nil || upgrade.Version <= l.view.GetState().Version {
+		return
+	}
+	for _, store := range fetchStoreOutputs(ctx, l.client) {
+		if status := store.Status; status != nil && (status.LatestVersion < upgrade.Version || status.Validator != nil && status.Validator.LatestVersion < upgrade.Version) {
+			printLine(writer, "warning: the store at %s or its validator does not support version %d, and stops at its activation", store.URL, upgrade.Version)
+		}
+	}
 }
 
 func (l *governedLedger) printReadiness(writer io.Writer, readiness *readinessOutput) {

@@ -4,12 +4,26 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// startJSONMirror returns the URL of an honest mirror that also serves value at path.
+func (f *readerFixture) startJSONMirror(t *testing.T, path string, value any) string {
+	honest := f.NewHandler(nil)
+	return memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == path {
+			testutil.RequireNoError(t, json.NewEncoder(writer).Encode(value))
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	}))
+}
 
 func TestUpgradeThatStopsUnitsNeedsTheirCount(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
@@ -22,14 +36,7 @@ func TestUpgradeThatStopsUnitsNeedsTheirCount(t *testing.T) {
 			{NextVersion: 4, SeenCount: 9, ReadyCount: 9}:   3,
 			{}: 12,
 		} {
-			honest := fixture.NewHandler(nil)
-			url := memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if request.URL.Path == httpapi.PathFleet {
-					testutil.RequireNoError(t, json.NewEncoder(writer).Encode(fleet))
-				} else {
-					honest.ServeHTTP(writer, request)
-				}
-			}))
+			url := fixture.startJSONMirror(t, httpapi.PathFleet, fleet)
 			arguments := []string{"proposal", "submit", "proposal.json", "--store", url}
 			if outdatedCount > 0 {
 				expectedText := fmt.Sprint(outdatedCount, " of 12 units have not reported support for protocol version 4")
@@ -38,6 +45,30 @@ func TestUpgradeThatStopsUnitsNeedsTheirCount(t *testing.T) {
 				arguments = append(arguments, fmt.Sprint("--max-outdated-units=", outdatedCount))
 			}
 			fixture.runReader(t, exitFailure, passedText, arguments...)
+		}
+	})
+}
+
+func TestUpgradeCountsAUnitThatReplacesAReadyOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version3)
+		fixture.AppendNext(fixture.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{fixture.UnitKeys[0].GetPublicKey()}}}))
+		newUnit := protocol.Unit{Key: testchain.DeriveKey("new unit", 0).GetPublicKey(), Name: "new"}
+		fixture.AppendNext(fixture.SignProposal(protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{newUnit}}}))
+		fixture.createProposal(t, "", "upgrade 4")
+		url := fixture.startJSONMirror(t, httpapi.PathFleet, httpapi.Fleet{NextVersion: 4, SeenCount: 12, ReadyCount: 12})
+		fixture.runReader(t, exitFailure, "1 of 13 units have not reported", "proposal", "submit", "proposal.json", "--store", url)
+	})
+}
+
+func TestUpgradeNamesOutdatedDepots(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version3)
+		fixture.createProposal(t, "", "upgrade 4")
+		for versions, isOutdated := range map[[2]uint64]bool{{4, 4}: false, {3, 4}: true, {4, 3}: true} {
+			status := httpapi.Status{NetworkID: fixture.Network.ID, LatestVersion: versions[0], Validator: &protocol.Software{LatestVersion: versions[1]}}
+			result := fixture.runReader(t, exitSuccess, "", "proposal", "show", "proposal.json", "--store", fixture.startJSONMirror(t, httpapi.PathStatus, status))
+			testutil.RequireEqual(t, fmt.Sprint("warning for ", versions), strings.Contains(result.stdout, "stops at its activation"), isOutdated)
 		}
 	})
 }
