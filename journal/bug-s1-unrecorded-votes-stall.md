@@ -11,7 +11,7 @@ five intact responses at most at M, and block M+2 of the same set. A voting vali
 evidence. A later unrecorded vote means that someone else signs with the key, and abstaining would not stop them. No validator votes earlier than before.
 
 **Tests.** `TestUnrecordedVotesOfRunningValidatorsDoNotStallARecovery` and `TestUnrecordedVoteStopsVotingOnlyIfItCanPrecedeTheStart`,
-which fail on 0.3.0.
+which fail on 0.3.0. The model check of this rule found [K127](bug-k127-evidence-ignored-early.md).
 
 **Cost.** None.
 

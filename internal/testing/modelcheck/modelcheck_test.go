@@ -96,3 +96,58 @@ func TestNoHonestKeyVotesTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredKeyIgnoresEvidenceOnlyAboveItsForgottenVotes(t *testing.T) {
+	type bounds struct {
+		validatorCount, changeCount    int
+		height, ledgerReplacementCount uint8
+	}
+	allBounds := []bounds{{7, 1, 3, 0}, {4, 1, 4, 0}, {4, 2, 3, 0}, {4, 1, 3, 1}}
+	if *isLarge {
+		allBounds = append(allBounds, bounds{4, 1, 4, 1})
+	}
+	for _, limit := range allBounds {
+		t.Run(fmt.Sprintf("%+v", limit), func(t *testing.T) {
+			t.Parallel()
+			stateCount := 0
+			for _, changes := range listSchedules(limit.height, limit.changeCount) {
+				model := RestartModel{
+					ByzantineCount: limit.validatorCount / 3, LastHeight: limit.height, Changes: changes, CanLeakKey: len(changes) > 0,
+					CanRestoreBackup: true, LedgerReplacementCount: limit.ledgerReplacementCount,
+				}
+				result := model.FindIgnoredEvidence(true)
+				if stateCount += result.StateCount; result.Trace != nil {
+					t.Fatalf("%+v ignores evidence early after: %s", model, strings.Join(result.Trace, ", "))
+				}
+				if changes == nil { // Otherwise unrecorded votes of a running key could stop it at any time.
+					requireViolation(t, model.FindIgnoredEvidence(false))
+				}
+			}
+			t.Logf("%d states", stateCount)
+		})
+	}
+}
+
+func TestEachPartOfTheEvidenceRuleIsNeeded(t *testing.T) {
+	for name, model := range map[string]RestartModel{
+		"two heights":  {Rule: RuleShortAbstention, LastHeight: 2},
+		"second round": {Rule: RuleNoConfirmation, LastHeight: 3, Changes: []KeyChange{{Height: 2}}, CanLeakKey: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			model.ByzantineCount, model.CanRestoreBackup = 1, true
+			requireViolation(t, model.FindIgnoredEvidence(true))
+		})
+	}
+}
+
+func TestVoteLogForgetsNoSentVoteAndSurvivesPowerLosses(t *testing.T) {
+	for _, result := range []Result{VoteLogModel{}.FindForgottenVote(), VoteLogModel{}.FindFalseDamage()} {
+		if result.Trace != nil {
+			t.Fatalf("violation after: %s", strings.Join(result.Trace, ", "))
+		}
+		t.Logf("%d states", result.StateCount)
+	}
+	requireViolation(t, VoteLogModel{CanSendBeforeHeaderSync: true}.FindForgottenVote())
+	requireViolation(t, VoteLogModel{CanOpenWithoutRewrite: true}.FindForgottenVote())
+	requireViolation(t, VoteLogModel{CanWriteHeaderBeforeFrameSync: true}.FindFalseDamage())
+}

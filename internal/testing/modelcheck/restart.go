@@ -38,6 +38,10 @@ type RestartModel struct {
 	Changes []KeyChange
 	// LostDiskCount is at most maxLostDiskCount.
 	LostDiskCount uint8
+	// CanRestoreBackup lets one key start from an older disk whose vote log looks complete. It votes at once,
+	// and uses the steps of a recovery to decide from when it ignores evidence of forgotten votes. Such a key
+	// is a fault to the recoveries of others, so LostDiskCount must be 0.
+	CanRestoreBackup bool
 	// LedgerReplacementCount limits how often a ledger is replaced, as by a rebuild or a snapshot,
 	// with one that ends at any certified height.
 	LedgerReplacementCount uint8
@@ -80,9 +84,21 @@ const (
 	keyLastVotes
 	keyHasRecordedChange
 	keyIsLeaked
+	// keyEvidence is one of the constants below, and keyForgottenHeight the last height of the vote log
+	// that a restore has replaced.
+	keyEvidence
+	keyForgottenHeight
 	// keyResponses holds, for each disk loss, 1 + the lowest height that the key can have stated
 	// in the current round of requests, or 0. Each step that reads a response may also lack it.
 	keyResponses
+)
+
+// What a restored key does about a peer's evidence of a vote that its log lacks.
+const (
+	evidenceHeeded = iota + 1
+	evidenceIgnored
+	// evidenceIgnoredEarly means that the key may still vote at the height of a forgotten vote.
+	evidenceIgnoredEarly
 )
 
 // chainState is a state of RestartModel. No field names a key by its index, so keys is sorted.
@@ -98,7 +114,7 @@ func (k *key) isSigner(height uint8) bool {
 }
 
 func (k *key) isIntact() bool {
-	return k[keyRecovery] == 0 && k[keyLedgerHeight] >= k[keyAbstainThrough]
+	return (k[keyRecovery] == 0 || k[keyEvidence] == evidenceHeeded) && k[keyLedgerHeight] >= k[keyAbstainThrough]
 }
 
 func (m *RestartModel) getKeyCount() int { return 2*m.ByzantineCount + 1 + len(m.Changes) }
@@ -130,7 +146,15 @@ func (s *chainState) clearResponses(k *key) {
 
 func (s *chainState) finishRecovery(k *key, abstainThrough uint8) {
 	s.clearResponses(k)
-	k[keyRecovery], k[keyFreshHeight], k[keyAbstainThrough] = 0, 0, abstainThrough
+	k[keyRecovery], k[keyFreshHeight] = 0, 0
+	switch {
+	case k[keyEvidence] != evidenceHeeded:
+		k[keyAbstainThrough] = abstainThrough
+	case k[keyForgottenHeight] > abstainThrough:
+		k[keyEvidence] = evidenceIgnoredEarly
+	default:
+		k[keyEvidence], k[keyForgottenHeight] = evidenceIgnored, 0
+	}
 }
 
 // The methods below are the steps of a key k of s. One that is not enabled changes nothing.
@@ -202,6 +226,14 @@ func (m *RestartModel) loseDisk(s *chainState, k *key, _ uint8) {
 	}
 }
 
+func (m *RestartModel) restoreBackup(s *chainState, k *key, height uint8) {
+	if m.CanRestoreBackup && s.lostDiskCount == 0 && height <= k[keyLedgerHeight] {
+		s.lostDiskCount++
+		k[keyRecovery], k[keyEvidence], k[keyForgottenHeight] = s.lostDiskCount, evidenceHeeded, k[keyAbstainThrough]+k[keyHasVoted]
+		k[keyLedgerHeight], k[keyAbstainThrough], k[keyHasVoted] = height, min(k[keyAbstainThrough], height), 0
+	}
+}
+
 func (m *RestartModel) replaceLedger(s *chainState, k *key, height uint8) {
 	if s.ledgerReplacementCount == m.LedgerReplacementCount || height > s.certifiedHeight {
 		return
@@ -227,7 +259,7 @@ func (m *RestartModel) recordResponses(s *chainState) {
 		for index := 0; index < len(keys) && requester[keyRecovery] > 0; index++ {
 			k := &keys[index]
 			response := &k[keyResponses+requester[keyRecovery]-1]
-			if (k.isIntact() || m.Rule == RuleRebuiltResponds && k[keyRecovery] == 0) && (*response == 0 || *response > k[keyLedgerHeight]) {
+			if k[keyRecovery] == 0 && (k.isIntact() || m.Rule == RuleRebuiltResponds) && (*response == 0 || *response > k[keyLedgerHeight]) {
 				*response = k[keyLedgerHeight] + 1
 			}
 		}
@@ -246,6 +278,7 @@ func (m *RestartModel) listSteps(state chainState, blockCount uint8) iter.Seq2[s
 		{"apply block", (*RestartModel).applyBlock, 2},
 		{"end recovery", (*RestartModel).endRecovery, m.LastHeight},
 		{"lose disk", (*RestartModel).loseDisk, 1},
+		{"restore backup", (*RestartModel).restoreBackup, m.LastHeight},
 		{"replace ledger", (*RestartModel).replaceLedger, m.LastHeight},
 		{"leak key", (*RestartModel).leakKey, 1},
 	}
@@ -302,5 +335,16 @@ func (m *RestartModel) FindDoubleVote() Result {
 	listSteps := func(state chainState) iter.Seq2[string, chainState] { return m.listSteps(state, 1) }
 	return searchStates(m.buildInitialState(), listSteps, func(state chainState) bool {
 		return slices.ContainsFunc(state.keys[:], func(k key) bool { return k[keyLastVotes] == bothBlocks })
+	})
+}
+
+// FindIgnoredEvidence searches for a restored key that has begun to ignore evidence of forgotten votes. With
+// isEarly, it must also be able to repeat one of those votes.
+func (m *RestartModel) FindIgnoredEvidence(isEarly bool) Result {
+	listSteps := func(state chainState) iter.Seq2[string, chainState] { return m.listSteps(state, 1) }
+	return searchStates(m.buildInitialState(), listSteps, func(state chainState) bool {
+		return slices.ContainsFunc(state.keys[:], func(k key) bool {
+			return k[keyEvidence] == evidenceIgnoredEarly || !isEarly && k[keyEvidence] == evidenceIgnored
+		})
 	})
 }

@@ -1,9 +1,11 @@
-// Package modelcheck visits every reachable state of two abstract models of the consensus rules.
+// Package modelcheck visits every reachable state of three abstract models of the consensus rules.
 //
 // The model of one height (views.go) shows that views cannot decide two blocks while no honest
 // key forgets a vote. The model of the chain (restart.go) takes that as given, and shows that no
 // honest key votes twice at a height across lost disks, rebuilt ledgers, snapshots and key changes.
-// Neither model imports the product; package simulation tests the real engine.
+// It also shows that a voting key ignores no evidence of a restored backup that still matters. The model
+// of the vote log (votelog.go) shows that no sent vote is lost without detection.
+// No model imports the product; package simulation tests the real engine.
 package modelcheck
 
 import (

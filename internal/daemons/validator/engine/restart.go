@@ -10,7 +10,7 @@ import (
 type restartState struct {
 	record SigningRecord
 	// freshHeight, unless 0, is a committed height that had no commit certificate when the
-	// recovery began.
+	// recovery or this start began. It awaits the second round of responses.
 	freshHeight uint64
 	// storedRecords holds the decoded Config.Records.
 	storedRecords []*consensus.Message
@@ -84,7 +84,7 @@ func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse)
 		votes = append(votes, signed)
 	}
 	if e.restart.record.IsComplete && !e.restart.isPastEarlierVotes && slices.ContainsFunc(votes, e.isUnrecordedVote) {
-		e.restart.isFinished = false
+		e.restart.isFinished, e.restart.freshHeight = false, 0 // The key may have voted above that height since.
 		e.storeSigningRecord(SigningRecord{})
 	}
 }
@@ -122,18 +122,20 @@ func (e *Engine) hasFreshHeight() bool {
 }
 
 // advanceStart ends the start once the validator has caught up with enough peers: four, or after
-// a recovery five with intact records.
+// a recovery five with intact records. It also confirms the result of advanceRecovery.
 func (e *Engine) advanceStart() {
 	state := &e.restart
-	if state.isFinished || e.depotIndex < 0 {
+	if state.isFinished && !e.hasFreshHeight() || e.depotIndex < 0 {
 		return
 	}
 	responseCount, intactCount := e.countResponses(e.getHeight())
 	if e.hasFreshHeight() && intactCount >= protocol.Quorum {
-		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: state.freshHeight, AbstainThrough: e.getHeight()})
-		state.freshHeight = 0
+		if !state.record.IsComplete {
+			e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: state.freshHeight, AbstainThrough: e.getHeight()})
+		}
+		state.freshHeight, state.isPastEarlierVotes = 0, true
 	}
-	state.isFinished = state.record.IsComplete && responseCount >= protocol.Quorum-1
+	state.isFinished = state.isFinished || state.record.IsComplete && responseCount >= protocol.Quorum-1
 }
 
 // advanceRecovery runs before the block of the next height is applied. It looks for a height that
@@ -150,14 +152,10 @@ func (e *Engine) advanceStart() {
 // unrecorded vote shows that someone else has the key, against which a recovery would not protect.
 func (e *Engine) advanceRecovery() {
 	parentHeight := e.getHeight()
-	if e.restart.isPastEarlierVotes || e.hasFreshHeight() || parentHeight == 0 {
+	if e.restart.isPastEarlierVotes || e.hasFreshHeight() || parentHeight == 0 || e.restart.record.IsComplete && !e.restart.isFinished {
 		return
 	}
 	if _, intactCount := e.countResponses(parentHeight - 1); intactCount < protocol.Quorum {
-		return
-	}
-	if e.restart.record.IsComplete {
-		e.restart.isPastEarlierVotes = e.restart.isFinished
 		return
 	}
 	nextNonce := protocol.HashBytes(e.config.Nonce[:])
