@@ -347,7 +347,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		IsCatchingUp:                  database.MissingBlockCount > 0 || ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
 		MissingBlobCount: content.MissingBlobCount, MissingModelFileCount: content.MissingModelFileCount, UncheckedRoundCount: content.UncheckedRoundCount,
 		LostBlobCount: content.LostBlobCount, LostModelFileCount: content.LostModelFileCount, ListedStoreName: content.ListedName,
-		LiveDepots: s.peers.GetLiveDepots(), ActiveDepots: s.peers.GetActiveDepots(), Unstored: unstored,
+		LiveDepots: s.peers.GetLiveDepots(), ActiveDepots: s.peers.GetActiveDepots(), Unstored: unstored, IgnoredClockStep: ledger.IgnoredClockStep,
 		DiskDaysLeft: content.DiskDaysLeft, Handover: content.Handover,
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes, SaturatedResources: s.saturation.ListSaturatedResources(),
 		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,

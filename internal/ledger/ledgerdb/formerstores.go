@@ -22,6 +22,11 @@ type FormerStore struct {
 	Time   protocol.Timestamp
 }
 
+// getID returns the fields that identify the store.
+func (f *FormerStore) getID() FormerStore {
+	return FormerStore{DepotIndex: f.DepotIndex, Address: f.Address, Key: f.Key}
+}
+
 func (f *FormerStore) isListed(roster *protocol.Roster) bool {
 	depot := &roster[f.DepotIndex]
 	return depot.StoreKey == f.Key && slices.ContainsFunc(depot.Endpoints.Stores, func(store protocol.Store) bool { return store.Address == f.Address })
@@ -54,6 +59,12 @@ func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Sna
 			}
 		}
 	}
+	if gap := b.index.gap; gap != nil && snapshot.Header.Height <= gap.End {
+		// A snapshot has dated these removals by its own block. The replay repeats any later one in the gap.
+		b.index.formerStores = slices.DeleteFunc(slices.Clone(b.index.formerStores), func(known FormerStore) bool {
+			return known.Height <= gap.End && slices.ContainsFunc(stores, func(former FormerStore) bool { return former.getID() == known.getID() })
+		})
+	}
 	b.addFormerStores(stores)
 }
 
@@ -67,7 +78,7 @@ func (b *Batch) addFormerStores(added []FormerStore) {
 	isKept := map[FormerStore]bool{}
 	b.index.formerStores = nil
 	for _, former := range stores {
-		id := FormerStore{DepotIndex: former.DepotIndex, Address: former.Address, Key: former.Key}
+		id := former.getID()
 		if !isKept[id] && counts[former.DepotIndex] < maxFormerStoresPerDepot {
 			isKept[id], b.index.formerStores = true, append(b.index.formerStores, former)
 			counts[former.DepotIndex]++

@@ -93,3 +93,18 @@ func TestDatabaseWithAGapGivesNoWrongAnswerAndEndsComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestFilledGapRestoresTheTimesOfRemovals(t *testing.T) {
+	ledger := buildLedger()
+	complete, db := openFilledDB(t, crashfs.New(), ledger), openDB(t, crashfs.New(), ledger)
+	_, state, err := complete.GetHeaderAndState(complete.GetSize() - 1)
+	testutil.RequireNoError(t, err)
+	appendSnapshot(t, db, ledger, int(state.Round.OpenHeight))
+	testutil.RequireEqual(t, "height of the removal before the replay", db.ListFormerStores()[0].Height, state.Round.OpenHeight)
+	for height := uint64(1); height <= state.Round.OpenHeight; height++ {
+		batch := db.NewBatch()
+		batch.FillGap(ledger.Results[height-1].Snapshot, ledger.Results[height], &ledger.Blocks[height].Certificate)
+		testutil.RequireNoError(t, batch.Commit())
+	}
+	testutil.RequireEqual(t, "former stores", db.ListFormerStores(), complete.ListFormerStores())
+}

@@ -89,7 +89,16 @@ type Observation struct {
 // ComputeMedianTime returns the median of the depots' clocks. Any two depots cannot move the median
 // of five outside the honest values, so isKnown is false with fewer.
 func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
-	times := listDepotValues(reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
+	return computeMedian(reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
+}
+
+// getHeldTime returns the clock of a store without a step that the validators ignore.
+func getHeldTime(status *httpapi.Status) protocol.Timestamp {
+	return status.Time.Add(-status.IgnoredClockStep)
+}
+
+func computeMedian(reports []StoreReport, getTime func(*httpapi.Status) protocol.Timestamp) (median protocol.Timestamp, isKnown bool) {
+	times := listDepotValues(reports, getTime)
 	if len(times) < protocol.Quorum {
 		return 0, false
 	}
@@ -175,7 +184,7 @@ type assessment struct {
 
 func newAssessment(observation *Observation) *assessment {
 	wallTime := observation.LocalTime
-	if median, isKnown := ComputeMedianTime(observation.Reports); isKnown {
+	if median, isKnown := computeMedian(observation.Reports, getHeldTime); isKnown {
 		wallTime = median.Add(observation.ReportAge)
 	}
 	return &assessment{Observation: observation, depotSets: collectDepotSets(observation.Reports), now: wallTime.Add(observation.State.TimeOffset)}

@@ -83,6 +83,8 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 				status.BlockTime = status.Time
 			}
 		}},
+		{3_600_000, CauseNone, "Healthy", func(f *healthFixture) { f.editStatuses(2, func(s *httpapi.Status) { s.IgnoredClockStep = 3_599_000 }) }},
+		{3_600_000, CauseNoBlocks, "Stalled", func(f *healthFixture) { f.editStatuses(5, func(s *httpapi.Status) { s.IgnoredClockStep = 3_599_000 }) }},
 		{9001, CauseNoBlocks, "Stalled: no block for 9s", func(f *healthFixture) { f.IdleDuration = 9001 }},
 		{20_000, CauseDepotsUnreachable, "Unknown: no recent block is known, and 1 of 7", func(f *healthFixture) { clear(f.statuses[1:]) }},
 		{20_000, CauseObserverBehind, "Unknown", func(f *healthFixture) { f.editStatuses(4, func(s *httpapi.Status) { s.BlockTime = s.Time }) }},

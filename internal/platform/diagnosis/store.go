@@ -71,7 +71,7 @@ func AssessListedStore(body []byte, networkID protocol.Hash, blockTime protocol.
 
 // hasOldLastBlock reports whether the last block of s is old, and is that of the reader, which has blockTime.
 func hasOldLastBlock(s *httpapi.Status, blockTime protocol.Timestamp) bool {
-	return blockTime > 0 && s.BlockTime == blockTime && s.Time > blockTime.Add(maxBlockTimeLag)
+	return blockTime > 0 && s.BlockTime == blockTime && getHeldTime(s) > blockTime.Add(maxBlockTimeLag)
 }
 
 // isAtEndOfStalledLedger reports whether s is catching up only because its last block is old,

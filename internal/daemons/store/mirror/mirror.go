@@ -82,6 +82,8 @@ type Mirror struct {
 	unstored     atomic.Pointer[UnstoredLedger]
 	lastUnstored atomic.Pointer[chain.Snapshot]
 	growth       growthMeter
+	// clockOrigin is the wall time of startTime, by the last reading that matched the ledger, or nil.
+	clockOrigin atomic.Pointer[protocol.Timestamp]
 
 	// publishMutex makes a subscription atomic with respect to a new view.
 	publishMutex sync.Mutex
@@ -175,6 +177,8 @@ type Status struct {
 	ValidatorFault string
 	// Validator is what that validator runs, or nil.
 	Validator *protocol.Software
+	// IgnoredClockStep is a forward step of the wall clock that recent blocks contradict.
+	IgnoredClockStep protocol.Milliseconds
 }
 
 // GetStatus returns the current status.
@@ -190,8 +194,9 @@ func (m *Mirror) GetStatus() Status {
 	if isMember {
 		damagedCount = int(m.feeds[ownFeedIndex].damagedCount.Load())
 	}
+	_, step := m.readClock(m.GetLatestSnapshot())
 	return Status{
-		ValidatorDamagedDatabaseCount: damagedCount,
+		ValidatorDamagedDatabaseCount: damagedCount, IgnoredClockStep: step,
 
 		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > min(maxBlockAge, time.Since(m.startTime)),
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"slices"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -42,12 +41,6 @@ func (m *Mirror) HasExpiredBlobs(round uint64) bool {
 
 // GetRetainedRounds returns the retained rounds of the stored ledger. They never decrease.
 func (m *Mirror) GetRetainedRounds() RetainedRounds { return *m.retainedRounds.Load() }
-
-// GetLedgerTime estimates the ledger time from the store's clock. No result may depend on it.
-func (m *Mirror) GetLedgerTime() time.Time {
-	snapshot := m.GetLatestSnapshot()
-	return max(protocol.NewTimestamp(m.options.Now()).Add(snapshot.State.TimeOffset), snapshot.Header.Time).ToTime()
-}
 
 // retentionTracker derives RetainedRounds from consecutive blocks.
 type retentionTracker struct {

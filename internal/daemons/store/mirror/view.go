@@ -107,6 +107,7 @@ func (m *Mirror) publishView(results []*chain.Result) {
 	m.view.Store(view)
 	m.updatesMutex.Unlock()
 	close(previous.replaced)
+	m.readClock(view.Snapshot) // It must have matched before a step.
 	if view.Snapshot.Governance.Upgrade != previous.Snapshot.Governance.Upgrade {
 		m.logUnsupportedUpgrade(view.Snapshot)
 	}

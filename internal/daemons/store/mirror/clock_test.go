@@ -1,0 +1,51 @@
+package mirror_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, startTime := startNetwork(t, 0b11), time.Now() // One feed is down, so only the block time counts.
+		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
+		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
+		var step atomic.Int64
+		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
+		follower := testutil.RequireValue(mirror.New(mirror.Options{
+			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
+			Now: func() time.Time { return getTrueTime().Add(time.Duration(step.Load())) },
+		}))
+		testutil.RunUntilCleanup(t, follower.Run)
+		requireStatus := func(description string, isCatchingUp bool, ignoredStep time.Duration) {
+			t.Helper()
+			status := follower.GetStatus()
+			testutil.RequireEqual(t, description, []any{status.IsCatchingUp, status.IgnoredClockStep.ToDuration()}, []any{isCatchingUp, ignoredStep})
+		}
+		commitBlock := func(offset time.Duration) {
+			time.Sleep(5 * time.Second)
+			network.Append(protocol.NewTimestamp(getTrueTime().Add(offset)))
+			network.PublishTo(follower)
+		}
+		commitBlock(0)
+		step.Store(int64(time.Hour))
+		for range 5 {
+			commitBlock(0)
+			requireStatus("status during the holdover", false, time.Hour)
+		}
+		time.Sleep(20 * time.Second)
+		requireStatus("status without new blocks", true, 0)
+		commitBlock(time.Hour)
+		requireStatus("status after the validators have applied the step", false, 0)
+	})
+}

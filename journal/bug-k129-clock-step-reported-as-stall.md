@@ -1,0 +1,12 @@
+# K129: a tolerated clock step was reported as a stall
+
+**Found by** a model tester of the core, who stepped the clocks of all daemons forward by an hour. Every round was saved, but `status` said `no block for 1h0m0s`, and no store was ready. Release 0.3.0 does the same.
+
+**Cause.** Only validators continued on their monotonic clocks. Stores and the verdict compared the block time with the stepped ones.
+
+**Fix.** A store remembers its last clock reading that matched the ledger. While new blocks match that reading, continued monotonically, and not the wall clock, it reports the difference
+as `ignored_clock_step_ms`. Its readiness and the verdict subtract it. Without new blocks neither matches, so a stall still shows. The validators' alert `ClockWrong` names the step.
+
+**Tests.** `TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt` and a row of `TestVerdictNamesStateAndCause` fail without the fix.
+
+**Cost.** A store that starts during the step still takes the blocks for old.
