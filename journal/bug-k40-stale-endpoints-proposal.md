@@ -6,4 +6,4 @@
 
 **Fix.** Full stores report a depot's sequence number together with its endpoints, and the command uses only a pair on which three depots agree.
 
-**Tests.** `TestUnstoredEndpointsNeedThreeDepotsThatAgree`, `TestStoreWithoutSpaceForTheLedgerHandsBlobsToAnAddedStore`. No cost.
+**Tests.** `TestEndpointsProposalKeepsAStoreThatFullStoresDoNotServe`, `TestUnstoredEndpointsNeedThreeDepotsThatAgree`, `TestStoreWithoutSpaceForTheLedgerHandsBlobsToAnAddedStore`. Each fails if its part of the fix is reverted. No cost.

@@ -14,4 +14,4 @@ also serves the verdict to stores at `/v1/readiness`, for `status`.
 
 ## `status`
 
-A store knew only whether its validator's feed was connected. It now requests the validator's readiness every second and reports the reason, which `status` prints. While the ledger advances, that makes the depot `validator_not_ready`, the network degraded, and `--wait` fail. In a stall no validator is ready, so the health then blames none. Tests: `TestStoreReportsTheReadinessOfItsOwnValidator`, and a case of `TestVerdictNamesStateAndCause`.
+A store knew only whether its validator's feed was connected. It now requests the validator's readiness every second and reports the reason, which `status` prints. While the ledger advances, that makes the depot `validator_not_ready`, the network degraded, and `--wait` fail. In a stall no validator is ready, so the health then blames none. Tests: `TestStoreReportsTheReadinessOfItsOwnValidator`, `TestNoValidatorIsBlamedForLackingAQuorumInAStall`, and a case of `TestVerdictNamesStateAndCause`. Each fails if its part of the fix is reverted.

@@ -201,3 +201,12 @@ func TestUnstoredEndpointsNeedThreeDepotsThatAgree(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "result", CombineUnstoredLedgers(reports).Depots[6], committed)
 }
+
+func TestNoValidatorIsBlamedForLackingAQuorumInAStall(t *testing.T) {
+	for blockAge, expected := range map[protocol.Milliseconds]Health{1000: HealthValidatorNotReady, 20_000: HealthOK} {
+		status := newHealthFixture(blockAge).statuses[0]
+		status.ValidatorFault = "it hears 2 voting peers"
+		actual, _ := AssessStatus(testutil.RequireValue(json.Marshal(status)), protocol.Hash{}, status.BlockTime)
+		testutil.RequireEqual(t, "health", actual, expected)
+	}
+}

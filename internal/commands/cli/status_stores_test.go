@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// serveStatuses lets commands reach network, whose stores are healthy and current apart from editStatus.
+func serveStatuses(t *testing.T, network *mockstore.Network, editStatus func(depotIndex int, status *httpapi.Status)) {
+	setDialContext(t, network.DialContext)
+	t.Chdir(t.TempDir())
+	testutil.RequireNoError(t, os.WriteFile("genesis.json", testutil.RequireValue(network.Network.FormatFile()), 0o600))
+	var header protocol.Header
+	network.Modify(func(ledger *testchain.Ledger) { header = ledger.Chain.GetSnapshot().Header })
+	for depotIndex, store := range network.Stores {
+		store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			status := httpapi.Status{NetworkID: network.Network.ID, Height: header.Height, BlockTime: header.Time, Time: header.Time, IsValidatorReachable: true}
+			editStatus(depotIndex, &status)
+			_ = json.NewEncoder(writer).Encode(status) // The command notices a failure.
+		}).RestrictTo(httpapi.PathStatus))
+	}
+}
+
+func TestEndpointsProposalKeepsAStoreThatFullStoresDoNotServe(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()) + time.Hour)
+		depot := network.Network.Genesis.Depots[0]
+		depot.Endpoints.Stores = []protocol.Store{depot.Endpoints.Stores[0], {Name: "first", Address: "first.invalid:1"}}
+		serveStatuses(t, network, func(_ int, status *httpapi.Status) {
+			status.Unstored = &httpapi.UnstoredLedger{Depots: [protocol.DepotCount]*httpapi.UnstoredDepot{{Sequence: 1, Endpoints: depot.Endpoints}}}
+		})
+		result := runCommand(t, "proposal", "create", "endpoints", depot.Name, "--set-store", "second=second.invalid:1", "--output", "second.json")
+		if result.exitCode != exitSuccess || !strings.Contains(result.stdout, "first.invalid:1") || !strings.Contains(result.stdout, "second.invalid:1") {
+			t.Errorf("result is %+v, expected a proposal with both added stores", result)
+		}
+	})
+}
+
+func TestStatusWaitsForEachStoreAndItsValidator(t *testing.T) {
+	for expected, editStatus := range map[string]func(*httpapi.Status){
+		"all 7 depots are up":    func(*httpapi.Status) {},
+		"has not reached height": func(status *httpapi.Status) { status.Height-- },
+		"is validator_not_ready": func(status *httpapi.Status) { status.ValidatorFault = "mode recovering" },
+	} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			network.Modify(func(ledger *testchain.Ledger) { ledger.AppendRound(3) })
+			serveStatuses(t, network, func(depotIndex int, status *httpapi.Status) {
+				if depotIndex == 3 {
+					editStatus(status)
+				}
+			})
+			result := runCommand(t, "status", "--wait", "3s")
+			if isHealthy := strings.HasPrefix(expected, "all"); (result.exitCode == exitSuccess) != isHealthy || !strings.Contains(result.stdout+result.stderr, expected) {
+				t.Errorf("result is %+v, expected one with %q", result, expected)
+			}
+		})
+	}
+}
