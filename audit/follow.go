@@ -87,19 +87,19 @@ func (a *auditor) retryUntilAvailable(ctx context.Context, operation func() erro
 	})
 }
 
-// retryThroughOutage is retryUntilAvailable until no round has been reported for maxOutageDuration, although
+// retryThroughOutage is retryUntilAvailable until maxOutageDuration has passed without a reported or awaited round, although
 // the sources served a head throughout.
 func (a *auditor) retryThroughOutage(ctx context.Context, operation func() error) error {
 	retryContext, stopRetries := context.WithCancelCause(ctx)
 	defer stopRetries(nil)
 	var startTime time.Time
 	return a.retryUntilAvailable(retryContext, func() error {
-		nextRound := a.nextRound
+		nextRound, view := a.nextRound, a.source.view
 		err := operation()
 		if err == nil || !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrVerification) {
 			return err
 		}
-		if startTime.IsZero() || a.nextRound != nextRound {
+		if startTime.IsZero() || a.nextRound != nextRound || a.source.view != view {
 			startTime = time.Now()
 			return err
 		}

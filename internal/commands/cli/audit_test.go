@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,6 +98,36 @@ func TestFollowingWaitsThroughEveryOutage(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWriterWaitsForItsStartThroughSeparateFailures(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f := newReaderFixture(t)
+		last := f.Summaries[len(f.Summaries)-1]
+		startTime := (last.GetWallTime() + 10*(last.GetWallTime()-f.Summaries[len(f.Summaries)-2].GetWallTime())).ToTime()
+		var failsNextPage atomic.Bool
+		var failureCount atomic.Int32
+		url := f.startMirror(t, func(path string, body []byte) []byte {
+			if strings.HasPrefix(path, "/v1/summaries/0/") && failsNextPage.Swap(false) {
+				failureCount.Add(1)
+				return nil
+			}
+			return body
+		})
+		var rounds sync.WaitGroup
+		defer rounds.Wait()
+		rounds.Go(func() {
+			for index := range 12 {
+				time.Sleep(time.Minute)
+				failsNextPage.Store(index == 0 || index == 7)
+				f.AppendRounds(1)
+			}
+		})
+		f.runReader(t, exitSuccess, "", "archive", "--follow", "--ledger-only", "--since", startTime.Format(time.RFC3339),
+			"--last-round", strconv.FormatUint(last.Round+12, 10), "--output", "archive", "--store", url)
+		testutil.RequireEqual(t, "failure count", failureCount.Load(), 2)
+	})
 }
 
 func TestFollowingEndsIfReachableSourcesLackARound(t *testing.T) {
