@@ -82,17 +82,24 @@ func (l *governedLedger) checkConcurrentChanges(file *proposalFile) error {
 	return nil
 }
 
-// checkEndpointsOrder refuses an endpoints proposal whose predecessor is not known to have committed. Stores may
-// know more, and would accept it without the comparison of checkConcurrentChanges.
-func (l *governedLedger) checkEndpointsOrder(proposal *protocol.Proposal) error {
-	if proposal.Action.SetEndpoints == nil {
-		return nil
+// checkPredecessor refuses a proposal whose predecessor is not known to have committed. checkProposal has not
+// seen the effect of that one, but stores with a later block would accept the proposal.
+func (l *governedLedger) checkPredecessor(proposal *protocol.Proposal) error {
+	action := &proposal.Action
+	expected, err := l.state.Record.GetNextSequence(action)
+	switch {
+	case err != nil || action.SwapUnit != nil: // A swap has no check beyond those of the chain.
+		return err
+	case action.SetEndpoints != nil:
+		expected = max(expected, getUnstoredSequence(&l.unstored, action))
+	default:
+		expected = max(expected, l.unstored.Sequence+1)
 	}
-	expected, err := l.state.Record.GetNextSequence(&proposal.Action)
-	if expected = max(expected, getUnstoredSequence(&l.unstored, &proposal.Action)); err == nil && proposal.Sequence > expected {
-		return protocol.Errorf(protocol.CodeProposalOutOfOrder, "sequence number is %d, but proposal %d is not known to have committed", proposal.Sequence, expected)
+	if proposal.Sequence > expected {
+		return protocol.Errorf(protocol.CodeProposalOutOfOrder, "sequence number is %d, but proposal %d has not been committed; submit it again after that one",
+			proposal.Sequence, expected)
 	}
-	return err
+	return nil
 }
 
 // getNextEndpoints returns the endpoints that a depot has in the next round.

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -95,11 +97,35 @@ func TestPreparedEndpointsChangeDoesNotUndoOneThatFullStoresDoNotServe(t *testin
 		file.Proposal = protocol.Proposal{Version: protocol.LatestVersion, Sequence: 2, ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: second}}}
 		file.Overwrites = ledger.hashOverwrittenValue(&file.Proposal)
 		network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
-		for expected, unstored := range map[string]*httpapi.UnstoredDepot{"is not known to have committed": nil, "would undo a change": {Sequence: 1, Endpoints: first}} {
+		for expected, unstored := range map[string]*httpapi.UnstoredDepot{"submit it again after that one": nil, "would undo a change": {Sequence: 1, Endpoints: first}} {
 			ledger.unstored.Depots[0] = unstored
 			if _, err := ledger.commitProposal(t.Context(), file, ""); err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("error is %v, expected one with %q", err, expected)
 			}
 		}
+	})
+}
+
+func TestPreparedRetentionIsNotSubmittedFromAViewWithoutItsPredecessor(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		var entry protocol.Entry
+		network.Modify(func(ledger *testchain.Ledger) {
+			entry = ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{}})
+		})
+		network.AppendEntries(entry)
+		network.Modify(func(ledger *testchain.Ledger) {
+			entry = ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 5}})
+		})
+		file := &proposalFile{SignedProposal: *entry.Proposal}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := ledger.commitProposal(ctx, file, "")
+		testutil.RequireEqual(t, "error code", protocol.GetErrorCode(err), protocol.CodeProposalOutOfOrder)
+		ledger.unstored.Sequence = 1
+		testutil.RequireNoError(t, ledger.checkPredecessor(&file.Proposal))
 	})
 }

@@ -134,7 +134,7 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 	} else if err != nil {
 		return 0, err
 	}
-	if err := l.checkEndpointsOrder(&signed.Proposal); err != nil {
+	if err := l.checkPredecessor(&signed.Proposal); err != nil {
 		return 0, err
 	}
 	if modelPath != "" {
