@@ -130,7 +130,7 @@ func (c *Client) listCheckInSources() []checkInSource {
 	return append(slices.Insert(plain, min(len(plain), protocol.WeakQuorum), secure[0]), secure[1:]...)
 }
 
-// fetchCheckInHead returns the first head of any source. It fails if the stores are down or silent, and
+// fetchCheckInHead returns the first head of any source. It fails if the stores are down, silent or overloaded, and
 // returns nil after other failures, which Sync classifies or overcomes.
 func (c *Client) fetchCheckInHead(ctx context.Context) (result *checkInHead, _ error) {
 	raceContext, stop := context.WithCancel(ctx)
@@ -164,6 +164,8 @@ func (c *Client) fetchCheckInHead(ctx context.Context) (result *checkInHead, _ e
 				if _, isKnown := dialErrors.LoadOrStore(failed.source, err); !isKnown {
 					m.recordFailure(ctx, failed.source, err)
 				}
+			case getResponseCode(err) == protocol.CodeOverloaded && !failed.isPlain: // A comparison would add to that load.
+				m.recordFailure(ctx, failed.source, err)
 			case failed.isPlain:
 				plainFailures = append(plainFailures, failed.source)
 			default:
@@ -192,7 +194,7 @@ func (m *comparison) fetchSingleHead(ctx context.Context, asked checkInSource) (
 		store.target = transport.Target{URL: strings.Replace(store.target.URL, "https:", "http:", 1)}
 		request.Header = http.Header{"Connection": {"close"}}
 	}
-	head, err := m.client.fetchHead(ctx, store, m.limits, request)
+	head, err := m.client.fetchHead(transport.WithDeferrableHandshakes(ctx), store, m.limits, request)
 	if err == nil {
 		head.source = asked.source
 	}
@@ -210,6 +212,9 @@ func (c *Client) isAdoptable(head *checkInHead, afterRound uint64) bool {
 func (c *Client) adoptCheckInHead(ctx context.Context, head *checkInHead, afterRound uint64) (*SyncResult, error) {
 	if head != nil && (c.isAdoptable(head, afterRound) || !head.isPlain && head.getRound() > afterRound) {
 		return c.adoptNewRound(ctx, head.candidate)
+	}
+	if head != nil && c.isSampledBy(&head.head.Last.State) {
+		ctx = context.WithValue(ctx, sampledKey{}, true)
 	}
 	result, err := c.Sync(ctx)
 	if err == nil && head != nil && result.View.GetRound().Number > head.getRound() {

@@ -29,6 +29,11 @@ type comparison struct {
 	retrySources []source
 	// askedSources holds those of all passes of compareSources.
 	askedSources []source
+	// overloadCounts holds for each depot the number of further failures for which it counts as overloaded.
+	// Such a depot also closes connections, or lets them time out.
+	overloadCounts [protocol.DepotCount]int
+	// overloadPassCount is the number of passes for that reason, of which overloadPauseCount followed a pause.
+	overloadPassCount, overloadPauseCount int
 }
 
 // collectHeads asks sources, in order, until it has targetCount heads. It returns only fatal errors.
@@ -63,13 +68,15 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 	// Among equal heads, that of the preferred source comes first and serves the further requests.
 	preference := append(m.listHeadSources(), idle...)
 	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
-	hedgeTimer, spareCount, hasHead := time.After(hedgeDelay), 0, false
+	hedgeTimer, spareCount, refusalCount, hasHead := time.After(hedgeDelay), 0, 0, false
 	for len(m.heads) < targetCount {
 		index := slices.IndexFunc(idle, func(next source) bool {
 			return !slices.ContainsFunc(append(m.listHeadSources(), asked...), next.hasGroupOf)
 		})
-		if index >= 0 && len(m.heads)+len(asked)-spareCount < targetCount {
-			next, limits := idle[index], *m.limits
+		// The other depots are probably as overloaded, so compareSources asks them after a pause.
+		isDeferred := refusalCount >= protocol.WeakQuorum && targetCount == protocol.WeakQuorum && c.isDeferrable(ctx, m.heads) && len(m.listOverloadCandidates()) > 0
+		if index >= 0 && len(m.heads)+len(asked)-spareCount < targetCount && !isDeferred {
+			next, limits, ctx := idle[index], *m.limits, c.deferHandshakes(ctx, m.heads)
 			if targetCount == protocol.WeakQuorum { // A timeout would add a handshake as well.
 				limits.stall = max(limits.stall, 2*c.getFailoverTimeout())
 			}
@@ -97,7 +104,9 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 		case result := <-results:
 			asked = slices.DeleteFunc(asked, func(other source) bool { return other == result.source })
 			if result.err != nil {
-				m.recordFailure(ctx, result.source, result.err)
+				if m.recordFailure(ctx, result.source, result.err); getResponseCode(result.err) == protocol.CodeOverloaded {
+					refusalCount++
+				}
 				continue
 			} else if err := m.addHead(ctx, result.head); err != nil {
 				return nil, err
@@ -194,6 +203,12 @@ func (m *comparison) recordFailure(ctx context.Context, failed source, err error
 	})
 	m.failures = append(m.failures, m.client.recordFailure(failed, err))
 	m.limits.recordFailure(err)
+	if failed.depotIndex >= 0 {
+		count := &m.overloadCounts[failed.depotIndex]
+		if *count = max(0, *count-1); getResponseCode(err) == protocol.CodeOverloaded {
+			*count = maxFailuresAfterOverload
+		}
+	}
 	if isRetryable(err) {
 		m.retrySources = append(m.retrySources, failed)
 	}

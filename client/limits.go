@@ -75,6 +75,8 @@ const (
 	minMeasuredSize = 64 << 10
 	// maxUploadCopiesPerDepot limits the bytes that one depot can make a unit send, in blobs.
 	maxUploadCopiesPerDepot = 2
+	// maxFailuresAfterOverload limits the other failures of a depot that count as its overload.
+	maxFailuresAfterOverload = 3
 	// maxUploadResumes limits consecutive resumptions of an upload at one store.
 	maxUploadResumes = 4
 	// minBroadcastRate is the lowest rate, in bytes per second, at which a store may read a staged model.

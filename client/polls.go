@@ -202,7 +202,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)
 		startTime := time.Now()
-		pollContext, cancel := context.WithTimeout(ctx, renewalDelay)
+		pollContext, cancel := context.WithTimeout(c.deferHandshakes(ctx, nil), renewalDelay)
 		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),

@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,4 +30,55 @@ func TestSyncWithSomeHeadsRetriesAfterASlowFirstPass(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "compared heads", result.ComparedCount, protocol.WeakQuorum)
 	})
+}
+
+// refuseFor makes stores refuse all requests as overloaded for duration, and returns the number of those.
+func refuseFor(stores []*mockstore.Store, duration time.Duration) *atomic.Int64 {
+	var refusalCount atomic.Int64
+	setFaults(stores, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		refusalCount.Add(1)
+		mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+	})
+	time.AfterFunc(duration, func() { setFaults(stores, nil) })
+	return &refusalCount
+}
+
+func TestReturningUnitOutlastsOverloadedDepotsWithFewRequests(t *testing.T) {
+	const overloadDuration, maxRefusalCount = 5 * time.Minute, 20
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
+		time.Sleep(3 * mockstore.RoundPeriod)
+		network.FinishRounds(3)
+		refusalCount := refuseFor(network.Stores[:], overloadDuration)
+		ctx, cancel := context.WithTimeout(t.Context(), overloadDuration+time.Minute+time.Second)
+		defer cancel()
+		result, err := c.Sync(ctx)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "compared heads", result.ComparedCount, protocol.WeakQuorum)
+		if refusalCount.Load() > maxRefusalCount {
+			t.Errorf("%d requests were refused, expected at most %d", refusalCount.Load(), maxRefusalCount)
+		}
+	})
+}
+
+func TestSyncEndsIfOnlyTwoDepotsStayOverloaded(t *testing.T) {
+	for _, isUnit := range []bool{false, true} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			var options client.Options
+			if isUnit {
+				options.UnitKey = network.UnitKeys[0]
+			}
+			c := openSyncedClient(t, network, options)
+			time.Sleep(3 * mockstore.RoundPeriod)
+			refuseFor(network.Stores[:], 24*time.Hour)
+			time.AfterFunc(time.Minute, func() {
+				setFaults(network.Stores[protocol.MaxFaultyDepots:], mockstore.RefuseWith(protocol.CodeInternal))
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			if _, err := c.Sync(ctx); !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+				t.Errorf("with isUnit %t, Sync returned %v, and the error of its context is %v", isUnit, err, ctx.Err())
+			}
+		})
+	}
 }

@@ -37,6 +37,7 @@ type SyncResult struct {
 // answer is enough.
 //
 // If the largest head is older than 10 s by the local clock, a client without Options.UnitKey asks every store.
+// Sync continues for as long as three depots are overloaded.
 //
 // Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
 // validators signed.
@@ -95,8 +96,9 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 	defer endRetryPeriod()
 	sources := c.sources.listForRead()
 	quorum := min(protocol.WeakQuorum, countGroups(sources))
-	for passCount := 0; ; passCount++ {
+	for passCount, wasOverloaded := 0, false; ; passCount++ {
 		m.retrySources, m.staleHeads = nil, nil
+		headCount := len(m.heads)
 		m.askedSources = append(m.askedSources, slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return slices.Contains(m.askedSources, s) })...)
 		if err := m.collectHeads(ctx, sources, targetCount); err != nil {
 			return err
@@ -116,6 +118,10 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			sources = append(unaskedSources, m.retrySources...)
 		case len(m.heads) >= quorum || len(m.heads) > 0 && !c.needsComparison(m.base, m.heads[0].head):
 			return nil
+		case len(m.listOverloadCandidates()) > 0:
+			sources, wasOverloaded = m.prepareOverloadPass(ctx, len(m.heads) > headCount && wasOverloaded), true
+		case wasOverloaded: // The last pass has asked only some depots, and retryPeriod has ended.
+			return c.compareSources(ctx, m, targetCount)
 		// In a storm the first pass can outlast retryPeriod. With some heads, a second pass saves asking for all again.
 		case len(m.retrySources) > 0 && (retryPeriod.Err() == nil || passCount == 0 && len(m.heads) > 0):
 			sources = m.retrySources

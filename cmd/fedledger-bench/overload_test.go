@@ -24,24 +24,33 @@ catchup = { units = 10_000, round = 1, missed_rounds = 150, download_model = fal
 limits = { process = "store", descriptors = 1024, cores = 1, shared_cores = true }
 `
 
+func readScenario(name string) string {
+	return string(testutil.RequireValue(os.ReadFile(filepath.Join("..", "..", "scenarios", name+".toml"))))
+}
+
+// Each scenario needs eight free cores, so the name of the test keeps it out of CI.
+func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
+	for name, text := range map[string]string{"link": readScenario("overload/link"), "catch-up": catchUpStorm} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireNoViolation(t, []byte(text))
+		})
+	}
+}
+
 // Each scenario needs eight free cores. A violation other than the symptom of its bug fails the test.
 func TestOpenBugOverload(t *testing.T) {
 	const (
 		unsavedUpdates = `^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`
 		expiredAudits  = `^\d+ rounds passed the audit|expired`
 	)
-	readScenario := func(name string) string {
-		return string(testutil.RequireValue(os.ReadFile(filepath.Join("..", "..", "scenarios", name+".toml"))))
-	}
 	for _, test := range []struct{ name, text, symptom string }{
 		{"cpu-short", readScenario("overload/cpu-short"), unsavedUpdates},
 		{"memory", readScenario("overload/memory"), unsavedUpdates},
 		{"disk", readScenario("overload/disk"), unsavedUpdates},
 		{"descriptors", readScenario("overload/descriptors"), unsavedUpdates},
 		{"restart", readScenario("overload/restart"), unsavedUpdates},
-		{"link", readScenario("overload/link"), unsavedUpdates + "|" + expiredAudits},
 		{"short-period", readScenario("compact/short-period"), expiredAudits},
-		{"catch-up", catchUpStorm, unsavedUpdates + `|units caught up`},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

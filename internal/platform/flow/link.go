@@ -126,6 +126,9 @@ func (l *Link) TryStartDownload(now time.Time, size int, hasWaitingUploads bool)
 	gain := downloadGain
 	if hasWaitingUploads {
 		gain = downloadFraction
+		if l.areReadersStarved() { // The replicas of these downloads must fit into what the readers leave.
+			gain *= 1 - starvedSpareFraction
+		}
 	}
 	l.downloadRate = gain * l.GetCapacity()
 	l.chargeDownload(now, l.getPrepaidSize(size), false)

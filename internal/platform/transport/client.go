@@ -238,7 +238,7 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 	response, err := sendRequest(c.getRoundTripper(target.Key), httpRequest)
 	if err != nil {
 		monitor.stop()
-		return nil, err
+		return nil, convertOverloadAlert(err)
 	}
 	if monitor.pauseTimer(phaseResponse); hasSegments {
 		segments.isAnswered.Store(true)

@@ -68,10 +68,10 @@ func getOldestConnection(connections *list.List) *serverConnection {
 // addressBucket holds the state of the source addresses with one hash.
 type addressBucket struct {
 	// anonymous is guarded by the mutex of the table, and throttledCount by that of its addressThrottle.
-	anonymous                                       connectionQueue
-	throttledCount                                  int
-	resumeSlots, handshakeSlots, plainSlot          *semaphore.Weighted
-	responseLimiter, handshakeLimiter, plainLimiter *rate.Limiter
+	anonymous                                               connectionQueue
+	throttledCount                                          int
+	resumeSlots, handshakeSlots, deferrableSlots, plainSlot *semaphore.Weighted
+	responseLimiter, handshakeLimiter, plainLimiter         *rate.Limiter
 	// hasPeer is set once a peer has authenticated from one of the addresses.
 	hasPeer atomic.Bool
 }
@@ -114,6 +114,7 @@ func newConnectionTable(maxConnections int) *connectionTable {
 	for index := range table.buckets {
 		bucket := &table.buckets[index]
 		bucket.resumeSlots, bucket.handshakeSlots = semaphore.NewWeighted(resumeSlotsPerBucket), semaphore.NewWeighted(countHandshakeSlots())
+		bucket.deferrableSlots = semaphore.NewWeighted(countHandshakeSlots())
 		bucket.responseLimiter = rate.NewLimiter(responseBytesPerSecond, responseBurstSize)
 		bucket.handshakeLimiter = rate.NewLimiter(handshakesPerSecond, handshakeBurstCount)
 		bucket.plainSlot, bucket.plainLimiter = semaphore.NewWeighted(1), rate.NewLimiter(plainConnectionsPerSecond, plainConnectionBurstCount)
@@ -196,11 +197,11 @@ func (t *connectionTable) updateConnection(connection *serverConnection, change 
 	closeConnections(victims...)
 }
 
-// closeConnections ignores nil. The handler of a connection reports the failure of its next read or write.
+// closeConnections evicts connections, and ignores nil.
 func closeConnections(connections ...*serverConnection) {
 	for _, connection := range connections {
 		if connection != nil {
-			_ = connection.Close()
+			connection.evict()
 		}
 	}
 }

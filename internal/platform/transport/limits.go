@@ -36,6 +36,8 @@ const (
 	// and a request, or the pause between two requests of one operation.
 	evictionCycleDuration    = 2 * time.Second
 	minAnonymousShareDivisor = 8
+	// maxDeferrableBacklogDuration is the time for which deferrable handshakes may delay the others at that limit.
+	maxDeferrableBacklogDuration = evictionCycleDuration / 8
 	// protectionLifetime is the time after its last signed request at which a connection of a unit, once
 	// idle, becomes anonymous again.
 	protectionLifetime = 2 * time.Minute

@@ -58,15 +58,20 @@ func (l *limitedListener) acceptSocket() (net.Conn, error) {
 		if err != nil || !hasClientLeft(accepted) && !l.hasWaitedTooLong(accepted) {
 			return accepted, err
 		}
-		_ = accepted.Close() // It has not been used.
+		refuseSocket(accepted)
 	}
 }
 
 // hasWaitedTooLong reports whether the first bytes of connection are older than evictionCycleDuration,
-// unless it may be that of a peer. In a longer queue, every request would time out before its turn.
+// unless it may be that of a peer. In a longer queue, every request would time out before its turn. A
+// deferrable handshake has only maxDeferrableBacklogDuration.
 func (l *limitedListener) hasWaitedTooLong(connection net.Conn) bool {
 	return !l.table.findBucket(connection.RemoteAddr().String()).hasPeer.Load() && checkSocket(connection, func(descriptor int) bool {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err == nil && time.Duration(info.Last_data_recv)*time.Millisecond > evictionCycleDuration
+		if err != nil {
+			return false
+		}
+		age := time.Duration(info.Last_data_recv) * time.Millisecond
+		return age > evictionCycleDuration || age > maxDeferrableBacklogDuration && hasDeferrableHello(descriptor)
 	})
 }

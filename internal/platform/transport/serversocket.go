@@ -23,6 +23,8 @@ type serverConnection struct {
 	// hasWriteDeadline is true while a deadline set by the caller replaces the stall timeout.
 	hasWriteDeadline, hasHandshakeSlot atomic.Bool
 	hasReadBody, hasReadRequest        atomic.Bool
+	// isHelloUnanswered holds from the first byte of a handshake to the first write.
+	isHelloUnanswered atomic.Bool
 	// isAuthenticated holds from the authentication of a request to the next idle state, and for a peer.
 	isAuthenticated atomic.Bool
 	// receivedSize counts the unauthenticated bytes since the last idle state, all of which may be a
@@ -110,6 +112,7 @@ func (c *serverConnection) Read(buffer []byte) (int, error) {
 
 func (c *serverConnection) Write(data []byte) (int, error) {
 	c.table.handshakes.releaseSlot(c)
+	c.isHelloUnanswered.Store(false)
 	return c.batcher.writeData(writerFunc(c.writeToSocket), data)
 }
 

@@ -42,6 +42,7 @@ func (l *sniffingListener) deliverConnection(socket *serverConnection) (isDelive
 	}
 	socket.unread = prefix[:size]
 	if prefix[0] == tlsHandshakeRecordType {
+		socket.isHelloUnanswered.Store(true)
 		return l.parking.returnConnection(l.parking.ctx, tls.Server(socket, l.config))
 	}
 	return admitPlainConnection(socket) == nil && l.parking.returnConnection(l.parking.ctx, socket)

@@ -138,6 +138,9 @@ func newCertificateGetter(certificate *tls.Certificate) func(*tls.ClientHelloInf
 
 func acquireHandshakeSlot(hello *tls.ClientHelloInfo) error {
 	connection := findSocket(hello.Conn)
+	if !connection.hasHandshakeSlot.Load() && slices.Contains(hello.SupportedProtos, deferrableProtocol) {
+		return connection.table.handshakes.acquireDeferrableSlot(connection)
+	}
 	return connection.table.handshakes.acquireSlot(connection)
 }
 
@@ -150,6 +153,10 @@ func (c clientConnection) Close() error { return c.NetConn().Close() }
 
 // startTLS completes the handshake on socket, or closes it.
 func startTLS(ctx context.Context, socket net.Conn, config *tls.Config) (net.Conn, error) {
+	if ctx.Value(deferrableKey{}) != nil && slices.Contains(config.NextProtos, pinnedProtocol) {
+		config = config.Clone()
+		config.NextProtos = append(slices.Clip(config.NextProtos), deferrableProtocol)
+	}
 	connection := clientConnection{tls.Client(socket, config)}
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = socket.Close() // A cancelled handshake has already closed it.

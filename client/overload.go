@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// After an outage, a whole fleet needs handshakes at once. A unit that knows of no sample that includes it
+// lets the others go first, and pauses for longer after a refusal, so the storm ends and costs no round.
+
+// sampledKey marks the context of a sync after a check-in whose head samples the unit.
+type sampledKey struct{}
+
+// isSampledBy reports whether the unit is in the current or the next sample of state.
+func (c *Client) isSampledBy(state *protocol.State) bool {
+	return c.unitKey != nil && (state.Round.IsSampled(c.unitKey.GetPublicKey()) || state.IsSampledNext(c.unitKey.GetPublicKey()))
+}
+
+// isDeferrable reports whether the client is a unit that neither heads nor a current view sample.
+func (c *Client) isDeferrable(ctx context.Context, heads []*candidate) bool {
+	view := c.GetView()
+	return c.unitKey != nil && ctx.Value(sampledKey{}) == nil && (view == nil || !c.isFollowingLedger(view) || !c.isSampledBy(view.GetState())) &&
+		!slices.ContainsFunc(heads, func(head *candidate) bool { return c.isSampledBy(&head.head.Last.State) })
+}
+
+// deferHandshakes returns the context for a request of a head, after heads have arrived.
+func (c *Client) deferHandshakes(ctx context.Context, heads []*candidate) context.Context {
+	if c.isDeferrable(ctx, heads) {
+		return transport.WithDeferrableHandshakes(ctx)
+	}
+	return ctx
+}
+
+// listOverloadCandidates returns the stores of the depots without a head, if an honest one of those is overloaded.
+func (m *comparison) listOverloadCandidates() []source {
+	var overloaded protocol.DepotSet
+	candidates := slices.DeleteFunc(slices.Clone(m.askedSources), func(other source) bool {
+		return other.depotIndex < 0 || slices.ContainsFunc(m.listHeadSources(), other.hasGroupOf)
+	})
+	for _, candidate := range candidates {
+		if m.overloadCounts[candidate.depotIndex] > 0 {
+			overloaded = overloaded.Add(candidate.depotIndex)
+		}
+	}
+	if overloaded.Len() < protocol.WeakQuorum {
+		return nil
+	}
+	return candidates
+}
+
+// prepareOverloadPass returns the sources of the next pass, after a pause unless the last one hasProgress. A
+// deferrable unit asks one store, each in turn, and starts with those that its first pass has omitted.
+func (m *comparison) prepareOverloadPass(ctx context.Context, hasProgress bool) []source {
+	c, sources := m.client, m.listOverloadCandidates()
+	backoff := flow.Backoff{Min: minBackoff, Max: c.getMaxOutageBackoff()}
+	if c.isDeferrable(ctx, m.heads) {
+		backoff = flow.Backoff{Min: c.getFailoverTimeout(), Max: maxWaitBackoff}
+		sources = []source{sources[(protocol.WeakQuorum+m.overloadPassCount)%len(sources)]}
+	}
+	if m.overloadPassCount++; !hasProgress {
+		_ = notify.WaitForDuration(ctx, backoff.DrawDelay(m.overloadPauseCount)) // The caller checks ctx.
+		m.overloadPauseCount++
+	}
+	return sources
+}
