@@ -17,7 +17,7 @@
 // fetched again.
 //
 // One goroutine runs the rounds, one at a time, and between them the tasks that a sampled round
-// preempts. Others write the forecast and save the traffic count.
+// preempts. Others write the forecast, save the traffic count and restore the model from its copy.
 package unit
 
 import (
@@ -103,6 +103,8 @@ type Daemon struct {
 	// lastState is the copy of state that other goroutines save.
 	lastState      state
 	lastStateMutex sync.Mutex
+	// modelFileMutex is held while ModelPath is replaced, and is locked before lastStateMutex.
+	modelFileMutex sync.Mutex
 
 	ledgerTime       ledgerTime
 	forecastSettings atomic.Pointer[trainerSettings]
@@ -234,6 +236,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 	tasks.Go(func() { d.writeForecasts(ctx) })
 	tasks.Go(func() { d.checkOwnClock(ctx) })
 	tasks.Go(func() { d.watchUsage(ctx) })
+	tasks.Go(func() { d.watchModelFile(ctx) })
 	afterRound, failureCount := uint64(0), 0
 	for ctx.Err() == nil {
 		if d.isAtMonthlyLimit() {

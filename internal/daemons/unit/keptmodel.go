@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
@@ -79,12 +80,49 @@ func (d *Daemon) restoreKeptModel(ctx context.Context, isComparable bool) (bool,
 	if protocol.HashBytes(content) != installed.FileHash {
 		return false, nil
 	}
+	d.modelFileMutex.Lock()
+	defer d.modelFileMutex.Unlock()
 	if err := d.writeModelFile(content); err != nil {
 		d.unsavedFiles[installed.FileHash] = content
 		return false, err
 	}
 	d.logger.Info("model restored", "round", installed.Round)
 	return true, nil
+}
+
+// watchModelFile restores ModelPath from a local copy until ctx ends. The rounds do that too, but an
+// outage or the monthly limit suspends them.
+func (d *Daemon) watchModelFile(ctx context.Context) {
+	for d.restoreModelFromCopy(); notify.WaitForDuration(ctx, modelCheckInterval) == nil; {
+		d.restoreModelFromCopy()
+	}
+}
+
+func (d *Daemon) restoreModelFromCopy() {
+	d.modelFileMutex.Lock()
+	defer d.modelFileMutex.Unlock()
+	d.lastStateMutex.Lock()
+	installed, next := d.lastState.Model, d.lastState.NextModel
+	d.lastStateMutex.Unlock()
+	name := keptModelFileName
+	if installed.IsPinned {
+		name = pinnedModelFileName
+	}
+	if _, err := d.config.FS.Stat(d.files.GetPath(name)); err != nil {
+		return
+	}
+	fileHash := d.hashFile(d.config.ModelPath)
+	if fileHash == installed.FileHash || fileHash != (protocol.Hash{}) && fileHash == next.FileHash {
+		return
+	}
+	if content, _ := d.files.readLimitedFile(name, protocol.MaxModelFileSize); protocol.HashBytes(content) == installed.FileHash {
+		d.reportDamage(fmt.Errorf("%s has hash %s, expected %s", d.config.ModelPath, fileHash, installed.FileHash))
+		if err := d.writeModelFile(content); err != nil {
+			d.logger.Warn("restoring the model failed", "error", err)
+		} else {
+			d.logger.Info("model restored", "round", installed.Round)
+		}
+	}
 }
 
 func (d *Daemon) downloadKeptModel(ctx context.Context) ([]byte, error) {

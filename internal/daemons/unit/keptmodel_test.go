@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -38,4 +39,26 @@ func TestRemovalOfADamagedModelKeepsItsSymbolicLink(t *testing.T) {
 	_, err := os.Stat(target)
 	testutil.RequireEqual(t, "target is missing", os.IsNotExist(err), true)
 	testutil.RequireEqual(t, "link", testutil.RequireValue(os.Readlink(link)), target)
+}
+
+func TestKeptModelIsRestoredFromItsCopyWithoutALink(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &commandLikeTrainer{}
+		u.startDaemon()
+		u.runUntil(2)
+		released := u.releaseTrainingModel()
+		u.runRounds(1)
+		u.stop()
+		u.setFaults(mockstore.NeverRespond())
+		for _, isRunning := range []bool{false, true} {
+			testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, "/unit/"+modelFileName, nil))
+			if isRunning {
+				time.Sleep(modelCheckInterval)
+			} else {
+				u.startDaemon()
+			}
+			time.Sleep(time.Second)
+			u.requireInstalledRound(0, released.Round)
+		}
+	})
 }

@@ -50,6 +50,8 @@ const (
 	minUsageMargin     = 32 << 10
 	// usageCheckInterval limits the time for which traffic without a client event goes unnoticed.
 	usageCheckInterval = time.Minute
+	// modelCheckInterval is the time between two checks of a model file that has a local copy.
+	modelCheckInterval = time.Minute
 	// A failed sync is repeated retriesPerPeriod times per round period, and at least every maxRetryDelay.
 	retriesPerPeriod = 10
 	maxRetryDelay    = time.Minute

@@ -212,6 +212,8 @@ func (d *Daemon) writeModelFile(content []byte) error {
 // a power loss, one of them describes the file, so the next release is still compared.
 func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
 	d.state.NextModel = d.describeModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
+	d.modelFileMutex.Lock()
+	defer d.modelFileMutex.Unlock()
 	if err := d.writeState(); err != nil {
 		return err
 	}
