@@ -8,6 +8,8 @@
 
 **Fix.** Twelve or more consecutive hours with the same evenly spaced times keep their own interval, if their sums are nearer to those of other days than lost rows would leave them.
 
-**Tests.** `TestHoursBesideAChangeOfTheIntervalAreComplete`, `TestDayThatLacksEverySecondRowIsNoChangeOfTheInterval`.
+The five days could also show neither interval, so incomplete sums passed. The days before or after are then searched apart.
+
+**Tests.** `TestSumThatLacksAnIntervalBesideAChangeOfTheIntervalIsAGap`, `TestHoursBesideAChangeOfTheIntervalAreComplete`, `TestDayThatLacksEverySecondRowIsNoChangeOfTheInterval`.
 
 **Cost.** None. The first 11 hours after the change are gaps until the twelfth arrives.

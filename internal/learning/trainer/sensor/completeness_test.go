@@ -1,10 +1,15 @@
 package sensor
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // loggerLayout describes a file with a row for each interval and door.
@@ -178,5 +183,80 @@ func TestRowsOfSinglePassengersInOneMinuteAreNoCopies(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRetriedOrShuffledRowsOfARepeatedHourGiveNoWrongCount(t *testing.T) {
+	for _, interval := range []time.Duration{time.Hour, 15 * time.Minute} {
+		for _, aggregation := range []string{AggregationSum, AggregationMean} {
+			stop, rowsPerHour := newSimulatedSensor(1, interval, 0), int(time.Hour/interval)
+			stop.advanceHours(15 * HoursPerDay)
+			lines := strings.SplitAfter(string(stop.formatFile(time.DateTime, 0)), "\n")
+			readLines := func(lines []string) *Series {
+				series, _, err := Read(strings.NewReader(strings.Join(lines, "")), Options{TimeZone: "America/Chicago", Aggregation: aggregation})
+				testutil.RequireNoError(t, err)
+				return series
+			}
+			shuffled := slices.Clone(lines)
+			stop.random.Shuffle(len(lines)-1, func(i, j int) { shuffled[i+1], shuffled[j+1] = shuffled[j+1], shuffled[i+1] })
+			expected, files := readLines(lines), [][]string{shuffled}
+			for line := 336 * rowsPerHour; line < 341*rowsPerHour; line++ {
+				files = append(files, slices.Concat(lines[:line+1], lines[line:]))
+			}
+			for fileIndex, file := range files {
+				actual := readLines(file)
+				for index, count := range actual.Counts {
+					if !IsGap(count) && count != expected.Counts[index] || actual.CountReadings() < len(expected.Counts)-2 {
+						t.Fatalf("interval %v, %s, file %d: count at %v is %v, expected %v", interval, aggregation, fileIndex, actual.GetTime(index), count, expected.Counts[index])
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestDailyResetOfAQuietCounterWithManyGapsGivesNoWrongCount(t *testing.T) {
+	for seed := range uint64(40) {
+		file := newGeneratedFile(30*HoursPerDay, seed, 0.3, 0)
+		file.options, file.lines = Options{Aggregation: AggregationIncrease, IntervalLabel: labelStart}, []string{"timestamp,entries"}
+		total := 0
+		for hour := range file.hourCount {
+			file.counts[hour] = file.drawPoisson([]float64{0.15, 1}[min(1, hour%HoursPerDay/6)])
+			if total = total*min(1, hour%HoursPerDay) + file.counts[hour]; !file.drawDamage() {
+				file.addLine(hour, 0, total)
+			}
+		}
+		if err := file.compareCounts(0.6); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestRowThatIsRoundedToAClockChangeKeepsItsHour(t *testing.T) {
+	for _, weekCount := range []int{0, 18} {
+		stop, options := newSimulatedSensor(1, 15*time.Minute, 0), Options{TimeZone: "America/Chicago"}
+		stop.endTime = stop.endTime.AddDate(0, 0, 7*weekCount)
+		stop.advanceHours(15 * HoursPerDay)
+		expected, _, err := Read(bytes.NewReader(stop.formatFile(time.DateTime, 0)), options)
+		testutil.RequireNoError(t, err)
+		for index := 0; index < len(stop.times); index += 4 {
+			stop.times[index] = stop.times[index].Add(-2 * time.Second)
+		}
+		actual, _, err := Read(bytes.NewReader(stop.formatFile(time.DateTime, 0)), options)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, fmt.Sprint("equality of the counts after ", weekCount, " weeks"), slices.Equal(actual.Counts, expected.Counts), true)
+	}
+}
+
+func TestSumThatLacksAnIntervalBesideAChangeOfTheIntervalIsAGap(t *testing.T) {
+	for _, intervals := range [][2]int{{10, 30}, {15, 5}} {
+		for changeHour := 200; changeHour < 224; changeHour += 3 {
+			file := newGeneratedFile(2*HoursPerWeek, uint64(changeHour), 0.05, 200)
+			file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 1, getInterval: func(hour int) int { return intervals[min(1, hour/changeHour)] },
+				isLost: func(int, int, int) bool { return file.drawDamage() }})
+			if err := file.compareCounts(0.1); err != nil {
+				t.Errorf("intervals %v from hour %d: %v", intervals, changeHour, err)
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package sensor
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -107,6 +108,27 @@ func (r *rowReader) removeMergedHours(f *hourFilter) {
 		}
 		other, neighbor := f.totals[hour+step], f.totals[hour+2*step]
 		return other == nil && neighbor != nil && total.rowCount > neighbor.rowCount
+	})
+}
+
+// removeMisorderedHours removes the hours that only the row order tells apart, if the file has no order, or if
+// they have other numbers of rows than all hours around them. A retried or a lost row has then moved the others.
+func (f *hourFilter) removeMisorderedHours() {
+	const radius = 3
+	isSorted := f.isSorted()
+	f.removeHours(causeMergedHours, func(hour int64, total *hourTotal) bool {
+		if !total.isAtRepeatedTime {
+			return false
+		}
+		repeatedCounts, otherCounts, otherHourCount := map[int]bool{}, map[int]bool{}, 0
+		for distance := int64(-radius); distance <= radius; distance++ {
+			if other := f.totals[hour+distance]; other != nil && other.isAtRepeatedTime {
+				repeatedCounts[other.rowCount] = true
+			} else if other != nil {
+				otherCounts[other.rowCount], otherHourCount = true, otherHourCount+1
+			}
+		}
+		return !isSorted || otherHourCount >= radius && len(otherCounts) == 1 && !maps.Equal(repeatedCounts, otherCounts)
 	})
 }
 

@@ -156,8 +156,18 @@ func findDailyResets(hours []counterHour) {
 	}
 	for _, days := range byHourOfDay {
 		for index, current := range days {
+			nearbyDays, adjacentCount := days[max(0, index-resetWindowDays):min(len(days), index+resetWindowDays+1)], 0
+			for _, day := range nearbyDays {
+				if day.isAdjacent {
+					adjacentCount++
+				}
+			}
 			var positiveCount, decreaseCount, adjacentDecreaseCount int
-			for _, day := range days[max(0, index-resetWindowDays):min(len(days), index+resetWindowDays+1)] {
+			for _, day := range nearbyDays {
+				// Unless this hour starts the service, a decrease after a gap may be the reset of an earlier hour.
+				if !day.isAdjacent && adjacentCount > 0 {
+					continue
+				}
 				if day.previousTotal > 0 {
 					positiveCount++
 				}

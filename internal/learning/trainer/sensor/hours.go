@@ -53,6 +53,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	filter.removeOutlierHours()
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
 	r.removeScatteredHours(&filter)
+	filter.removeMisorderedHours()
 	firstMinute := -1
 	if r.earliestSeconds-int64(maxOffset/time.Second) < r.minHour*secondsPerHour {
 		firstMinute = int(r.earliestSeconds % secondsPerDay / 60)

@@ -48,6 +48,17 @@ func (s *rowSpacing) findInterval() int {
 	return 60
 }
 
+func findCommonInterval(spacings []rowSpacing) int {
+	var sum rowSpacing
+	for _, spacing := range spacings {
+		sum.minutes |= spacing.minutes
+		for distance, count := range spacing.distanceCounts {
+			sum.distanceCounts[distance] += count
+		}
+	}
+	return sum.findInterval()
+}
+
 // rowGrid describes the times of the rows of one hour.
 type rowGrid struct {
 	// minutes has a bit for each time with a row. Rows that are up to maxGridDelayMinutes late share one.
@@ -140,15 +151,14 @@ func (f *hourFilter) findGrids() rowGrids {
 		}
 	}
 	for dayIndex, hours := range days {
-		var window rowSpacing
 		first, end := getWindow(dayIndex)
-		for _, spacing := range spacings[first:end] {
-			window.minutes |= spacing.minutes
-			for distance, count := range spacing.distanceCounts {
-				window.distanceCounts[distance] += count
+		interval := findCommonInterval(spacings[first:end])
+		// Around a change, two intervals can hide each other.
+		for _, part := range [][]rowSpacing{spacings[dayIndex:end], spacings[first : dayIndex+1]} {
+			if interval == 60 && len(part) > 1 {
+				interval = findCommonInterval(part)
 			}
 		}
-		interval := window.findInterval()
 		for _, hour := range hours {
 			grids[hour].interval = interval
 		}
@@ -220,15 +230,19 @@ func (f *hourFilter) applyIntervalChanges(grids rowGrids) {
 // hasUsualSums reports whether the sums of hours, whose rows are interval minutes apart, are nearer to those of
 // complete hours on other days than to the share that lost rows would leave.
 func (f *hourFilter) hasUsualSums(grids rowGrids, hours []int64, interval int) bool {
-	var sum, minSum float64
+	shortInterval := interval
+	for _, hour := range hours {
+		shortInterval = min(shortInterval, grids[hour].interval)
+	}
+	var sum, otherSum float64
 	for _, hour := range hours {
 		for _, dayCount := range []int64{-7, 7, -1, 1, -2, 2, -3, 3} {
 			other := hour + dayCount*HoursPerDay
-			if grid := grids[other]; grids[hour].interval < interval && grid != nil && grid.interval < interval && grid.countMissingIntervals() == 0 {
-				sum, minSum = sum+f.totals[hour].total, minSum+f.totals[other].total*math.Sqrt(float64(grid.interval)/float64(interval))
+			if grid := grids[other]; (other < hours[0] || other > hours[len(hours)-1]) && grid != nil && grid.countMissingIntervals() == 0 {
+				sum, otherSum = sum+f.totals[hour].total, otherSum+f.totals[other].total
 				break
 			}
 		}
 	}
-	return sum > minSum
+	return sum > otherSum*math.Sqrt(float64(shortInterval)/float64(max(1, interval)))
 }

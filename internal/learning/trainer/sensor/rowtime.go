@@ -26,7 +26,11 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 	if written.isUnixTime && !selectCandidate(&r.conventions.unixTimeOrDate, row.Line, [2]candidate[bool]{{true, true}, {false, written.mayBeDateAndHour}}).value {
 		return rowTime{}, causeInvalidTimestamp
 	}
-	written.localSeconds = r.roundSeconds(row.Line, written.localSeconds)
+	exactSeconds := written.localSeconds
+	written.localSeconds = r.roundSeconds(row.Line, exactSeconds)
+	if written.localSeconds != exactSeconds && !written.isInstant && written.abbreviation == "" && r.zones.headerNotation == 0 && r.label.name != labelEnd {
+		written.localSeconds = r.resolver.applyClockChange(written.localSeconds)
+	}
 	r.label.addTimestamp(&written)
 	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, identity)}
 	if r.earliestSeconds = min(cmp.Or(r.earliestSeconds, written.localSeconds), written.localSeconds); written.isCoarse {

@@ -159,6 +159,21 @@ func (r *zoneResolver) resolveTimestamp(written timestamp, identity uint64) (res
 	return zonedTime{seconds, after}, fitsAfter
 }
 
+// applyClockChange returns the time that the clock shows in place of seconds, if it changes just then.
+func (r *zoneResolver) applyClockChange(seconds int64) int64 {
+	if r.location == nil {
+		return seconds
+	}
+	before, after := r.getNearbyOffsets(seconds)
+	if instant := seconds - int64(before); before == after || getOffset(r.location, instant-1) != before || getOffset(r.location, instant) != after {
+		return seconds
+	}
+	if after < before && (r.repetition == nil || r.repetition.hasWrapped || r.repetition.isDescending) {
+		return seconds // The second occurrence ends.
+	}
+	return seconds + int64(after-before)
+}
+
 // resolveLabel returns the time delay seconds before written. Where the clock goes back from 02:00,
 // files label the end of the first hour either 01:00 or 02:00.
 func (r *zoneResolver) resolveLabel(written timestamp, delay int64, identity uint64) (resolved zonedTime, isValid bool) {
