@@ -73,9 +73,8 @@ func (l *governedLedger) checkConcurrentChanges(file *proposalFile) error {
 		return errors.New("the proposal would undo a change that was committed after it was created; create it again")
 	}
 	// Such a change stays possible, because the round may be unable to end without it.
-	roundNumber := l.view.GetRound().Number
-	if change := proposal.Action.SetEndpoints; change != nil && l.state.IsDepotReplaced(int(change.DepotIndex)) &&
-		l.getLatestRoundNumber() == roundNumber && proposal.ExpiryRound > roundNumber {
+	roundNumber := l.getLatestRoundNumber()
+	if change := proposal.Action.SetEndpoints; change != nil && l.hasPendingReplacement(change.DepotIndex) && proposal.ExpiryRound > roundNumber {
 		return fmt.Errorf("a committed replace-depot overwrites the endpoints of depot %d when round %d ends; "+
 			"create the proposal again after that, or with --expires-after 0s for a change that lasts until then", change.DepotIndex, roundNumber)
 	}
@@ -104,7 +103,7 @@ func (l *governedLedger) checkPredecessor(proposal *protocol.Proposal) error {
 
 // getNextEndpoints returns the endpoints that a depot has in the next round.
 func (l *governedLedger) getNextEndpoints(depotIndex uint8) protocol.Endpoints {
-	if l.state.IsDepotReplaced(int(depotIndex)) {
+	if l.hasServedReplacement(depotIndex) {
 		return l.state.Next.Roster[depotIndex].Endpoints
 	}
 	return l.getLatestEndpoints(depotIndex)

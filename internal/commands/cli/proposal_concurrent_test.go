@@ -129,3 +129,23 @@ func TestPreparedRetentionIsNotSubmittedFromAViewWithoutItsPredecessor(t *testin
 		testutil.RequireNoError(t, ledger.checkPredecessor(&file.Proposal))
 	})
 }
+
+func TestEndpointsChangeFollowsAReplacementThatFullStoresDoNotServe(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		moved := ledger.getLatestEndpoints(0)
+		moved.ValidatorAddress = "moved.invalid:1"
+		file := &proposalFile{}
+		file.Proposal = protocol.Proposal{ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: moved}}}
+		ledger.unstored.Round, ledger.unstored.Depots[0] = 5, &httpapi.UnstoredDepot{Endpoints: moved}
+		testutil.RequireEqual(t, "endpoints", ledger.getLatestEndpoints(0), moved)
+		testutil.RequireNoError(t, ledger.checkConcurrentChanges(file))
+		ledger.unstored.Depots[0].HasPendingReplacement = true
+		if err := ledger.checkConcurrentChanges(file); err == nil || !strings.Contains(err.Error(), "when round 5 ends") {
+			t.Errorf("error is %v, expected one about the pending replacement", err)
+		}
+	})
+}

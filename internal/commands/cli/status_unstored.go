@@ -22,10 +22,31 @@ func fetchUnstoredLedger(ctx context.Context, lightClient *client.Client) *httpa
 
 // getLatestEndpoints returns the endpoints of a depot to which the sequence number of getUnstoredSequence belongs.
 func (l *governedLedger) getLatestEndpoints(depotIndex uint8) protocol.Endpoints {
-	if depot := l.unstored.Depots[depotIndex]; depot != nil && depot.Sequence > l.state.Record.DepotSequences[depotIndex] {
+	if depot := l.findUnstoredDepot(depotIndex); depot != nil {
 		return depot.Endpoints
 	}
 	return l.view.Roster[depotIndex].Endpoints
+}
+
+// findUnstoredDepot returns what full stores report of a depot, or nil if that is older than the view. A replacement
+// changes the endpoints without their sequence number.
+func (l *governedLedger) findUnstoredDepot(depotIndex uint8) *httpapi.UnstoredDepot {
+	depot, sequence := l.unstored.Depots[depotIndex], l.state.Record.DepotSequences[depotIndex]
+	if depot != nil && (depot.Sequence > sequence || depot.Sequence == sequence && l.unstored.Round >= l.view.GetRound().Number) {
+		return depot
+	}
+	return nil
+}
+
+// hasPendingReplacement reports whether a depot is replaced when the round of getLatestRoundNumber ends.
+func (l *governedLedger) hasPendingReplacement(depotIndex uint8) bool {
+	depot := l.findUnstoredDepot(depotIndex)
+	return depot != nil && depot.HasPendingReplacement || l.hasServedReplacement(depotIndex)
+}
+
+// hasServedReplacement is hasPendingReplacement for a replacement that l.state includes.
+func (l *governedLedger) hasServedReplacement(depotIndex uint8) bool {
+	return l.state.IsDepotReplaced(int(depotIndex)) && l.getLatestRoundNumber() == l.view.GetRound().Number
 }
 
 // getUnstoredSequence returns the next sequence number for an action that can free a disk, and zero for

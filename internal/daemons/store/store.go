@@ -332,8 +332,10 @@ func (s *Store) GetStatus() httpapi.Status {
 		unstored = &httpapi.UnstoredLedger{Round: latest.State.Round.Number, Sequence: latest.Governance.Sequence}
 		unstored.RoundPeriod = min(latest.Config.Parameters.RoundPeriod, latest.GetNextSettings().Config.Parameters.RoundPeriod)
 		for depotIndex, sequence := range latest.Governance.DepotSequences {
-			if sequence > snapshot.Governance.DepotSequences[depotIndex] {
-				unstored.Depots[depotIndex] = &httpapi.UnstoredDepot{Sequence: sequence, Endpoints: latest.Roster[depotIndex].Endpoints}
+			depot := &httpapi.UnstoredDepot{Sequence: sequence, Endpoints: latest.Roster[depotIndex].Endpoints, HasPendingReplacement: latest.IsDepotReplaced(depotIndex)}
+			if sequence > snapshot.Governance.DepotSequences[depotIndex] || depot.HasPendingReplacement ||
+				protocol.HashValue(&depot.Endpoints) != protocol.HashValue(&snapshot.Roster[depotIndex].Endpoints) {
+				unstored.Depots[depotIndex] = depot
 			}
 		}
 	}

@@ -58,3 +58,12 @@ func TestLastValidRoundCoversTheExpiryTime(t *testing.T) {
 		}
 	}
 }
+
+func TestClockThatIsAheadExpiresNoProposal(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version4).Ledger
+	expiryTime := ledger.Chain.GetSnapshot().Header.Time + 1000
+	signed := signExpiringHold(ledger, protocol.Version4, expiryTime)
+	testutil.RequireNoError(t, ledger.Chain.GetSnapshot().CheckProposal(signed, expiryTime+1_000_000))
+	err := ledger.Append(expiryTime+1).Snapshot.CheckProposal(signed, expiryTime+1)
+	testutil.RequireEqual(t, "error code", protocol.GetErrorCode(err), protocol.CodeProposalExpired)
+}

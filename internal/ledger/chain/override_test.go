@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -92,5 +93,17 @@ func TestRollbackReplacesTheReleaseOfAnEarlierOneFromVersion4(t *testing.T) {
 				t.Errorf("steps %v release round %d in version %d, expected %d", testCase.steps, actual, version, expected)
 			}
 		}
+	}
+}
+
+func TestForcedReleaseThatARollbackCanRestoreIsKept(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version4)
+	ledger.runUntil(6, 0.9)
+	ledger.AppendNext(ledger.signForcedRelease(5))
+	ledger.rollBackModel(3)
+	kept := ledger.Chain.GetSnapshot().ListReleaseModels()
+	ledger.rollBackModel(6)
+	if released := ledger.AppendCutoff().Snapshot.State.Release.Released; released.Round != 5 || !slices.Contains(kept, released) {
+		t.Errorf("round %d is released, expected round 5 and that stores had kept it", released.Round)
 	}
 }

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/protocol"
@@ -12,11 +14,13 @@ func (s *Snapshot) GetReleaseInterval() uint32 {
 }
 
 // ListReleaseModels returns the models that stores keep regardless of the retention: the released
-// one, the candidate, and one that operators release when the next round opens.
+// one, the candidate, and those that operators may release when the next round opens.
 func (s *Snapshot) ListReleaseModels() []protocol.RoundModel {
 	models := s.State.Release.ListModels()
-	if forced := s.governed.ReleaseActions.Forced; forced != nil {
-		models = append(models, *forced)
+	for _, forced := range []*protocol.RoundModel{s.governed.ReleaseActions.Forced, s.governed.ReleaseActions.ExplicitlyForced} {
+		if forced != nil && !slices.Contains(models, *forced) {
+			models = append(models, *forced)
+		}
 	}
 	return models
 }

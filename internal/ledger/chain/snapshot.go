@@ -51,6 +51,11 @@ func (s *Snapshot) setGovernance(governed *governance.State) {
 // GetNextSettings returns the objects that the next round will use.
 func (s *Snapshot) GetNextSettings() governance.Settings { return s.governed.Next }
 
+// IsDepotReplaced reports whether the next round replaces the depot with depotIndex.
+func (s *Snapshot) IsDepotReplaced(depotIndex int) bool {
+	return s.governed.IsDepotReplaced(depotIndex)
+}
+
 // FindNextUnit returns the unit with key as governance.State.FindUnit does.
 func (s *Snapshot) FindNextUnit(key protocol.PublicKey) (protocol.Unit, error) {
 	return s.governed.FindUnit(key)
@@ -68,8 +73,12 @@ func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
 	return envelope.Unit.CheckSignerStrength() // Version 1 enrolled any key.
 }
 
-// CheckProposal returns a typed error unless proposal could commit at time now.
+// CheckProposal returns a typed error unless proposal could commit at time now. A local clock may be ahead
+// of the next block, so only the time of the last block expires a proposal.
 func (s *Snapshot) CheckProposal(proposal *protocol.SignedProposal, now protocol.Timestamp) error {
+	if expiryTime := proposal.Proposal.ExpiryTime; expiryTime != 0 {
+		now = max(s.Header.Time, min(now, expiryTime))
+	}
 	_, err := s.governed.ApplyProposal(governance.NewContext(s.NetworkID, &s.State, now), proposal)
 	return err
 }

@@ -36,7 +36,7 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 	case action.HoldRelease != nil:
 		return s.holdRelease(context, action.HoldRelease)
 	case action.ForceRelease != nil:
-		s.ReleaseActions.Forced, s.ReleaseActions.explicitlyForced = action.ForceRelease, action.ForceRelease
+		s.ReleaseActions.Forced, s.ReleaseActions.ExplicitlyForced = action.ForceRelease, action.ForceRelease
 		return checkRetainedModel(context, "release", action.ForceRelease.Round)
 	case action.SetDelegate != nil:
 		return s.setDelegate(action.SetDelegate)
@@ -79,7 +79,7 @@ func (s *State) rollBackModel(context Context, action *protocol.RollBack) error 
 	}
 	s.PendingModel, s.ReleaseActions.RollBack = &action.Model, action
 	if context.Version >= protocol.Version4 { // It also replaces the release that an earlier rollback has scheduled.
-		s.ReleaseActions.Forced = s.ReleaseActions.explicitlyForced
+		s.ReleaseActions.Forced = s.ReleaseActions.ExplicitlyForced
 	}
 	releasedRound := context.ReleasedRound
 	if forced := s.ReleaseActions.Forced; forced != nil {

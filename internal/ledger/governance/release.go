@@ -11,9 +11,8 @@ type ReleaseActions struct {
 	// RollBack is nil if a replacement has followed it.
 	RollBack   *protocol.RollBack
 	IsReplaced bool
-
-	// explicitlyForced is the last ForceRelease action.
-	explicitlyForced *protocol.RoundModel
+	// ExplicitlyForced is the last ForceRelease action. From version 4, a rollback can restore it as Forced.
+	ExplicitlyForced *protocol.RoundModel
 }
 
 // checkRetainedModel checks that roundNumber has finished and that its model has not expired.

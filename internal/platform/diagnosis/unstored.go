@@ -48,7 +48,7 @@ func selectUnstoredDepot(reports []StoreReport, depotIndex int) (selected *httpa
 			continue
 		}
 		claim := report.Status.Unstored.Depots[depotIndex]
-		hash := protocol.HashValue([]any{claim.Sequence, claim.Endpoints})
+		hash := protocol.HashValue([]any{claim.Sequence, claim.Endpoints, claim.HasPendingReplacement})
 		witnesses[hash] = witnesses[hash].Add(report.DepotIndex)
 		if witnesses[hash].Len() >= protocol.WeakQuorum && (selected == nil || claim.Sequence > selected.Sequence) {
 			selected = claim

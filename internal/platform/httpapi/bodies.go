@@ -151,7 +151,7 @@ type UnstoredLedger struct {
 	Sequence uint64 `json:"sequence"`
 	// RoundPeriod is the shorter of the periods of the current and the next round.
 	RoundPeriod protocol.Milliseconds `json:"round_period_ms"`
-	// Depots is nil for a depot without an endpoints proposal in those blocks.
+	// Depots is nil for a depot without an endpoints proposal, new addresses or a pending replacement in those blocks.
 	Depots [protocol.DepotCount]*UnstoredDepot `json:"depots"`
 }
 
@@ -159,6 +159,8 @@ type UnstoredLedger struct {
 type UnstoredDepot struct {
 	Sequence  uint64             `json:"sequence"`
 	Endpoints protocol.Endpoints `json:"endpoints"`
+	// HasPendingReplacement is true if the next round replaces the depot, and thereby Endpoints.
+	HasPendingReplacement bool `json:"pending_replacement,omitzero"`
 }
 
 // CheckReadiness returns the reason why the store is not ready, or nil.

@@ -125,6 +125,23 @@ func TestStoreWithoutSpaceForTheLedgerHandsBlobsToAnAddedStore(t *testing.T) {
 	})
 }
 
+func TestStoreWithoutSpaceForTheLedgerReportsAReplacedDepot(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		restartWithoutLedgerSpace(t, cluster, cluster.Nodes[0])
+		depot := cluster.Chain.GetSnapshot().Roster[6]
+		depot.Endpoints.ValidatorAddress = "moved.invalid:1"
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: 6, Depot: depot}}))
+		for _, isPending := range []bool{true, false} {
+			time.Sleep(5 * time.Second)
+			testutil.RequireEqual(t, "reported depot", cluster.Nodes[0].Daemon.GetStatus().Unstored.Depots[6],
+				&httpapi.UnstoredDepot{Endpoints: cluster.Chain.GetSnapshot().Roster[6].Endpoints, HasPendingReplacement: isPending})
+			cluster.CloseRound()
+		}
+	})
+}
+
 func TestStoreWithoutSpaceForTheLedgerCompletesNoLaterHandover(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
