@@ -1,6 +1,6 @@
 # K122: a store reported expired content as lost
 
-**Found by** the model tester of the store's fixes: a new store logged `content is lost` for 3 files, once. It was then reproduced in one process, in two ways.
+**Found by** the model tester of the store's fixes: a new store logged `content is lost` for 3 files, once. It was then reproduced in one process, in two ways, and the first also on real daemons by a model tester of the core.
 
 **Causes.** All other stores denied having the content, rightly, because it had expired.
 

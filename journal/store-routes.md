@@ -26,6 +26,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/explorer/faults`, `GET /v1/explorer/events`, `GET /v1/explorer/proposal-heights`, `GET /v1/explorer/series`, `GET /v1/explorer/search`, `GET /v1/explorer/rounds`, `GET /v1/explorer/rounds/{round}`, `GET /v1/explorer/rounds/{round}/events`, `GET /v1/explorer/blocks/{height}`, `GET /v1/explorer/units/{unit}`, `GET /v1/explorer/units/{unit}/rounds`, `GET /v1/explorer/rounds.csv`, `GET /v1/explorer/faults.csv` | - | One core for all, in turn for each address, with a wait of at most 5 s | Tracked |
 | `GET /v1/peer/probe` | Store key | One `statfs` | None |
 | `GET /v1/peer/replicas` | Store key, then envelope | Streams, offers and messages per depot | Reports, up to 256 KiB |
+| `PUT /v1/peer/replicas` | Store key, protocol version 1 or 2, then envelope | Counts as an offer and a message of that depot | One attestation |
 | `GET /v1/peer/blobs/{round}/{name}`, `GET /v1/peer/models/{hash}` | Store key | The depot's share of the link; 64 model transfers per depot | A file, or tracked from its eviction |
 | `GET /v1/peer/aggregations/{manifest}/attestations`, `GET /v1/peer/aggregations/{manifest}/sums/{holders}` | Store key | 64 sums per depot | Shared, and tracked from its withdrawal |
 | `GET /v1/peer/aggregations/{manifest}/running-sums/{holders}`, `GET /v1/peer/aggregations/{manifest}/subtotals/{holders}`, `GET /v1/peer/handovers/{roster}/{round}/{name}` | The depot's own store key | Trusted | Not counted |

@@ -46,6 +46,8 @@ type storeOutput struct {
 	Health     diagnosis.Health `json:"health"`
 	Error      string           `json:"error,omitempty"`
 	Status     *httpapi.Status  `json:"status,omitempty"`
+	// isBehind also holds if Health names another condition.
+	isBehind bool
 }
 
 func newStatusCommand() *cobra.Command {
@@ -172,6 +174,8 @@ func assessStore(response client.StoreStatus, networkID protocol.Hash, view *cli
 	}
 	if output.Status == nil {
 		output.Error = "the response is not a status of this network"
+	} else {
+		output.isBehind = diagnosis.IsBehind(output.Status, blockTime)
 	}
 	return output
 }

@@ -30,7 +30,7 @@ func listHandovers(stores []storeOutput, rosterHash protocol.Hash) []handoverOut
 			default:
 				handover.DepotName, isReported = store.DepotName, true
 				handover.IsComplete = handover.IsComplete && store.Status.Handover.IsComplete && store.Status.Handover.Roster == rosterHash &&
-					store.Health != diagnosis.HealthWrongName
+					store.Health != diagnosis.HealthWrongName && !store.isBehind // Later proposals may have restored its roster.
 			}
 		}
 		if isReported {

@@ -53,3 +53,13 @@ func TestWaitRequiresThatEveryStoreHasTheVerifiedRoster(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprintf("success of %+v", step), roster.checkStores(output) == nil, step.isComplete)
 	}
 }
+
+func TestStoreThatIsBehindCompletesNoHandover(t *testing.T) {
+	view := &client.View{}
+	view.Head.Last.Header.Time = 100_000
+	for blockTime, isComplete := range map[protocol.Timestamp]bool{95_000: true, 80_000: false} {
+		body := testutil.RequireValue(json.Marshal(httpapi.Status{BlockTime: blockTime, Handover: &httpapi.Handover{IsComplete: true}}))
+		store := assessStore(client.StoreStatus{DepotIndex: 3, Body: body}, protocol.Hash{}, view)
+		testutil.RequireEqual(t, "handovers", listHandovers([]storeOutput{store}, protocol.Hash{}), []handoverOutput{{DepotIndex: 3, IsComplete: isComplete}})
+	}
+}

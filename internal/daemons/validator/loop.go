@@ -85,6 +85,7 @@ func (v *Validator) executeWrite(write ledgersync.Write) error {
 	if hasAdvanced, err := write(); err != nil || !hasAdvanced {
 		return err
 	}
+	v.verifier.clearCaches() // The new engine has none of the pending updates.
 	return v.startEngine()
 }
 

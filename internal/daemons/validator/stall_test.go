@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -76,5 +77,20 @@ func TestBlocksWithoutACheckpointAreRegainedFromAStore(t *testing.T) {
 		cluster.startNodes(0, 1, 2, 5, 6)
 		cluster.waitForStatus(0, "has regained its blocks", func(regained Status) bool { return regained.Height >= status.Height })
 		cluster.commitUpdates(0, 1)
+	})
+}
+
+func TestUpdateIsAcceptedAgainAfterBlocksFromAStoreHaveEmptiedThePool(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 20)
+		config := cluster.nodes[0].config
+		config.Listener = cluster.nodes[0].openListener()
+		v := testutil.RequireValue(New(config))
+		defer func() { testutil.RequireNoError(t, errors.Join(v.closeStorage(), config.Listener.Close())) }()
+		cluster.ledger.AppendNext()
+		entry := cluster.ledger.CertifyUpdates(1)[0]
+		v.verifier.markUpdateKnown(&entry.Update.Envelope.Envelope)
+		testutil.RequireNoError(t, v.executeWrite(func() (bool, error) { return true, nil }))
+		testutil.RequireEqual(t, "a repetition is dropped", v.verifier.isUpdateKnown(&entry), false)
 	})
 }

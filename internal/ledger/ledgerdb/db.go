@@ -131,7 +131,7 @@ func (db *DB) openAndCheck() error {
 		return err
 	}
 	err := db.initialize(db.network)
-	if code := protocol.GetErrorCode(err); code == protocol.CodeNotFound || code == protocol.CodeHashMismatch {
+	if code := protocol.GetErrorCode(err); code == protocol.CodeNotFound || code == protocol.CodeHashMismatch || errors.Is(err, ErrIncomplete) {
 		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	if err != nil {

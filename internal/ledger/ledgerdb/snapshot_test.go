@@ -108,3 +108,11 @@ func TestFilledGapRestoresTheTimesOfRemovals(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "former stores", db.ListFormerStores(), complete.ListFormerStores())
 }
+
+func TestLostObjectOfASnapshotStartsARebuild(t *testing.T) {
+	ledger, disk := buildLedger(), crashfs.New()
+	db := openDB(t, disk, ledger)
+	appendSnapshot(t, db, ledger, changeHeight)
+	testutil.RequireNoError(t, errors.Join(db.store.Delete(tableObject.buildKey(ledger.Blocks[changeHeight].Block.Header.State[:]), nil), db.Close()))
+	testutil.RequireEqual(t, "health", openDB(t, disk, ledger).GetHealth(), Health{DamagedCopyCount: 1})
+}

@@ -52,11 +52,16 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 		return HealthValidatorNotReady, status
 	case status.IsCatchingUp && !isAtEndOfStalledLedger(status, blockTime):
 		return HealthCatchingUp, status
-	case status.BlockTime < blockTime.Add(-maxBlockTimeLag):
+	case IsBehind(status, blockTime):
 		return HealthBehind, status
 	default:
 		return HealthOK, status
 	}
+}
+
+// IsBehind reports whether a store trails the reader, whose last block has blockTime, by more than a healthy one does.
+func IsBehind(status *httpapi.Status, blockTime protocol.Timestamp) bool {
+	return status.BlockTime < blockTime.Add(-maxBlockTimeLag)
 }
 
 // AssessListedStore is AssessStatus for the store that the roster lists as listedName. A store with

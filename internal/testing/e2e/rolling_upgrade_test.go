@@ -4,12 +4,10 @@ package e2e
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -75,14 +73,13 @@ func (u *upgradeTest) activateVersion4() {
 	u.upgradeUnit(lateUnit)
 }
 
-func TestOpenBugRoundsAggregateDuringAnUpgradeFromSecondRelease(t *testing.T) {
+// In both steps, neither release has five depots.
+func TestExternalRollingUpgradeFromSecondRelease(t *testing.T) {
 	u := createReleasedNetwork(t, protocol.Version2)
 	u.runOldRelease()
-	u.replaceDepots(0, 1, 2)
-	knownissue.ExpectFailure(t, "rounds are void while three or four depots run release 0.2", func() error {
-		if summary := u.finishWholeRound(); summary.Outcome != protocol.OutcomeAggregated {
-			return fmt.Errorf("round %d is void with %d updates", summary.Round, summary.CommittedCount)
-		}
-		return nil
-	})
+	for _, depotIndexes := range [][]int{{0, 1, 2}, {3}} {
+		u.replaceDepots(depotIndexes...)
+		u.runCommand("status --wait 2m")
+		checkAggregation(t, u.finishWholeRound())
+	}
 }

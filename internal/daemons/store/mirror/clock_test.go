@@ -49,3 +49,27 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 		requireStatus("status after the validators have applied the step", false, 0)
 	})
 }
+
+func TestBlockAheadOfTheClockIsCurrentOnlyIfFeedsConfirmIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, startTime := startNetwork(t, protocol.AllDepots), time.Now()
+		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
+		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
+		follower := testutil.RequireValue(mirror.New(mirror.Options{
+			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
+			Now: func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime) - time.Hour) },
+		}))
+		testutil.RunUntilCleanup(t, follower.Run)
+		network.StopValidators(1)
+		time.Sleep(2 * time.Second)
+		for range 3 {
+			network.AppendNext()
+			network.PublishTo(follower)
+			testutil.RequireEqual(t, "catching up with two feeds", follower.GetStatus().IsCatchingUp, false)
+		}
+		network.StopValidators(protocol.AllDepots.Remove(0))
+		time.Sleep(20 * time.Second)
+		testutil.RequireEqual(t, "catching up without feeds", follower.GetStatus().IsCatchingUp, true)
+	})
+}

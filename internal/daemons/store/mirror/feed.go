@@ -27,6 +27,20 @@ type feedState struct {
 	lastHeartbeat atomic.Pointer[heartbeat]
 	damagedCount  atomic.Int32
 	software      atomic.Pointer[protocol.Software]
+	// lastEnd is a heartbeat or a checkpoint, which a validator sends only after its last block. It is
+	// replaced once the mirror has reached its height, and then becomes appliedEnd.
+	lastEnd, appliedEnd atomic.Pointer[heartbeat]
+}
+
+// recordEnd requires that the mirror is at mirrorHeight.
+func (s *feedState) recordEnd(end *heartbeat, mirrorHeight uint64) {
+	previous := s.lastEnd.Load()
+	if previous == nil || previous.height <= mirrorHeight {
+		s.appliedEnd.Store(previous)
+	} else if end.time.Sub(previous.time) <= maxBlockAge { // Its blocks may have been rejected.
+		return
+	}
+	s.lastEnd.Store(end)
 }
 
 // heartbeat records when a feed had nothing to send, and the height of the mirror then, or that of the
@@ -140,6 +154,9 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 		}
 		if err != nil {
 			return err
+		}
+		if item.Block == nil {
+			connection.state.recordEnd(&heartbeat{time: m.options.Now(), height: connection.nextHeight - 1}, m.GetSnapshot().Header.Height)
 		}
 		if item.Block == nil && item.Checkpoint == nil {
 			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: max(m.GetSnapshot().Header.Height, connection.nextHeight-1)})

@@ -166,7 +166,7 @@ func (m *Mirror) GetDB() *ledgerdb.DB { return m.options.DB }
 // Status describes the progress of a mirror.
 type Status struct {
 	// IsCatchingUp is true unless the last block is recent and from after the start of the mirror,
-	// or all feeds have recently reported that they have no later one.
+	// or the feeds have recently reported that they have no later one.
 	IsCatchingUp bool
 	// IsValidatorReachable tells whether the feed of the depot's own validator is connected.
 	IsValidatorReachable bool
@@ -181,14 +181,32 @@ type Status struct {
 	IgnoredClockStep protocol.Milliseconds
 }
 
+// isCurrent reports whether the stored ledger is known to be at most maxBlockAge behind.
+func (m *Mirror) isCurrent() bool {
+	header, now := &m.GetSnapshot().Header, m.options.Now()
+	var idleCount, endCount int
+	for feedIndex := range m.feeds {
+		isRecent := func(event *heartbeat) bool {
+			return event != nil && event.height <= header.Height && now.Sub(event.time) <= maxBlockAge && m.GetUnstoredLedger() == nil
+		}
+		feed := &m.feeds[feedIndex]
+		if idle := feed.lastHeartbeat.Load(); isRecent(idle) && idle.height == header.Height {
+			idleCount++
+		}
+		if isRecent(feed.lastEnd.Load()) || isRecent(feed.appliedEnd.Load()) {
+			endCount++
+		}
+	}
+	latest := m.GetLatestSnapshot()
+	wallTime, step := m.readClock(latest)
+	if header.Time > wallTime.Add(latest.State.TimeOffset-step+protocol.NewMilliseconds(maxBlockAge)) {
+		return endCount >= feedCount-1 // The clock is behind, so it tells nothing about the block's age.
+	}
+	return idleCount == feedCount || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
+}
+
 // GetStatus returns the current status.
 func (m *Mirror) GetStatus() Status {
-	header, now := &m.GetSnapshot().Header, m.options.Now()
-	areFeedsIdle := m.GetUnstoredLedger() == nil
-	for feedIndex := range m.feeds {
-		idle := m.feeds[feedIndex].lastHeartbeat.Load()
-		areFeedsIdle = areFeedsIdle && idle != nil && idle.height == header.Height && now.Sub(idle.time) <= maxBlockAge
-	}
 	_, isMember := m.GetSnapshot().StoreKeys.FindDepot(m.options.Key.GetPublicKey())
 	var damagedCount int
 	if isMember {
@@ -198,7 +216,7 @@ func (m *Mirror) GetStatus() Status {
 	return Status{
 		ValidatorDamagedDatabaseCount: damagedCount, IgnoredClockStep: step,
 
-		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > min(maxBlockAge, time.Since(m.startTime)),
+		IsCatchingUp:         !m.isCurrent(),
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
 		ValidatorFault:       *m.validatorFault.Load(),
 		CheckpointSize:       m.GetHead().GetSize(),
