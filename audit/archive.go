@@ -76,6 +76,7 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 		return &Report{}, fmt.Errorf("%w: an export resumes from its directory and takes no StateDirectory", ErrInvalidOptions)
 	}
 	a := newAuditor(lightClient, options)
+	a.isExporting = true
 	return a.execute(ctx, func(ctx context.Context) (err error) {
 		if a.source.archive, err = openArchiveWriter(&archive.Directory{FS: durable.OS, Path: directory}, lightClient.GetNetwork(), false); err != nil {
 			return err
@@ -164,10 +165,7 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 			return err
 		}
 	}
-	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID), HasTail: hasTail}
-	if source.isHeadAhead() {
-		index.WriterTime = protocol.NewTimestamp(source.viewTime)
-	}
+	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID), HasTail: hasTail, WriterTime: source.getWriterTime()}
 	index.Version = index.getVersion()
 	for _, summary := range selected {
 		index.Summaries = index.Summaries.addIndex(summary.Index)

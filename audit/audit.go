@@ -64,6 +64,8 @@ type auditor struct {
 	content  *contentAuditor
 	// isFollowing is true in Follow and FollowExport.
 	isFollowing bool
+	// isExporting is true in Export and FollowExport.
+	isExporting bool
 	// appender is nil except in FollowExport.
 	appender *appender
 	// tracker is nil unless options.FindsSuspects.
@@ -138,6 +140,9 @@ func (a *auditor) syncFirstView(ctx context.Context) error {
 	a.report.ComparedCount = result.ComparedCount
 	a.progress.setFirstView(result.View)
 	a.setView(result.View)
+	if !a.options.IsArchive && (a.isExporting || !a.options.EndTime.IsZero()) {
+		a.source.writerTime = a.source.findWriterTime(ctx)
+	}
 	return nil
 }
 
@@ -156,7 +161,7 @@ func (a *auditor) checkExpiry() error {
 }
 
 func (a *auditor) setView(view *client.View) {
-	a.source.view, a.source.viewTime = view, a.options.getLocalTime()
+	a.source.view, a.source.viewTime, a.source.writerTime = view, a.options.getLocalTime(), 0
 	a.source.summaries = newSummaryLog(a.source)
 	a.report.Checkpoint = view.Head.Checkpoint.Checkpoint
 }

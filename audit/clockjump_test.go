@@ -198,3 +198,18 @@ func TestArchivePassesOnAServerWithAFallbackPage(t *testing.T) {
 		testutil.RequireNoError(t, runAudit(t, history.History, Options{IsArchive: true}, url).err)
 	}
 }
+
+func TestArchiveFromWrongClocksEndsNoLaterRangeAsAMirror(t *testing.T) {
+	history := newClockJumpHistory()
+	check, getLaterTime := Options{IsLedgerOnly: true, EndTime: history.getTrueTime().Add(time.Minute)}, func() time.Time { return history.getTrueTime().AddDate(1, 0, 0) }
+	for _, directory := range createArchivesDuringWrongClocks(t, history) {
+		check.IsArchive, check.getLocalTime = false, getLaterTime
+		runAudit(t, history.History, check, directory).requireClass(t, client.ErrUnavailable)
+
+		reader, copied := openClient(t, history.History, client.Options{Mirrors: []string{directory}}), t.TempDir()
+		testutil.RequireValue(Export(t.Context(), reader, copied, Options{IsLedgerOnly: true, FirstRound: 1, LastRound: history.getLastSummary().Round, getLocalTime: getLaterTime}))
+		testutil.RequireNoError(t, reader.Close())
+		check.IsArchive = true
+		runAudit(t, history.History, check, copied).requireClass(t, client.ErrUnavailable)
+	}
+}

@@ -34,7 +34,7 @@ func followExport(ctx context.Context, lightClient *client.Client, directory *ar
 		return &Report{}, fmt.Errorf("%w: FollowExport takes no StateDirectory, SampleSize or IsArchive", ErrInvalidOptions)
 	}
 	a := newAuditor(lightClient, options)
-	a.isFollowing = true
+	a.isFollowing, a.isExporting = true, true
 	return a.execute(ctx, func(ctx context.Context) (err error) {
 		a.source.isContinuous = true
 		if a.source.archive, err = openArchiveWriter(directory, lightClient.GetNetwork(), true); err != nil {
@@ -245,10 +245,7 @@ func (p *appender) appendRound(ctx context.Context, replayed *replayedStep) erro
 		if err := p.writeHeadFiles(ctx, index.Head.Last.State.SummaryCount); err != nil {
 			return err
 		}
-		addition.Head = &p.source.view.Head
-		if p.source.isHeadAhead() {
-			addition.WriterTime = protocol.NewTimestamp(p.source.viewTime)
-		}
+		addition.Head, addition.WriterTime = &p.source.view.Head, p.source.getWriterTime()
 	}
 	log := addition.Head.Checkpoint.Checkpoint
 	_, err := p.source.client.Fetch(ctx, httpapi.FormatHeaderProofPath(replayed.lastHeight, log.Size), httpapi.MaxProofSize, func(body []byte) error {

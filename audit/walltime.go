@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"io"
 	"sort"
 	"time"
 
@@ -30,6 +31,35 @@ func findWallTime(limit time.Time, count int, getSummary func(position int) *pro
 // clocks are wrong, a time offset will give later rounds an earlier wall time.
 func (s *source) isHeadAhead() bool {
 	return s.view.GetWallTime().ToTime().After(s.viewTime.Add(maxHeadLead))
+}
+
+// findWriterTime returns the writer's time of an archive that serves as a mirror, or zero. A store has no index of
+// an archive, so a failed request is no fault.
+func (s *source) findWriterTime(ctx context.Context) protocol.Timestamp {
+	if s.viewTime.Sub(s.view.GetWallTime().ToTime()).Abs() <= maxHeadLead { // The head is current.
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, writerTimeTimeout)
+	defer cancel()
+	body, err := s.client.OpenStream(ctx, archiveIndexPath)
+	if err != nil {
+		return 0
+	}
+	defer body.Close()
+	data, _ := io.ReadAll(io.LimitReader(body, maxArchiveIndexSize)) // A partial index is invalid.
+	index, err := decodeArchiveIndex(data, s.client.GetNetwork().ID, s.view.GetState().SummaryCount)
+	if err != nil {
+		return 0
+	}
+	return index.WriterTime
+}
+
+// getWriterTime returns the time that an archive records beside the view, or zero.
+func (s *source) getWriterTime() protocol.Timestamp {
+	if s.writerTime == 0 && s.isHeadAhead() {
+		return protocol.NewTimestamp(s.viewTime)
+	}
+	return s.writerTime
 }
 
 // getHeadTime returns the time before which no round can finish that the view lacks.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -119,4 +120,25 @@ func TestViewsAreComparedAfterAllKeysAndAddressesHaveChanged(t *testing.T) {
 			testutil.RequireNoError(t, reader.CompareViews(newContext(t), older, newer))
 		})
 	}
+}
+
+func TestFaultyCurrentStoreDoesNotHideTheOthersBesideFrozenOnes(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		for _, store := range network.Stores[:3] {
+			store.FreezeAt(network.GetHead().Checkpoint.Checkpoint.Size)
+		}
+		network.FinishRounds(1)
+		setFaults(network.Stores[:4], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if strings.HasPrefix(request.URL.Path, "/v1/consistency/") || strings.HasPrefix(request.URL.Path, "/v1/headers/") {
+				honest = http.NotFoundHandler()
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		setFaults(network.Stores[4:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			time.Sleep(time.Second)
+			honest.ServeHTTP(writer, request)
+		})
+		time.Sleep(time.Until(network.GetHead().Last.Header.Time.ToTime()))
+		openSyncedClient(t, network, client.Options{PreferredDepots: []int{0, 1, 2, 3, 4, 5, 6}})
+	})
 }

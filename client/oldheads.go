@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -35,12 +35,10 @@ func (m *comparison) findCurrentHead(ctx context.Context) error {
 			}
 			sources = c.sources.listForRoster(roster)
 		}
-		largestSize := m.heads[0].getSize()
-		for _, head := range m.fetchHeadsUntilCurrent(ctx, slices.DeleteFunc(sources, m.hasAnswered)) {
-			if head.getSize() > largestSize {
-				m.heads, largestSize = append(m.heads, head), head.getSize()
-			}
-		}
+		heads := slices.DeleteFunc(m.fetchAllHeads(ctx, slices.DeleteFunc(sources, m.hasAnswered)), func(head *candidate) bool {
+			return head.getSize() <= m.heads[0].getSize()
+		})
+		m.heads = append(m.heads, selectLargestHeads(heads)...)
 		if err := m.linkHeads(ctx); err != nil {
 			return err
 		} else if ctx.Err() != nil {
@@ -48,14 +46,20 @@ func (m *comparison) findCurrentHead(ctx context.Context) error {
 		} else if len(m.heads) == 0 {
 			return summarizeSyncFailures(c.network, m.failures)
 		}
-		groups := map[source]bool{} // Each depot counts once, with its largest head.
-		m.heads = slices.DeleteFunc(m.heads, func(head *candidate) bool {
-			isCounted := groups[head.source.getGroup()]
-			groups[head.source.getGroup()] = true
-			return isCounted
-		})
+		m.heads = selectLargestHeads(m.heads)
 	}
 	return nil
+}
+
+// selectLargestHeads keeps the largest head of each depot or mirror, in descending order of size.
+func selectLargestHeads(heads []*candidate) []*candidate {
+	slices.SortStableFunc(heads, func(a, b *candidate) int { return cmp.Compare(b.getSize(), a.getSize()) })
+	groups := map[source]bool{}
+	return slices.DeleteFunc(heads, func(head *candidate) bool {
+		isCounted := groups[head.source.getGroup()]
+		groups[head.source.getGroup()] = true
+		return isCounted
+	})
 }
 
 // hasAnswered reports whether store has a head or a failure, other than one under an outdated key.
@@ -67,26 +71,23 @@ func (m *comparison) hasAnswered(store source) bool {
 		})
 }
 
-// fetchHeadsUntilCurrent asks all sources at once, so that silent ones cost one timeout together. It returns the
-// valid heads in the order of their arrival, up to the first one that is not old.
-func (m *comparison) fetchHeadsUntilCurrent(ctx context.Context, sources []source) (heads []*candidate) {
-	var requests sync.WaitGroup
-	defer requests.Wait()
+// fetchAllHeads asks all sources at once, so that silent ones cost one timeout together, and returns the valid heads.
+func (m *comparison) fetchAllHeads(ctx context.Context, sources []source) (heads []*candidate) {
 	ctx, cancel := notify.WithActiveTimeout(ctx, 2*m.client.getFailoverTimeout())
 	defer cancel()
 	results := make(chan headResult, len(sources))
 	for _, asked := range sources {
 		limits := *m.limits
-		requests.Go(func() {
+		go func() {
 			head, err := m.client.fetchHead(ctx, asked, &limits, m.newHeadRequest(asked, allSourcesCount))
 			results <- headResult{asked, head, err}
-		})
+		}()
 	}
 	for range sources {
 		if result := <-results; result.err != nil {
 			m.recordFailure(ctx, result.source, result.err)
-		} else if heads = append(heads, result.head); !result.head.isOld() {
-			break
+		} else {
+			heads = append(heads, result.head)
 		}
 	}
 	return heads

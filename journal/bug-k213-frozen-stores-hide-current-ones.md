@@ -4,8 +4,8 @@
 
 **Cause.** A sync took the largest head of three depots, one store each. That excludes two hostile depots, but any number of honest stores may be full, cut off or catching up.
 
-**Fix.** If that head is more than 10 s old by the local clock, a client that is no unit asks every other store of its roster at once.
+**Fix.** If that head is more than 10 s old by the local clock, a client that is no unit asks every other store of its roster at once. A [second tester](bug-k219-frozen-stores-remainder.md) found two remainders.
 
 **Test.** `TestFrozenStoresDoNotHideCurrentOnesFromAReader`.
 
-**Cost.** During a stall, a command sends one request per store, and waits up to 10 s for silent ones. A reader whose clock is behind notices an old head that much later.
+**Cost.** With an old head, a command sends one request per store, and waits up to 10 s for silent ones. A reader whose clock is behind notices an old head that much later.

@@ -2,13 +2,18 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"syscall"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -86,6 +91,8 @@ func TestComparedCopiesNeedNoDepotsAgain(t *testing.T) {
 			requireOutput(t, exitSuccess, "", "archive --ledger-only --round 1 --output "+name)
 			requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive "+name)
 		}
+		network.FinishRounds(1)
+		requireOutput(t, exitSuccess, "", "sync --state state")
 		setDialContext(t, func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
 		for _, name := range names {
 			requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive "+name)
@@ -99,23 +106,52 @@ func TestDepotsSupplyTheEvidenceAgainstAForkedCopy(t *testing.T) {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			setDialContext(t, network.DialContext)
 			testutil.RequireNoError(t, replaceFile("genesis.json", testutil.RequireValue(network.Network.FormatFile())))
-			exportHistory := func(history *mockstore.History, name string) {
-				for _, store := range network.Stores {
-					store.SetHistory(history)
-				}
-				testutil.RequireNoError(t, os.RemoveAll(name))
-				requireOutput(t, exitSuccess, "", "archive --ledger-only --round 1 --output "+name)
-			}
 			fork := network.Fork(1)
 			fork.AppendEntries()
 			fork.FinishRounds(6)
 			network.FinishRounds(3)
-			exportHistory(network.History, "copy")
+			exportHistory(t, network, network.History, "copy")
 			requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive copy")
-			exportHistory(fork, forkName)
+			exportHistory(t, network, fork, forkName)
 			network.FinishRounds(9)
-			exportHistory(network.History, "unused")
+			exportHistory(t, network, network.History, "unused")
 			requireOutput(t, exitFailure, "evidence saved to state/evidence-", "audit --ledger-only --state state --archive "+forkName)
 		})
 	}
+}
+
+func TestHeadBeforeAForkProvesNothing(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		setDialContext(t, network.DialContext)
+		testutil.RequireNoError(t, replaceFile("genesis.json", testutil.RequireValue(network.Network.FormatFile())))
+		network.FinishRounds(1)
+		commonSize := network.GetHead().Checkpoint.Checkpoint.Size
+		exportHistory(t, network, network.History, "common")
+		fork := network.Fork(commonSize - 1)
+		fork.AppendEntries()
+		fork.FinishRounds(2)
+		network.FinishRounds(6)
+		for name, history := range map[string]*mockstore.History{"fork": fork, "intact": network.History} {
+			exportHistory(t, network, history, name)
+			path := httpapi.FormatConsistencyPath(commonSize, history.GetHead().Checkpoint.Checkpoint.Size)
+			response := httptest.NewRecorder()
+			network.Stores[0].ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+			testutil.RequireEqual(t, "status", response.Code, http.StatusOK)
+			testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir("common"+path), 0o700), os.WriteFile("common"+path, response.Body.Bytes(), 0o600)))
+		}
+		exportHistory(t, network, network.History, "intact")
+		requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive intact")
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll("intact"), os.Rename("common", "intact")))
+		requireOutput(t, exitFailure, "evidence saved to", "audit --ledger-only --state state --archive fork")
+	})
+}
+
+// exportHistory makes all stores serve history, and replaces the export of its first round in directory.
+func exportHistory(t *testing.T, network *mockstore.Network, history *mockstore.History, directory string) {
+	for _, store := range network.Stores {
+		store.SetHistory(history)
+	}
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	requireOutput(t, exitSuccess, "", "archive --ledger-only --round 1 --output "+directory)
 }

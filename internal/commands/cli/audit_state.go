@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -27,6 +28,8 @@ const (
 	copyDirectoryPrefix = "archive-"
 	// locationFileName holds the absolute path or the URL of a copy.
 	locationFileName = "location"
+	// comparedFileName holds the checkpoint of a copy that is known to belong to the log of the root.
+	comparedFileName = "compared-checkpoint"
 	// progressFileSuffix ends the name of a progress file. Releases up to 0.3 kept that of a copy in the root,
 	// beside the one checkpoint of all sources.
 	progressFileSuffix = "audit-progress.json"
@@ -75,11 +78,27 @@ func newNetworkCheck(directory string) func(context.Context, *client.Client, *cl
 				return fmt.Errorf("compare the network with the checkpoint in %s: %w", path, err)
 			}
 			if view.GetHeight() >= other.GetHeight() { // Every later view extends this one.
+				if err := recordComparison(path, other); err != nil {
+					return err
+				}
 				delete(pendingViews, path)
 			}
 		}
 		return nil
 	}
+}
+
+func recordComparison(copyDirectory string, view *client.View) error {
+	if isCompared(copyDirectory, view) {
+		return nil
+	}
+	return durable.WriteFile(durable.OS, filepath.Join(copyDirectory, comparedFileName), protocol.Encode(&view.Checkpoint.Checkpoint))
+}
+
+// isCompared is false for an unreadable record, so that the comparison is repeated.
+func isCompared(copyDirectory string, view *client.View) bool {
+	data, err := durable.ReadFile(durable.OS, filepath.Join(copyDirectory, comparedFileName), client.MaxStateSize)
+	return err == nil && bytes.Equal(data, protocol.Encode(&view.Checkpoint.Checkpoint))
 }
 
 // archiveState is the state directory of the audit of one copy.
@@ -112,7 +131,8 @@ func (s *archiveState) checkView(ctx context.Context, reader *client.Client, vie
 			return min(other.GetHeight(), view.GetHeight()) <= storedView.GetHeight()
 		})
 	}
-	if rootView := s.root.GetView(); rootView != nil {
+	rootView := s.root.GetView()
+	if rootView != nil && !isCompared(s.copyDirectory, view) {
 		views[s.rootDirectory] = rootView
 	}
 	if err := s.checkEarlierProgress(view); err != nil {
@@ -128,6 +148,9 @@ func (s *archiveState) checkView(ctx context.Context, reader *client.Client, vie
 			return err
 		}
 		firstErr = cmp.Or(firstErr, err)
+	}
+	if firstErr == nil && rootView != nil {
+		firstErr = recordComparison(s.copyDirectory, view)
 	}
 	if firstErr != nil {
 		return firstErr
@@ -168,7 +191,11 @@ func (s *archiveState) compareThroughCopy(ctx context.Context, view *client.View
 	prover, err := s.openSyncedReader(ctx, string(location))
 	if err == nil {
 		defer prover.Close()
-		err = prover.CompareViews(ctx, other, prover.GetView())
+		if height := prover.GetView().GetHeight(); height < other.GetHeight() { // A common prefix proves nothing.
+			err = fmt.Errorf("its height is %d, expected at least %d", height, other.GetHeight())
+		} else {
+			err = prover.CompareViews(ctx, other, prover.GetView())
+		}
 	}
 	if err != nil { // A fault of that copy says nothing about the audited one.
 		return fmt.Errorf("%w: the copy at %s does not continue that checkpoint: %s", client.ErrUnavailable, location, err.Error())

@@ -173,3 +173,22 @@ def test_three_depots_must_serve_a_head(
     with expectation if reachable_count < 3 else contextlib.nullcontext():
         Auditor(GENESIS, Options())
     assert f"warning: {ARCHIVE / 'none'}" in caplog.text
+
+
+def test_frozen_stores_do_not_hide_their_siblings(monkeypatch: pytest.MonkeyPatch) -> None:
+    archive = GOLDEN_V2_DIRECTORY.with_name("golden") / "archive"
+    genesis = parse_genesis_file(archive.with_name("genesis.json").read_bytes())
+    old_head = decode(Transition, (archive / "v1/transitions/1").read_bytes()).head
+    expected = Auditor(genesis, Options([str(archive)])).reader.checkpoint
+    read_path = Sources.read_path
+
+    def read_frozen(self: Sources, location: str, path: str, max_size: int) -> bytes:
+        if location == "frozen" and path == "/v1/head":
+            return encode(old_head)
+        return read_path(self, str(archive), path, max_size)
+
+    groups = [["frozen"]] * 6 + [["frozen", "current"]]
+    monkeypatch.setattr(Sources, "read_path", read_frozen)
+    monkeypatch.setattr(Sources, "from_roster", lambda _: Sources(groups, follows_redirects=False))
+    monkeypatch.setattr(time, "time", lambda: old_head.last.header.time_ms / 1000 + 11)
+    assert Auditor(genesis, Options()).reader.checkpoint == expected

@@ -1,6 +1,7 @@
 """Typed reads of the HTTP API, each verified against one signed head."""
 
 import logging
+import time
 from collections.abc import Iterator, Sequence
 from functools import partial, reduce
 from itertools import islice
@@ -24,6 +25,7 @@ from fedledger_audit.merkle import extract_frontier, hash_bytes, hash_header, ha
 from fedledger_audit.sources import Sources
 
 MIN_HEAD_COUNT = 3  # One of three depots is honest, so two cannot hide rounds with an old head.
+MAX_CURRENT_HEAD_AGE_MS = 10_000  # Twice the interval of the blocks of an idle network.
 PAGE_LENGTH = 256
 BLOCK_RANGE_LENGTH = 64
 MAX_FRAME_SIZE = 4 + 2_162_688
@@ -43,6 +45,11 @@ def split_frames(data: bytes) -> Iterator[bytes]:
         offset = end
 
 
+def is_old(head: Head) -> bool:
+    wall_time_ms = head.last.header.time_ms - head.last.state.time_offset_ms
+    return time.time() * 1000 - wall_time_ms > MAX_CURRENT_HEAD_AGE_MS
+
+
 class Reader:
     """Fetches the heads of all sources on construction, and reads the log of the largest."""
 
@@ -54,6 +61,8 @@ class Reader:
             "/v1/head", MAX_RECORD_SIZE, self._verify_head, len(sources.groups), min_count
         )
         self.head_count = len(heads)
+        if all(map(is_old, heads)):  # Any number of honest stores may be full or cut off.
+            heads += sources.fetch_from_siblings("/v1/head", MAX_RECORD_SIZE, self._verify_head)
         heads += [known_head] if known_head else []
         self.head = max(heads, key=lambda head: head.checkpoint.checkpoint.size)
         self.checkpoint = self.head.checkpoint.checkpoint

@@ -3,6 +3,8 @@
 import logging
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -102,6 +104,18 @@ class Sources:
         if count > 1:  # Other paths may be missing at an honest store.
             self._report_unreachable({key: e for key, e in errors.items() if key[0] not in values})
         return [*values.values()]
+
+    def fetch_from_siblings(
+        self, path: str, max_size: int, verify: Callable[[bytes], T]
+    ) -> list[T]:
+        """Returns the valid copies of all stores of the depots that have several, read at once."""
+        locations = [name for g in self.groups if len(g.locations) > 1 for name in g.locations]
+        values = []
+        with ThreadPoolExecutor(max(len(locations), 1)) as executor:
+            for future in [executor.submit(self.read_path, n, path, max_size) for n in locations]:
+                with suppress(AuditError):
+                    values.append(verify(future.result()))
+        return values
 
     def _report_unreachable(self, errors: dict[tuple[Group, str], AuditError]) -> None:
         for (_, location), error in errors.items():
