@@ -10,7 +10,7 @@ were compared by argument, and only the chosen ones were built.
 | Validators refuse a late proposal without a rule | The time must be signed, and a hostile proposer could still include it |
 | A change of the period voids all open proposals | One depot's or a delegate's proposal would depend on the operators, and it would still end early |
 | Sign a wall time | After wrong clocks, the last block is ahead of it, so the `time-offset` that repairs them would be expired |
-| **Sign a ledger time** | Chosen. `create` counts from the later of the last block and its own clock plus the offset. |
+| **Sign a ledger time** | Chosen. `create` counts from the later of the last block and its own clock, [checked against the depots](bug-k109-wrong-clock-extends-lifetime.md), plus the offset. |
 
 `expiry_round` stays: a proposal that was signed before the upgrade remains valid, and `--expires-after 0s` uses it.
 Stores keep a staged model until a round number. Staging needs the operators' next sequence number, so no change of the

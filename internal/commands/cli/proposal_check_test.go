@@ -1,14 +1,19 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -161,5 +166,24 @@ func TestProposalIsCheckedAgainstThePendingChangesOfUnits(t *testing.T) {
 			fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "", "enroll units.csv").Proposal.Action))
 			fixture.AppendNext(fixture.SignProposal(fixture.createProposal(t, "revoke 1 unit", "revoke units.csv").Proposal.Action))
 		}
+	})
+}
+
+func TestClockThatIsAheadOfTheDepotsDoesNotExtendALifetime(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()) + 1000*time.Hour)
+		depotTime := testchain.StartTime + 3_600_000
+		for _, store := range network.Stores {
+			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+				testutil.RequireNoError(t, json.NewEncoder(writer).Encode(httpapi.Status{NetworkID: network.Network.ID, Time: depotTime}))
+			}).RestrictTo(httpapi.PathStatus))
+		}
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		proposal := protocol.Proposal{Version: protocol.Version4}
+		ledger.setExpiry(&proposal, time.Minute)
+		testutil.RequireEqual(t, "expiry time", proposal.ExpiryTime, depotTime+60_000)
 	})
 }

@@ -95,7 +95,7 @@ func (l *governedLedger) setExpiry(proposal *protocol.Proposal, lifetime time.Du
 		return
 	}
 	// The last block is old in an outage, and ahead of the clock after wrong clocks.
-	ledgerTime := max(l.view.Head.Last.Header.Time, protocol.NewTimestamp(time.Now()).Add(l.view.GetState().TimeOffset))
+	ledgerTime := max(l.view.Head.Last.Header.Time, protocol.NewTimestamp(time.Now()).Add(l.view.GetState().TimeOffset-l.clockLead))
 	proposal.ExpiryRound, proposal.ExpiryTime = unlimitedExpiryRound, ledgerTime.Add(protocol.NewMilliseconds(lifetime))
 }
 

@@ -28,6 +28,8 @@ type governedLedger struct {
 	state *governance.State
 	// unstored is what full stores know beyond view.
 	unstored httpapi.UnstoredLedger
+	// clockLead is how far the local clock is known to be ahead of the depots' clocks.
+	clockLead protocol.Milliseconds
 	// assumedPeriod is set by an actionBuilder whose action is right only with that round period.
 	assumedPeriod protocol.Milliseconds
 	// newestSummaries holds the summaries that were loaded from view backward, and roundPeriods the period by configuration hash.
@@ -54,7 +56,7 @@ func (l *governedLedger) loadState(ctx context.Context) error {
 		return err
 	}
 	l.view, l.roundPeriods = result.View, map[protocol.Hash]protocol.Milliseconds{}
-	l.unstored = *fetchUnstoredLedger(ctx, l.client)
+	l.loadStoreReports(ctx)
 	opening, err := l.client.GetHeader(ctx, l.view.GetRound().OpenHeight)
 	if err != nil {
 		return err

@@ -4,20 +4,23 @@ import (
 	"context"
 	"time"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// fetchUnstoredLedger returns what full stores know beyond the head that they serve. Stores that are
-// full serve no new block, so it asks only if the verified one is old.
-func fetchUnstoredLedger(ctx context.Context, lightClient *client.Client) *httpapi.UnstoredLedger {
-	view := lightClient.GetView()
-	if !diagnosis.IsOlderThanIdleInterval(view.GetState().ToWallTime(view.Head.Last.Header.Time), protocol.NewTimestamp(time.Now())) {
-		return &httpapi.UnstoredLedger{}
+// loadStoreReports sets l.unstored and l.clockLead. Stores that are full serve no new block, and a clock that
+// is ahead makes every block look old, so it asks only if the verified one is old.
+func (l *governedLedger) loadStoreReports(ctx context.Context) {
+	if !diagnosis.IsOlderThanIdleInterval(l.view.GetWallTime(), protocol.NewTimestamp(time.Now())) {
+		return
 	}
-	return diagnosis.CombineUnstoredLedgers(listStoreReports(fetchStoreOutputs(ctx, lightClient)))
+	now := protocol.NewTimestamp(time.Now())
+	reports := listStoreReports(fetchStoreOutputs(ctx, l.client))
+	l.unstored = *diagnosis.CombineUnstoredLedgers(reports)
+	if median, isKnown := diagnosis.ComputeMedianTime(reports); isKnown {
+		l.clockLead = protocol.Milliseconds(max(0, now-median))
+	}
 }
 
 // getLatestEndpoints returns the endpoints of a depot to which the sequence number of getUnstoredSequence belongs.

@@ -29,12 +29,12 @@ const (
 	unitCount    = 16
 )
 
-// getFixtures returns a network that does not batch updates, one that does, and one of version 1.
+// getFixtures returns a network that does not batch updates, one of version 3 that does, and one of version 1.
 var getFixtures = sync.OnceValue(func() (fixtures []*testchain.Fixture) {
 	for _, variant := range []struct {
 		minBlockInterval protocol.Milliseconds
 		version          uint64
-	}{{0, protocol.LatestVersion}, {60, protocol.LatestVersion}, {0, protocol.Version1}} {
+	}{{0, protocol.LatestVersion}, {60, protocol.Version3}, {0, protocol.Version1}} {
 		config := testchain.NewConfig(unitCount)
 		parameters := &config.Parameters
 		parameters.RoundPeriod, parameters.MinRoundDuration = protocol.NewMilliseconds(roundPeriod), protocol.NewMilliseconds(roundPeriod/2)
