@@ -22,6 +22,8 @@ import (
 const (
 	// plainCheckInPausePeriods is the number of round periods for which check-ins use TLS after only that worked.
 	plainCheckInPausePeriods = 12
+	// The request with TLS follows three plain ones after six times maxCheckInHedgeDelay, before they time out.
+	maxCheckInHedgeDelay = idleConnectionTimeout / 8
 	// After an outage or a timeout, one in comparisonSpreadCount idle units compares depots in each period.
 	comparisonSpreadCount = 4
 )
@@ -137,11 +139,14 @@ func (c *Client) fetchCheckInHead(ctx context.Context) (result *checkInHead, _ e
 	defer stop()
 	m := &comparison{client: c, limits: &timeouts{stall: idleConnectionTimeout}, base: c.GetView()}
 	sources := c.listCheckInSources()
+	// Nine in ten units check in, and none is in a hurry. If they asked further stores as early as other
+	// reads do, a briefly busy store would get several times their load, and stay overloaded.
+	race := flow.NewRace(flow.RaceConfig{HedgeDelay: min(c.getFailoverTimeout(), maxCheckInHedgeDelay), TargetDuration: c.getFailoverTimeout()})
 	var dialErrors sync.Map
 	var plainFailures []source
 	var needsSync bool
 	_ = hedge.Run(raceContext, hedge.Plan[checkInSource]{ // result and m.failures hold the outcome.
-		Race: flow.NewRace(c.getDelayedRaceConfig()), Sources: sources,
+		Race: race, Sources: sources,
 		GetGroup: func(asked checkInSource) int {
 			return slices.IndexFunc(sources, func(other checkInSource) bool {
 				return other.isPlain == asked.isPlain && other.hasGroupOf(asked.source)

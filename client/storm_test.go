@@ -82,3 +82,12 @@ func TestSyncEndsIfOnlyTwoDepotsStayOverloaded(t *testing.T) {
 		})
 	}
 }
+
+func TestBrieflyBusyStoreGetsNoFurtherCheckIn(t *testing.T) {
+	runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+		setFaults(u.network.Stores[:], delayResponses(3*time.Second, new(atomic.Int64)))
+		u.advanceTime(period * 19 / 10)
+		u.requireRound(t, 3)
+		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 1)
+	})
+}

@@ -23,3 +23,12 @@ On four or five cores, which the scenario saturates, the audits passed too, but 
 
 **Cost.** A tenth fewer updates in that scenario. With a finite retention, a flood of readers can take a fifth of a link that rounds fill for over
 half a period. Readers share it by address.
+
+## Short periods
+
+`compact/short-period.toml` failed for another reason: its rounds [collapsed under check-ins](bug-k190-check-ins-multiply.md). It now passes on eleven cores, with 20 of 20 audits.
+
+## Probes of model files at 10 Mbit/s
+
+That part is no fault of a store. The checker reads eight files at once with 10 s for each, and one file takes 7.1 s of such a link. The audit of
+that run passed. No shipped scenario has that link, and the checker is unchanged.

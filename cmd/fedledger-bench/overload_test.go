@@ -28,11 +28,15 @@ func readScenario(name string) string {
 	return string(testutil.RequireValue(os.ReadFile(filepath.Join("..", "..", "scenarios", name+".toml"))))
 }
 
-// Each scenario needs eight free cores, so the name of the test keeps it out of CI.
+// short-period needs eleven free cores and the others eight, so the name of the test keeps it out of CI.
 func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
-	for name, text := range map[string]string{"link": readScenario("overload/link"), "catch-up": catchUpStorm} {
+	for name, text := range map[string]string{
+		"link": readScenario("overload/link"), "short-period": readScenario("compact/short-period"), "catch-up": catchUpStorm,
+	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if name != "short-period" {
+				t.Parallel()
+			}
 			requireNoViolation(t, []byte(text))
 		})
 	}
@@ -40,24 +44,14 @@ func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
 
 // Each scenario needs eight free cores. A violation other than the symptom of its bug fails the test.
 func TestOpenBugOverload(t *testing.T) {
-	const (
-		unsavedUpdates = `^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`
-		expiredAudits  = `^\d+ rounds passed the audit|expired`
-	)
-	for _, test := range []struct{ name, text, symptom string }{
-		{"cpu-short", readScenario("overload/cpu-short"), unsavedUpdates},
-		{"memory", readScenario("overload/memory"), unsavedUpdates},
-		{"disk", readScenario("overload/disk"), unsavedUpdates},
-		{"descriptors", readScenario("overload/descriptors"), unsavedUpdates},
-		{"restart", readScenario("overload/restart"), unsavedUpdates},
-		{"short-period", readScenario("compact/short-period"), expiredAudits},
-	} {
-		t.Run(test.name, func(t *testing.T) {
+	unsavedUpdates := regexp.MustCompile(`^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`)
+	for _, name := range []string{"cpu-short", "memory", "disk", "descriptors", "restart"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := runScenarioText(t, []byte(test.text))
-			knownissue.ExpectIntermittentFailure(t, "overload outlasts its cause: "+test.name, func() (err error) {
+			report := runScenarioText(t, []byte(readScenario("overload/"+name)))
+			knownissue.ExpectIntermittentFailure(t, "overload outlasts its cause: "+name, func() (err error) {
 				for _, violation := range report.Violations {
-					if !regexp.MustCompile(test.symptom).MatchString(violation) {
+					if !unsavedUpdates.MatchString(violation) {
 						t.Errorf("violation %q is no symptom of the known issue", violation)
 					}
 					err = errors.Join(err, errors.New(violation))
