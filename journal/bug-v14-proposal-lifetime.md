@@ -11,6 +11,7 @@ A shorter period likewise ended a proposal early.
 every version, the file also records the time, and `show` and `submit` refuse it afterwards.
 
 **Tests.** `TestLedgerRefusesAnExpiredProposalAfterALongerPeriod`, `TestProposalKeepsItsLifetimeAfterAShorterPeriod`,
-`TestExpiryTimeIsEnforcedAndNeedsVersion4`, `TestProposalExpiresInTimeAfterALongerPeriod` and Python's `test_expiry.py`.
+`TestExpiryTimeIsEnforcedAndNeedsVersion4`, `TestProposalExpiresInTimeAfterALongerPeriod`,
+`TestShowRefusesAProposalAtItsSignedExpiryWithoutANewBlock` and Python's `test_expiry.py`.
 
 **Cost.** A protocol upgrade. The rules of earlier versions never change, so the first test is expected to fail in version 3.

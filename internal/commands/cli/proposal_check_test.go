@@ -106,6 +106,16 @@ func TestProposalExpiresInTimeAfterALongerPeriod(t *testing.T) {
 	})
 }
 
+func TestShowRefusesAProposalAtItsSignedExpiryWithoutANewBlock(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version4)
+		time.Sleep(time.Until(fixture.Chain.GetSnapshot().Header.Time.ToTime()))
+		fixture.createProposal(t, "", "hold-release --expires-after 1m")
+		time.Sleep(61 * time.Second)
+		fixture.runReader(t, exitFailure, "proposal expired at", "proposal", "show", "proposal.json")
+	})
+}
+
 func checkLedgerRefusesAfterALongerPeriod(t *testing.T, version uint64) error {
 	fixture, file := createProposalBeforeLongerPeriod(t, version)
 	file.AddSignature(fixture.Network.ID, fixture.OperatorKeys[0])

@@ -67,7 +67,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		}
 		proposal.SetBase(ledger.state.Next.Config)
 		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
-		file.ExpiryTime = ledger.getExpiryTime(lifetime)
+		file.ExpiryTime = ledger.getExpiryTime(proposal, lifetime)
 		if file.RetentionDurations, err = ledger.findRetentionDurations(command.Context(), proposal.Action.SetRetention); err != nil {
 			return err
 		}
@@ -104,9 +104,14 @@ func (l *governedLedger) getLatestRoundNumber() uint64 {
 	return max(l.view.GetRound().Number, l.unstored.Round)
 }
 
-// getExpiryTime extends lifetime by the rest of the last round, which the ledger also permits at an unchanged period.
-func (l *governedLedger) getExpiryTime(lifetime time.Duration) protocol.Timestamp {
-	return protocol.NewTimestamp(time.Now().Add(lifetime)).Add(l.state.Next.Config.Parameters.RoundPeriod)
+// getExpiryTime returns the wall time at which lifetime ends. If proposal counts rounds, it adds the rest of the
+// last one, which the ledger also permits at an unchanged period.
+func (l *governedLedger) getExpiryTime(proposal *protocol.Proposal, lifetime time.Duration) protocol.Timestamp {
+	expiryTime := protocol.NewTimestamp(time.Now().Add(lifetime))
+	if proposal.ExpiryTime == 0 {
+		return expiryTime.Add(l.state.Next.Config.Parameters.RoundPeriod)
+	}
+	return expiryTime
 }
 
 func buildEnrollment(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
