@@ -196,6 +196,8 @@ func TestArchivePassesOnAServerWithAFallbackPage(t *testing.T) {
 			_, _ = io.WriteString(writer, "<!DOCTYPE html><p>Archive")
 		})
 		testutil.RequireNoError(t, runAudit(t, history.History, Options{IsArchive: true}, url).err)
+		url = serveArchive(t, directory, http.RedirectHandler(url+"/index.html", http.StatusFound).ServeHTTP)
+		testutil.RequireNoError(t, runAudit(t, history.History, Options{IsArchive: true}, url).err)
 	}
 }
 

@@ -112,8 +112,8 @@ func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *proto
 		return nil
 	}
 	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config})
-	if errors.Is(err, client.ErrExpired) {
-		return nil
+	if client.MayBeDeleted(err) { // An archive of release 0.3 never had it.
+		return ctx.Err()
 	}
 	return location{summary.Round, summary.Height}.wrapFetchError(modelFileNames[0], err)
 }

@@ -135,8 +135,10 @@ func (m *comparison) newHeadRequest(asked source, targetCount int) transport.Req
 	return transport.Request{Path: fmt.Sprintf("%s?%s=%d", httpapi.PathHead, httpapi.QueryKnownSize, m.base.Checkpoint.Checkpoint.Size)}
 }
 
-func (m *comparison) listHeadSources() (sources []source) {
-	for _, head := range m.heads {
+func (m *comparison) listHeadSources() []source { return listSources(m.heads) }
+
+func listSources(heads []*candidate) (sources []source) {
+	for _, head := range heads {
 		sources = append(sources, head.source)
 	}
 	return sources

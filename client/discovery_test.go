@@ -142,3 +142,23 @@ func TestFaultyCurrentStoreDoesNotHideTheOthersBesideFrozenOnes(t *testing.T) {
 		openSyncedClient(t, network, client.Options{PreferredDepots: []int{0, 1, 2, 3, 4, 5, 6}})
 	})
 }
+
+func TestFrozenHeadsFromTheFutureDoNotHideCurrentStores(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		time.Sleep(time.Until(network.GetHead().Last.Header.Time.ToTime()) - 10*time.Minute)
+		for _, store := range network.Stores[:3] {
+			store.FreezeAt(network.GetHead().Checkpoint.Checkpoint.Size)
+		}
+		network.FinishRounds(1)
+		openSyncedClient(t, network, client.Options{PreferredDepots: []int{0, 1, 2}})
+	})
+}
+
+func TestStallThatEndsDuringTheWaitForASilentStoreLeavesNoOldView(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		time.Sleep(time.Until(network.GetHead().Last.Header.Time.ToTime()) + time.Minute)
+		network.Stores[6].SetFault(mockstore.NeverRespond())
+		time.AfterFunc(2*time.Second, func() { network.FinishRounds(1) })
+		openSyncedClient(t, network, client.Options{PreferredDepots: []int{0, 1, 2}})
+	})
+}

@@ -14,9 +14,13 @@ import (
 // maxCurrentHeadAge is twice the interval of the blocks of an idle network.
 const maxCurrentHeadAge = 10 * time.Second
 
+// minClockYear precedes every network. A clock before it was never set.
+const minClockYear = 2020
+
+// isOld is also true for a head from the future, whose age is unknown. It is false while the local clock is unset.
 func (h *candidate) isOld() bool {
 	last := &h.head.Last
-	return h.arrivalTime.Sub(last.State.ToWallTime(last.Header.Time).ToTime()) > maxCurrentHeadAge
+	return h.arrivalTime.Year() >= minClockYear && h.arrivalTime.Sub(last.State.ToWallTime(last.Header.Time).ToTime()).Abs() > maxCurrentHeadAge
 }
 
 // findCurrentHead asks all other stores if the largest head is old by the local clock, because any number of honest
@@ -35,9 +39,12 @@ func (m *comparison) findCurrentHead(ctx context.Context) error {
 			}
 			sources = c.sources.listForRoster(roster)
 		}
-		heads := slices.DeleteFunc(m.fetchAllHeads(ctx, slices.DeleteFunc(sources, m.hasAnswered)), func(head *candidate) bool {
-			return head.getSize() <= m.heads[0].getSize()
-		})
+		startTime, hedgeDelay := time.Now(), c.getDelayedRaceConfig().HedgeDelay
+		heads := m.fetchAllHeads(ctx, slices.DeleteFunc(sources, m.hasAnswered), 2*c.getFailoverTimeout())
+		if time.Since(startTime) > 2*hedgeDelay { // The ledger may have advanced during the wait for a silent store.
+			heads = append(heads, m.fetchAllHeads(ctx, listSources(slices.Concat(m.heads, heads)), 2*hedgeDelay)...)
+		}
+		heads = slices.DeleteFunc(heads, func(head *candidate) bool { return head.getSize() <= m.heads[0].getSize() })
 		m.heads = append(m.heads, selectLargestHeads(heads)...)
 		if err := m.linkHeads(ctx); err != nil {
 			return err
@@ -72,8 +79,8 @@ func (m *comparison) hasAnswered(store source) bool {
 }
 
 // fetchAllHeads asks all sources at once, so that silent ones cost one timeout together, and returns the valid heads.
-func (m *comparison) fetchAllHeads(ctx context.Context, sources []source) (heads []*candidate) {
-	ctx, cancel := notify.WithActiveTimeout(ctx, 2*m.client.getFailoverTimeout())
+func (m *comparison) fetchAllHeads(ctx context.Context, sources []source, timeout time.Duration) (heads []*candidate) {
+	ctx, cancel := notify.WithActiveTimeout(ctx, timeout)
 	defer cancel()
 	results := make(chan headResult, len(sources))
 	for _, asked := range sources {

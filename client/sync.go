@@ -36,7 +36,7 @@ type SyncResult struct {
 // A new client needs three depots or one mirror, because two depots may be stale. Otherwise one
 // answer is enough.
 //
-// If the largest head is older than 10 s by the local clock, a client without Options.UnitKey asks every store.
+// If the largest head differs from the local clock by more than 10 s, a client without Options.UnitKey asks every store.
 // Sync continues for as long as three depots are overloaded.
 //
 // Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
@@ -79,8 +79,10 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 			return nil, err
 		}
 	}
-	if err := m.findCurrentHead(ctx); err != nil {
-		return nil, err
+	if knownHead == nil { // A long poll has a new round, and the next one finds a later round.
+		if err := m.findCurrentHead(ctx); err != nil {
+			return nil, err
+		}
 	}
 	result, err := c.adoptHead(ctx, m.base, m.heads)
 	if err != nil {

@@ -8,4 +8,4 @@
 
 **Test.** `TestFrozenStoresDoNotHideCurrentOnesFromAReader`.
 
-**Cost.** With an old head, a command sends one request per store, and waits up to 10 s for silent ones. A reader whose clock is behind notices an old head that much later.
+**Cost.** With an old head, a command sends one request per store, and waits up to 10 s for silent ones. So does every sync of a reader whose clock is more than 10 s off. One whose clock was never set does not search.

@@ -38,7 +38,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	path := base.Path[prefixSize:]
 	base.Path, base.RawPath, base.RawQuery = base.Path[:prefixSize], "", ""
 	if path == httpapi.PathHead {
-		response, err := t.Next.RoundTrip(request)
+		response, err := transport.FollowRedirects(t.Next, request)
 		if err != nil || !isMissing(response) && !isFallbackPage(response) {
 			return response, err
 		}

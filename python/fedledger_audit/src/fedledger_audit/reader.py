@@ -47,7 +47,7 @@ def split_frames(data: bytes) -> Iterator[bytes]:
 
 def is_old(head: Head) -> bool:
     wall_time_ms = head.last.header.time_ms - head.last.state.time_offset_ms
-    return time.time() * 1000 - wall_time_ms > MAX_CURRENT_HEAD_AGE_MS
+    return abs(time.time() * 1000 - wall_time_ms) > MAX_CURRENT_HEAD_AGE_MS
 
 
 class Reader:
