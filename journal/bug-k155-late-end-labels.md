@@ -6,8 +6,10 @@
 
 **Cause.** The long delay needed distances near a multiple of five minutes between consecutive rows of any doors.
 
-**Fix.** Distances are taken for each door. The long delay also applies while each label of a door falls into the first 4.5 minutes of another interval of 5, 6, 10, 12 or 15 minutes. Rows of a short interval break that at once, because two of them share such an interval.
+**Fix.** The long delay also applies if all labels fall into the first 4.5 minutes of intervals of one length from 5 minutes, no door has two in one interval, and a door has one in every interval of the hour. Intervals of 5 and 6 minutes cover most times, so there a door that omits some must keep its delay.
 
-**Tests.** `TestVaryingDelaysOfEndLabelsKeepTheHours`, `TestExactEndLabelsOfShortIntervalsWithSeveralDoorsKeepTheHours`.
+**A regression of the first fix.** It took distances for each door or route, so the headway of a route counted as the interval, and exact labels of a timetable moved. A second model tester found that in 50 of 80 generated timetables. Now 4 of them move, whose times are exactly those of a logger with late labels.
 
-**Cost.** None. A column that differs in each row, such as a record number, hides the doors.
+**Tests.** `TestVaryingDelaysOfEndLabelsKeepTheHours`, `TestLateEndLabelsOfAFileThatOmitsZerosKeepTheHours`, `TestExactEndLabelsOfShortIntervalsWithSeveralDoorsKeepTheHours`, `TestExactEndLabelsOfTimetabledRoutesKeepTheHours`.
+
+**Cost.** Those timetables. A column that differs in each row, such as a record number, hides the doors.

@@ -6,8 +6,13 @@
 
 **Cause.** Only the times of an hour were counted, and an interval allowed one minute of jitter.
 
-**Fix.** If nearly all rows of five days fall into the same five minutes of each step, they are moved to its start before the interval is sought. An hour with fewer rows than that hour has on two days within a week is a gap, if the file writes its zeros and has a nearly constant number of rows. Rows that are missing a week before or after too belong to a schedule.
+**Fix.** If nearly all rows of five days fall into the same five minutes of each step, they are moved to its start before the interval is sought. An hour with fewer rows than most days before and after it is a gap, if the file writes its zeros and most hours have the rows of the day before. Rows that are missing in each week belong to a schedule.
 
-**Tests.** `TestSumOfLateRowsThatLacksAnIntervalIsAGap`, `TestSumThatLacksTheRowsOfADoorIsAGap`, `TestRoutesThatDoNotAlwaysRunGiveCompleteSums`.
+**Regressions of the first fix**, which a second model tester found. It compared with any two days within a week, so a door that was added, removed or temporary turned up to a week into gaps, and an outage of two weeks counted as a schedule. One zero in a file that omits them enabled the check. An outage now needs more rows on both sides and may last 21 days, and zeros count only in hours with all doors.
 
-**Cost.** A door or route that ends for good gives gaps until the file is a week longer, so a unit is stale for four days. So do routes that pause on a holiday, for that day.
+**Tests.** `TestSumOfLateRowsThatLacksAnIntervalIsAGap`, `TestSumThatLacksTheRowsOfADoorIsAGap`, `TestRoutesThatDoNotAlwaysRunGiveCompleteSums`, `TestFewZerosInAFileThatOmitsThemShowNoMissingDoor`.
+
+**Cost.** Files that are equal for two causes get one result:
+
+- At an end of the file, a broken door equals one that was removed. Up to two days are gaps, and from the third the sums count, so that no unit becomes stale. A route that pauses on a holiday gives gaps.
+- Rows per bus with delays of up to 4 minutes, of which some do not stop, equal a logger that loses rows. Without a column of trips those hours are now gaps: a third of them if a tenth of the buses pass.

@@ -6,6 +6,6 @@
 
 **Cause.** Equal rows were taken for copies unless most hours had some.
 
-**Fix.** If all counts are 1, equal adjacent rows add up with that setting. Without it, their hours are gaps.
+**Fix.** If nearly all counts are 1, so that equal repeats are over three times as many as the other counts, equal adjacent rows add up with that setting. Without it, their hours are gaps.
 
 **Test.** `TestRowsOfSinglePassengersInOneMinuteAreNoCopies`. No cost.

@@ -8,12 +8,14 @@
 
 **Fix.** Each lookup first aligns the entries of its own notation with the rows. If some clearly fit a shift, the rows get a new *revision* of that notation. The earlier entries are then aligned like those of another notation, and no entry changes. A copy that is not corrected yet keeps the earlier revision.
 
+At first the check needed equal counts. After a change of `aggregation` it missed a correction, and returned to a revision that had been undone, as a second model tester found. It now also compares with the factor that the first week of the file shows.
+
 | Rejected | Why |
 | --- | --- |
 | Moving the entries | Records are merged by key, so another unit's record would bring them back |
 | Deriving the shift at each lookup without a revision | The first entries after the correction are too few to show that the shift has ended |
 
-**Tests.** `TestCorrectionOfTheSensorClockKeepsEachNoisyCountAtItsRows`, `TestUncorrectedCopySharesTheNoisyCountsOfACorrectedFile`.
+**Tests.** `TestClockCorrectionsAndAnotherAggregationKeepEachNoisyCountAtItsRows`, `TestCorrectionOfTheSensorClockKeepsEachNoisyCountAtItsRows`, `TestUncorrectedCopySharesTheNoisyCountsOfACorrectedFile`.
 
 **Cost.** Loading the training series of a full year of hourly rows takes about 0.13 s (three calls, busy machine), most of it for this check.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The measurements were discarded only if they had taken away a quarter of the time, and only an upload corrects them.
 
-**Fix.** They are never discarded. After a failure, the trainer gets at least the time of its last success, and the next upload corrects them.
+**Fix.** They are never discarded. After a failure, the trainer gets at least the time of its last success, and after two all that a new unit would get. The next upload corrects them.
 
-**Test.** `TestTrainerThatNeedsMostOfItsTimeRecoversFromSlowUploads`. No cost.
+**Tests.** `TestTrainerThatNeedsMostOfItsTimeRecoversFromSlowUploads`, `TestTrainerThatBecomesSlowerAfterSlowUploadsRecovers`.
+
+**Cost.** On a slow uplink, a trainer that uses all its time can miss the first round after two failures.

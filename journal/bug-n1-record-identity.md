@@ -25,7 +25,7 @@ The forecast of a unit without a state now starts with the zone of the genesis.
 
 | Cause | Fix |
 | --- | --- |
-| If no shift fitted, as with another label, the zone was trusted | A second pass with a wider distribution and without the bias of the aggregation must find the hour. It prefers the zone only from 168 entries. |
+| If no shift fitted, as with another label, the zone was trusted | A second pass with a wider distribution and with the factor of the aggregation must find the hour. It prefers the zone only from 168 entries. |
 | A clock change that the wrong zone lacks moved the last few entries, which were too few to pay for a change of the shift | Where any zone changes its clock, a change by one hour is cheap, so the entries after it need their own evidence |
 | Two zones can differ by more than 14 hours | Shifts of up to 26 hours |
 | Aliases counted as evidence for the alignment that had made them, and chains of partial overlaps moved a count away from its rows | An alias serves only its own key |

@@ -35,13 +35,20 @@ func TestPredictAndEvaluateIgnoreAStuckPeriod(t *testing.T) {
 func TestEvaluateIgnoresAStuckPeriodAtTheEndOfAFile(t *testing.T) {
 	writeTrainingFiles(t)
 	series := sensor.GenerateSeries(1, 1)
+	series.Counts[len(series.Counts)-1] = 5
 	testutil.RequireNoError(t, os.WriteFile("intact.csv", series.FormatCSV(), 0o600))
-	series.Counts = append(series.Counts, slices.Repeat([]float32{777}, 100)...)
-	testutil.RequireNoError(t, os.WriteFile("stuck.csv", series.FormatCSV(), 0o600))
-	testutil.RequireNoError(t, os.WriteFile("only-stuck.csv", series.Slice(len(series.Counts)-100, len(series.Counts)).FormatCSV(), 0o600))
-	expected, actual := runCommand(t, "evaluate", "intact.csv", "--model", "zero.safetensors"), runCommand(t, "evaluate", "stuck.csv", "only-stuck.csv", "--model", "zero.safetensors")
-	if actual.exitCode != exitSuccess || actual.stdout != expected.stdout || !strings.Contains(actual.stderr, "ignored 100 hours") {
-		t.Errorf("result is %+v, expected %+v and a warning", actual, expected)
+	onlyStuck := &sensor.Series{StartHour: series.StartHour, Counts: slices.Repeat([]float32{777}, 200)}
+	testutil.RequireNoError(t, os.WriteFile("only-stuck.csv", onlyStuck.FormatCSV(), 0o600))
+	for _, count := range []float32{777, 0} {
+		stuck := &sensor.Series{StartHour: series.StartHour, Counts: slices.Concat(series.Counts, slices.Repeat([]float32{count}, 200))}
+		testutil.RequireNoError(t, os.WriteFile("stuck.csv", stuck.FormatCSV(), 0o600))
+		expected, actual := runCommand(t, "evaluate", "intact.csv", "--model", "zero.safetensors"), runCommand(t, "evaluate", "stuck.csv", "only-stuck.csv", "--model", "zero.safetensors")
+		if actual.exitCode != exitSuccess || actual.stdout != expected.stdout || !strings.Contains(actual.stderr, "ignored 200 hours") {
+			t.Errorf("count %v: result is %+v, expected %+v and a warning", count, actual, expected)
+		}
+	}
+	if result := runCommand(t, "simulate", "stop1.csv", "intact.csv", "only-stuck.csv", "--rounds", "2"); result.exitCode != exitSuccess {
+		t.Errorf("simulate fails beside a stop that is always stuck: %s", result.stderr)
 	}
 }
 

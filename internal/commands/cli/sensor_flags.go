@@ -56,8 +56,17 @@ func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkT
 	}
 	stops := slices.Concat(files...)
 	describeStops(command, stops)
+	// A stop that is stuck in all of its file takes no part, unless no other is left.
+	wasEmpty := map[*sensor.Series]bool{}
+	for _, stop := range stops {
+		wasEmpty[stop.Series] = stop.Series.CountReadings() == 0
+	}
 	removeStuckPeriods(command, stops, true)
-	return stops, nil
+	usable := slices.DeleteFunc(slices.Clone(stops), func(stop sensor.StopSeries) bool { return stop.Series.CountReadings() == 0 && !wasEmpty[stop.Series] })
+	if len(usable) == 0 {
+		return stops, nil
+	}
+	return usable, nil
 }
 
 // removeStuckPeriods gives stops the series that a unit would use. includesFinal also removes a period at the end,

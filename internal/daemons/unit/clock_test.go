@@ -1,11 +1,15 @@
 package unit
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -67,5 +71,35 @@ func TestClockThatIsMinutesAheadEndsNoHour(t *testing.T) {
 			d.ledgerTime.arrivalTime, d.ledgerTime.bounds.earliest = time.Now(), verifiedTime
 			testutil.RequireEqual(t, "clock is unverified after a block of "+verifiedTime.String(), d.buildForecastRequest().Clock.IsUnverified, isUnverified)
 		}
+	})
+}
+
+// clockRecorder is a forecaster that records the clock of its last forecast.
+type clockRecorder struct {
+	countingTrainer
+	clock atomic.Pointer[trainer.Clock]
+}
+
+func (*clockRecorder) CanPredict() bool { return true }
+
+func (c *clockRecorder) Forecast(_ context.Context, request *trainer.Request, _ *sensor.Series, hourCount int) ([]float32, error) {
+	c.clock.Store(&request.Clock)
+	return make([]float32, hourCount), nil
+}
+
+func TestForecastIsRepeatedOnceTheClockIsVerified(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()))
+		recorder := &clockRecorder{}
+		u.config.Source, u.config.Trainer = newHourlySource(time.Now(), "UTC", 3*sensor.HoursPerWeek, nil), recorder
+		u.startDaemon()
+		u.runUntil(0)
+		u.stop()
+		u.setFaults(refuseUntil(time.Now().Add(10 * time.Second)))
+		u.startDaemon()
+		time.Sleep(time.Second)
+		testutil.RequireEqual(t, "clock is unverified without a head", recorder.clock.Load().IsUnverified, true)
+		time.Sleep(2 * time.Minute)
+		testutil.RequireEqual(t, "clock is unverified after a head", recorder.clock.Load().IsUnverified, false)
 	})
 }

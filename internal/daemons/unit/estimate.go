@@ -8,13 +8,13 @@ type uploadEstimator struct {
 	Durations [2]time.Duration `json:"durations_ns"`
 	// SufficientTime is the Request.TimeLeft of the last successful training.
 	SufficientTime time.Duration `json:"sufficient_time_ns"`
-	// HasFailed tells that a training has failed since, possibly because the measurements left it less.
-	HasFailed bool `json:"has_failed,omitzero"`
+	// FailureCount counts the trainings since, which may have failed because the measurements left them too little.
+	FailureCount int `json:"failure_count,omitzero"`
 }
 
 func (e *uploadEstimator) recordTraining(timeLeft time.Duration, isSuccessful bool) {
-	if e.HasFailed = !isSuccessful; isSuccessful {
-		e.SufficientTime = timeLeft
+	if e.FailureCount++; isSuccessful {
+		e.SufficientTime, e.FailureCount = timeLeft, 0
 	}
 }
 
@@ -41,8 +41,11 @@ func (e *uploadEstimator) getTrainingTime(availableTime, estimateFromDownload ti
 	estimateFromDownload = min(estimateFromDownload, availableTime/2)
 	uploadDuration := e.getDuration(estimateFromDownload)
 	timeLeft = max(availableTime-uploadDuration, availableTime/minTrainingDivisor)
-	if e.HasFailed { // Only an upload would correct the measurements.
+	// Only an upload would correct the measurements, so a failing trainer gets what sufficed, and then all that is left.
+	if e.FailureCount == 1 {
 		timeLeft = max(timeLeft, min(e.SufficientTime, availableTime-estimateFromDownload))
+	} else if e.FailureCount > 1 {
+		timeLeft = max(timeLeft, availableTime-estimateFromDownload)
 	}
 	return timeLeft, max(0, availableTime-estimateFromDownload-timeLeft)
 }

@@ -49,6 +49,8 @@ type forecastInputs struct {
 	isOutsideService     [forecastHours + (maxOffset-minOffset)/time.Hour]bool
 	modelTime, modelSize int64
 	canPredict           bool
+	// isClockUnverified tells that a trainer command gets no noisy count of the latest hour.
+	isClockUnverified bool
 }
 
 // forecastWriter keeps the forecast file current. It has its own goroutine, because a stop needs
@@ -135,7 +137,7 @@ func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 	series = series.Slice(omittedCount, len(series.Counts))
 	inputs := forecastInputs{
 		series:     protocol.HashValue([]any{series.FormatCSV(), request.Clock.TimeZone, request.Config}),
-		canPredict: w.hasPredicted || w.forecaster.CanPredict(),
+		canPredict: w.hasPredicted || w.forecaster.CanPredict(), isClockUnverified: request.Clock.IsUnverified,
 	}
 	inputs.firstIndex, inputs.endIndex = findForecastRange(series, request.Clock.Now)
 	for offset := range inputs.endIndex - inputs.firstIndex {

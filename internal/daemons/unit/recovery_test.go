@@ -181,3 +181,13 @@ func TestTrainerThatNeedsMostOfItsTimeRecoversFromSlowUploads(t *testing.T) {
 		}
 	}
 }
+
+func TestTrainerThatBecomesSlowerAfterSlowUploadsRecovers(t *testing.T) {
+	const availableTime, downloadEstimate = 9 * time.Second, 100 * time.Millisecond
+	estimator := uploadEstimator{Durations: [2]time.Duration{4 * time.Second, 4 * time.Second}, SufficientTime: 5 * time.Second}
+	for _, expected := range []time.Duration{5 * time.Second, 5 * time.Second, availableTime - downloadEstimate} {
+		timeLeft, _ := estimator.getTrainingTime(availableTime, downloadEstimate)
+		testutil.RequireEqual(t, "time of the trainer", timeLeft, expected)
+		estimator.recordTraining(timeLeft, false)
+	}
+}

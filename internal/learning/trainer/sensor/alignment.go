@@ -3,7 +3,6 @@ package sensor
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -30,7 +29,6 @@ type alignment struct {
 type alignedHour struct {
 	index                                    int
 	firstSeconds, middleSeconds, lastSeconds int64
-	logCount                                 float64
 }
 
 // alignmentGroup holds the family of a notation, the seconds from a full hour to the start of an entry, and
@@ -76,7 +74,7 @@ func (l *recordLookup) newAlignment(entries []recordEntry) *alignment {
 		if rows != nil {
 			shift := a.getRowShift(rows)
 			a.isShiftUnknown = a.isShiftUnknown || entries[0].notation.hasUnknownShift(rows.notation)
-			a.hours = append(a.hours, alignedHour{index, rows.firstSeconds + shift, (rows.firstSeconds+rows.lastSeconds)/2 + shift, rows.lastSeconds + shift, math.Log1p(float64(l.series.Counts[index]))})
+			a.hours = append(a.hours, alignedHour{index, rows.firstSeconds + shift, (rows.firstSeconds+rows.lastSeconds)/2 + shift, rows.lastSeconds + shift})
 		}
 	}
 	slices.SortStableFunc(a.hours, func(first, second alignedHour) int { return cmp.Compare(first.middleSeconds, second.middleSeconds) })
@@ -87,7 +85,7 @@ func (l *recordLookup) newAlignment(entries []recordEntry) *alignment {
 // time. It withholds the hours that get none of them, but may have the rows of one.
 func (l *recordLookup) alignEntries(entries []recordEntry) {
 	a := l.newAlignment(entries)
-	costs, getCoarseCosts, endSeconds := a.computeExactCosts(), sync.OnceValue(a.computeCoarseCosts), int64(0)
+	costs, getCoarseCosts, endSeconds := a.computeExactCosts(1), sync.OnceValue(a.computeCoarseCosts), int64(0)
 	for index := range entries {
 		entry := &entries[index]
 		hour := a.findCertainHour(entry, &costs[index])

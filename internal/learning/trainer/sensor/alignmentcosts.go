@@ -67,39 +67,49 @@ func (c *stateCosts) applyTransitions(clockChangeDistance int64) {
 	}
 }
 
-// computeExactCosts returns the result of smoothCosts for entries that have the same rows as their hours.
-func (a *alignment) computeExactCosts() []stateCosts {
-	return a.smoothCosts(firstShiftCost, a.computeEntryCosts(0, NoiseScale, unexplainedCost))
+// computeExactCosts returns the result of smoothCosts for entries that have the same rows as their hours, and
+// factor times their counts.
+func (a *alignment) computeExactCosts(factor float64) []stateCosts {
+	return a.smoothCosts(firstShiftCost, a.computeEntryCosts(factor, NoiseScale, unexplainedCost))
 }
 
 // computeCoarseCosts returns the result of smoothCosts for entries with another aggregation or another division of
 // the rows. It rules out unexplainedState, and prefers the shift zero only if the entries suffice to refute it.
 func (a *alignment) computeCoarseCosts() []stateCosts {
-	var entrySum, hourSum, count float64
-	for index := range a.entries {
-		entry := &a.entries[index]
-		if hour := a.findHour(entry, unexplainedState); hour != nil && entry.count > -1 {
-			entrySum, hourSum, count = entrySum+math.Log1p(float64(entry.count)), hourSum+hour.logCount, count+1
-		}
-	}
+	factor, count := a.estimateFactor(a.entries)
 	var shiftCost float32
 	if count >= MinTrainingHours {
 		shiftCost = firstShiftCost
 	}
-	return a.smoothCosts(shiftCost, a.computeEntryCosts((entrySum-hourSum)/max(1, count), coarseScale, shiftChangeCost))
+	return a.smoothCosts(shiftCost, a.computeEntryCosts(factor, coarseScale, shiftChangeCost))
+}
+
+// estimateFactor returns the ratio of the counts of entries to those of the hours at their times, as another
+// aggregation causes it, and the number of those entries.
+func (a *alignment) estimateFactor(entries []recordEntry) (factor float64, entryCount int) {
+	entrySum, hourSum := 1.0, 1.0
+	for index := range entries {
+		if hour := a.findHour(&entries[index], unexplainedState); hour != nil && entries[index].count > -1 {
+			entrySum, hourSum, entryCount = entrySum+float64(entries[index].count), hourSum+float64(a.series.Counts[hour.index]), entryCount+1
+		}
+	}
+	return max(0, entrySum/hourSum), entryCount
 }
 
 // computeEntryCosts returns the cost of each entry in each state, if the logarithm of its count has a Laplace
-// distribution with scale around that of its hour plus bias.
-func (a *alignment) computeEntryCosts(bias, scale float64, unexplainedStateCost float32) []stateCosts {
-	costs := make([]stateCosts, len(a.entries))
+// distribution with scale around that of factor times the count of its hour.
+func (a *alignment) computeEntryCosts(factor, scale float64, unexplainedStateCost float32) []stateCosts {
+	costs, logCounts := make([]stateCosts, len(a.entries)), make([]float64, len(a.series.Counts))
+	for index, count := range a.series.Counts {
+		logCounts[index] = math.Log1p(factor * float64(count))
+	}
 	for index := range a.entries {
 		entry := &a.entries[index]
-		logCount := math.Log1p(float64(entry.count)) - bias
+		logCount := math.Log1p(float64(entry.count))
 		for state := range unexplainedState {
 			if costs[index][state] = missingRowCost; entry.count > -1 {
 				if hour := a.findHour(entry, state); hour != nil {
-					costs[index][state] = float32(min(maxEntryCost, math.Abs(logCount-hour.logCount)/scale))
+					costs[index][state] = float32(min(maxEntryCost, math.Abs(logCount-logCounts[hour.index])/scale))
 				}
 			}
 		}

@@ -1,9 +1,6 @@
 package sensor
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // removeIncompleteHours removes the hours whose sum would be too low: those with a row without a
 // count, those that an unusable line may belong to, and those that lack a fixed interval.
@@ -15,8 +12,7 @@ func (r *rowReader) removeIncompleteHours(f *hourFilter) {
 	}
 	isIrregular := isSum && (r.table.ColumnNames[tripColumn] != "" || !r.hasZeroCount && f.omitsZeros(grids))
 	isIncomplete := map[int64]bool{}
-	// Without zeros, a door that has no row may have had no passenger.
-	if isSum && !isIrregular && (r.hasZeroCount || f.countHours(func(total *hourTotal) bool { return total.oneCount > 0 }) < minMisreadRows) {
+	if isSum && !isIrregular {
 		isIncomplete = f.findHoursWithoutADoor(grids)
 	}
 	for index, hour := range f.hours {
@@ -32,51 +28,6 @@ func (r *rowReader) removeIncompleteHours(f *hourFilter) {
 		f.hours = f.hours[:last]
 	}
 	f.removeHours(causeIncompleteHour, func(hour int64, _ *hourTotal) bool { return isIncomplete[hour] })
-}
-
-// findHoursWithoutADoor returns the hours that have all intervals, but fewer rows in each than that hour of the day
-// has within a week. It needs a file with a nearly constant number of doors, routes or other categories.
-func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
-	const minPresentFraction, minRecurringFraction, windowDays = 0.8, 0.75, 7
-	// rowMinutes is 60 for each row of an interval, by local hour. Rows that only their count tells apart may be trips.
-	rowMinutes := map[int64]int{}
-	getLocalHour := func(hour int64) int64 { return Zone{{offsetSeconds: f.totals[hour].offsetSeconds}}.getLocalHour(hour) }
-	for _, hour := range f.hours {
-		if repeats, grid := &f.totals[hour].repeats, grids[hour]; grid.countTimes() == 60/grid.interval && !repeats.hasEqualAdjacent && !repeats.hasDifferentAdjacent {
-			rowMinutes[getLocalHour(hour)] = int(repeats.positionCount) * grid.interval
-		}
-	}
-	lacksRows, isRecurring := map[int64]bool{}, map[int64]bool{}
-	var presentSum, usualSum, comparedCount, recurringCount int
-	for _, hour := range f.hours {
-		localHour := getLocalHour(hour)
-		present, isCounted := rowMinutes[localHour]
-		if !isCounted {
-			continue
-		}
-		var others [2*windowDays + 1]int
-		for index := range others {
-			others[index] = rowMinutes[localHour+int64(index-windowDays)*HoursPerDay]
-		}
-		weekBefore, weekAfter := others[0], others[len(others)-1]
-		slices.Sort(others[:])
-		usual := max(present, others[len(others)-2]) // One day with a further row is no rule.
-		if presentSum, usualSum = presentSum+present, usualSum+usual; present == usual {
-			continue
-		}
-		lacksRows[hour], isRecurring[hour] = true, present == weekBefore || present == weekAfter || weekBefore+weekAfter == 0
-		if weekBefore+weekAfter > 0 {
-			if comparedCount++; isRecurring[hour] {
-				recurringCount++
-			}
-		}
-	}
-	// Routes that do not run on some days, and a door that is removed, lack the same rows a week later.
-	isScheduled := comparedCount > 0 && float64(recurringCount) >= minRecurringFraction*float64(comparedCount)
-	for hour := range lacksRows {
-		lacksRows[hour] = float64(presentSum) >= minPresentFraction*float64(usualSum) && (!isScheduled || !isRecurring[hour])
-	}
-	return lacksRows
 }
 
 // omitsZeros reports whether a file without zeros lacks its intervals because they were empty. The missing

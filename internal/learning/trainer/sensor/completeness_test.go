@@ -95,13 +95,16 @@ func TestSumOfLateRowsThatLacksAnIntervalIsAGap(t *testing.T) {
 func TestSumThatLacksTheRowsOfADoorIsAGap(t *testing.T) {
 	for _, interval := range []int{15, 60} {
 		for name, isLost := range map[string]func(file *generatedFile, hour int) bool{
-			"for a day":  func(file *generatedFile, hour int) bool { return hour/HoursPerDay == file.hourCount/HoursPerDay/2 },
+			"for a day": func(file *generatedFile, hour int) bool { return hour/HoursPerDay == file.hourCount/HoursPerDay/2 },
+			"for two weeks": func(file *generatedFile, hour int) bool {
+				return file.hourCount > 1000 && hour >= 400 && hour < 400+2*HoursPerWeek
+			},
 			"at the end": func(file *generatedFile, hour int) bool { return hour >= file.hourCount-30 },
 			"at random":  func(file *generatedFile, _ int) bool { return file.random.Float64() < 0.03 },
 		} {
 			t.Run(fmt.Sprint(interval, " minutes ", name), func(t *testing.T) {
 				checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
-					file.hourCount = max(file.hourCount, HoursPerWeek)
+					file.hourCount = max(file.hourCount, 2*HoursPerWeek)
 					file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(interval),
 						isLost: func(hour, _, door int) bool { return door == 0 && isLost(file, hour) }})
 				})
@@ -112,14 +115,19 @@ func TestSumThatLacksTheRowsOfADoorIsAGap(t *testing.T) {
 
 func TestRoutesThatDoNotAlwaysRunGiveCompleteSums(t *testing.T) {
 	for name, isRunning := range map[string]func(file *generatedFile, hour, route int) bool{
-		"not at night":     func(_ *generatedFile, hour, route int) bool { return route > 0 || hour%HoursPerDay > 5 },
-		"not on weekends":  func(_ *generatedFile, hour, route int) bool { return route > 0 || hour%HoursPerWeek < 5*HoursPerDay },
-		"until it ends":    func(file *generatedFile, hour, route int) bool { return route > 0 || 2*hour < file.hourCount },
-		"any one of three": func(file *generatedFile, _, route int) bool { return route == 0 || file.random.IntN(2) == 0 },
+		"not at night":    func(_ *generatedFile, hour, route int) bool { return route > 0 || hour%HoursPerDay > 5 },
+		"not on weekends": func(_ *generatedFile, hour, route int) bool { return route > 0 || hour%HoursPerWeek < 5*HoursPerDay },
+		"until it ends":   func(file *generatedFile, hour, route int) bool { return route > 0 || 2*hour < file.hourCount },
+		"until lately": func(file *generatedFile, hour, route int) bool {
+			return route > 0 || hour < file.hourCount-5*HoursPerDay
+		},
+		"from the first week": func(_ *generatedFile, hour, route int) bool { return route > 0 || hour >= 6*HoursPerDay },
+		"on two days":         func(_ *generatedFile, hour, route int) bool { return route > 0 || hour/HoursPerDay/2 == 4 },
+		"any one of three":    func(file *generatedFile, _, route int) bool { return route == 0 || file.random.IntN(2) == 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
-				file.hourCount, file.lines = max(file.hourCount, 4*HoursPerWeek), []string{"timestamp,route,boardings"}
+				file.hourCount, file.lines = max(file.hourCount, 9*HoursPerDay), []string{"timestamp,route,boardings"}
 				for row := range 3 * file.hourCount {
 					if hour, route := row/3, row%3; isRunning(file, hour, route) {
 						count := file.drawCount(hour)
@@ -176,6 +184,10 @@ func TestRowsOfSinglePassengersInOneMinuteAreNoCopies(t *testing.T) {
 		checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
 			file.options.Aggregation, file.lines = aggregation, []string{"timestamp,boardings"}
 			for index := range 3 * file.hourCount {
+				if index == 100 { // One row is a pair.
+					file.counts[index/3] += 2
+					file.addLine(0, 20*index+8, 2)
+				}
 				for passenger := range file.drawPoisson(0.4) {
 					file.counts[index/3]++
 					file.mayBeGap[index/3] = file.mayBeGap[index/3] || passenger > 0 && aggregation == ""
@@ -259,4 +271,45 @@ func TestSumThatLacksAnIntervalBesideAChangeOfTheIntervalIsAGap(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFewZerosInAFileThatOmitsThemShowNoMissingDoor(t *testing.T) {
+	for _, writesEmptyHours := range []bool{false, true} {
+		checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+			file.meanCount /= 4
+			file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 4, omitsZeros: true, getInterval: getConstant(60), getMean: func(hour int) float64 {
+				return []float64{0.5, 2, file.meanCount}[min(2, hour%HoursPerDay/4)]
+			}})
+			for hour := range file.hourCount {
+				if _, hasRow := file.counts[hour]; !hasRow && writesEmptyHours || hour == 20 {
+					file.counts[hour] += 0
+					file.addLine(hour, 0, "none", 0)
+				}
+			}
+		})
+	}
+}
+
+func TestExactEndLabelsOfTimetabledRoutesKeepTheHours(t *testing.T) {
+	for _, minutes := range [][]int{{3, 18, 27}, {2, 14, 21}, {4, 9, 17, 26}} {
+		for _, hasRoutes := range []bool{false, true} {
+			if !hasRoutes && minutes[0] == 2 {
+				continue // These are also the late labels of intervals of ten minutes.
+			}
+			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+				file.lines = []string{"interval_end,route,boardings"}
+				for index := range 2 * file.hourCount * len(minutes) {
+					halfHour, route, count := index/len(minutes), index%len(minutes), file.drawCount(12)
+					file.counts[halfHour/2] += count
+					file.addLine(0, 30*halfHour+minutes[route], map[bool]int{true: route}[hasRoutes], count)
+				}
+			})
+		}
+	}
+}
+
+func TestLateEndLabelsOfAFileThatOmitsZerosKeepTheHours(t *testing.T) {
+	file := newGeneratedFile(3*HoursPerWeek, 1, 0, 8)
+	file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: 1, omitsZeros: true, getInterval: getConstant(6), getDelaySeconds: getConstant(120)})
+	testutil.RequireNoError(t, file.compareCounts(0.01))
 }

@@ -170,7 +170,7 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 		if !isSumSet {
 			err = errors.New("most hours repeat a row, or many do with equal and with other counts, so it may be a copy or another trip; remove the copies, or add them up with " + formatSetting("aggregation"))
 		}
-	case oneCount == rowCount: // Each row may be one passenger.
+	case duplicateCount > minPassengerRepeatRatio*(rowCount-oneCount): // Nearly each row may be one passenger.
 		if !isSumSet {
 			rule.adjacent = unknownRepeats
 		}

@@ -1,61 +1,91 @@
 package sensor
 
-// longIntervalSeconds holds the intervals whose end labels may be maxLongEndDelaySeconds late. The longer
-// ones are multiples of these.
-var longIntervalSeconds = [...]int64{5 * 60, 6 * 60, 10 * 60, 12 * 60, 15 * 60}
+// longIntervalMinutes holds the intervals whose end labels may be maxLongEndDelaySeconds late.
+var longIntervalMinutes = [...]int64{5, 6, 10, 12, 15, 20, 30, 60}
+
+// categoryLabels describes the end labels of one door, route or other category.
+type categoryLabels struct {
+	latestSeconds int64
+	// usedIntervals has, for each of longIntervalMinutes, a bit for each such interval of an hour that has had a label.
+	usedIntervals [len(longIntervalMinutes)]uint
+}
 
 // endLabelHistory describes the latest end labels of a file.
 type endLabelHistory struct {
-	// previousSeconds holds the latest label of each door or other category. Once there are more than
-	// maxCategoryCount, as with record numbers, hasNoCategories is set and all rows count as one.
-	previousSeconds map[uint64]int64
+	// Once there are too many categories, as with record numbers, hasNoCategories is set and all rows count as one.
+	categories      map[uint64]*categoryLabels
 	hasNoCategories bool
-	// misfitScores is low for each of longIntervalSeconds that the latest labels end.
-	misfitScores [len(longIntervalSeconds)]int
+	// misfitScores is low for each of longIntervalMinutes that the latest labels end.
+	misfitScores [len(longIntervalMinutes)]int
+	// latestSeconds is the latest label of any category.
+	latestSeconds int64
 	// shortDistanceScore is positive while the latest labels are under five minutes apart.
 	shortDistanceScore int
 }
 
-// swapLabel records seconds, and returns the previous label of the rows with identity.
-func (h *endLabelHistory) swapLabel(identity uint64, seconds int64) (previousSeconds int64, hasPrevious bool) {
+// getCategory returns the labels of the rows with identity.
+func (h *endLabelHistory) getCategory(identity uint64) *categoryLabels {
 	const maxCategoryCount = 64
-	if h.previousSeconds == nil || len(h.previousSeconds) > maxCategoryCount {
-		h.previousSeconds, h.hasNoCategories = map[uint64]int64{}, h.previousSeconds != nil
+	if h.categories == nil || len(h.categories) > maxCategoryCount {
+		h.categories, h.hasNoCategories = map[uint64]*categoryLabels{}, h.categories != nil
 	}
 	if h.hasNoCategories {
 		identity = 0
 	}
-	previousSeconds, hasPrevious = h.previousSeconds[identity]
-	h.previousSeconds[identity] = seconds
-	return previousSeconds, hasPrevious
+	if h.categories[identity] == nil {
+		h.categories[identity] = &categoryLabels{}
+	}
+	return h.categories[identity]
 }
 
-// addDistance reports whether two consecutive labels of one category end intervals of five minutes or more.
-func (h *endLabelHistory) addDistance(firstSeconds, secondSeconds int64) (isLong bool) {
-	const regularSeconds, jitterSeconds, maxShortDistanceScore, misfitPenalty = 5 * 60, 45, 8, 8
-	for index, interval := range longIntervalSeconds {
-		score, intervalCount := &h.misfitScores[index], max(secondSeconds/interval-firstSeconds/interval, firstSeconds/interval-secondSeconds/interval)
+// fitLongIntervals takes the next label of category. mayBeLong tells that the latest labels of all
+// categories end one of longIntervalMinutes, and isLong also that category has had one in each part of the hour, unlike a route.
+func (h *endLabelHistory) fitLongIntervals(category *categoryLabels, seconds int64) (mayBeLong, isLong bool) {
+	const misfitPenalty, omissionPenalty = 8, 2
+	previousSeconds := category.latestSeconds
+	for index, minutes := range longIntervalMinutes {
+		score, interval := &h.misfitScores[index], 60*minutes
+		intervalCount, delayChange := seconds/interval-previousSeconds/interval, seconds%interval-previousSeconds%interval
 		switch {
-		case intervalCount == 0 || secondSeconds%interval > maxLongEndDelaySeconds:
+		case intervalCount == 0 || seconds%interval > maxLongEndDelaySeconds:
 			*score = min(*score+misfitPenalty, 2*misfitPenalty)
-		case intervalCount > 1 && interval < 2*maxLongEndDelaySeconds: // Most times are that soon after such an interval.
-			*score = min(*score+2, 2*misfitPenalty)
+		// Most times are that soon after a short interval, so they must omit none or keep their delay.
+		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && max(delayChange, -delayChange) > maxEndJitterSeconds:
+			*score = min(*score+omissionPenalty, 2*misfitPenalty)
 		default:
 			*score = max(*score-1, 0)
 		}
-		isLong = isLong || *score < misfitPenalty
+		if category.usedIntervals[index] |= 1 << (seconds % secondsPerHour / interval); *score < misfitPenalty {
+			mayBeLong, isLong = true, isLong || category.usedIntervals[index] == 1<<(60/minutes)-1
+		}
 	}
-	distance := max(secondSeconds-firstSeconds, firstSeconds-secondSeconds)
-	isRegular := distance >= regularSeconds-jitterSeconds && (distance+jitterSeconds)%regularSeconds <= 2*jitterSeconds
+	return mayBeLong, isLong
+}
+
+// addLabel reports whether the label at seconds ends an interval of five minutes or more. It is no
+// evidence if it repeats the previous one.
+func (h *endLabelHistory) addLabel(identity uint64, seconds int64) (isLong, isEvidence bool) {
+	const regularSeconds, maxShortDistanceScore = 5 * 60, 8
+	category, mayBeLong := h.getCategory(identity), h.shortDistanceScore == 0
+	if previous := category.latestSeconds; previous != 0 && max(seconds-previous, previous-seconds) > maxEndDelaySeconds {
+		mayBeLong, isLong = h.fitLongIntervals(category, seconds)
+	}
+	category.latestSeconds = seconds
+	distance := max(seconds-h.latestSeconds, h.latestSeconds-seconds)
+	if h.latestSeconds = seconds; distance <= maxEndDelaySeconds {
+		return false, false
+	}
+	isShort := distance < regularSeconds-maxEndJitterSeconds
+	isRegular := !isShort && (distance+maxEndJitterSeconds)%regularSeconds <= 2*maxEndJitterSeconds
 	switch {
-	case isLong:
+	case mayBeLong:
 		h.shortDistanceScore = 0
-	case distance < regularSeconds-jitterSeconds:
+	case isShort:
 		h.shortDistanceScore = min(2*h.shortDistanceScore+1, maxShortDistanceScore)
 	case isRegular || h.shortDistanceScore == 1:
 		h.shortDistanceScore = max(h.shortDistanceScore-1, 0)
 	}
-	return isLong || isRegular
+	return isLong || isRegular, true
 }
 
 // chooseLabelDelay returns the seconds by which written is after a time inside its interval. The longer
@@ -65,12 +95,10 @@ func (r *rowReader) chooseLabelDelay(written *timestamp, identity uint64) int64 
 		return 0
 	}
 	delay, seconds := &r.conventions.endDelay, written.localSeconds
-	if previous, hasPrevious := r.endLabels.swapLabel(identity, seconds); hasPrevious && max(seconds-previous, previous-seconds) > maxEndDelaySeconds {
-		if r.endLabels.addDistance(previous, seconds) && r.table.ColumnNames[tripColumn] == "" {
-			delay.votes[1]++
-		} else {
-			delay.votes[0]++
-		}
+	if isLong, isEvidence := r.endLabels.addLabel(identity, seconds); isLong && r.table.ColumnNames[tripColumn] == "" {
+		delay.votes[1]++
+	} else if isEvidence {
+		delay.votes[0]++
 	}
 	if second := seconds % secondsPerHour; second >= maxEndDelaySeconds && second < maxLongEndDelaySeconds {
 		delay.ambiguousCount++

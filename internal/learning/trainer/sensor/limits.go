@@ -34,6 +34,8 @@ const (
 	minSparseOneFraction, maxSparseMeanRatio = 0.2, 0.8
 	// minRepeatMajority is the ratio of equal to different repeats of rows, or the reverse, that decides what they are.
 	minRepeatMajority = 2
+	// minPassengerRepeatRatio is the number of equal repeats for each count other than 1 that shows a row for each passenger.
+	minPassengerRepeatRatio = 3
 	// minRunningTotalIncreases is the number of increases per decrease that marks a running total.
 	minRunningTotalIncreases = 2 * HoursPerDay
 	// A counter with a daily reset has minDailyResetFraction of its decreases at one time of day.
@@ -44,6 +46,8 @@ const (
 	// maxEndDelaySeconds is the time after the end of an interval by which a logger writes its timestamp.
 	// maxLongEndDelaySeconds replaces it for intervals of five minutes or more.
 	maxEndDelaySeconds, maxLongEndDelaySeconds = 30, 270
+	// maxEndJitterSeconds is the change of that delay at which it still counts as constant.
+	maxEndJitterSeconds = 45
 	// A cluster of at least minNearClusterHours within maxNearClusterDistanceHours of the others has no wrong date.
 	minNearClusterHours, maxNearClusterDistanceHours = 6, 2 * HoursPerWeek
 	// maxClusterGapHours is the longest gap inside a cluster of hours.

@@ -1,6 +1,7 @@
 package sensor
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -41,10 +42,19 @@ func (r *noiseRecord) selectRevision(data *hourlyData) notation {
 // hasMovedRows reports whether some of entries, which have the form of the rows, clearly fit other hours than their own.
 func (l *recordLookup) hasMovedRows(entries []recordEntry) bool {
 	a := l.newAlignment(entries)
-	for index, costs := range a.computeExactCosts() {
-		state := costs.findBestState()
-		if getShiftSeconds(state) != 0 && costs[maxShiftHours] >= minExclusionCost && a.findHour(&entries[index], state) != nil {
-			return true
+	// The first week of the file may have been recorded with another aggregation.
+	const minFactorChange = 1.1
+	first, _ := slices.BinarySearchFunc(entries, a.hours[0].firstSeconds, func(entry recordEntry, seconds int64) int { return cmp.Compare(a.getEntryStart(&entry), seconds) })
+	factors := []float64{1}
+	if factor, _ := a.estimateFactor(entries[first:min(len(entries), first+HoursPerWeek)]); max(factor, 1/factor) > minFactorChange {
+		factors = append(factors, factor)
+	}
+	for _, factor := range factors {
+		for index, costs := range a.computeExactCosts(factor) {
+			state := costs.findBestState()
+			if getShiftSeconds(state) != 0 && costs[maxShiftHours] >= minExclusionCost && a.findHour(&entries[index], state) != nil {
+				return true
+			}
 		}
 	}
 	return false

@@ -80,3 +80,26 @@ func TestUncorrectedCopySharesTheNoisyCountsOfACorrectedFile(t *testing.T) {
 	record := testutil.RequireValue(openRecord(corrected.FS, corrected.Directory, noiseRecordFileNames))
 	testutil.RequireEqual(t, "latest revision", slices.MaxFunc(record.entries, func(a, b recordEntry) int { return a.compare(b.hourKey) }).notation.getRevision(), notationRevision)
 }
+
+func TestClockCorrectionsAndAnotherAggregationKeepEachNoisyCountAtItsRows(t *testing.T) {
+	type step struct {
+		clockError  time.Duration
+		aggregation string
+	}
+	for _, steps := range [][]step{
+		{{0, AggregationSum}, {2 * time.Hour, AggregationSum}, {0, AggregationSum}, {0, AggregationMean}},
+		{{2 * time.Hour, AggregationSum}, {2 * time.Hour, AggregationMean}, {0, AggregationMean}},
+	} {
+		stop, checker := newSimulatedSensor(1, 15*time.Minute, 0), disclosureChecker{map[float32][]int{}, map[int]bool{}}
+		stop.endTime = stop.endTime.AddDate(0, 1, 0)
+		stop.advanceHours(12 * HoursPerDay)
+		source := newTestSource(t, nil)
+		for index, step := range steps {
+			writeFile(t, source.Path, stop.formatShiftedFile(time.DateTime, step.clockError))
+			source = restartSource(source, Options{Aggregation: step.aggregation})
+			if usedFraction, err := checker.checkTraining(source, stop.getClock("America/Chicago"), 0); err != nil || usedFraction < 0.85 {
+				t.Fatalf("step %d of %v: error is %v, and %.2f of the hours have a noisy count", index, steps, err, usedFraction)
+			}
+		}
+	}
+}

@@ -26,8 +26,8 @@ type hourTotal struct {
 	rowCount                   int
 	firstLine, lastLine        int
 	firstSecond, offsetSeconds int32
-	// oneCount and twoCount are the numbers of rows with the counts 1 and 2.
-	oneCount, twoCount int32
+	// zeroCount, oneCount and twoCount are the numbers of rows with the counts 0, 1 and 2.
+	zeroCount, oneCount, twoCount int32
 	// hasConflict tells that a row has the time of the first one, and another count.
 	hasConflict, hasSeveralStops bool
 	// isAtRepeatedTime tells that only the row order has placed a row in this hour.
@@ -262,6 +262,8 @@ func (h *hourTotal) addReading(line int, second int32, count float64) {
 		h.firstSecond, h.firstCount = second, count
 	}
 	switch count {
+	case 0:
+		h.zeroCount++
 	case 1:
 		h.oneCount++
 	case 2:

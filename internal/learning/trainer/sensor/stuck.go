@@ -16,16 +16,22 @@ func (s *Series) RemoveStuckPeriods() int {
 	return readingCount - s.CountReadings()
 }
 
-// RemoveFinalStuckPeriod cuts off the readings that would be such a period if another count followed,
-// and returns their number.
+// RemoveFinalStuckPeriod cuts off the readings that CountStuckHours counts, and returns their number. A
+// series that has only one count of up to maxQuietCount stays, because the stop may be unused.
 func (s *Series) RemoveFinalStuckPeriod() int {
-	extended := Series{Counts: append(slices.Clone(s.Counts), -1)}
-	removedCount := extended.RemoveStuckPeriods()
-	if removedCount > 0 {
-		copy(s.Counts, extended.Counts)
-		*s = *s.trimGaps()
+	stuckCount, endIndex := s.CountStuckHours(), len(s.Counts)
+	if stuckCount == s.CountReadings() && !slices.ContainsFunc(s.Counts, func(count float32) bool { return count > maxQuietCount }) {
+		return 0
 	}
-	return removedCount
+	for remainingCount := stuckCount; remainingCount > 0; endIndex-- {
+		if !IsGap(s.Counts[endIndex-1]) {
+			remainingCount--
+		}
+	}
+	if stuckCount > 0 {
+		*s = *s.Slice(0, endIndex).trimGaps()
+	}
+	return stuckCount
 }
 
 // removeStuckRuns turns each long run of equal readings into a gap, and returns the number of
