@@ -4,9 +4,11 @@
 
 **Cause.** Only validators continued on their monotonic clocks. Stores and the verdict compared the block time with the stepped ones.
 
-**Fix.** A store remembers its last clock reading that matched the ledger. While new blocks match that reading, continued monotonically, and not the wall clock, it reports the difference
+**Fix.** A store remembers its last clock reading that matched the ledger. If an arriving block is closer to that reading, continued monotonically, than to the wall clock, the store reports the difference
 as `ignored_clock_step_ms`. Its readiness and the verdict subtract it. Without new blocks neither matches, so a stall still shows. The validators' alert `ClockWrong` names the step.
+
+The first fix compared at every reading. Its model tester found that a machine was then ready for 15 s after a suspension, however far behind, and that a step of 14 s was still a stall.
 
 **Tests.** `TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt` and a row of `TestVerdictNamesStateAndCause` fail without the fix.
 
-**Cost.** A store that starts during the step still takes the blocks for old.
+**Cost.** Until the first block after the step, at most 5 s on an idle network, and after a start during the step, a store still takes the blocks for old.

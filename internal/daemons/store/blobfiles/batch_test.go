@@ -227,3 +227,13 @@ func TestCorruptRecordDoesNotShadowItsReplacementInAnEarlierPack(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactionAfterAHandoverIsNotPostponed(t *testing.T) {
+	disk := crashfs.New()
+	store := testutil.RequireValue(Open(Options{FS: disk, Directory: "/data/blobs"}))
+	keys := putBlobs(t, store, 8)
+	store.lastOverloadTime.Store(new(time.Now()))
+	testutil.RequireNoError(t, store.PruneRound(newManifest(keys[0])))
+	testutil.RequireNoError(t, store.CompactRoundDespiteOverload(t.Context(), testRound, func(int) error { return nil }))
+	testutil.RequireEqual(t, "records", countStoredRecords(t, disk), 1)
+}

@@ -65,6 +65,15 @@ func (s *Store) DeleteRound(round uint64) error {
 // record keeps its pack until it is replaced. waitForQuota precedes each copy. An overloaded disk
 // leaves the work to a later call. Without space for the copies, it frees the unused records in place.
 func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota func(size int) error) error {
+	return s.compactPacks(ctx, round, waitForQuota, s.wasOverloaded)
+}
+
+// CompactRoundDespiteOverload is CompactRound, except that only waitForQuota yields to uploads.
+func (s *Store) CompactRoundDespiteOverload(ctx context.Context, round uint64, waitForQuota func(size int) error) error {
+	return s.compactPacks(ctx, round, waitForQuota, func() bool { return false })
+}
+
+func (s *Store) compactPacks(ctx context.Context, round uint64, waitForQuota func(size int) error, shouldPostpone func() bool) error {
 	return s.accessIndex(round, func(index *roundIndex) error {
 		errs := []error{s.sealRound(index)}
 		for sparse, keys := range index.findSparsePacks() {
@@ -77,7 +86,7 @@ func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota fun
 			var copies errgroup.Group
 			copies.SetLimit(maxConcurrentCopies)
 			for _, key := range keys {
-				if err := waitForQuota(sparse.blobSize); err != nil || s.wasOverloaded() {
+				if err := waitForQuota(sparse.blobSize); err != nil || shouldPostpone() {
 					return errors.Join(err, copies.Wait())
 				}
 				copies.Go(func() error {

@@ -14,17 +14,43 @@ func (m *Mirror) GetLedgerTime() time.Time {
 	return max(wallTime.Add(snapshot.State.TimeOffset-step), snapshot.Header.Time).ToTime()
 }
 
-// readClock returns the wall time, and a forward step of it that the last block of snapshot contradicts.
-// Validators ignore such a step for an hour, during which new blocks must not look old.
-func (m *Mirror) readClock(snapshot *chain.Snapshot) (wallTime protocol.Timestamp, step protocol.Milliseconds) {
+// clockMatch is the result of comparing the clocks with a block at its arrival.
+type clockMatch struct {
+	// origin is the wall time of Mirror.startTime, by the last reading that matched the ledger.
+	origin protocol.Timestamp
+	// step is a later forward step of the wall clock that the block has contradicted, or zero.
+	step protocol.Milliseconds
+}
+
+// computeClockError returns the distance between a wall time and the last block of snapshot.
+func computeClockError(snapshot *chain.Snapshot, wallTime protocol.Timestamp) time.Duration {
+	return wallTime.Add(snapshot.State.TimeOffset).ToTime().Sub(snapshot.Header.Time.ToTime()).Abs()
+}
+
+// compareClocks follows the arrival of the last block of snapshot. Validators ignore a forward step for up to an
+// hour, during which new blocks must not look old. Without a new block, a step looks like a suspension of this machine.
+func (m *Mirror) compareClocks(snapshot *chain.Snapshot) {
 	wallTime, elapsed := protocol.NewTimestamp(m.options.Now()), protocol.NewMilliseconds(time.Since(m.startTime))
-	isNearLastBlock := func(reading protocol.Timestamp) bool {
-		return reading.Add(snapshot.State.TimeOffset).ToTime().Sub(snapshot.Header.Time.ToTime()).Abs() <= maxBlockAge
+	wallError, previous := computeClockError(snapshot, wallTime), m.clockMatch.Load()
+	if previous != nil {
+		heldTime := previous.origin.Add(elapsed)
+		if step := protocol.Milliseconds(wallTime - heldTime); step >= minClockStep && computeClockError(snapshot, heldTime) < min(wallError, maxBlockAge) {
+			m.clockMatch.Store(&clockMatch{origin: previous.origin, step: step})
+			return
+		}
 	}
-	if isNearLastBlock(wallTime) {
-		m.clockOrigin.Store(new(wallTime.Add(-elapsed)))
-	} else if origin := m.clockOrigin.Load(); origin != nil && origin.Add(elapsed) < wallTime && isNearLastBlock(origin.Add(elapsed)) {
-		step = protocol.Milliseconds(wallTime - origin.Add(elapsed))
+	if wallError <= maxBlockAge {
+		m.clockMatch.Store(&clockMatch{origin: wallTime.Add(-elapsed)})
+	} else if previous != nil {
+		m.clockMatch.Store(&clockMatch{origin: previous.origin})
+	}
+}
+
+// readClock returns the wall time, and the step of compareClocks for as long as the last block of snapshot is recent without it.
+func (m *Mirror) readClock(snapshot *chain.Snapshot) (wallTime protocol.Timestamp, step protocol.Milliseconds) {
+	wallTime = protocol.NewTimestamp(m.options.Now())
+	if match := m.clockMatch.Load(); match != nil && computeClockError(snapshot, wallTime.Add(-match.step)) <= maxBlockAge {
+		step = match.step
 	}
 	return wallTime, step
 }

@@ -39,6 +39,7 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 		}
 		commitBlock(0)
 		step.Store(int64(time.Hour))
+		requireStatus("status after a suspension, before any block", true, 0)
 		for range 5 {
 			commitBlock(0)
 			requireStatus("status during the holdover", false, time.Hour)
@@ -47,6 +48,11 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 		requireStatus("status without new blocks", true, 0)
 		commitBlock(time.Hour)
 		requireStatus("status after the validators have applied the step", false, 0)
+		step.Store(int64(time.Hour + 14*time.Second))
+		for range 2 {
+			commitBlock(time.Hour)
+			requireStatus("status after a small step", false, 14*time.Second)
+		}
 	})
 }
 

@@ -37,6 +37,8 @@ const (
 	readinessInterval = time.Second
 	// spaceCheckInterval is the longest time between two checks of a full disk.
 	spaceCheckInterval = time.Second
+	// minClockStep exceeds the drift of a clock between two blocks.
+	minClockStep protocol.Milliseconds = 1000
 	// maxBlockAge is the age of the last block above which the mirror may be behind.
 	maxBlockAge = 15 * time.Second
 )

@@ -82,8 +82,8 @@ type Mirror struct {
 	unstored     atomic.Pointer[UnstoredLedger]
 	lastUnstored atomic.Pointer[chain.Snapshot]
 	growth       growthMeter
-	// clockOrigin is the wall time of startTime, by the last reading that matched the ledger, or nil.
-	clockOrigin atomic.Pointer[protocol.Timestamp]
+	// clockMatch is nil until a block has matched the clock.
+	clockMatch atomic.Pointer[clockMatch]
 
 	// publishMutex makes a subscription atomic with respect to a new view.
 	publishMutex sync.Mutex

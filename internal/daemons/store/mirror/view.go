@@ -104,10 +104,10 @@ func (m *Mirror) publishView(results []*chain.Result) {
 			clear(m.updates)
 		}
 	}
+	m.compareClocks(view.Snapshot)
 	m.view.Store(view)
 	m.updatesMutex.Unlock()
 	close(previous.replaced)
-	m.readClock(view.Snapshot) // It must have matched before a step.
 	if view.Snapshot.Governance.Upgrade != previous.Snapshot.Governance.Upgrade {
 		m.logUnsupportedUpgrade(view.Snapshot)
 	}

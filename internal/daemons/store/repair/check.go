@@ -146,11 +146,12 @@ func (r *Repairer) checkRound(ctx context.Context, round uint64) {
 		return
 	}
 	var repairErr error
+	r.confirmSiblingBlobs(ctx, layout, round)
 	plan, err := r.inspectRound(layout, round)
 	if err == nil && plan.getShortfall() != (shortfall{}) {
 		repairErr = r.executePlan(ctx, layout, plan)
 		if len(plan.misplacedBlobs) > 0 {
-			r.logFailure(ctx, "packs were not compacted after a handover", r.compactRound(ctx, plan.round, r.downloadLimiter), "round", round)
+			r.logFailure(ctx, "packs were not compacted after a handover", r.compactAfterHandover(ctx, plan.round), "round", round)
 		}
 		plan, err = r.inspectRound(layout, round)
 	}
@@ -163,6 +164,11 @@ func (r *Repairer) checkRound(ctx context.Context, round uint64) {
 			"missing_model_file_count", remaining.ModelFiles, "misplaced_blob_count", remaining.MisplacedBlobs, "lost_file_count", remaining.lostFiles)
 		r.accessProgress(func(state *progress) { state.recordCheck(round, remaining, false, r.config.Now()) })
 	}
+}
+
+// compactAfterHandover does not leave the work to scrubbing, which may take days while the disk is full.
+func (r *Repairer) compactAfterHandover(ctx context.Context, round uint64) error {
+	return r.config.Blobs.CompactRoundDespiteOverload(ctx, round, func(size int) error { return r.waitForQuota(ctx, r.downloadLimiter, size) })
 }
 
 // executePlan returns the first error. It stops after maxFailuresPerCheck failures, among which a newly
@@ -194,6 +200,9 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *rep
 		}
 	}
 	startFetches(plan.modelFiles, slices.Concat(plan.heldBlobs, plan.substituteBlobs))
+	if plan.hasUnconfirmedBlobs {
+		startFetches(nil, r.querySiblingBlobs(ctx, layout, plan))
+	}
 	for _, key := range plan.misplacedBlobs {
 		startTask(nil, func() error { return r.handOverBlob(ctx, layout, key) })
 	}

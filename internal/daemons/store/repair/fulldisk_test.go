@@ -13,6 +13,7 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -302,6 +303,50 @@ func TestLedgerGrowthLimitsTheDaysLeftUnderARetention(t *testing.T) {
 		maxDays := (1 << 40) / float64(2*encodedSize) * elapsed.Hours() / 24 // Each of two databases holds at least the blocks.
 		if days := node.GetMetric("fedledger_repair_disk_days_left", ""); days > maxDays || days < maxDays/3 {
 			t.Fatalf("days left are %v, expected %v to %v", days, maxDays/3, maxDays)
+		}
+	})
+}
+
+func TestRebuiltStoreFetchesExactlyTheBlobsThatItsFullSiblingLacks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 2})
+		full, sibling := cluster.Nodes[0], cluster.Nodes[1]
+		var isProbeSlow atomic.Bool
+		full.WrapHandler = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if isProbeSlow.Load() && request.URL.Path == peers.PathProbe {
+					time.Sleep(2 * time.Second)
+				}
+				honest.ServeHTTP(writer, request)
+			})
+		}
+		cluster.StartDepots(protocol.AllDepots)
+		earlierBlobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+		full.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 400 << 20, TotalBytes: 1 << 40})
+		time.Sleep(2 * time.Second)
+		commitBlobs := func() []teststores.Blob {
+			blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
+			cluster.StoreBlobs(protocol.AllDepots.Remove(0), blobs)
+			for _, blob := range blobs {
+				sibling.PutBlob(blob)
+			}
+			cluster.CommitBlobs(blobs)
+			return blobs
+		}
+		laterBlobs := commitBlobs()
+		cluster.CloseRound()
+		cluster.CommitEntries(cluster.WaitForCertificate())
+		laterBlobs = append(laterBlobs, commitBlobs()...) // Those of the open round.
+		isProbeSlow.Store(true)                           // The first checks do not know yet that the store is full.
+		rebuildStore(sibling)
+		waitForReadiness(t, cluster, sibling)
+		requireHeldBlobs(t, sibling, laterBlobs)
+		if testutil.PollUntil(100*time.Millisecond, func() bool { return !isReady(sibling) }) {
+			t.Errorf("store becomes unready with status %+v", sibling.Daemon.GetStatus())
+		}
+		for _, blob := range earlierBlobs {
+			testutil.RequireEqual(t, "an earlier blob is at exactly one store", full.HasBlob(blob) != sibling.HasBlob(blob), true)
 		}
 	})
 }

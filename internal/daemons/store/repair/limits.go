@@ -28,6 +28,8 @@ const (
 	recentRoundCount = 4
 	// maxProbeCandidates limits the updates that are searched for a blob of each store.
 	maxProbeCandidates = 128
+	// maxSiblingBlobSets covers the rounds that are being compared at one time.
+	maxSiblingBlobSets = 64
 	// maxLosses limits the blobs and model files that are remembered as lost.
 	maxLosses = 1 << 18
 	// maxQueuedReports limits the reports of damage. Scrubbing finds what is dropped.

@@ -26,13 +26,17 @@ type repairPlan struct {
 	// No store has lostBlobs and lostModelFiles. The other lists exclude them.
 	lostBlobs      []committedBlob
 	lostModelFiles []modelsync.ModelFile
+	// siblingBlobs were attested by this depot and belong to a full sibling. This store lacks them, and must fetch
+	// those that the sibling lacks too. hasUnconfirmedBlobs is true unless it is known to have all.
+	siblingBlobs        []committedBlob
+	hasUnconfirmedBlobs bool
 }
 
 func (p *repairPlan) getShortfall() shortfall {
 	return shortfall{
 		HeldBlobs: uint64(len(p.heldBlobs)), SubstituteBlobs: uint64(len(p.substituteBlobs)),
 		MisplacedBlobs: uint64(len(p.misplacedBlobs)), ModelFiles: uint64(len(p.modelFiles)),
-		lostFiles: uint64(len(p.lostBlobs) + len(p.lostModelFiles)),
+		lostFiles: uint64(len(p.lostBlobs) + len(p.lostModelFiles)), isUnknown: p.hasUnconfirmedBlobs,
 	}
 }
 
@@ -84,13 +88,22 @@ func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []
 	for _, key := range localKeys {
 		isLocal[key] = true
 	}
-	fullSiblings := r.listFullSiblings(layout, plan.blobSize)
+	space := r.getSiblingSpace(layout, plan.blobSize)
 	rand.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] }) // Unavailable blobs must not always be first.
 	for _, blob := range blobs {
 		switch id, isHolder := (contentID{blob: blob.key}), blob.holders.Contains(layout.self.depotIndex); {
 		case !layout.isResponsible(blob.key):
-			r.losses.removeLoss(id)
-			if isLocal[blob.key] && !slices.Contains(fullSiblings, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name) {
+			isIntact := isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key)
+			switch {
+			case isIntact || !isHolder || !space.replacesFullSibling(layout, blob.key):
+				r.losses.removeLoss(id)
+			case r.losses.contains(id):
+				plan.lostBlobs = append(plan.lostBlobs, blob)
+			default:
+				plan.siblingBlobs = append(plan.siblingBlobs, blob)
+			}
+			// Scrubbing starts the handover to a full sibling once it has space.
+			if isLocal[blob.key] && !slices.Contains(space.fullNames, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name) {
 				plan.misplacedBlobs = append(plan.misplacedBlobs, blob.key)
 			}
 		case isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key):
@@ -104,16 +117,6 @@ func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []
 			plan.substituteBlobs = append(plan.substituteBlobs, blob)
 		}
 	}
+	plan.hasUnconfirmedBlobs = !r.areSiblingBlobsConfirmed(plan)
 	return len(localKeys), nil
-}
-
-// listFullSiblings returns the names of the siblings whose blobs this store keeps, because only it has space.
-// Scrubbing starts their handover once that changes.
-func (r *Repairer) listFullSiblings(layout *placement, blobSize int) (names []string) {
-	for _, store := range r.config.Peers.ListStores(layout.self.depotIndex) {
-		if r.config.Peers.IsDiskFull(store) && r.config.Blobs.CheckSpace(blobSize) == nil {
-			names = append(names, store.Name)
-		}
-	}
-	return names
 }

@@ -67,7 +67,7 @@ type shortfall struct {
 	MisplacedBlobs uint64
 	// lostFiles counts the blobs and model files that no store has. The other counts exclude them.
 	lostFiles uint64
-	// isUnknown is true if the comparison failed. It and lostFiles are not saved.
+	// isUnknown is true if the comparison failed or awaits a sibling. It and lostFiles are not saved.
 	isUnknown bool
 }
 

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io/fs"
 
-	"golang.org/x/time/rate"
-
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -57,16 +55,14 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 		}
 	}
 	if layout := r.getPlacement(); layout != nil {
+		r.confirmSiblingBlobs(ctx, layout, content.summary.Round)
 		if plan, err := r.planRepair(layout, content); err != nil || plan.getShortfall() != (shortfall{}) {
 			r.requestCheck(content.summary.Round)
 		}
 	}
 	lastErr = cmp.Or(r.config.Blobs.PruneRound(content.manifest), lastErr)
-	return cmp.Or(r.compactRound(ctx, content.manifest.Round, r.scrubLimiter), lastErr)
-}
-
-func (r *Repairer) compactRound(ctx context.Context, round uint64, limiter *rate.Limiter) error {
-	return r.config.Blobs.CompactRound(ctx, round, func(size int) error { return r.waitForQuota(ctx, limiter, size) })
+	waitForQuota := func(size int) error { return r.waitForQuota(ctx, r.scrubLimiter, size) }
+	return cmp.Or(r.config.Blobs.CompactRound(ctx, content.manifest.Round, waitForQuota), lastErr)
 }
 
 func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile) error {
