@@ -89,10 +89,12 @@ func (r *Repairer) querySiblingBlobs(ctx context.Context, layout *placement, pla
 			answer := r.queryPresence(ctx, stores, contentID{blob: blob.key})
 			mutex.Lock()
 			defer mutex.Unlock()
-			if answer == presenceClaimed {
+			switch answer {
+			case presenceClaimed:
 				present = append(present, blob)
-			} else if answer == presenceDenied {
+			case presenceDenied:
 				missing = append(missing, blob)
+			case presenceUnknown: // The round stays unchecked.
 			}
 			return nil
 		})
