@@ -203,7 +203,7 @@ func TestArchivePassesOnAServerWithAFallbackPage(t *testing.T) {
 
 func TestArchiveFromWrongClocksEndsNoLaterRangeAsAMirror(t *testing.T) {
 	history := newClockJumpHistory()
-	check, getLaterTime := Options{IsLedgerOnly: true, EndTime: history.getTrueTime().Add(time.Minute)}, func() time.Time { return history.getTrueTime().AddDate(1, 0, 0) }
+	check, getLaterTime := Options{IsLedgerOnly: true, EndTime: history.getTrueTime().Add(time.Minute)}, func() time.Time { return history.getLastSummary().GetWallTime().ToTime() }
 	for _, directory := range createArchivesDuringWrongClocks(t, history) {
 		check.IsArchive, check.getLocalTime = false, getLaterTime
 		runAudit(t, history.History, check, directory).requireClass(t, client.ErrUnavailable)

@@ -36,9 +36,6 @@ func (s *source) isHeadAhead() bool {
 // findWriterTime returns the writer's time of an archive that serves as a mirror, or zero. A store has no index of
 // an archive, so a failed request is no fault.
 func (s *source) findWriterTime(ctx context.Context) protocol.Timestamp {
-	if s.viewTime.Sub(s.view.GetWallTime().ToTime()).Abs() <= maxHeadLead { // The head is current.
-		return 0
-	}
 	ctx, cancel := context.WithTimeout(ctx, writerTimeTimeout)
 	defer cancel()
 	body, err := s.client.OpenStream(ctx, archiveIndexPath)

@@ -4,7 +4,7 @@
 
 **Cause.** Only `--archive` read the index.
 
-**Fix.** If the head is not current, an export and an audit with `--until` also ask their first source for the index of an archive. A store has none, so a failed request counts as absence there; `--archive` requires the index.
+**Fix.** An export and an audit with `--until` also ask their first source for the index of an archive. A store has none, so a failed request counts as absence there; `--archive` requires the index.
 
 **Test.** `TestArchiveFromWrongClocksEndsNoLaterRangeAsAMirror`.
 
