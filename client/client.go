@@ -107,6 +107,8 @@ type Client struct {
 	// plainCheckInPauseEnd is nil until a check-in without TLS fails.
 	plainCheckInPauseEnd atomic.Pointer[time.Time]
 	openingPolls         atomic.Pointer[pollSet]
+	// deferralPauseEnd is nil until a unit has yielded to others for too long.
+	deferralPauseEnd atomic.Pointer[time.Time]
 	// The rates are results of flow.Race.GetRate.
 	downlinkRate, uplinkRate atomic.Int64
 	// minDownlinkRate is flow.Race.GetMinRate of the latest download.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -12,6 +13,9 @@ import (
 
 // After an outage, a whole fleet needs handshakes at once. A unit that knows of no sample that includes it
 // lets the others go first, and pauses for longer after a refusal, so the storm ends and costs no round.
+
+// minOutagePauseCount is the number of pauses of a sync after which an overload is reported as an outage.
+const minOutagePauseCount = 2
 
 // sampledKey marks the context of a sync after a check-in whose head samples the unit.
 type sampledKey struct{}
@@ -30,14 +34,18 @@ func (c *Client) isDeferrable(ctx context.Context, heads []*candidate) bool {
 
 // deferHandshakes returns the context for a request of a head, after heads have arrived.
 func (c *Client) deferHandshakes(ctx context.Context, heads []*candidate) context.Context {
-	if c.isDeferrable(ctx, heads) {
+	if pauseEnd := c.deferralPauseEnd.Load(); c.isDeferrable(ctx, heads) && (pauseEnd == nil || time.Now().After(*pauseEnd)) {
 		return transport.WithDeferrableHandshakes(ctx)
 	}
 	return ctx
 }
 
-// listOverloadCandidates returns the stores of the depots without a head, if an honest one of those is overloaded.
+// listOverloadCandidates returns the stores of the depots without a head, if an honest one of those is
+// overloaded. It returns nil for a client that is no unit, whose user waits for a result or an error.
 func (m *comparison) listOverloadCandidates() []source {
+	if m.client.unitKey == nil {
+		return nil
+	}
 	var overloaded protocol.DepotSet
 	candidates := slices.DeleteFunc(slices.Clone(m.askedSources), func(other source) bool {
 		return other.depotIndex < 0 || slices.ContainsFunc(m.listHeadSources(), other.hasGroupOf)
@@ -63,8 +71,15 @@ func (m *comparison) prepareOverloadPass(ctx context.Context, hasProgress bool) 
 		sources = []source{sources[(protocol.WeakQuorum+m.overloadPassCount)%len(sources)]}
 	}
 	if m.overloadPassCount++; !hasProgress {
+		if m.overloadPauseCount >= minOutagePauseCount {
+			c.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: summarizeFailures("sync", m.failures)})
+		}
 		_ = notify.WaitForDuration(ctx, backoff.DrawDelay(m.overloadPauseCount)) // The caller checks ctx.
 		m.overloadPauseCount++
+	}
+	// Only a head tells a unit that it is sampled, so it must not yield forever. Its requests are rare by now.
+	if backoff.GetDelay(m.overloadPauseCount-1) >= maxWaitBackoff/2 {
+		c.deferralPauseEnd.Store(new(time.Now().Add(c.getFailoverTimeout())))
 	}
 	return sources
 }

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -61,8 +63,8 @@ func TestReturningUnitOutlastsOverloadedDepotsWithFewRequests(t *testing.T) {
 	})
 }
 
-func TestSyncEndsIfOnlyTwoDepotsStayOverloaded(t *testing.T) {
-	for _, isUnit := range []bool{false, true} {
+func TestSyncEndsForAReaderOrIfOnlyTwoDepotsStayOverloaded(t *testing.T) {
+	for isUnit, maxDuration := range map[bool]time.Duration{false: 15 * time.Second, true: time.Hour} {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			var options client.Options
 			if isUnit {
@@ -74,7 +76,7 @@ func TestSyncEndsIfOnlyTwoDepotsStayOverloaded(t *testing.T) {
 			time.AfterFunc(time.Minute, func() {
 				setFaults(network.Stores[protocol.MaxFaultyDepots:], mockstore.RefuseWith(protocol.CodeInternal))
 			})
-			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			ctx, cancel := context.WithTimeout(t.Context(), maxDuration)
 			defer cancel()
 			if _, err := c.Sync(ctx); !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 				t.Errorf("with isUnit %t, Sync returned %v, and the error of its context is %v", isUnit, err, ctx.Err())
@@ -89,5 +91,48 @@ func TestBrieflyBusyStoreGetsNoFurtherCheckIn(t *testing.T) {
 		u.advanceTime(period * 19 / 10)
 		u.requireRound(t, 3)
 		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 1)
+	})
+}
+
+// refusingConnection answers a deferrable handshake as a store does whose share for those is used up.
+type refusingConnection struct {
+	net.Conn
+	isRefused atomic.Bool
+}
+
+func (c *refusingConnection) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("fedledger-later")) {
+		c.isRefused.Store(true)
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *refusingConnection) Read(buffer []byte) (int, error) {
+	if c.isRefused.Load() {
+		return copy(buffer, []byte{21, 3, 3, 0, 2, 2, 224}), nil
+	}
+	return c.Conn.Read(buffer)
+}
+
+func TestUnitReportsARefusalAndStopsYielding(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		var hasReportedOutage atomic.Bool
+		startTime := time.Now()
+		c := testutil.RequireValue(client.Open(network.Network, client.Options{
+			UnitKey:  network.UnitKeys[0],
+			Observer: func(event client.Event) { hasReportedOutage.CompareAndSwap(false, event.Kind == client.EventOutage) },
+			DialContext: func(ctx context.Context, kind, address string) (net.Conn, error) {
+				connection, err := network.DialContext(ctx, kind, address)
+				return &refusingConnection{Conn: connection}, err
+			},
+		}))
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		testutil.RequireValue(c.Sync(ctx))
+		if duration := time.Since(startTime); duration < 30*time.Second || !hasReportedOutage.Load() {
+			t.Errorf("the unit yielded for %s, and its report of an outage is %t", duration, hasReportedOutage.Load())
+		}
 	})
 }

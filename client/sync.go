@@ -37,7 +37,7 @@ type SyncResult struct {
 // answer is enough.
 //
 // If the largest head differs from the local clock by more than 10 s, a client without Options.UnitKey asks every store.
-// Sync continues for as long as three depots are overloaded.
+// With Options.UnitKey, Sync continues for as long as three depots are overloaded.
 //
 // Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
 // validators signed.

@@ -38,6 +38,9 @@ const (
 	minAnonymousShareDivisor = 8
 	// maxDeferrableBacklogDuration is the time for which deferrable handshakes may delay the others at that limit.
 	maxDeferrableBacklogDuration = evictionCycleDuration / 8
+	// After deferrableBurstCount, one in connectionsPerDeferrable may be an older one.
+	deferrableBurstCount     = 16
+	connectionsPerDeferrable = 4
 	// protectionLifetime is the time after its last signed request at which a connection of a unit, once
 	// idle, becomes anonymous again.
 	protectionLifetime = 2 * time.Minute

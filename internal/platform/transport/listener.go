@@ -20,6 +20,8 @@ type limitedListener struct {
 	isPeerOnly bool
 	// nextAcceptTime is zero unless the last connection evicted one in use.
 	nextAcceptTime time.Time
+	// deferralDebt grows with each old deferrable handshake that is accepted, and shrinks with each connection.
+	deferralDebt int
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -30,6 +32,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.deferralDebt = max(0, l.deferralDebt-1)
 	connection := newServerConnection(accepted, l.table)
 	victim := l.table.budget.admitConnection(connection)
 	closeConnections(victim)
@@ -63,8 +66,8 @@ func (l *limitedListener) acceptSocket() (net.Conn, error) {
 }
 
 // hasWaitedTooLong reports whether the first bytes of connection are older than evictionCycleDuration,
-// unless it may be that of a peer. In a longer queue, every request would time out before its turn. A
-// deferrable handshake has only maxDeferrableBacklogDuration.
+// unless it may be that of a peer. In a longer queue, every request would time out before its turn. Beyond
+// their share, deferrable handshakes have only maxDeferrableBacklogDuration.
 func (l *limitedListener) hasWaitedTooLong(connection net.Conn) bool {
 	return !l.table.findBucket(connection.RemoteAddr().String()).hasPeer.Load() && checkSocket(connection, func(descriptor int) bool {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
@@ -72,6 +75,16 @@ func (l *limitedListener) hasWaitedTooLong(connection net.Conn) bool {
 			return false
 		}
 		age := time.Duration(info.Last_data_recv) * time.Millisecond
-		return age > evictionCycleDuration || age > maxDeferrableBacklogDuration && hasDeferrableHello(descriptor)
+		return age > evictionCycleDuration || age > maxDeferrableBacklogDuration && hasDeferrableHello(descriptor) && !l.takeDeferrableShare()
 	})
+}
+
+// takeDeferrableShare reports whether an old deferrable handshake is accepted. All connections of a
+// standing backlog are old, so without a share any flood would exclude those handshakes.
+func (l *limitedListener) takeDeferrableShare() bool {
+	if l.deferralDebt >= deferrableBurstCount*connectionsPerDeferrable {
+		return false
+	}
+	l.deferralDebt += connectionsPerDeferrable
+	return true
 }

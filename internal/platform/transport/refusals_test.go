@@ -46,7 +46,7 @@ func TestEvictedHandshakeFailsAsOverloaded(t *testing.T) {
 	testchain.RequireCode(t, <-evicted, protocol.CodeOverloaded)
 }
 
-func TestFullListenerRefusesOldDeferrableHandshakesAsOverloaded(t *testing.T) {
+func TestFullListenerRefusesOldDeferrableHandshakesBeyondTheirShare(t *testing.T) {
 	listener := &limitedListener{Listener: testutil.RequireValue(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")), table: newConnectionTable(1)}
 	defer listener.Close()
 	written := make(chan struct{}, 1)
@@ -54,12 +54,20 @@ func TestFullListenerRefusesOldDeferrableHandshakesAsOverloaded(t *testing.T) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		return signalingConnection{connection, written}, err
 	}}
+	listener.deferralDebt = deferrableBurstCount*connectionsPerDeferrable - 1
+	startRequest(WithDeferrableHandshakes(t.Context()), stack, listener.Addr().String())
+	<-written
 	deferrable := startRequest(WithDeferrableHandshakes(t.Context()), stack, listener.Addr().String())
 	<-written
 	time.Sleep(maxDeferrableBacklogDuration * 3 / 2)
 	other := testutil.RequireValue(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))
 	defer other.Close()
 	listener.nextAcceptTime = time.Now()
+	withinShare := testutil.RequireValue(listener.acceptSocket())
+	defer withinShare.Close()
+	if withinShare.RemoteAddr().String() == other.LocalAddr().String() {
+		t.Fatal("the listener refused the deferrable handshake within its share")
+	}
 	accepted := testutil.RequireValue(listener.acceptSocket())
 	defer accepted.Close()
 	testutil.RequireEqual(t, "accepted address", accepted.RemoteAddr().String(), other.LocalAddr().String())
