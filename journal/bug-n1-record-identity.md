@@ -6,7 +6,7 @@
 
 **Cause.** The record numbered its hours in UTC, and was converted and saved whenever the time zone differed from the recorded one. Such a unit made its first forecast without the zone of the genesis, so the record was converted to "no zone" and back. That conversion loses the repeated hour, and its direction depended on a flag that the zone itself changes.
 
-**Fix.** The record is never converted. Version 2 identifies an entry by what the file writes: the notation (plain, an abbreviation, an offset, or a zone in the header), the hour of written times that it covers, and which occurrence of a repeated time. No setting enters that key. A lookup has three steps:
+**Fix.** The record is never converted. Version 4, named after its release, identifies an entry by what the file writes: the notation (plain, an abbreviation, an offset, or a zone in the header), the hour of written times that it covers, and which occurrence of a repeated time. No setting enters that key. A lookup has three steps:
 
 1. An equal key gives the value.
 2. In the same notation, an hour whose rows are divided differently (a half-hour zone) gets the value that covers its middle row. If any other value covers one of its rows, it is withheld.
@@ -41,4 +41,4 @@ The forecast of a unit without a state now starts with the zone of the genesis.
 
 **Tests.** `TestEachRowEntersOneNoisyCountInAnySequenceOfChanges` runs seeded sequences of zones, labels, notations, corrections, rotations, swaps and further networks, and follows each row. Half of them change the notation in any zone; `-noise-seeds` runs more. `TestNoisyCountsStayAtTheirRowsIfTheNotationChangesInAWrongZone`, `TestCountsFromAWrongZoneStayAtTheirRows` and `TestCountsAcrossAClockChangeStayAtTheirRows` keep single cases. `TestVersion1RecordKeepsItsCountsAtTheirRows` and `TestGoldenNoiseRecordsOpenWhole` cover the migration.
 
-**Cost.** In the sequences with wrong zones, 3% of the hours are withheld on average. After a change between local times and instants, a unit can skip about a day. A record takes 10 instead of 5 bytes per hour. Release 0.3.0 refuses it, so an old unit that reads the same file on the same device stops training until it is upgraded. At first that stopped the units of other stops too, because they read all totals of the device, and the rolling upgrade test failed. The totals of version 2 therefore have other file names. An old unit that reads a copy [stops too](bug-k74-mixed-releases.md).
+**Cost.** In the sequences with wrong zones, 3% of the hours are withheld on average. After a change between local times and instants, a unit can skip about a day. A record takes 10 instead of 5 bytes per hour. Release 0.3.0 refuses it, so an old unit that reads the same file on the same device stops training until it is upgraded. At first that stopped the units of other stops too, because they read all totals of the device, and the rolling upgrade test failed. The totals of version 4 therefore have other file names. An old unit that reads a copy [stops too](bug-k74-mixed-releases.md).

@@ -293,9 +293,6 @@ func TestFewZerosInAFileThatOmitsThemShowNoMissingDoor(t *testing.T) {
 func TestExactEndLabelsOfTimetabledRoutesKeepTheHours(t *testing.T) {
 	for _, minutes := range [][]int{{3, 18, 27}, {2, 14, 21}, {4, 9, 17, 26}} {
 		for _, hasRoutes := range []bool{false, true} {
-			if !hasRoutes && minutes[0] == 2 {
-				continue // These are also the late labels of intervals of ten minutes.
-			}
 			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
 				file.lines = []string{"interval_end,route,boardings"}
 				for index := range 2 * file.hourCount * len(minutes) {
@@ -312,4 +309,14 @@ func TestLateEndLabelsOfAFileThatOmitsZerosKeepTheHours(t *testing.T) {
 	file := newGeneratedFile(3*HoursPerWeek, 1, 0, 8)
 	file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: 1, omitsZeros: true, getInterval: getConstant(6), getDelaySeconds: getConstant(120)})
 	testutil.RequireNoError(t, file.compareCounts(0.01))
+}
+
+func TestReportNamesLateEndLabelsAndTheirRemedy(t *testing.T) {
+	const rows = "2026-03-14 07:32,1,a\n2026-03-14 08:02,2,a\n2026-03-14 08:32,4,a\n2026-03-14 09:02,8,a\n"
+	for column, isLate := range map[string]bool{"door": true, "trip_id": false} {
+		series, report, err := Read(strings.NewReader("interval_end,boardings,"+column+"\n"+rows), Options{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "count of 07:00 with "+column, series.Counts[0], map[bool]float32{true: 3, false: 1}[isLate])
+		testutil.RequireEqual(t, "remedy in "+report.String(), strings.Contains(report.String(), "4.5 minutes late"), isLate)
+	}
 }

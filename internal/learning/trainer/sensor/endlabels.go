@@ -1,5 +1,7 @@
 package sensor
 
+import "math/bits"
+
 // longIntervalMinutes holds the intervals whose end labels may be maxLongEndDelaySeconds late.
 var longIntervalMinutes = [...]int64{5, 6, 10, 12, 15, 20, 30, 60}
 
@@ -8,6 +10,8 @@ type categoryLabels struct {
 	latestSeconds int64
 	// usedIntervals has, for each of longIntervalMinutes, a bit for each such interval of an hour that has had a label.
 	usedIntervals [len(longIntervalMinutes)]uint
+	// usedMinutes has a bit for each minute of an hour that has had a label.
+	usedMinutes uint64
 }
 
 // endLabelHistory describes the latest end labels of a file.
@@ -43,20 +47,24 @@ func (h *endLabelHistory) getCategory(identity uint64) *categoryLabels {
 func (h *endLabelHistory) fitLongIntervals(category *categoryLabels, seconds int64) (mayBeLong, isLong bool) {
 	const misfitPenalty, omissionPenalty = 8, 2
 	previousSeconds := category.latestSeconds
+	category.usedMinutes |= 1 << (seconds % secondsPerHour / 60)
 	for index, minutes := range longIntervalMinutes {
 		score, interval := &h.misfitScores[index], 60*minutes
 		intervalCount, delayChange := seconds/interval-previousSeconds/interval, seconds%interval-previousSeconds%interval
+		isDelayConstant := max(delayChange, -delayChange) <= maxEndJitterSeconds
 		switch {
 		case intervalCount == 0 || seconds%interval > maxLongEndDelaySeconds:
 			*score = min(*score+misfitPenalty, 2*misfitPenalty)
 		// Most times are that soon after a short interval, so they must omit none or keep their delay.
-		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && max(delayChange, -delayChange) > maxEndJitterSeconds:
+		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && !isDelayConstant:
 			*score = min(*score+omissionPenalty, 2*misfitPenalty)
 		default:
 			*score = max(*score-1, 0)
 		}
 		if category.usedIntervals[index] |= 1 << (seconds % secondsPerHour / interval); *score < misfitPenalty {
-			mayBeLong, isLong = true, isLong || category.usedIntervals[index] == 1<<(60/minutes)-1
+			// Uneven times that recur in each hour are a timetable, and no varying delay.
+			isTimetable := !isDelayConstant && int64(bits.OnesCount64(category.usedMinutes)) <= 60/minutes
+			mayBeLong, isLong = true, isLong || category.usedIntervals[index] == 1<<(60/minutes)-1 && !isTimetable
 		}
 	}
 	return mayBeLong, isLong

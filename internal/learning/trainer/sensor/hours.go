@@ -38,6 +38,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	data := &hourlyData{series: &Series{}, hasLocalTimes: r.localTimeCount >= r.instantCount, report: Report{
 		Aggregation: r.aggregation, CountColumn: columnName, TimeZone: r.options.TimeZone, HasEndLabels: r.label.name == labelEnd, skipped: r.skipped, conversion: r.conversion,
 	}}
+	data.report.hasLateLabels = r.conventions.endDelay.choice == secondInterpretation && r.conventions.endDelay.ambiguousCount > 0
 	data.countField = r.table.GetHeaderField(countColumn)
 	if r.otherStopCount > 0 {
 		data.stop = r.options.Stop

@@ -13,7 +13,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const noiseRecordVersion = 2
+// noiseRecordVersion is the number of the release that introduces the format, which an older release names in its refusal.
+const noiseRecordVersion = 4
 
 // noiseRecordFileNames hold equal copies of the record, as SHA-256 of the rest, the version as a
 // big-endian uint64, and the result of noiseRecord.encode.
