@@ -99,10 +99,10 @@ func TestExternalGovernanceUnderLoad(t *testing.T) {
 func (g *governanceTest) checkRefusedProposals() {
 	const action = "parameters --replay-window 100"
 	g.requireFailure(1, "has 4 signatures, expected at least 5", "proposal submit %s", g.signProposal(action, g.operatorKeys[:4]...))
-	expiring := g.signProposal(action+" --expires-after 6s", g.operatorKeys...)
+	expiring := g.signProposal(action+" --expires-after 3s", g.operatorKeys...)
 	g.finishRound()
 	g.finishRound()
-	g.requireFailure(1, "proposal expired after round", "proposal submit %s", expiring)
+	g.requireFailure(1, "proposal expired at ledger time", "proposal submit %s", expiring)
 	valid := g.signProposal(action, g.operatorKeys...)
 	g.requireFailure(1, "hold different proposals", "proposal submit %s %s", valid, expiring)
 	g.requireFailure(0, "5 of 5 required signatures", "proposal show %s", valid)
