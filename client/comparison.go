@@ -32,8 +32,10 @@ type comparison struct {
 	// overloadCounts holds for each depot the number of further failures for which it counts as overloaded.
 	// Such a depot also closes connections, or lets them time out.
 	overloadCounts [protocol.DepotCount]int
-	// overloadPassCount is the number of passes for that reason, of which overloadPauseCount followed a pause.
+	// overloadPassCount is the number of passes for that reason, and overloadPauseCount that of the pauses since
+	// the last head. deferralDuration is the sum of the pauses since the unit last did not yield.
 	overloadPassCount, overloadPauseCount int
+	deferralDuration                      time.Duration
 }
 
 // collectHeads asks sources, in order, until it has targetCount heads. It returns only fatal errors.

@@ -14,8 +14,12 @@ import (
 // After an outage, a whole fleet needs handshakes at once. A unit that knows of no sample that includes it
 // lets the others go first, and pauses for longer after a refusal, so the storm ends and costs no round.
 
-// minOutagePauseCount is the number of pauses of a sync after which an overload is reported as an outage.
-const minOutagePauseCount = 2
+const (
+	// minOutagePauseCount is the number of pauses of a sync after which an overload is reported as an outage.
+	minOutagePauseCount = 2
+	// After pauses of maxDeferralDuration, the handshakes of a unit do not yield for one failover timeout.
+	maxDeferralDuration = time.Minute
+)
 
 // sampledKey marks the context of a sync after a check-in whose head samples the unit.
 type sampledKey struct{}
@@ -64,21 +68,28 @@ func (m *comparison) listOverloadCandidates() []source {
 // prepareOverloadPass returns the sources of the next pass, after a pause unless the last one hasProgress. A
 // deferrable unit asks one store, each in turn, and starts with those that its first pass has omitted.
 func (m *comparison) prepareOverloadPass(ctx context.Context, hasProgress bool) []source {
-	c, sources := m.client, m.listOverloadCandidates()
+	c, sources, needsPause := m.client, m.listOverloadCandidates(), !hasProgress
 	backoff := flow.Backoff{Min: minBackoff, Max: c.getMaxOutageBackoff()}
 	if c.isDeferrable(ctx, m.heads) {
-		backoff = flow.Backoff{Min: c.getFailoverTimeout(), Max: maxWaitBackoff}
-		sources = []source{sources[(protocol.WeakQuorum+m.overloadPassCount)%len(sources)]}
+		backoff = flow.Backoff{Min: c.getFailoverTimeout(), Max: min(maxWaitBackoff, max(c.getFailoverTimeout(), c.getRoundPeriod()/2))}
+		index := protocol.WeakQuorum + m.overloadPassCount
+		// The failure of a store that is down is no reason to pause.
+		needsPause = needsPause && (m.overloadPassCount == 0 || m.overloadCounts[sources[(index-1)%len(sources)].depotIndex] > 0)
+		sources = []source{sources[index%len(sources)]}
 	}
-	if m.overloadPassCount++; !hasProgress {
+	if m.overloadPassCount++; hasProgress {
+		m.overloadPauseCount = 0
+	} else if needsPause {
 		if m.overloadPauseCount >= minOutagePauseCount {
 			c.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: summarizeFailures("sync", m.failures)})
 		}
-		_ = notify.WaitForDuration(ctx, backoff.DrawDelay(m.overloadPauseCount)) // The caller checks ctx.
-		m.overloadPauseCount++
+		delay := backoff.DrawDelay(m.overloadPauseCount)
+		_ = notify.WaitForDuration(ctx, delay) // The caller checks ctx.
+		m.overloadPauseCount, m.deferralDuration = m.overloadPauseCount+1, m.deferralDuration+delay
 	}
-	// Only a head tells a unit that it is sampled, so it must not yield forever. Its requests are rare by now.
-	if backoff.GetDelay(m.overloadPauseCount-1) >= maxWaitBackoff/2 {
+	// Only a head tells a unit that it is sampled, so it must not yield forever.
+	if m.deferralDuration >= maxDeferralDuration {
+		m.deferralDuration = 0
 		c.deferralPauseEnd.Store(new(time.Now().Add(c.getFailoverTimeout())))
 	}
 	return sources

@@ -128,11 +128,28 @@ func TestUnitReportsARefusalAndStopsYielding(t *testing.T) {
 			},
 		}))
 		defer c.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 		defer cancel()
 		testutil.RequireValue(c.Sync(ctx))
 		if duration := time.Since(startTime); duration < 30*time.Second || !hasReportedOutage.Load() {
 			t.Errorf("the unit yielded for %s, and its report of an outage is %t", duration, hasReportedOutage.Load())
 		}
 	})
+}
+
+func TestStoppedDepotsDoNotProlongThePausesOfAReturningUnit(t *testing.T) {
+	for range 20 { // The pauses are random.
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			const overloadDuration = 5 * time.Minute
+			c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
+			time.Sleep(3 * mockstore.RoundPeriod)
+			network.FinishRounds(3)
+			refuseFor(network.Stores[:protocol.Quorum], overloadDuration)
+			setFaults(network.Stores[protocol.Quorum:], mockstore.RefuseWith(protocol.CodeInternal))
+			ctx, cancel := context.WithTimeout(t.Context(), overloadDuration+time.Minute+time.Second)
+			defer cancel()
+			_, err := c.Sync(ctx)
+			testutil.RequireNoError(t, err)
+		})
+	}
 }

@@ -16,7 +16,7 @@ its unit beyond that is an *excess* download. Bytes count as they are sent, or w
 - The share follows the measured capacity, and is checked when a download is next in line and at each write. At its arrival, a restarted store
   may still assume 200 Mbit/s.
 - Waiting excess downloads delay the openings only beyond eight per patch of the previous or the current round. Each one that starts lets one
-  opening pass, so a restarted store learns that the fleet takes patches.
+  opening pass, and so does each half second, so a restarted store learns that the fleet takes patches.
 
 | Option | Why it lost |
 | --- | --- |

@@ -9,7 +9,7 @@ they were sampled. Units of the previous build saved every round.
 marked each handshake until a head sampled it, and so never got one.
 
 **Fix.** Old marked handshakes keep a quarter of the accepted connections, after a burst of 16. A flood can mark its own and use that up, so a unit also
-stops marking once its pauses reach 30 s.
+omits the mark after each minute of pauses.
 
 **Tests.** `TestFullListenerRefusesOldDeferrableHandshakesBeyondTheirShare`, `TestUnitReportsARefusalAndStopsYielding`. In the tester's script, all
 three units now save five of five rounds.

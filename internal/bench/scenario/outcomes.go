@@ -9,7 +9,8 @@ import (
 )
 
 // anyOutcome in CheckSettings.ExpectedOutcomes is for a round whose outcome depends on the timing of
-// faults beyond the fault model. It accepts a void round only if the run recorded such faults.
+// faults beyond the fault model. It accepts a void round only if the run recorded such faults, or if a
+// proposal ended it or skipped over half of it.
 const anyOutcome protocol.Outcome = "any"
 
 // checkOutcome adds a violation unless round has the outcome that the scenario expects.
@@ -17,7 +18,9 @@ func (m *merger) checkOutcome(round *RoundEvent) {
 	expected, summary := m.scenario.Checks.getExpectedOutcome(round.Ordinal), &round.Summary
 	if expected == anyOutcome {
 		openTime := round.Opening.ToWallTime(round.Opening.Round.OpenTime).ToTime()
-		if summary.Reason == protocol.ReasonAbandoned || m.scenario.isFaultModelExceeded(m.report.Faults, openTime, summary.GetWallTime().ToTime()) {
+		// A time offset moves the ledger toward the deadline, so the units may have had little of the round.
+		isShortened := summary.TimeOffset-round.Opening.TimeOffset > protocol.Milliseconds(round.Opening.Round.Deadline-round.Opening.Round.OpenTime)/2
+		if summary.Reason == protocol.ReasonAbandoned || isShortened || m.scenario.isFaultModelExceeded(m.report.Faults, openTime, summary.GetWallTime().ToTime()) {
 			return
 		}
 		expected = protocol.OutcomeAggregated

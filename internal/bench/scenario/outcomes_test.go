@@ -37,3 +37,16 @@ faults = [{ action = "kill", round = 1, depots = [0] }]`, test.outcome)))
 		testutil.RequireEqual(t, name+": violation count", merger.report.ViolationCount, test.expectedViolationCount)
 	}
 }
+
+func TestTimeOffsetExcusesAVoidRoundOnlyIfItSkipsMostOfIt(t *testing.T) {
+	const previousOffset = 60_000
+	for addedOffset, expectedViolationCount := range map[protocol.Milliseconds]int{0: 1, 5000: 1, 5001: 0} {
+		merger := newMerger(requireScenario(t, `checks.expected_outcomes = ["any", "any", "any"]`))
+		round := &RoundEvent{Ordinal: 1}
+		round.Opening.TimeOffset, round.Opening.Round.OpenTime, round.Opening.Round.Deadline = previousOffset, 100_000, 110_000
+		round.Summary = protocol.Summary{Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonTooFewUpdates}
+		round.Summary.TimeOffset = previousOffset + addedOffset
+		merger.checkOutcome(round)
+		testutil.RequireEqual(t, fmt.Sprintf("violation count with an offset of %d ms", addedOffset), merger.report.ViolationCount, expectedViolationCount)
+	}
+}

@@ -55,6 +55,8 @@ const (
 	// For each recent patch, excessDownloadsPerPatch may wait for the link without delaying the openings. Those
 	// of a fleet that needs whole copies would only lengthen the queue.
 	excessDownloadsPerPatch = 8
+	// maxTrialOpeningInterval applies while running excess downloads let no other start.
+	maxTrialOpeningInterval = 500 * time.Millisecond
 )
 
 // MaxStartsPerSecond limits the requests of each priority.
@@ -70,9 +72,9 @@ type Admission struct {
 	batchSize      float64
 	isRunning      bool
 	idleBatchCount int
-	// hasTrialOpening is set by the start of an excess download. It lets one opening pass the waiting
-	// ones, whose unit may show that the fleet takes patches.
-	hasTrialOpening bool
+	// At trialOpeningTime, one opening passes the waiting excess downloads, because its unit may show that
+	// the fleet takes patches. The start of an excess download makes that time due.
+	trialOpeningTime time.Time
 }
 
 type waiter struct {
@@ -196,12 +198,14 @@ func (a *Admission) startRequests() {
 // tryStartRequest requires the mutex.
 func (a *Admission) tryStartRequest(next *waiter) bool {
 	excess := &a.queues[priorityExcessDownload]
-	if next.priority == PriorityOpening && excess.Len() > 0 && !a.hasTrialOpening &&
+	if next.priority == PriorityOpening && excess.Len() > 0 && time.Now().Before(a.trialOpeningTime) &&
 		excess.Len() > excessDownloadsPerPatch*excess.Front().Value.(*waiter).pacer.countRecentPatches() || !next.tryStart() {
 		return false
 	}
-	if next.priority >= priorityExcessDownload {
-		a.hasTrialOpening = next.priority == priorityExcessDownload
+	if next.priority == priorityExcessDownload {
+		a.trialOpeningTime = time.Time{}
+	} else if next.priority == PriorityOpening {
+		a.trialOpeningTime = time.Now().Add(maxTrialOpeningInterval)
 	}
 	return true
 }

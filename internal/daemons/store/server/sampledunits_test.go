@@ -139,6 +139,28 @@ func TestRestartedStoreLearnsThatTheFleetTakesPatches(t *testing.T) {
 	})
 }
 
+func TestOpeningsPassWhileNoExcessDownloadCanStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const runningCount, openingCount, stallDuration = 300, 5, 20 * time.Second
+		mux, body, resumeTime := newThinLinkMux(), make([]byte, testCopySize), time.Now().Add(stallDuration)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for _, delay := range []time.Duration{stallDuration, 0} { // The second group waits for the whole first one.
+			for range runningCount {
+				go mux.serveDownload(ctx, new(atomic.Int64), "", body, resumeTime)
+			}
+			time.Sleep(delay + 100*time.Millisecond)
+		}
+		startTime := time.Now()
+		for range openingCount {
+			(&Openings{Admission: mux.admission}).waitForAdmission(ctx, protocol.PublicKey{})
+		}
+		if duration := time.Since(startTime); duration > openingCount*time.Second {
+			t.Errorf("%d openings took %s", openingCount, duration)
+		}
+	})
+}
+
 func TestFleetThatNeedsWholeCopiesWaitsForItsOpenings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if _, activeCount := newThinLinkMux().runUnits(t.Context(), make([]byte, testCopySize)); activeCount > 40 {
