@@ -19,7 +19,8 @@ func (m *merger) checkOutcome(round *RoundEvent) {
 	if expected == anyOutcome {
 		openTime := round.Opening.ToWallTime(round.Opening.Round.OpenTime).ToTime()
 		// A time offset moves the ledger toward the deadline, so the units may have had little of the round.
-		isShortened := summary.TimeOffset-round.Opening.TimeOffset > protocol.Milliseconds(round.Opening.Round.Deadline-round.Opening.Round.OpenTime)/2
+		duration := protocol.Milliseconds(round.Opening.Round.Deadline - round.Opening.Round.OpenTime)
+		isShortened := summary.TimeOffset-round.Opening.TimeOffset > max(0, duration/2)
 		if summary.Reason == protocol.ReasonAbandoned || isShortened || m.scenario.isFaultModelExceeded(m.report.Faults, openTime, summary.GetWallTime().ToTime()) {
 			return
 		}

@@ -202,10 +202,12 @@ func (a *Admission) tryStartRequest(next *waiter) bool {
 		excess.Len() > excessDownloadsPerPatch*excess.Front().Value.(*waiter).pacer.countRecentPatches() || !next.tryStart() {
 		return false
 	}
-	if next.priority == priorityExcessDownload {
+	switch next.priority {
+	case priorityExcessDownload:
 		a.trialOpeningTime = time.Time{}
-	} else if next.priority == PriorityOpening {
+	case PriorityOpening:
 		a.trialOpeningTime = time.Now().Add(maxTrialOpeningInterval)
+	default:
 	}
 	return true
 }
