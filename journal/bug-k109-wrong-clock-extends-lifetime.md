@@ -5,6 +5,7 @@
 **Cause.** `proposal create` added `--expires-after` to the local clock, however far ahead that was.
 
 **Fix.** If the last block looks old, it uses the earlier of that clock and the median of five depots' clocks. With fewer depots, only
-the expiry that `show` and `sign` print reveals the error.
+the expiry that `show` and `sign` print reveals the error. A first version counted a step that the validators ignore, which another
+model tester showed with all clocks 30 days ahead; the median now omits it. The time in the file, and its check, use the same clock.
 
 **Test.** `TestClockThatIsAheadOfTheDepotsDoesNotExtendALifetime`. **Cost.** None: the command already requested those statuses.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
@@ -40,7 +39,7 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	if period := l.state.Next.Config.Parameters.RoundPeriod; file.RoundPeriod != 0 && file.RoundPeriod != period {
 		return fmt.Errorf("the proposal counts rounds of %s, but the round period is now %s; create it again", file.RoundPeriod.ToDuration(), period.ToDuration())
 	}
-	if file.ExpiryTime != 0 && time.Now().After(file.ExpiryTime.ToTime()) {
+	if file.ExpiryTime != 0 && l.getCorrectedTime() > file.ExpiryTime {
 		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired at %s", formatTime(file.ExpiryTime))
 	}
 	if action.SetRetention != nil {

@@ -182,10 +182,12 @@ func TestProposalIsCheckedAgainstThePendingChangesOfUnits(t *testing.T) {
 func TestClockThatIsAheadOfTheDepotsDoesNotExtendALifetime(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		time.Sleep(time.Until(testchain.StartTime.ToTime()) + 1000*time.Hour)
+		const ignoredStep = 86_400_000
 		depotTime := testchain.StartTime + 3_600_000
+		status := httpapi.Status{NetworkID: network.Network.ID, Time: depotTime + ignoredStep, IgnoredClockStep: ignoredStep}
 		for _, store := range network.Stores {
 			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-				testutil.RequireNoError(t, json.NewEncoder(writer).Encode(httpapi.Status{NetworkID: network.Network.ID, Time: depotTime}))
+				testutil.RequireNoError(t, json.NewEncoder(writer).Encode(status))
 			}).RestrictTo(httpapi.PathStatus))
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
@@ -195,5 +197,10 @@ func TestClockThatIsAheadOfTheDepotsDoesNotExtendALifetime(t *testing.T) {
 		proposal := protocol.Proposal{Version: protocol.Version4}
 		ledger.setExpiry(&proposal, time.Minute)
 		testutil.RequireEqual(t, "expiry time", proposal.ExpiryTime, depotTime+60_000)
+		file := &proposalFile{ExpiryTime: ledger.getExpiryTime(&proposal, time.Minute)}
+		testutil.RequireEqual(t, "expiry time in the file", file.ExpiryTime, depotTime+60_000)
+		file.Proposal = proposal
+		file.Proposal.Sequence, file.Proposal.Action = 1, protocol.Action{HoldRelease: &protocol.HoldRelease{}}
+		testutil.RequireNoError(t, ledger.checkProposal(t.Context(), file))
 	})
 }

@@ -95,7 +95,7 @@ func (l *governedLedger) setExpiry(proposal *protocol.Proposal, lifetime time.Du
 		return
 	}
 	// The last block is old in an outage, and ahead of the clock after wrong clocks.
-	ledgerTime := max(l.view.Head.Last.Header.Time, protocol.NewTimestamp(time.Now()).Add(l.view.GetState().TimeOffset-l.clockLead))
+	ledgerTime := max(l.view.Head.Last.Header.Time, l.getCorrectedTime().Add(l.view.GetState().TimeOffset))
 	proposal.ExpiryRound, proposal.ExpiryTime = unlimitedExpiryRound, ledgerTime.Add(protocol.NewMilliseconds(lifetime))
 }
 
@@ -107,7 +107,7 @@ func (l *governedLedger) getLatestRoundNumber() uint64 {
 // getExpiryTime returns the wall time at which lifetime ends. If proposal counts rounds, it adds the rest of the
 // last one, which the ledger also permits at an unchanged period.
 func (l *governedLedger) getExpiryTime(proposal *protocol.Proposal, lifetime time.Duration) protocol.Timestamp {
-	expiryTime := protocol.NewTimestamp(time.Now().Add(lifetime))
+	expiryTime := l.getCorrectedTime().Add(protocol.NewMilliseconds(lifetime))
 	if proposal.ExpiryTime == 0 {
 		return expiryTime.Add(l.state.Next.Config.Parameters.RoundPeriod)
 	}

@@ -18,9 +18,14 @@ func (l *governedLedger) loadStoreReports(ctx context.Context) {
 	now := protocol.NewTimestamp(time.Now())
 	reports := listStoreReports(fetchStoreOutputs(ctx, l.client))
 	l.unstored = *diagnosis.CombineUnstoredLedgers(reports)
-	if median, isKnown := diagnosis.ComputeMedianTime(reports); isKnown {
+	if median, isKnown := diagnosis.ComputeMedianHeldTime(reports); isKnown {
 		l.clockLead = protocol.Milliseconds(max(0, now-median))
 	}
+}
+
+// getCorrectedTime returns the local time without l.clockLead.
+func (l *governedLedger) getCorrectedTime() protocol.Timestamp {
+	return protocol.NewTimestamp(time.Now()).Add(-l.clockLead)
 }
 
 // getLatestEndpoints returns the endpoints of a depot to which the sequence number of getUnstoredSequence belongs.

@@ -92,6 +92,11 @@ func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnow
 	return computeMedian(reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
 }
 
+// ComputeMedianHeldTime is ComputeMedianTime without a step that the validators ignore.
+func ComputeMedianHeldTime(reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
+	return computeMedian(reports, getHeldTime)
+}
+
 // getHeldTime returns the clock of a store without a step that the validators ignore.
 func getHeldTime(status *httpapi.Status) protocol.Timestamp {
 	return status.Time.Add(-status.IgnoredClockStep)
@@ -184,7 +189,7 @@ type assessment struct {
 
 func newAssessment(observation *Observation) *assessment {
 	wallTime := observation.LocalTime
-	if median, isKnown := computeMedian(observation.Reports, getHeldTime); isKnown {
+	if median, isKnown := ComputeMedianHeldTime(observation.Reports); isKnown {
 		wallTime = median.Add(observation.ReportAge)
 	}
 	return &assessment{Observation: observation, depotSets: collectDepotSets(observation.Reports), now: wallTime.Add(observation.State.TimeOffset)}
