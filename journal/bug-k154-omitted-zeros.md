@@ -6,6 +6,6 @@
 
 **Cause.** Chao's estimator gives the missing *rows*, but was compared with the missing *intervals*, which need all doors to be empty. And it could only refute omitted zeros: accepting them needed many ones or lower counts, which a flat profile lacks.
 
-**Fix.** It is compared with the missing rows of all doors, and agreement within half as many again shows omitted zeros, if the other rows of those hours have a mean of at most 8.
+**Fix.** It is compared with the missing rows of all doors, and agreement within half as many again shows omitted zeros, if the other intervals of those hours have a mean of at most 8. At first that mean was taken over rows, so a lost interval of eight doors counted as empty, as a second model tester found.
 
-**Test.** `TestOmittedZerosOfAnyDoorsAndProfileAreEmptyIntervals`. No cost.
+**Tests.** `TestOmittedZerosOfAnyDoorsAndProfileAreEmptyIntervals`, `TestLostIntervalOfManyDoorsThatOmitZerosIsAGap`. No cost.

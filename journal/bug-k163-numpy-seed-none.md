@@ -8,4 +8,6 @@
 
 **Test.** `test_numpy_gets_the_seed_of_the_request_unless_the_script_has_seeded_it`.
 
-**Cost.** None. A script that also draws from that generator before `run_trainer` still counts as seeded.
+**Cost.** None.
+
+**Still open.** A script that also draws from that generator before `run_trainer` counts as seeded, because a draw overwrites the initial state. Running the generator backwards would recover it; that was not tried. `test_numpy_gets_the_seed_of_the_request_after_a_draw_without_a_seed` is expected to fail.

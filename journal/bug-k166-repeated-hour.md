@@ -12,4 +12,6 @@ The same generator showed that a row at 01:59:58 was rounded to 02:00 although t
 
 **Tests.** `TestRetriedOrShuffledRowsOfARepeatedHourGiveNoWrongCount`, `TestRowThatIsRoundedToAClockChangeKeepsItsHour`.
 
-**Cost.** Two gaps a year in such a file. With irregular rows, a retry at that time still cannot be told from the second occurrence.
+**Cost.** Two gaps a year in such a file.
+
+**Still open.** With irregular rows, a retry of the first row of that hour is taken for the second occurrence. `TestRetriedRowAmongIrregularRowsOfARepeatedHourCountsOnce` is expected to fail.

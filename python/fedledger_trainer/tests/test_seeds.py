@@ -48,3 +48,11 @@ def test_numpy_gets_the_seed_of_the_request_unless_the_script_has_seeded_it(
     np.random.seed(seed)
     seeds.RandomState().restore_generators(5)
     assert (np.random.random() != np.random.RandomState([0, 5]).random()) == is_seeded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a draw hides the kind of seed")
+def test_numpy_gets_the_seed_of_the_request_after_a_draw_without_a_seed() -> None:
+    np.random.seed(None)
+    np.random.random(1000)
+    seeds.RandomState().restore_generators(5)
+    assert np.random.random() == np.random.RandomState([0, 5]).random()

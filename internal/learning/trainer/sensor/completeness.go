@@ -49,9 +49,11 @@ func (f *hourFilter) omitsZeros(grids rowGrids) bool {
 	doorCount := math.Ceil(all.rowCount/all.timeCount - doorTolerance)
 	if all.oneCount >= minMisreadRows && 2*all.twoCount > all.oneCount {
 		missingCount, expectedCount := doorCount*(all.timeCount+all.missingCount)-all.rowCount, all.oneCount*all.oneCount/(2*all.twoCount)
-		if doorCount == 1 && 4*missingCount < expectedCount {
+		// An interval is missing only if all doors are empty, which needs a low sum in the others of its hour.
+		isQuiet := incomplete.total <= maxSparseMean*incomplete.timeCount
+		if (doorCount == 1 || !isQuiet) && 4*all.missingCount < expectedCount {
 			return false
-		} else if missingCount <= maxExcessRatio*expectedCount && incomplete.total <= maxSparseMean*incomplete.rowCount {
+		} else if missingCount <= maxExcessRatio*expectedCount && isQuiet {
 			return true
 		}
 	}

@@ -320,3 +320,15 @@ func TestReportNamesLateEndLabelsAndTheirRemedy(t *testing.T) {
 		testutil.RequireEqual(t, "remedy in "+report.String(), strings.Contains(report.String(), "4.5 minutes late"), isLate)
 	}
 }
+
+func TestLostIntervalOfManyDoorsThatOmitZerosIsAGap(t *testing.T) {
+	file, isLost := newGeneratedFile(3*HoursPerWeek, 1, 0.02, 0), false
+	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 8, omitsZeros: true, getInterval: getConstant(15), getMean: func(int) float64 { return 2 },
+		isLost: func(_, _, door int) bool {
+			if door == 0 {
+				isLost = file.drawDamage()
+			}
+			return isLost
+		}})
+	testutil.RequireNoError(t, file.compareCounts(0))
+}
