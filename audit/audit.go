@@ -141,7 +141,7 @@ func (a *auditor) syncFirstView(ctx context.Context) error {
 	a.progress.setFirstView(result.View)
 	a.setView(result.View)
 	if !a.options.IsArchive && (a.isExporting || !a.options.EndTime.IsZero()) {
-		a.source.writerTime = a.source.findWriterTime(ctx)
+		return a.source.loadMirrorIndex(ctx)
 	}
 	return nil
 }

@@ -215,3 +215,22 @@ func TestArchiveFromWrongClocksEndsNoLaterRangeAsAMirror(t *testing.T) {
 		runAudit(t, history.History, check, copied).requireClass(t, client.ErrUnavailable)
 	}
 }
+
+func TestWriterTimeBelongsToTheMirrorOfTheHead(t *testing.T) {
+	history := newClockJumpHistory()
+	site := createArchive(t, history.History, Options{getLocalTime: history.getTrueTime})
+	headTime := history.getLastSummary().GetWallTime().ToTime()
+	check := Options{IsLedgerOnly: true, EndTime: history.getTrueTime().Add(15 * time.Second), getLocalTime: func() time.Time { return headTime }}
+	handler := history.NewHandler(nil)
+	failingSite := serveArchive(t, t.TempDir(), func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == archiveIndexPath {
+			writer.WriteHeader(http.StatusBadRequest)
+		} else {
+			handler.ServeHTTP(writer, request)
+		}
+	})
+	runAudit(t, history.History, check, failingSite).requireClass(t, client.ErrUnavailable)
+	runAudit(t, history.History, check, t.TempDir(), site).requireClass(t, client.ErrUnavailable)
+	history.appendCorrectedRounds(4)
+	testutil.RequireNoError(t, runAudit(t, history.History, check, site, history.StartServer(t, nil)).err)
+}

@@ -112,8 +112,14 @@ func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *proto
 		return nil
 	}
 	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config})
-	if client.MayBeDeleted(err) { // An archive of release 0.3 never had it.
-		return ctx.Err()
+	if errors.Is(err, client.ErrExpired) {
+		return nil
+	}
+	if errors.Is(err, client.ErrUnavailable) && c.source.hasArchiveMirror { // An archive of release 0.3 never had it.
+		data, probeErr := c.source.client.FetchOptionalFile(ctx, httpapi.FormatModelPath(summary.Model.Model), protocol.MaxModelFileSize)
+		if data == nil && probeErr == nil {
+			return nil
+		}
 	}
 	return location{summary.Round, summary.Height}.wrapFetchError(modelFileNames[0], err)
 }

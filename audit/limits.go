@@ -48,8 +48,6 @@ const (
 	saveInterval = time.Second
 	// maxOutageDuration is how long Follow retries data that is unavailable although a head is.
 	maxOutageDuration = 5 * time.Minute
-	// writerTimeTimeout limits the request for the index of an archive at a mirror that may be none.
-	writerTimeTimeout = 10 * time.Second
 	// maxHeadLead is how far a head may be ahead of the local clock before its time is distrusted.
 	maxHeadLead = 5 * time.Second
 	// maxArchivedHeadLead is maxHeadLead for an archive whose writer recorded no lead. Such a head fails

@@ -3,10 +3,11 @@ package audit
 import (
 	"cmp"
 	"context"
-	"io"
+	"fmt"
 	"sort"
 	"time"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -33,22 +34,18 @@ func (s *source) isHeadAhead() bool {
 	return s.view.GetWallTime().ToTime().After(s.viewTime.Add(maxHeadLead))
 }
 
-// findWriterTime returns the writer's time of an archive that serves as a mirror, or zero. A store has no index of
-// an archive, so a failed request is no fault.
-func (s *source) findWriterTime(ctx context.Context) protocol.Timestamp {
-	ctx, cancel := context.WithTimeout(ctx, writerTimeTimeout)
-	defer cancel()
-	body, err := s.client.OpenStream(ctx, archiveIndexPath)
-	if err != nil {
-		return 0
+// loadMirrorIndex sets the writer's time if the view comes from an archive that serves as a mirror.
+func (s *source) loadMirrorIndex(ctx context.Context) error {
+	data, err := s.client.FetchOptionalFile(ctx, archiveIndexPath, maxArchiveIndexSize)
+	if err != nil || data == nil {
+		return err
 	}
-	defer body.Close()
-	data, _ := io.ReadAll(io.LimitReader(body, maxArchiveIndexSize)) // A partial index is invalid.
 	index, err := decodeArchiveIndex(data, s.client.GetNetwork().ID, s.view.GetState().SummaryCount)
 	if err != nil {
-		return 0
+		return fmt.Errorf("%w: index of the archive: %w", client.ErrVerification, err)
 	}
-	return index.WriterTime
+	s.writerTime, s.hasArchiveMirror = index.WriterTime, true
+	return nil
 }
 
 // getWriterTime returns the time that an archive records beside the view, or zero.

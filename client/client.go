@@ -120,6 +120,8 @@ type Client struct {
 	viewLock *semaphore.Weighted
 	// view is nil until the first Sync. It is durable before it is stored here.
 	view atomic.Pointer[View]
+	// headMirror is nil unless a mirror served the head of the latest sync.
+	headMirror atomic.Pointer[source]
 	// acceptsSingleHead tells that a client without a view needs no comparison.
 	acceptsSingleHead bool
 	// hasLostView tells that the state files were damaged, or are missing beside a receipt.

@@ -8,10 +8,12 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -24,6 +26,25 @@ import (
 // verify accepts. An error of verify counts as ErrVerification, and leads to the next source.
 func (c *Client) Fetch(ctx context.Context, path string, maxSize int64, verify func(body []byte) error) ([]byte, error) {
 	return c.fetchFrom(ctx, c.sources.listForRead(), path, maxSize, verify)
+}
+
+// FetchOptionalFile returns the unverified file at path of the mirror that served the head of the latest sync. The
+// result is nil if that mirror lacks the file, which is no fault, or if the client reads from the depots.
+func (c *Client) FetchOptionalFile(ctx context.Context, path string, maxSize int64) ([]byte, error) {
+	mirror := c.headMirror.Load()
+	if mirror == nil {
+		return nil, nil
+	}
+	body, _, err := c.requestResponse(ctx, *mirror, c.newTimeouts(), transport.Request{Path: path}, maxSize)
+	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && archive.IsMissingStatus(refusal.Status) {
+		return nil, nil
+	} else if err != nil {
+		body, err = c.fetchFrom(ctx, []source{*mirror}, path, maxSize, func([]byte) error { return nil })
+	}
+	if strings.HasPrefix(http.DetectContentType(body), "text/html") { // Some web servers answer every unknown path with a page.
+		return nil, nil
+	}
+	return body, err
 }
 
 func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, maxSize int64, verify func([]byte) error) ([]byte, error) {

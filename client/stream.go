@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"os"
 
-	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -14,7 +13,7 @@ import (
 // too large for Fetch. It does not fail over. A read fails after FailoverTimeout without progress.
 func (c *Client) OpenStream(ctx context.Context, path string) (io.ReadCloser, error) {
 	target := c.sources.listForRead()[0].target
-	if location, err := url.Parse(target.URL); err == nil && location.Scheme == "file" && archive.IsPlainPath(path) { // The file transport copies through a pipe.
+	if location, err := url.Parse(target.URL); err == nil && location.Scheme == "file" { // The file transport copies through a pipe.
 		file, err := os.Open(location.Path + path)
 		if err != nil {
 			return nil, summarizeFailures("read "+path, []error{err})

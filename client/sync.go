@@ -210,6 +210,9 @@ func (c *Client) adoptHead(ctx context.Context, base *View, heads []*candidate) 
 			return nil, err
 		}
 	}
+	if head.source.depotIndex < 0 {
+		c.headMirror.Store(&head.source)
+	}
 	c.clock.observeBlock(head.head.Last.Header.Time, head.arrivalTime, isCompared && hasAdvanced)
 	c.emitEvent(head.source, Event{Kind: EventHead, Round: result.View.GetRound().Number, Head: &result.View.Head})
 	return result, nil

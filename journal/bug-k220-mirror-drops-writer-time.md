@@ -4,7 +4,7 @@
 
 **Cause.** Only `--archive` read the index.
 
-**Fix.** An export and an audit with `--until` also ask their first source for the index of an archive. A store has none, so a failed request counts as absence there; `--archive` requires the index.
+**Fix.** An export and an audit with `--until` also ask [the mirror of their head](bug-k225-writer-time-of-another-mirror.md) for the index of an archive.
 
 **Test.** `TestArchiveFromWrongClocksEndsNoLaterRangeAsAMirror`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The writer required a model file that its source never had.
 
-**Fix.** It omits that file if its sources lack it.
+**Fix.** It omits that file if its source is an archive that lacks it.
 
 **Test.** `TestModelGetReadsSkippedRoundsOfAnExport`.
 

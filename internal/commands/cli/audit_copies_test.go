@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -154,4 +155,25 @@ func exportHistory(t *testing.T, network *mockstore.Network, history *mockstore.
 	}
 	testutil.RequireNoError(t, os.RemoveAll(directory))
 	requireOutput(t, exitSuccess, "", "archive --ledger-only --round 1 --output "+directory)
+}
+
+func TestCopyIsComparedAgainAfterAShorterCheckpointOfTheNetworkAdvances(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		setDialContext(t, network.DialContext)
+		testutil.RequireNoError(t, replaceFile("genesis.json", testutil.RequireValue(network.Network.FormatFile())))
+		requireOutput(t, exitSuccess, "", "sync --state state")
+		fork := network.Fork(1)
+		fork.AppendEntries()
+		fork.FinishRounds(2)
+		exportHistory(t, network, fork, "fork")
+		requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive fork")
+		network.FinishRounds(6)
+		exportHistory(t, network, network.History, "unused")
+		// A program that knows no copies advances the checkpoint.
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{StateDirectory: "state", DialContext: network.DialContext}))
+		testutil.RequireValue(reader.Sync(t.Context()))
+		testutil.RequireNoError(t, reader.Close())
+		requireOutput(t, exitFailure, "evidence saved to", "audit --ledger-only --state state --archive fork")
+	})
 }

@@ -149,7 +149,7 @@ func (s *archiveState) checkView(ctx context.Context, reader *client.Client, vie
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	if firstErr == nil && rootView != nil {
+	if firstErr == nil && rootView != nil && rootView.GetHeight() >= view.GetHeight() { // A shorter root may still fork.
 		firstErr = recordComparison(s.copyDirectory, view)
 	}
 	if firstErr != nil {

@@ -150,6 +150,7 @@ func TestModelGetReadsSkippedRoundsOfAnExport(t *testing.T) {
 				f.runReader(t, exitSuccess, history.Summaries[0].Model.Model.String(), "model", "get", "--round", round, "--store", name, "--output", "model")
 			}
 		}
+		f.runReader(t, exitUnavailable, "model", "archive", "--round", "2", "--output", "failed", "--store", f.startMirror(t, testhistory.OmitPaths("/v1/models/")))
 		testutil.RequireNoError(t, os.RemoveAll("skipped/v1/models")) // As release 0.3 wrote it.
 		requireOutput(t, exitSuccess, "", "archive --first-round 2 --last-round 3 --store skipped --output copy --genesis "+f.genesisPath)
 	})

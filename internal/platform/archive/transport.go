@@ -39,7 +39,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	base.Path, base.RawPath, base.RawQuery = base.Path[:prefixSize], "", ""
 	if path == httpapi.PathHead {
 		response, err := transport.FollowRedirects(t.Next, request)
-		if err != nil || !isMissing(response) && !isFallbackPage(response) {
+		if err != nil || !IsMissingStatus(response.StatusCode) && !isFallbackPage(response) {
 			return response, err
 		}
 		_ = response.Body.Close()
@@ -56,9 +56,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	return buildHTTPResponse(request, body, err)
 }
 
-// isMissing includes status 403, which object stores send to a reader that may not list them.
-func isMissing(response *http.Response) bool {
-	return response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden
+// IsMissingStatus includes status 403, which object stores send to a reader that may not list them.
+func IsMissingStatus(status int) bool {
+	return status == http.StatusNotFound || status == http.StatusForbidden
 }
 
 // isFallbackPage reports whether the response for a head is the HTML page with which some web servers answer
@@ -103,7 +103,7 @@ func (t *Transport) fetchFile(ctx context.Context, base url.URL, path string, ma
 		return nil, err
 	}
 	defer response.Body.Close()
-	if isMissing(response) {
+	if IsMissingStatus(response.StatusCode) {
 		return nil, fmt.Errorf("%s: %w", path, fs.ErrNotExist)
 	} else if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: HTTP status %d", path, response.StatusCode)
