@@ -22,7 +22,7 @@ import (
 const (
 	// plainCheckInPausePeriods is the number of round periods for which check-ins use TLS after only that worked.
 	plainCheckInPausePeriods = 12
-	// The request with TLS follows three plain ones after six times maxCheckInHedgeDelay, before they time out.
+	// The request with TLS follows three plain ones after three times maxCheckInHedgeDelay, which is within 10 s.
 	maxCheckInHedgeDelay = idleConnectionTimeout / 8
 	// After an outage or a timeout, one in comparisonSpreadCount idle units compares depots in each period.
 	comparisonSpreadCount = 4
@@ -141,7 +141,9 @@ func (c *Client) fetchCheckInHead(ctx context.Context) (result *checkInHead, _ e
 	sources := c.listCheckInSources()
 	// Nine in ten units check in, and none is in a hurry. If they asked further stores as early as other
 	// reads do, a briefly busy store would get several times their load, and stay overloaded.
-	race := flow.NewRace(flow.RaceConfig{HedgeDelay: min(c.getFailoverTimeout(), maxCheckInHedgeDelay), TargetDuration: c.getFailoverTimeout()})
+	race := flow.NewRace(flow.RaceConfig{
+		HedgeDelay: min(c.getFailoverTimeout(), maxCheckInHedgeDelay), TargetDuration: c.getFailoverTimeout(), ExtraAskCount: 1,
+	})
 	var dialErrors sync.Map
 	var plainFailures []source
 	var needsSync bool

@@ -13,6 +13,8 @@ import (
 type RaceConfig struct {
 	// HedgeDelay is how long a source may be silent before another is asked.
 	HedgeDelay time.Duration
+	// ExtraAskCount sources beyond three are asked at intervals of HedgeDelay, before the intervals grow.
+	ExtraAskCount int
 	// ResultDelay is how long a source that has all bytes may take for its result.
 	ResultDelay time.Duration
 	// No faster source is sought for a transfer at SufficientRate, nor for one within targetDurationFactor
@@ -104,7 +106,7 @@ func NewRace(config RaceConfig) *Race {
 // among those asked, and from then on only spreads the load.
 func (r *Race) GetAskTime() (askTime time.Time) {
 	if r.waitingCount > 0 {
-		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots), maxAskDelayDoublings))
+		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots-r.config.ExtraAskCount), maxAskDelayDoublings))
 	}
 	if r.active != nil {
 		return slices.MaxFunc([]time.Time{askTime, r.active.dueTime, r.active.comparisonEndTime}, time.Time.Compare)
