@@ -8,6 +8,7 @@
 as `ignored_clock_step_ms`. Its readiness and the verdict subtract it. Without new blocks neither matches, so a stall still shows. The validators' alert `ClockWrong` names the step.
 
 The first fix compared at every reading. Its model tester found that a machine was then ready for 15 s after a suspension, however far behind, and that a step of 14 s was still a stall.
+The lifetime of unreferenced model files also lost its correction for the step; `TestIgnoredClockStepDeletesNoUnreferencedModelFile` shows that.
 
 **Tests.** `TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt` and a row of `TestVerdictNamesStateAndCause` fail without the fix.
 

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,6 +78,8 @@ type Node struct {
 	WrapHandler func(http.Handler) http.Handler
 	// ClockOffset is added to the wall clock of the store from the next Start.
 	ClockOffset time.Duration
+	// ClockStep holds a time.Duration that is added to it at once.
+	ClockStep atomic.Int64
 	// Daemon is nil while the store is stopped.
 	Daemon *store.Store
 
@@ -182,7 +185,9 @@ func (n *Node) openDaemon() *store.Store {
 	config := store.Config{
 		Network: c.Network.Network, Key: c.StoreKeys[n.DepotIndex], Name: n.Store.Name, Directory: dataDirectory, Listener: listener,
 		FS: n.FS, Stack: c.Stack, Registerer: n.registry,
-		Now: func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(c.startTime) + clockOffset) },
+		Now: func() time.Time {
+			return testchain.StartTime.ToTime().Add(time.Since(c.startTime) + clockOffset + time.Duration(n.ClockStep.Load()))
+		},
 		Logger: slog.New(slog.NewTextHandler(c.test.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).
 			With("at_depot", n.DepotIndex, "at_store", n.Store.Name),
 	}

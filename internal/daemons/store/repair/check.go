@@ -126,6 +126,9 @@ func (r *Repairer) inspectRound(layout *placement, round uint64) (*repairPlan, e
 		if state.contradictsSavedResult(round, found) {
 			state.requeueAllRounds()
 		}
+		if plan != nil {
+			state.recordDownSiblings(firstRound, plan.downSiblings)
+		}
 		state.removeUnchecked(firstRound, lastRound+1)
 		if firstRound < state.recheckBelow && state.recheckBelow <= lastRound+1 {
 			state.recheckBelow = firstRound

@@ -345,6 +345,15 @@ func TestRebuiltStoreFetchesExactlyTheBlobsThatItsFullSiblingLacks(t *testing.T)
 		if testutil.PollUntil(100*time.Millisecond, func() bool { return !isReady(sibling) }) {
 			t.Errorf("store becomes unready with status %+v", sibling.Daemon.GetStatus())
 		}
+
+		full.Stop()
+		rebuildStore(sibling)
+		waitForReadiness(t, cluster, sibling)
+		isProbeSlow.Store(false)
+		full.Start()
+		time.Sleep(2 * time.Second) // Scrubbing has not begun.
+		waitForReadiness(t, cluster, sibling)
+		requireHeldBlobs(t, sibling, laterBlobs)
 		for _, blob := range earlierBlobs {
 			testutil.RequireEqual(t, "an earlier blob is at exactly one store", full.HasBlob(blob) != sibling.HasBlob(blob), true)
 		}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"slices"
@@ -114,4 +115,31 @@ func (r *Repairer) confirmSiblingBlobs(ctx context.Context, layout *placement, r
 			r.querySiblingBlobs(ctx, layout, plan)
 		}
 	}
+}
+
+func (p *progress) recordDownSiblings(round uint64, names []string) {
+	if p.firstRoundsWithout == nil {
+		p.firstRoundsWithout = map[string]uint64{}
+	}
+	for _, name := range names {
+		p.firstRoundsWithout[name] = min(round, cmp.Or(p.firstRoundsWithout[name], round))
+	}
+}
+
+// requeueForReturnedSiblings repeats the checks that ignored the blobs of a sibling which now proves to be full.
+func (r *Repairer) requeueForReturnedSiblings(layout *placement) {
+	space := r.getSiblingSpace(layout, 0)
+	r.accessProgress(func(state *progress) {
+		for name, round := range state.firstRoundsWithout {
+			if slices.Contains(space.downNames, name) {
+				continue
+			}
+			delete(state.firstRoundsWithout, name)
+			if slices.Contains(space.fullNames, name) && round < state.QueuedBelow {
+				state.removeUnchecked(round, state.QueuedBelow)
+				state.QueuedBelow = round
+				r.checkRequests.Broadcast()
+			}
+		}
+	})
 }

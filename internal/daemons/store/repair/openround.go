@@ -110,6 +110,7 @@ func (r *Repairer) repairOpenRound(ctx context.Context) {
 		if layout == nil {
 			continue
 		}
+		r.requeueForReturnedSiblings(layout)
 		plan, err := r.planOpenRound(layout, view)
 		if err == nil {
 			if time.Since(lossCheckTime) < maxRetryInterval {

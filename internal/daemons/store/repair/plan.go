@@ -30,6 +30,8 @@ type repairPlan struct {
 	// those that the sibling lacks too. hasUnconfirmedBlobs is true unless it is known to have all.
 	siblingBlobs        []committedBlob
 	hasUnconfirmedBlobs bool
+	// downSiblings holds the names of the siblings that could not state whether they are full.
+	downSiblings []string
 }
 
 func (p *repairPlan) getShortfall() shortfall {
@@ -117,6 +119,6 @@ func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []
 			plan.substituteBlobs = append(plan.substituteBlobs, blob)
 		}
 	}
-	plan.hasUnconfirmedBlobs = !r.areSiblingBlobsConfirmed(plan)
+	plan.hasUnconfirmedBlobs, plan.downSiblings = !r.areSiblingBlobsConfirmed(plan), space.downNames
 	return len(localKeys), nil
 }

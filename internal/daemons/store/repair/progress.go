@@ -39,6 +39,8 @@ type progress struct {
 	// recheckBelow is the end of the checked rounds that get another check, which the status does not await.
 	// resumedBelow is that of the rounds whose result may stem from an earlier process. Neither is saved.
 	recheckBelow, resumedBelow uint64
+	// firstRoundsWithout holds, by name, the first round that was checked while that sibling was down. It is not saved.
+	firstRoundsWithout map[string]uint64
 }
 
 // roundRange holds the round numbers Start to End-1.

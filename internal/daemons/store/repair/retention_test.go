@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -297,5 +298,30 @@ func TestModelFileThatExpiresDuringItsDownloadIsDeleted(t *testing.T) {
 		close(released)
 		testutil.WaitUntil(t, "the download has ended", func() bool { return node.GetMetric("fedledger_repair_restored_files_total", "") > restoredCount })
 		testutil.RequireEqual(t, "number of files of the expired model", node.CountModelFiles(models[0]), 0)
+	})
+}
+
+func TestIgnoredClockStepDeletesNoUnreferencedModelFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const step = 8 * 24 * time.Hour
+		cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+			config.Parameters.RoundPeriod, config.Parameters.RepairDelay = 3_600_000, 24_000
+		}})
+		node, content := cluster.Nodes[0], []byte("staged model")
+		path := teststores.GetModelPath(protocol.HashBytes(content))
+		testutil.RequireNoError(t, errors.Join(vfs.MakeDirectory(node.FS, teststores.ModelDirectory), vfs.WriteFileAtomic(node.FS, path, content)))
+		time.Sleep(step) // The file is now as old as the step will make it look.
+		node.ClockOffset = -step
+		node.Start()
+		for elapsed := protocol.Milliseconds(1000); elapsed <= 10_000; elapsed += 1000 {
+			time.Sleep(time.Second)
+			node.ClockStep.Store(int64(step))
+			cluster.Append(testchain.StartTime.Add(elapsed))
+			cluster.Publish()
+		}
+		testutil.RequireEqual(t, "ignored step", node.Daemon.GetStatus().IgnoredClockStep.ToDuration(), step)
+		testutil.RequireEqual(t, "a scrubbing pass has ended", node.GetMetric("fedledger_repair_scrubbing_passes_total", "") > 0, true)
+		testutil.RequireValue(node.FS.Stat(path))
 	})
 }

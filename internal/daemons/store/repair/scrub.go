@@ -97,7 +97,9 @@ func (r *Repairer) deleteLeftoverFiles() error {
 		errs = append(errs, r.deleteLeftoverModelFile(hash))
 	}
 	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file.
-	blockAge := max(r.config.Mirror.GetLedgerTime().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
+	// The age includes a step of the clock that the mirror ignores, as that of the files does.
+	ledgerTime := protocol.NewTimestamp(r.config.Now()).Add(r.config.Mirror.GetLatestSnapshot().State.TimeOffset)
+	blockAge := max(ledgerTime.ToTime().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
 	errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime+blockAge, r.isModelFileNeeded))
 	return errors.Join(errs...)
 }
