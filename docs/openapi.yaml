@@ -489,7 +489,7 @@ components:
         validator_fault: {type: string, description: "Absent unless the depot's validator reports that it is not ready, and then its reason"}
         live_depots: {type: array, items: {type: integer}, description: Depots of which this store reaches a store}
         active_depots: {type: array, items: {type: integer}, description: "Those, and the depots whose requests or attestations show that they run"}
-        ignored_clock_step_ms: {type: integer, description: "Absent unless the clock has stepped forward by that much, and recent blocks contradict it"}
+        ignored_clock_step_ms: {type: integer, description: "Absent unless the clock has stepped forward by that much, and the last block is recent without it"}
         unstored: {type: object, description: "`round`, `sequence`, `round_period_ms` and changed `depots` of the last verified block, if the disk had no space for it"}
         handover:
           type: object

@@ -136,7 +136,7 @@ type Status struct {
 	LiveDepots protocol.DepotSet `json:"live_depots"`
 	// ActiveDepots adds the depots that it cannot reach, but whose requests or attestations show that they run.
 	ActiveDepots protocol.DepotSet `json:"active_depots"`
-	// IgnoredClockStep is absent unless Time has stepped forward by that much, and recent blocks contradict it.
+	// IgnoredClockStep is absent unless Time has stepped forward by that much, and the last block is recent without it.
 	IgnoredClockStep protocol.Milliseconds `json:"ignored_clock_step_ms,omitempty"`
 	// Unstored is absent unless the store has verified later blocks than its disk had space for.
 	Unstored *UnstoredLedger `json:"unstored,omitempty"`

@@ -54,3 +54,18 @@ func (m *Mirror) readClock(snapshot *chain.Snapshot) (wallTime protocol.Timestam
 	}
 	return wallTime, step
 }
+
+// measureClockStep is the step of readClock, also before a block has contradicted it. It then may be a suspension
+// of this machine, so it only keeps a verdict from taking a block of a few seconds ago for old.
+func (m *Mirror) measureClockStep() protocol.Milliseconds {
+	match := m.clockMatch.Load()
+	if match == nil {
+		return 0
+	}
+	heldTime := match.origin.Add(protocol.NewMilliseconds(time.Since(m.startTime)))
+	step := protocol.Milliseconds(protocol.NewTimestamp(m.options.Now()) - heldTime)
+	if step < minClockStep || computeClockError(m.GetLatestSnapshot(), heldTime) > maxBlockAge {
+		return 0
+	}
+	return step
+}

@@ -39,7 +39,7 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 		}
 		commitBlock(0)
 		step.Store(int64(time.Hour))
-		requireStatus("status after a suspension, before any block", true, 0)
+		requireStatus("status before the first block, as after a suspension", true, time.Hour)
 		for range 5 {
 			commitBlock(0)
 			requireStatus("status during the holdover", false, time.Hour)

@@ -177,7 +177,7 @@ type Status struct {
 	ValidatorFault string
 	// Validator is what that validator runs, or nil.
 	Validator *protocol.Software
-	// IgnoredClockStep is a forward step of the wall clock that recent blocks contradict.
+	// IgnoredClockStep is a forward step of the wall clock that the last block does not reflect.
 	IgnoredClockStep protocol.Milliseconds
 }
 
@@ -212,9 +212,8 @@ func (m *Mirror) GetStatus() Status {
 	if isMember {
 		damagedCount = int(m.feeds[ownFeedIndex].damagedCount.Load())
 	}
-	_, step := m.readClock(m.GetLatestSnapshot())
 	return Status{
-		ValidatorDamagedDatabaseCount: damagedCount, IgnoredClockStep: step,
+		ValidatorDamagedDatabaseCount: damagedCount, IgnoredClockStep: m.measureClockStep(),
 
 		IsCatchingUp:         !m.isCurrent(),
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
