@@ -33,9 +33,9 @@ type comparison struct {
 	// Such a depot also closes connections, or lets them time out.
 	overloadCounts [protocol.DepotCount]int
 	// overloadPassCount is the number of passes for that reason, and overloadPauseCount that of the pauses since
-	// the last head. deferralDuration is the sum of the pauses since the unit last did not yield.
+	// the last head. pauseDuration is their sum, and deferralDuration that since the unit last did not yield.
 	overloadPassCount, overloadPauseCount int
-	deferralDuration                      time.Duration
+	pauseDuration, deferralDuration       time.Duration
 }
 
 // collectHeads asks sources, in order, until it has targetCount heads. It returns only fatal errors.

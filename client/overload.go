@@ -17,6 +17,8 @@ import (
 const (
 	// minOutagePauseCount is the number of pauses of a sync after which an overload is reported as an outage.
 	minOutagePauseCount = 2
+	// Pauses grow only after shortPauseCount failover timeouts, so that a brief overload costs no further round.
+	shortPauseCount = 4
 	// After pauses of maxDeferralDuration, the handshakes of a unit do not yield for one failover timeout.
 	maxDeferralDuration = time.Minute
 )
@@ -71,21 +73,24 @@ func (m *comparison) prepareOverloadPass(ctx context.Context, hasProgress bool) 
 	c, sources, needsPause := m.client, m.listOverloadCandidates(), !hasProgress
 	backoff := flow.Backoff{Min: minBackoff, Max: c.getMaxOutageBackoff()}
 	if c.isDeferrable(ctx, m.heads) {
-		backoff = flow.Backoff{Min: c.getFailoverTimeout(), Max: min(maxWaitBackoff, max(c.getFailoverTimeout(), c.getRoundPeriod()/2))}
+		backoff = flow.Backoff{Min: c.getFailoverTimeout(), Max: c.getFailoverTimeout()}
+		if m.pauseDuration > shortPauseCount*backoff.Min {
+			backoff.Max = min(maxWaitBackoff, m.pauseDuration)
+		}
 		index := protocol.WeakQuorum + m.overloadPassCount
 		// The failure of a store that is down is no reason to pause.
 		needsPause = needsPause && (m.overloadPassCount == 0 || m.overloadCounts[sources[(index-1)%len(sources)].depotIndex] > 0)
 		sources = []source{sources[index%len(sources)]}
 	}
 	if m.overloadPassCount++; hasProgress {
-		m.overloadPauseCount = 0
+		m.overloadPauseCount, m.pauseDuration = 0, 0
 	} else if needsPause {
 		if m.overloadPauseCount >= minOutagePauseCount {
 			c.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: summarizeFailures("sync", m.failures)})
 		}
 		delay := backoff.DrawDelay(m.overloadPauseCount)
 		_ = notify.WaitForDuration(ctx, delay) // The caller checks ctx.
-		m.overloadPauseCount, m.deferralDuration = m.overloadPauseCount+1, m.deferralDuration+delay
+		m.overloadPauseCount, m.pauseDuration, m.deferralDuration = m.overloadPauseCount+1, m.pauseDuration+delay, m.deferralDuration+delay
 	}
 	// Only a head tells a unit that it is sampled, so it must not yield forever.
 	if m.deferralDuration >= maxDeferralDuration {

@@ -153,3 +153,18 @@ func TestStoppedDepotsDoNotProlongThePausesOfAReturningUnit(t *testing.T) {
 		})
 	}
 }
+
+func TestUnitResumesSoonAfterAShortOverload(t *testing.T) {
+	const overloadDuration, maxDelay = 20 * time.Second, 6 * time.Second
+	for range 20 { // The pauses are random.
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
+			time.Sleep(3 * mockstore.RoundPeriod)
+			refuseFor(network.Stores[:], overloadDuration)
+			ctx, cancel := context.WithTimeout(t.Context(), overloadDuration+maxDelay)
+			defer cancel()
+			_, err := c.Sync(ctx)
+			testutil.RequireNoError(t, err)
+		})
+	}
+}

@@ -7,8 +7,9 @@ updates instead of all.
 
 **Cause.** A unit also paused after a store that was down, and kept its long pause after it had got a head. A minute is several short rounds.
 
-**Fix.** A unit pauses only after an overloaded store, starts with a short pause again after each head, and never pauses for over half a period.
+**Fix.** A unit pauses only after an overloaded store, and starts with a short pause again after each head. Its pauses grow only after four failover timeouts.
+A limit of half a period had no effect, because a unit that was away may not know the period.
 
-**Test.** `TestStoppedDepotsDoNotProlongThePausesOfAReturningUnit`.
+**Tests.** `TestStoppedDepotsDoNotProlongThePausesOfAReturningUnit`, `TestUnitResumesSoonAfterAShortOverload`.
 
-**Cost.** More refused connections with periods below two minutes.
+**Cost.** More refused connections in the first 20 s of a storm.

@@ -17,8 +17,8 @@ the sampled units out.
 
 - A listener answers a handshake that it skips or evicts with a TLS alert for private use, which the client reports as `overloaded`.
 - The `Sync` of a unit continues while three depots without a head are overloaded, and keeps the heads that it has.
-- A unit that knows of no sample that includes it marks its handshakes with an ALPN value. A store lets others go first, and refuses the marked
-  ones early. The unit then asks one store at a time, with pauses that double up to half a period or a minute. The mark only lowers a priority, so it needs no proof.
+- A unit that knows of no sample that includes it marks its handshakes with an ALPN value. A store lets others go first, and a full listener refuses the marked
+  ones early. The unit then asks one store at a time, with pauses that grow up to a minute. The mark only lowers a priority, so it needs no proof.
 
 10,000 units returned from 32 missed rounds to stores that had 256 connections each and shared one core, beside rounds of 100 units in 15 s. One
 run per row, on six cores of a busy machine. Each change is added to the row above.
@@ -31,11 +31,12 @@ run per row, on six cores of a busy machine. Each change is added to the row abo
 | Pauses of up to a minute | 9,998 in 95 s | 100, 40 |
 | Marked handshakes; all depots are asked again at the end of the overload | All, in 88 s | 100, 77 |
 | One store at a time | All, in 84 s | 100, 100 |
-| [A share for marked handshakes](bug-k191-flood-excludes-restarted-units.md), and [shorter pauses](bug-k193-long-pauses-after-overload.md) | All, in 82 s | 100, 100 |
+| [A share for marked handshakes](bug-k191-flood-excludes-restarted-units.md), and [shorter pauses](bug-k193-long-pauses-after-overload.md) | All, in 66 s | 100, 100, the last after 14.8 s |
+| Only a full listener refuses them, [not the queue of handshakes](bug-o2-memory-and-disk.md) | All, in 64 s | 100, 100, the last after 8.4 s |
 
 **Tests.** `TestReturningUnitOutlastsOverloadedDepotsWithFewRequests`, `TestSyncEndsForAReaderOrIfOnlyTwoDepotsStayOverloaded`, `TestEvictedHandshakeFailsAsOverloaded`,
-`TestFullListenerRefusesOldDeferrableHandshakesBeyondTheirShare`, `TestDeferrableHandshakesDelayNoOtherAndEndEarly`, and the case `catch-up` of
+`TestFullListenerRefusesOldDeferrableHandshakesBeyondTheirShare`, `TestDeferrableHandshakesDelayNoOtherAndAreAllServed`, and the case `catch-up` of
 `TestScenariosAtTheirStatedLimitsUnderOverload`. The 250,000 returning units of the original run do not fit on one machine, and were not repeated.
 
-**Cost.** A marked handshake has 16 more bytes. After an overload has ended, a returning unit can pause for up to half a period or a minute more. A unit's `Sync`
+**Cost.** A marked handshake has 16 more bytes. After an overload has ended, a returning unit can pause for up to a minute more. A unit's `Sync`
 without a deadline lasts as long as the overload. Units of release 0.3.0 take the alert for a failure, as they did the closed connection.

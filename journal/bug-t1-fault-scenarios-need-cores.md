@@ -1,10 +1,22 @@
-# T1, T3 to T6: fault tests on too few cores (open)
+# T1: the fault scenarios fail on 16 cores (open)
 
-**Found by** a model, in the [measurements on a busy machine](busy-machine.md).
+**Found by** a model, in the [measurements on a busy machine](busy-machine.md), which have the earlier attempts.
 
-**Cause.** `TestExternalFaultScenarios` starts eleven networks with periods from 4 s, which need about 1,000 core-seconds together. With fewer
-than about 24 free cores, units miss their deadlines. That is the [open overload bug](bug-o1-overload-outlasts-its-cause.md) on saturated
-processors; T3 and T4 have the same trigger. CI ran up to three other tests with networks beside it.
+**Cause.** `TestExternalFaultScenarios` starts eleven networks with periods from 4 s, which need more processor time than 16 cores have. Eight of them on eleven
+cores showed the same: three failed, with 89% and 92% saved and one void round. The cores were 97% busy for the first 30 s, and rounds recovered as other networks ended.
 
-**Change.** CI gives the unchanged test a step of its own. `make slow` runs every fault scenario with the recovery limits that its file
-states, and each Byzantine behavior alone. The test still fails on 16 cores.
+Of 567 core-seconds, stores took 315, validators 134, units 80 and the observers 39. No part of the system dominates the profile:
+
+| Work | Share |
+| --- | --- |
+| TLS handshakes, both sides | 9% |
+| Go's scheduler | 9% |
+| The runtime's monitor thread | 7% |
+| The consensus engine | 6% |
+| Signature tables, and the sampling of processor demand | 2% each |
+
+A network needs half a core with only 30 updates per round. A pass would need about a third less in total, which is speed work.
+
+**Attempt.** With `GOMAXPROCS=2`, the eight took 552 instead of 613 core-seconds, and four failed.
+
+**State.** CI gives the unchanged test a step of its own, on 32 cores. The case `stopped-pairs` of `TestOpenBugOverload` runs one network on one core, and is expected to fail.

@@ -31,11 +31,17 @@ func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 
 func runScenarioText(t *testing.T, text []byte) *scenario.Report {
 	t.Helper()
+	return runScenarioWith(t, os.Args[0], text)
+}
+
+// runScenarioWith starts the processes of the scenario with executable.
+func runScenarioWith(t *testing.T, executable string, text []byte) *scenario.Report {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.toml")
 	testutil.RequireNoError(t, os.WriteFile(path, text, 0o600))
 	settings, err := scenario.Load(path)
 	testutil.RequireNoError(t, err)
-	report, err := scenario.RunLocally(t.Context(), settings, scenario.LocalOptions{ScenarioPath: path, Executable: os.Args[0], Progress: t.Output()})
+	report, err := scenario.RunLocally(t.Context(), settings, scenario.LocalOptions{ScenarioPath: path, Executable: executable, Progress: t.Output()})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, report.WriteText(t.Output()))
 	return report

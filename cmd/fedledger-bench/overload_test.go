@@ -4,10 +4,15 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
+	"strings"
 	"testing"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -42,13 +47,32 @@ func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
 	}
 }
 
-// Each scenario needs eight free cores. A violation other than the symptom of its bug fails the test.
+// writePinnedExecutable returns a script that runs this binary on the first coreCount cores of the process.
+func writePinnedExecutable(t *testing.T, coreCount int) string {
+	var cores []string
+	for _, core := range testutil.RequireValue(testutil.RequireValue(procfs.Self()).NewStatus()).CpusAllowedList[:coreCount] {
+		cores = append(cores, strconv.FormatUint(core, 10))
+	}
+	path := filepath.Join(t.TempDir(), "pinned")
+	script := fmt.Sprintf("#!/bin/sh\nexec taskset --cpu-list %s %q \"$@\"\n", strings.Join(cores, ","), testutil.RequireValue(os.Executable()))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(script), 0o700))
+	return path
+}
+
+// Each scenario needs eight free cores, unless all its processes share coreCount. A violation other than the
+// symptom of its bug fails the test.
 func TestOpenBugOverload(t *testing.T) {
 	unsavedUpdates := regexp.MustCompile(`^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`)
-	for _, name := range []string{"cpu-short", "memory", "disk", "descriptors", "restart"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			report := runScenarioText(t, []byte(readScenario("overload/"+name)))
+	for name, coreCount := range map[string]int{
+		"overload/cpu-short": 0, "overload/memory": 0, "overload/disk": 0, "overload/descriptors": 2, "overload/restart": 4, "faults/stopped-pairs": 1,
+	} {
+		// The scenarios limit processes to the first cores, so they run one at a time.
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			executable := os.Args[0]
+			if coreCount > 0 {
+				executable = writePinnedExecutable(t, coreCount)
+			}
+			report := runScenarioWith(t, executable, []byte(readScenario(name)))
 			knownissue.ExpectIntermittentFailure(t, "overload outlasts its cause: "+name, func() (err error) {
 				for _, violation := range report.Violations {
 					if !unsavedUpdates.MatchString(violation) {

@@ -314,6 +314,7 @@ func (s *Store) renewAllowances(ctx context.Context) error {
 		round := snapshot.State.Round.Number
 		// The waits fail only with ctx.
 		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.IsClosed(round) })
+		s.admission.CloseRound()
 		s.pacer.CloseRound()
 		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round })
 	}

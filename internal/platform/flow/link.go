@@ -18,10 +18,10 @@ type Link struct {
 	intervalStart    time.Time
 
 	shares [shareCount]share
-	// publications holds the open transfers of publicationShare.
-	publications  map[*Transfer]bool
-	virtualTime   float64
-	transferCount uint64
+	// publications and downloads hold the open transfers of publicationShare and downloadShare.
+	publications, downloads map[*Transfer]bool
+	virtualTime             float64
+	transferCount           uint64
 	// idleTime is when the link will have sent all granted bytes.
 	idleTime time.Time
 	// emptyTime is when the link last had no queue.
@@ -52,7 +52,7 @@ type Link struct {
 
 // NewLink returns an idle link whose outgoing queue getQueueingDelay measures.
 func NewLink(getQueueingDelay func() time.Duration) *Link {
-	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, spareFraction: 1, publications: map[*Transfer]bool{}}
+	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, spareFraction: 1, publications: map[*Transfer]bool{}, downloads: map[*Transfer]bool{}}
 	for index := range l.shares {
 		l.shares[index] = share{weight: getShareWeight(index), addressLoads: map[netip.Prefix]addressLoad{}}
 	}
@@ -67,15 +67,8 @@ func (l *Link) GetCapacity() float64 { return l.controller.getUsableCapacity() }
 func (l *Link) StartRound(modelSize int) {
 	l.isPublishing = false
 	l.busyDurations, l.patchCounts = [2]time.Duration{l.busyDurations[1], 0}, [2]int{l.patchCounts[1], 0}
-	publication, background := &l.shares[publicationShare], &l.shares[backgroundShare]
-	for outdated := range l.publications {
-		publication.removeTransfer(outdated)
-		outdated.spec.Class = ClassBackground
-		background.addTransfer(outdated)
-	}
-	for clear(l.publications); len(publication.writes) > 0; {
-		heap.Push(&background.writes, publication.writes.Pop())
-	}
+	publication := &l.shares[publicationShare]
+	l.moveToBackground(publication, l.publications)
 	l.shares[controlShare].allowance = max(minControlAllowance, int(l.GetCapacity()*controlAllowanceDuration.Seconds()))
 	publication.allowance = publicModelAllowance * modelSize
 	for index := firstDepotBulkShare; index < shareCount; index++ {
@@ -83,8 +76,25 @@ func (l *Link) StartRound(modelSize int) {
 	}
 }
 
-// CloseRound makes the public yield to the exchange of sums, until StartRound.
-func (l *Link) CloseRound() { l.isPublishing = true }
+// CloseRound makes the public yield to the exchange of sums, until StartRound. The running downloads can no
+// longer end in an update, and become ClassBackground.
+func (l *Link) CloseRound() {
+	l.isPublishing, l.roundTransferCount = true, l.roundTransferCount-len(l.downloads)
+	l.moveToBackground(&l.shares[downloadShare], l.downloads)
+}
+
+// moveToBackground empties outdated and transfers, which are all that it has.
+func (l *Link) moveToBackground(outdated *share, transfers map[*Transfer]bool) {
+	background := &l.shares[backgroundShare]
+	for moved := range transfers {
+		outdated.removeTransfer(moved)
+		moved.spec.Class, moved.prepaidSize = ClassBackground, 0
+		background.addTransfer(moved)
+	}
+	for clear(transfers); len(outdated.writes) > 0; {
+		heap.Push(&background.writes, outdated.writes.Pop())
+	}
+}
 
 // RoundParameters holds what the shares of units and readers depend on.
 type RoundParameters struct {
@@ -179,7 +189,7 @@ func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 	opened, shareIndex := &Transfer{spec: spec, sequence: l.transferCount}, getShareIndex(spec.Class, spec.DepotIndex)
 	l.shares[shareIndex].addTransfer(opened)
 	if spec.Class == ClassDownload {
-		opened.prepaidSize = l.getPrepaidSize(spec.Size)
+		opened.prepaidSize, l.downloads[opened] = l.getPrepaidSize(spec.Size), true
 		if spec.IsPatch && !l.IsExcessDownload(spec.UnitSize) {
 			l.patchCounts[1]++
 		}
@@ -196,6 +206,7 @@ func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 func (l *Link) CloseTransfer(closed *Transfer) {
 	closed.share.removeTransfer(closed)
 	delete(l.publications, closed)
+	delete(l.downloads, closed)
 	if closed.prepaidSize > 0 && l.downloadRate > 0 {
 		refund := computeDuration(closed.prepaidSize, l.downloadRate)
 		l.downloadTime, l.excessDownloadTime = l.downloadTime.Add(-refund), l.excessDownloadTime.Add(-refund)

@@ -28,7 +28,7 @@ const deferrableProtocol = "fedledger-later"
 type deferrableKey struct{}
 
 // WithDeferrableHandshakes returns a context whose requests to pinned targets let other connections go first.
-// An overloaded store refuses them early with protocol.CodeOverloaded, so the caller must try again later.
+// A full listener refuses them early with protocol.CodeOverloaded, so the caller must try again later.
 func WithDeferrableHandshakes(ctx context.Context) context.Context {
 	return context.WithValue(ctx, deferrableKey{}, true)
 }
@@ -41,12 +41,9 @@ func hasDeferrableHello(descriptor int) bool {
 }
 
 // acquireDeferrableSlot is acquireSlot that lets only a few such handshakes of an address wait before
-// the others, and refuses those that have not been among them within evictionCycleDuration.
+// the others. It refuses none, because their clients would return with further connections.
 func (q *handshakeQueue) acquireDeferrableSlot(connection *serverConnection) error {
-	ctx, cancel := context.WithTimeout(connection.lifetime, evictionCycleDuration)
-	defer cancel()
-	if err := connection.bucket.deferrableSlots.Acquire(ctx, 1); err != nil {
-		connection.evict()
+	if err := connection.bucket.deferrableSlots.Acquire(connection.lifetime, 1); err != nil {
 		return err
 	}
 	defer connection.bucket.deferrableSlots.Release(1)

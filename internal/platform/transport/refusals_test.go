@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,7 +88,7 @@ func (c signalingConnection) Write(data []byte) (int, error) {
 	return size, err
 }
 
-func TestDeferrableHandshakesDelayNoOtherAndEndEarly(t *testing.T) {
+func TestDeferrableHandshakesDelayNoOtherAndAreAllServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const handshakeDuration = 10 * time.Millisecond
 		var network memnet.Network
@@ -111,9 +110,8 @@ func TestDeferrableHandshakesDelayNoOtherAndEndEarly(t *testing.T) {
 		if duration := time.Since(startTime); duration > (slotCount+2)*handshakeDuration {
 			t.Errorf("the other handshake took %s", duration)
 		}
-		results = slices.DeleteFunc(results, func(result <-chan error) bool { return <-result != nil })
-		if duration := time.Since(startTime); len(results) < servedCount-1 || duration > evictionCycleDuration+(slotCount+1)*handshakeDuration {
-			t.Errorf("%d deferrable handshakes were served, and all had ended after %s", len(results), duration)
+		for _, result := range results {
+			testutil.RequireNoError(t, <-result)
 		}
 	})
 }

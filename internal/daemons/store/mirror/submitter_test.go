@@ -108,6 +108,7 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 		}
 		time.Sleep(interval / 4)
 		testutil.RequireEqual(t, "requests after the burst", requestCount.Load(), 1)
+		testutil.RequireEqual(t, "batches after the burst", readCount.Load(), 2)
 		testutil.RequireEqual(t, "submitted bytes", receivedSize.Load(), int64(expectedSize))
 	})
 }

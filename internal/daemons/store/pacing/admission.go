@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"runtime"
@@ -75,6 +76,8 @@ type Admission struct {
 	// At trialOpeningTime, one opening passes the waiting excess downloads, because its unit may show that
 	// the fleet takes patches. The start of an excess download makes that time due.
 	trialOpeningTime time.Time
+	// roundClosed is signaled by CloseRound.
+	roundClosed notify.Signal
 }
 
 type waiter struct {
@@ -83,9 +86,10 @@ type waiter struct {
 	// element is in the queue of priority.
 	priority Priority
 	element  *list.Element
-	// pacer and unitSize are set for a download.
-	pacer    *Pacer
-	unitSize int
+	// The remaining fields are set for a download.
+	roundClosed <-chan struct{}
+	pacer       *Pacer
+	unitSize    int
 }
 
 // NewAdmission returns an empty Admission. registerer may be nil.
@@ -116,18 +120,27 @@ func (a *Admission) waitForStart(ctx context.Context, added *waiter) error {
 	}
 	a.startRequests()
 	a.mutex.Unlock()
-	if notify.WaitForChannel(ctx, added.started) == nil {
+	select {
+	case <-added.started:
 		return nil
+	case <-added.roundClosed:
+	case <-ctx.Done():
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.queues[added.priority].Remove(added.element)
-	return context.Cause(ctx)
+	return cmp.Or(context.Cause(ctx), errRoundClosed)
 }
+
+// errRoundClosed is retryable, because a download of the next round may have arrived before CloseRound.
+var errRoundClosed = protocol.Errorf(protocol.CodeOverloaded, "round closed before the store had room for the download")
+
+// CloseRound ends the wait of all downloads, which would otherwise go before those of later rounds.
+func (a *Admission) CloseRound() { a.roundClosed.Broadcast() }
 
 // WaitForDownload is Wait for the download with spec over the link of pacer.
 func (a *Admission) WaitForDownload(ctx context.Context, priority Priority, pacer *Pacer, spec flow.TransferSpec) error {
-	added := &waiter{priority: priority, pacer: pacer, unitSize: spec.UnitSize}
+	added := &waiter{priority: priority, pacer: pacer, unitSize: spec.UnitSize, roundClosed: a.roundClosed.Watch()}
 	added.tryStart = func() bool {
 		return pacer.tryStartDownload(spec, added.priority == priorityExcessDownload, a.queues[PriorityUpload].Len() > 0)
 	}

@@ -161,6 +161,34 @@ func TestOpeningsPassWhileNoExcessDownloadCanStart(t *testing.T) {
 	})
 }
 
+func TestDownloadsOfAClosedRoundDelayNeitherItsSumsNorTheNextRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const groupSize, stallDuration = 300, 20 * time.Second
+		mux, body, resumeTime := newThinLinkMux(), make([]byte, testCopySize), time.Now().Add(stallDuration)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for _, delay := range []time.Duration{stallDuration, 0} { // One group runs, and the other waits.
+			for range groupSize {
+				go mux.serveDownload(ctx, new(atomic.Int64), "", body, resumeTime)
+			}
+			time.Sleep(delay + 100*time.Millisecond)
+		}
+		mux.admission.CloseRound()
+		mux.pacer.CloseRound()
+		copyDuration, startTime := time.Duration(testCopySize/mux.pacer.GetCapacity()*float64(time.Second)), time.Now()
+		sum := mux.pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassPublication, DepotIndex: 1, Size: testCopySize})
+		for range testCopySize / flow.MaxWriteSize {
+			testutil.RequireNoError(t, sum.WaitForWrite(ctx, flow.MaxWriteSize))
+		}
+		sum.Close()
+		sumDuration := time.Since(startTime)
+		mux.pacer.StartRound(0)
+		if duration := mux.serveDownload(ctx, new(atomic.Int64), "", body, resumeTime); max(sumDuration, duration) > 5*copyDuration {
+			t.Errorf("a sum took %s and a copy of the next round %s, and an idle link takes %s for each", sumDuration, duration, copyDuration)
+		}
+	})
+}
+
 func TestFleetThatNeedsWholeCopiesWaitsForItsOpenings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if _, activeCount := newThinLinkMux().runUnits(t.Context(), make([]byte, testCopySize)); activeCount > 40 {

@@ -1,0 +1,15 @@
+# T2: shipped scenarios fail their own checks (open in part)
+
+**Found by** a model, in the [promise check](promise-check.md). No limit of a scenario was changed.
+
+| Scenario | State |
+| --- | --- |
+| `overload/link` | [Fixed](bug-o4-content-expires-before-readers.md); passes on eight cores |
+| `compact/short-period` | [Fixed](bug-k190-check-ins-multiply.md); passes on eleven |
+| `overload/restart` | [Passes on eight](bug-o6-round-after-restart.md) |
+| `overload/descriptors` | [Passes on four, and fails on two](bug-o3-descriptors-on-two-cores.md) |
+| `overload/cpu-short` | [Fails](bug-o1-saturated-processor.md) |
+| `overload/memory`, `overload/disk` | [Fail](bug-o2-memory-and-disk.md) |
+| Both `machine-faults.toml` | Not run. Their faults come from outside, where the harness cannot see them, so it reports their void rounds. |
+
+`TestScenariosAtTheirStatedLimitsUnderOverload` runs the first two, and `TestOpenBugOverload` the next five.
