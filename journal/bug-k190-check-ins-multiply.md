@@ -17,7 +17,9 @@ units then missed rounds, and needed comparisons.
 | Later further check-ins | 1,414, 1,443, 1,374, 1,374, 1,389, 1,401 |
 | Both | All updates of all 20 rounds |
 
-**Tests.** `TestBrieflyBusyStoreGetsNoFurtherCheckIn`, and the case `short-period` of `TestScenariosAtTheirStatedLimitsUnderOverload`.
+**Tests.** `TestBrieflyBusyStoreGetsNoFurtherCheckIn`.
+
+**Still open.** The scenario passed only in a diagnostic build. With later changes, among them [an earlier fallback to TLS](bug-k228-late-check-in-fallback.md), it collapsed again on ten and on eleven cores; the cause is unknown. The case `short-period` of `TestOpenBugOverload` shows that.
 
 **Cost.** Two silent depots delay a check-in by 6.3 s instead of 2.5 s. With periods below 16 s that is two fifths of a period, so a unit can see its round
 late. A firewall that drops plain HTTP delays one check-in in twelve by 19 s instead of 7.5 s, or by 1.2 such periods.

@@ -26,7 +26,7 @@ half a period. Readers share it by address.
 
 ## Short periods
 
-`compact/short-period.toml` failed for another reason: its rounds [collapsed under check-ins](bug-k190-check-ins-multiply.md). It now passes on eleven cores, with 20 of 20 audits.
+`compact/short-period.toml` failed for another reason: its rounds [collapsed under check-ins](bug-k190-check-ins-multiply.md). That is still open.
 
 ## Probes of model files at 10 Mbit/s
 

@@ -5,7 +5,7 @@
 | Scenario | State |
 | --- | --- |
 | `overload/link` | [Fixed](bug-o4-content-expires-before-readers.md); passes on eight cores |
-| `compact/short-period` | [Fixed](bug-k190-check-ins-multiply.md); passes on eleven |
+| `compact/short-period` | [Open](bug-k190-check-ins-multiply.md); collapses on eleven cores |
 | `overload/restart` | [Passes on eight](bug-o6-round-after-restart.md) |
 | `overload/descriptors` | [Passes on four, and fails on two](bug-o3-descriptors-on-two-cores.md) |
 | `overload/cpu-short` | [Fails](bug-o1-saturated-processor.md) |

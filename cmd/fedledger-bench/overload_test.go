@@ -33,15 +33,11 @@ func readScenario(name string) string {
 	return string(testutil.RequireValue(os.ReadFile(filepath.Join("..", "..", "scenarios", name+".toml"))))
 }
 
-// short-period needs eleven free cores and the others eight, so the name of the test keeps it out of CI.
+// Each case needs eight free cores, so the name of the test keeps it out of CI.
 func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
-	for name, text := range map[string]string{
-		"link": readScenario("overload/link"), "short-period": readScenario("compact/short-period"), "catch-up": catchUpStorm,
-	} {
+	for name, text := range map[string]string{"link": readScenario("overload/link"), "catch-up": catchUpStorm} {
 		t.Run(name, func(t *testing.T) {
-			if name != "short-period" {
-				t.Parallel()
-			}
+			t.Parallel()
 			requireNoViolation(t, []byte(text))
 		})
 	}
@@ -65,6 +61,7 @@ func TestOpenBugOverload(t *testing.T) {
 	unsavedUpdates := regexp.MustCompile(`^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`)
 	for name, coreCount := range map[string]int{
 		"overload/cpu-short": 0, "overload/memory": 0, "overload/disk": 0, "overload/descriptors": 2, "overload/restart": 4, "faults/stopped-pairs": 1,
+		"compact/short-period": 11,
 	} {
 		// The scenarios limit processes to the first cores, so they run one at a time.
 		t.Run(filepath.Base(name), func(t *testing.T) {
