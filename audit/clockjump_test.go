@@ -234,3 +234,32 @@ func TestWriterTimeBelongsToTheMirrorOfTheHead(t *testing.T) {
 	history.appendCorrectedRounds(4)
 	testutil.RequireNoError(t, runAudit(t, history.History, check, site, history.StartServer(t, nil)).err)
 }
+
+func TestUnusableIndexOfOneMirrorDoesNotFailAnAuditBesideAnother(t *testing.T) {
+	history := newClockJumpHistory()
+	site := createArchive(t, history.History, Options{getLocalTime: history.getTrueTime})
+	headTime := history.getLastSummary().GetWallTime().ToTime()
+	check := Options{IsLedgerOnly: true, EndTime: history.getTrueTime().Add(15 * time.Second), getLocalTime: func() time.Time { return headTime }}
+	handler := history.NewHandler(nil)
+	var failingSites []string
+	for _, status := range []int{http.StatusOK, http.StatusBadRequest, http.StatusUnauthorized} {
+		failingSites = append(failingSites, serveArchive(t, t.TempDir(), func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == archiveIndexPath {
+				writer.WriteHeader(status)
+				_, _ = writer.Write([]byte("{}"))
+			} else {
+				handler.ServeHTTP(writer, request)
+			}
+		}))
+	}
+	for _, failingSite := range failingSites { // The writer's time of the other mirror counts.
+		runAudit(t, history.History, check, failingSite, site).requireClass(t, client.ErrUnavailable)
+	}
+	history.appendCorrectedRounds(4)
+	for _, failingSite := range failingSites {
+		testutil.RequireNoError(t, runAudit(t, history.History, check, failingSite, history.StartServer(t, nil)).err)
+		if runAudit(t, history.History, check, failingSite, site).err == nil {
+			t.Error("the audit passed, expected a failure because only an older archive has an index")
+		}
+	}
+}

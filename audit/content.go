@@ -115,8 +115,8 @@ func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *proto
 	if errors.Is(err, client.ErrExpired) {
 		return nil
 	}
-	if errors.Is(err, client.ErrUnavailable) && c.source.hasArchiveMirror { // An archive of release 0.3 never had it.
-		data, probeErr := c.source.client.FetchOptionalFile(ctx, httpapi.FormatModelPath(summary.Model.Model), protocol.MaxModelFileSize)
+	if errors.Is(err, client.ErrUnavailable) && c.source.archiveMirrorURL != "" { // An archive of release 0.3 never had it.
+		data, probeErr := c.source.client.FetchOptionalFile(ctx, c.source.archiveMirrorURL, httpapi.FormatModelPath(summary.Model.Model), protocol.MaxModelFileSize)
 		if data == nil && probeErr == nil {
 			return nil
 		}

@@ -28,8 +28,8 @@ type source struct {
 	archive *archiveWriter
 	// isArchive is true if client reads an archive.
 	isArchive bool
-	// hasArchiveMirror is true if the first view of an audit without isArchive came from an archive.
-	hasArchiveMirror bool
+	// archiveMirrorURL is empty unless the first view of an audit without isArchive came from an archive.
+	archiveMirrorURL string
 	// isContinuous is true if the archive that is read or written is a continuous one.
 	isContinuous bool
 	// archivedIndexes holds the summaries of the continuous archive that client reads.

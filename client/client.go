@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -54,6 +55,8 @@ type Options struct {
 	// Mirrors replaces the roster as the source of reads. An element is an http, https or
 	// file URL, or the path of a directory. Uploads always go to the roster.
 	Mirrors []string
+	// InitialRoster, unless nil, names the stores that a client without a view asks, instead of the genesis.
+	InitialRoster *protocol.Roster
 	// PreferredDepots lists the indexes of the depots to try first. The other depots
 	// follow in random order, and a depot that failed recently comes last.
 	PreferredDepots []int
@@ -120,8 +123,8 @@ type Client struct {
 	viewLock *semaphore.Weighted
 	// view is nil until the first Sync. It is durable before it is stored here.
 	view atomic.Pointer[View]
-	// headMirror is nil unless a mirror served the head of the latest sync.
-	headMirror atomic.Pointer[source]
+	// headMirrors is the result of ListHeadMirrors, or nil before the first sync.
+	headMirrors atomic.Pointer[[]string]
 	// acceptsSingleHead tells that a client without a view needs no comparison.
 	acceptsSingleHead bool
 	// hasLostView tells that the state files were damaged, or are missing beside a receipt.
@@ -137,7 +140,12 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 	if options.StateDirectory != "" && options.Storage != nil {
 		return nil, errors.New("options StateDirectory and Storage are mutually exclusive")
 	}
-	sources, err := newSourceSet(&network.Genesis.Depots, options.Mirrors, options.PreferredDepots)
+	if options.InitialRoster != nil {
+		if err := options.InitialRoster.Validate(); err != nil {
+			return nil, fmt.Errorf("option InitialRoster: %w", err)
+		}
+	}
+	sources, err := newSourceSet(cmp.Or(options.InitialRoster, &network.Genesis.Depots), options.Mirrors, options.PreferredDepots)
 	if err != nil {
 		return nil, err
 	}

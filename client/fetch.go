@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -28,18 +30,25 @@ func (c *Client) Fetch(ctx context.Context, path string, maxSize int64, verify f
 	return c.fetchFrom(ctx, c.sources.listForRead(), path, maxSize, verify)
 }
 
-// FetchOptionalFile returns the unverified file at path of the mirror that served the head of the latest sync. The
-// result is nil if that mirror lacks the file, which is no fault, or if the client reads from the depots.
-func (c *Client) FetchOptionalFile(ctx context.Context, path string, maxSize int64) ([]byte, error) {
-	mirror := c.headMirror.Load()
-	if mirror == nil {
-		return nil, nil
+// ListHeadMirrors returns the URLs of the mirrors that served the head of the latest sync, and then of those whose
+// smaller head was current by the local clock.
+func (c *Client) ListHeadMirrors() []string {
+	return slices.Clone(*cmp.Or(c.headMirrors.Load(), new([]string)))
+}
+
+// FetchOptionalFile returns the unverified file at path of mirrorURL, an element of ListHeadMirrors. The result is nil
+// if that mirror lacks the file, which is no fault.
+func (c *Client) FetchOptionalFile(ctx context.Context, mirrorURL, path string, maxSize int64) ([]byte, error) {
+	index := slices.IndexFunc(c.sources.mirrors, func(mirror source) bool { return mirror.target.URL == mirrorURL })
+	if index < 0 {
+		return nil, fmt.Errorf("%w %q: it is not among Options.Mirrors", ErrInvalidMirror, mirrorURL)
 	}
-	body, _, err := c.requestResponse(ctx, *mirror, c.newTimeouts(), transport.Request{Path: path}, maxSize)
+	mirror := c.sources.mirrors[index]
+	body, _, err := c.requestResponse(ctx, mirror, c.newTimeouts(), transport.Request{Path: path}, maxSize)
 	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && archive.IsMissingStatus(refusal.Status) {
 		return nil, nil
 	} else if err != nil {
-		body, err = c.fetchFrom(ctx, []source{*mirror}, path, maxSize, func([]byte) error { return nil })
+		body, err = c.fetchFrom(ctx, []source{mirror}, path, maxSize, func([]byte) error { return nil })
 	}
 	if strings.HasPrefix(http.DetectContentType(body), "text/html") { // Some web servers answer every unknown path with a page.
 		return nil, nil

@@ -210,9 +210,13 @@ func (c *Client) adoptHead(ctx context.Context, base *View, heads []*candidate) 
 			return nil, err
 		}
 	}
-	if head.source.depotIndex < 0 {
-		c.headMirror.Store(&head.source)
+	var headMirrors []string
+	for _, other := range heads {
+		if other.source.depotIndex < 0 && (other.getSize() == head.getSize() || !other.isOld()) {
+			headMirrors = append(headMirrors, other.source.target.URL)
+		}
 	}
+	c.headMirrors.Store(&headMirrors)
 	c.clock.observeBlock(head.head.Last.Header.Time, head.arrivalTime, isCompared && hasAdvanced)
 	c.emitEvent(head.source, Event{Kind: EventHead, Round: result.View.GetRound().Number, Head: &result.View.Head})
 	return result, nil

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -121,6 +122,31 @@ func TestDepotsSupplyTheEvidenceAgainstAForkedCopy(t *testing.T) {
 	}
 }
 
+func TestMovedDepotsSupplyTheEvidenceAgainstAForkedCopy(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		setDialContext(t, network.DialContext)
+		testutil.RequireNoError(t, replaceFile("genesis.json", testutil.RequireValue(network.Network.FormatFile())))
+		for depotIndex := range network.Stores {
+			network.ReplaceDepot(t, depotIndex, "successor-"+strconv.Itoa(depotIndex), false)
+			network.FinishRounds(1)
+		}
+		storeFlag := "--store=" + network.Stores[0].GetURL()
+		fork := network.Fork(network.GetHead().Last.Header.Height)
+		fork.AppendEntries()
+		fork.FinishRounds(6)
+		network.FinishRounds(3)
+		exportHistory(t, network, network.History, "copy", storeFlag)
+		requireOutput(t, exitSuccess, "", "audit --ledger-only --state state --archive copy")
+		exportHistory(t, network, fork, "fork", storeFlag)
+		network.FinishRounds(9)
+		for _, store := range network.Stores {
+			store.SetHistory(network.History)
+		}
+		requireOutput(t, exitFailure, "evidence saved to state/evidence-", "audit --ledger-only --state state --archive fork")
+	})
+}
+
 func TestHeadBeforeAForkProvesNothing(t *testing.T) {
 	t.Chdir(t.TempDir())
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
@@ -149,12 +175,12 @@ func TestHeadBeforeAForkProvesNothing(t *testing.T) {
 }
 
 // exportHistory makes all stores serve history, and replaces the export of its first round in directory.
-func exportHistory(t *testing.T, network *mockstore.Network, history *mockstore.History, directory string) {
+func exportHistory(t *testing.T, network *mockstore.Network, history *mockstore.History, directory string, flags ...string) {
 	for _, store := range network.Stores {
 		store.SetHistory(history)
 	}
 	testutil.RequireNoError(t, os.RemoveAll(directory))
-	requireOutput(t, exitSuccess, "", "archive --ledger-only --round 1 --output "+directory)
+	requireOutput(t, exitSuccess, "", strings.Join(append([]string{"archive --ledger-only --round 1 --output", directory}, flags...), " "))
 }
 
 func TestCopyIsComparedAgainAfterAShorterCheckpointOfTheNetworkAdvances(t *testing.T) {

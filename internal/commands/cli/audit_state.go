@@ -188,7 +188,7 @@ func (s *archiveState) compareThroughCopy(ctx context.Context, view *client.View
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	}
-	prover, err := s.openSyncedReader(ctx, string(location))
+	prover, err := s.openSyncedReader(ctx, string(location), nil)
 	if err == nil {
 		defer prover.Close()
 		if height := prover.GetView().GetHeight(); height < other.GetHeight() { // A common prefix proves nothing.
@@ -206,9 +206,9 @@ func (s *archiveState) compareThroughCopy(ctx context.Context, view *client.View
 	return nil
 }
 
-// openSyncedReader returns a client without state for the copy at location, or for the depots if that is empty.
-func (s *archiveState) openSyncedReader(ctx context.Context, location string) (*client.Client, error) {
-	options := client.Options{FailoverTimeout: readerFailoverTimeout, DialContext: dialContext, AcceptSingleHead: true}
+// openSyncedReader returns a client without state for the copy at location, or for the depots of roster if that is empty.
+func (s *archiveState) openSyncedReader(ctx context.Context, location string, roster *protocol.Roster) (*client.Client, error) {
+	options := client.Options{InitialRoster: roster, FailoverTimeout: readerFailoverTimeout, DialContext: dialContext, AcceptSingleHead: true}
 	if location != "" {
 		options.Mirrors, options.FailoverTimeout = []string{location}, archiveTimeout
 	}
@@ -236,25 +236,43 @@ func (s *archiveState) addEvidenceSearch(runAudit auditFunction) auditFunction {
 
 // findConflictWithDepots returns the conflict between the depots' head and that of the copy or a stored checkpoint, or nil.
 func (s *archiveState) findConflictWithDepots(ctx context.Context, storedView *client.View) error {
-	copyReader, err := s.openSyncedReader(ctx, s.location)
+	copyReader, err := s.openSyncedReader(ctx, s.location, nil)
 	if err != nil {
 		return nil
 	}
 	defer copyReader.Close()
-	depotReader, err := s.openSyncedReader(ctx, "")
-	if err != nil {
-		return nil
-	}
-	defer depotReader.Close()
 	views, err := loadCopyViews(s.root.GetNetwork(), s.rootDirectory, s.copyDirectory)
 	if err != nil {
 		return nil
 	}
 	views[s.location], views[s.copyDirectory], views[s.rootDirectory] = copyReader.GetView(), storedView, s.root.GetView()
 	maps.DeleteFunc(views, func(_ string, view *client.View) bool { return view == nil })
+	depotView := s.fetchDepotView(ctx, slices.Collect(maps.Values(views)))
+	if depotView == nil {
+		return nil
+	}
 	for _, name := range slices.Sorted(maps.Keys(views)) {
-		if err := s.root.CompareViews(ctx, views[name], depotReader.GetView()); isConflict(err) {
+		if err := s.root.CompareViews(ctx, views[name], depotView); isConflict(err) {
 			return fmt.Errorf("compare the depots with the checkpoint of %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// fetchDepotView returns the view of the depots, or nil. It tries the addresses of the genesis, and then those of views from the newest.
+func (s *archiveState) fetchDepotView(ctx context.Context, views []*client.View) *client.View {
+	slices.SortFunc(views, func(a, b *client.View) int { return cmp.Compare(b.GetHeight(), a.GetHeight()) })
+	rosters := []*protocol.Roster{&s.root.GetNetwork().Genesis.Depots}
+	for _, view := range views {
+		if !slices.ContainsFunc(rosters, func(roster *protocol.Roster) bool { return protocol.HashValue(roster) == view.GetState().Roster }) {
+			rosters = append(rosters, &view.Roster)
+		}
+	}
+	for _, roster := range rosters {
+		if reader, err := s.openSyncedReader(ctx, "", roster); err == nil {
+			view := reader.GetView()
+			_ = reader.Close() // It has no state to lose.
+			return view
 		}
 	}
 	return nil

@@ -115,6 +115,7 @@ func (h *History) Fork(height uint64) *History {
 	defer h.mutex.Unlock()
 	fork := newHistory(h.Fixture, h.files)
 	fork.content = maps.Clone(h.content)
+	fork.ledger.CopyKeys(h.ledger)
 	for _, block := range h.ledger.Blocks[1 : height+1] {
 		fork.ledger.Append(block.Block.Header.Time, block.Block.Entries...)
 	}

@@ -2,6 +2,7 @@ package testchain
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -45,6 +46,9 @@ func (l *Ledger) AddKeys(keys ...*protocol.PrivateKey) {
 		l.privateKeys[key.GetPublicKey()] = key
 	}
 }
+
+// CopyKeys lets l sign with all keys of other.
+func (l *Ledger) CopyKeys(other *Ledger) { maps.Copy(l.privateKeys, other.privateKeys) }
 
 func (l *Ledger) signMessage(publicKeys *protocol.DepotKeys, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
 	var keys [protocol.DepotCount]*protocol.PrivateKey
