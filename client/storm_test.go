@@ -128,7 +128,7 @@ func TestUnitReportsARefusalAndStopsYielding(t *testing.T) {
 			},
 		}))
 		defer c.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		testutil.RequireValue(c.Sync(ctx))
 		if duration := time.Since(startTime); duration < 30*time.Second || !hasReportedOutage.Load() {

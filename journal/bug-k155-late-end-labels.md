@@ -8,8 +8,8 @@
 
 **Fix.** The long delay also applies if all labels fall into the first 4.5 minutes of intervals of one length from 5 minutes, no door has two in one interval, and a door has one in every interval of the hour. Intervals of 5 and 6 minutes cover most times, so there a door that omits some must keep its delay.
 
-**A regression of the first fix.** It took distances for each door or route, so the headway of a route counted as the interval, and exact labels of a timetable moved. A second model tester found that in 50 of 80 generated timetables. Times that are uneven and recur in each hour now count as a timetable. 2 of the 80 still move.
+**A regression of the first fix.** It took distances for each door or route, so the headway of a route counted as the interval, and exact labels of a timetable moved. A second model tester found that in 50 of 80 generated timetables. Times that are uneven and recur in each hour now count as a timetable.
 
 **Tests.** `TestVaryingDelaysOfEndLabelsKeepTheHours`, `TestLateEndLabelsOfAFileThatOmitsZerosKeepTheHours`, `TestExactEndLabelsOfShortIntervalsWithSeveralDoorsKeepTheHours`, `TestExactEndLabelsOfTimetabledRoutesKeepTheHours`.
 
-**Cost.** A timetable whose routes all leave in the first minutes of a common interval equals a logger with several doors, and is read as one. The summary says so, and names the remedy. `TestRoutesThatResembleLateDoorsKeepTheHours` is expected to fail; reading such a file as exact would bring back the wrong hours of the documented form. A column that differs in each row, such as a record number, hides the doors.
+**Cost.** A timetable whose routes all leave in the first minutes of a common interval equals a logger with several doors. [Such a file is refused](bug-k290-trips-or-intervals.md). A column that differs in each row, such as a record number, hides the doors.

@@ -15,4 +15,4 @@
 **Cost.** Files that are equal for two causes get one result:
 
 - At an end of the file, a broken door equals one that was removed. Up to two days are gaps, and from the third the sums count, so that no unit becomes stale. A route that pauses on a holiday gives gaps.
-- Rows per bus with delays of up to 4 minutes, of which some do not stop, equal a logger that loses rows. Without a column of trips those hours are now gaps: a third of them if a tenth of the buses pass. The summary names that remedy, and `TestDelayedBusesThatSometimesPassGiveCompleteSums` is expected to fail. The other reading gives wrong counts without a message.
+- Rows per bus with delays of up to 4 minutes, of which some do not stop, equal a logger that loses rows. [Such a file is refused](bug-k290-trips-or-intervals.md).

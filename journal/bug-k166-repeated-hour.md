@@ -14,4 +14,4 @@ The same generator showed that a row at 01:59:58 was rounded to 02:00 although t
 
 **Cost.** Two gaps a year in such a file.
 
-**Still open.** With irregular rows, a retry of the first row of that hour is taken for the second occurrence. `TestRetriedRowAmongIrregularRowsOfARepeatedHourCountsOnce` is expected to fail.
+**Irregular rows** have no usual number, so a retry still started the second occurrence. Both are now gaps if the second begins with a copy of the last rows of the first, unless the hours around them have the same times. `TestRetriedRowAmongIrregularRowsOfARepeatedHourCountsOnce` retries each run of rows.

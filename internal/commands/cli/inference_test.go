@@ -52,6 +52,19 @@ func TestEvaluateIgnoresAStuckPeriodAtTheEndOfAFile(t *testing.T) {
 	}
 }
 
+func TestEvaluateIgnoresAStuckPeriodOfLessThanAWeekAtTheEndOfAFile(t *testing.T) {
+	writeTrainingFiles(t)
+	series := sensor.GenerateSeries(1, 1)
+	testutil.RequireNoError(t, os.WriteFile("intact.csv", series.FormatCSV(), 0o600))
+	series.Counts = append(series.Counts, slices.Repeat([]float32{777}, 100)...)
+	testutil.RequireNoError(t, os.WriteFile("stuck.csv", series.FormatCSV(), 0o600))
+	testutil.RequireNoError(t, os.WriteFile("only-stuck.csv", series.Slice(len(series.Counts)-100, len(series.Counts)).FormatCSV(), 0o600))
+	expected, actual := runCommand(t, "evaluate", "intact.csv", "--model", "zero.safetensors"), runCommand(t, "evaluate", "stuck.csv", "only-stuck.csv", "--model", "zero.safetensors")
+	if actual.exitCode != exitSuccess || actual.stdout != expected.stdout || !strings.Contains(actual.stderr, "ignored 100 hours") {
+		t.Errorf("result is %+v, expected %+v and a warning", actual, expected)
+	}
+}
+
 func TestEvaluateWithATrainerSkipsAStopThatStartsLater(t *testing.T) {
 	writeTrainingFiles(t)
 	const script = `cd "$(dirname "$FEDLEDGER_REQUEST")"; count=$(wc -l < trainer-counts.csv)

@@ -28,6 +28,7 @@ func (f *sensorFlags) registerColumns(command *cobra.Command) {
 	flags, options := command.Flags(), &f.options
 	flags.StringVar(&options.Aggregation, "aggregation", "", "combine the rows of an hour by `sum|mean|increase`, the last for a running total (default: sum for flows such as boardings, mean for levels such as count)")
 	flags.StringVar(&options.IntervalLabel, "interval-label", "", "a timestamp is the `start|end` of the interval that its row counts (default: start, or end for a column such as hour_ending)")
+	flags.StringVar(&options.RowType, "row-type", "", "a row counts one `interval|trip`: a fixed interval, or a vehicle at its exact time (default: trip for a file with a column such as trip_id)")
 	flags.StringVar(&options.CountColumn, "count-column", "", "`NAME` of the column with the counts")
 	flags.StringVar(&options.TimestampColumn, "timestamp-column", "", "`NAME` of the column with the date and the time of day")
 	flags.StringVar(&options.DateColumn, "date-column", "", "`NAME` of the column with the date")

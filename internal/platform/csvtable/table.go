@@ -107,6 +107,15 @@ func Open(reader io.Reader, format Format) (table *Table, err error) {
 // GetHeaderField returns the text that the header has for a column, or "".
 func (t *Table) GetHeaderField(columnIndex int) string { return t.headerFields[columnIndex] }
 
+// HasColumn reports whether the first header has a field with one of names, which need not be in Format.Columns.
+func (t *Table) HasColumn(names ...string) bool {
+	if t.firstHeader == nil {
+		return false
+	}
+	fieldIndex, _ := Column{Names: names}.findField(t.firstHeader.names)
+	return fieldIndex >= 0
+}
+
 // VisitRows calls visit for each row below the header, until either fails.
 func (t *Table) VisitRows(visit func(Row) error) error {
 	for rowCount := 1; ; rowCount++ {

@@ -4,23 +4,26 @@ import "math"
 
 // removeIncompleteHours removes the hours whose sum would be too low: those with a row without a
 // count, those that an unusable line may belong to, and those that lack a fixed interval.
-func (r *rowReader) removeIncompleteHours(f *hourFilter) {
-	grids, isSum := f.findGrids(), r.aggregation == AggregationSum
+func (r *rowReader) removeIncompleteHours(f *hourFilter) (err error) {
+	grids, isSum := f.findGrids(true), r.aggregation == AggregationSum
 	if isSum {
 		f.applyHeadways(grids)
 		f.applyIntervalChanges(grids)
 	}
-	isIrregular := isSum && (r.table.ColumnNames[tripColumn] != "" || !r.hasZeroCount && f.omitsZeros(grids))
+	isIrregular := isSum && (r.hasTrips() || !r.hasZeroCount && f.omitsZeros(grids))
 	isIncomplete := map[int64]bool{}
 	if isSum && !isIrregular {
-		isIncomplete = f.findHoursWithoutADoor(grids)
+		isIncomplete, err = f.findHoursWithoutADoor(grids), r.checkMissingIntervals(f, grids)
 	}
 	for index, hour := range f.hours {
 		total, lacksInterval := f.totals[hour], grids[hour].countMissingIntervals() > 0
+		lacksCount := total.repeats.missingCount > 0
 		if !isSum {
+			// A running total needs only the last reading of the hour.
 			lacksInterval = int(total.getLastCounterSecond()) < 60*(60-grids[hour].interval)
+			lacksCount = lacksCount && total.lastMissingSecond >= total.getLastCounterSecond()
 		}
-		isIncomplete[hour] = isIncomplete[hour] || total.repeats.missingCount > 0 || !isIrregular && lacksInterval ||
+		isIncomplete[hour] = isIncomplete[hour] || lacksCount || !isIrregular && lacksInterval ||
 			isSum && r.isBesideDamage(hour) && !f.hasUsualRowCount(index)
 	}
 	// A file that ends inside an hour is not damaged.
@@ -28,6 +31,7 @@ func (r *rowReader) removeIncompleteHours(f *hourFilter) {
 		f.hours = f.hours[:last]
 	}
 	f.removeHours(causeIncompleteHour, func(hour int64, _ *hourTotal) bool { return isIncomplete[hour] })
+	return err
 }
 
 // omitsZeros reports whether a file without zeros lacks its intervals because they were empty. The missing

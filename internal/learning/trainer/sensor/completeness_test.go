@@ -102,13 +102,15 @@ func TestSumThatLacksTheRowsOfADoorIsAGap(t *testing.T) {
 			"at the end": func(file *generatedFile, hour int) bool { return hour >= file.hourCount-30 },
 			"at random":  func(file *generatedFile, _ int) bool { return file.random.Float64() < 0.03 },
 		} {
-			t.Run(fmt.Sprint(interval, " minutes ", name), func(t *testing.T) {
-				checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
-					file.hourCount = max(file.hourCount, 2*HoursPerWeek)
-					file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(interval),
-						isLost: func(hour, _, door int) bool { return door == 0 && isLost(file, hour) }})
+			for _, minHourCount := range []int{HoursPerWeek, 2 * HoursPerWeek} {
+				t.Run(fmt.Sprint(interval, " minutes ", name, " from ", minHourCount, " hours"), func(t *testing.T) {
+					checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+						file.hourCount = max(file.hourCount, minHourCount)
+						file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(interval),
+							isLost: func(hour, _, door int) bool { return door == 0 && isLost(file, hour) }})
+					})
 				})
-			})
+			}
 		}
 	}
 }
@@ -125,18 +127,20 @@ func TestRoutesThatDoNotAlwaysRunGiveCompleteSums(t *testing.T) {
 		"on two days":         func(_ *generatedFile, hour, route int) bool { return route > 0 || hour/HoursPerDay/2 == 4 },
 		"any one of three":    func(file *generatedFile, _, route int) bool { return route == 0 || file.random.IntN(2) == 0 },
 	} {
-		t.Run(name, func(t *testing.T) {
-			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
-				file.hourCount, file.lines = max(file.hourCount, 9*HoursPerDay), []string{"timestamp,route,boardings"}
-				for row := range 3 * file.hourCount {
-					if hour, route := row/3, row%3; isRunning(file, hour, route) {
-						count := file.drawCount(hour)
-						file.counts[hour] += count
-						file.addLine(hour, 0, route, count)
+		for _, minHourCount := range []int{9 * HoursPerDay, 4 * HoursPerWeek} {
+			t.Run(fmt.Sprint(name, " from ", minHourCount, " hours"), func(t *testing.T) {
+				checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+					file.hourCount, file.lines = max(file.hourCount, minHourCount), []string{"timestamp,route,boardings"}
+					for row := range 3 * file.hourCount {
+						if hour, route := row/3, row%3; isRunning(file, hour, route) {
+							count := file.drawCount(hour)
+							file.counts[hour] += count
+							file.addLine(hour, 0, route, count)
+						}
 					}
-				}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -181,20 +185,22 @@ func TestOmittedZerosOfAnyDoorsAndProfileAreEmptyIntervals(t *testing.T) {
 
 func TestRowsOfSinglePassengersInOneMinuteAreNoCopies(t *testing.T) {
 	for _, aggregation := range []string{"", AggregationSum} {
-		checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
-			file.options.Aggregation, file.lines = aggregation, []string{"timestamp,boardings"}
-			for index := range 3 * file.hourCount {
-				if index == 100 { // One row is a pair.
-					file.counts[index/3] += 2
-					file.addLine(0, 20*index+8, 2)
+		for _, hasPair := range []bool{false, true} {
+			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+				file.options.Aggregation, file.lines = aggregation, []string{"timestamp,boardings"}
+				for index := range 3 * file.hourCount {
+					if hasPair && index == 100 {
+						file.counts[index/3] += 2
+						file.addLine(0, 20*index+8, 2)
+					}
+					for passenger := range file.drawPoisson(0.4) {
+						file.counts[index/3]++
+						file.mayBeGap[index/3] = file.mayBeGap[index/3] || passenger > 0 && aggregation == ""
+						file.addLine(0, 20*index+7, 1)
+					}
 				}
-				for passenger := range file.drawPoisson(0.4) {
-					file.counts[index/3]++
-					file.mayBeGap[index/3] = file.mayBeGap[index/3] || passenger > 0 && aggregation == ""
-					file.addLine(0, 20*index+7, 1)
-				}
-			}
-		})
+			})
+		}
 	}
 }
 
@@ -331,4 +337,21 @@ func TestLostIntervalOfManyDoorsThatOmitZerosIsAGap(t *testing.T) {
 			return isLost
 		}})
 	testutil.RequireNoError(t, file.compareCounts(0))
+}
+
+func TestRetriedRowAmongIrregularRowsOfARepeatedHourCountsOnce(t *testing.T) {
+	rows := []string{"00:10,5", "00:40,6", "01:10,7", "01:30,8", "01:20,9", "02:25,4", "03:05,3"}
+	readCounts := func(rows []string) []float32 {
+		series, _, err := Read(strings.NewReader("timestamp,boardings\n2026-11-01 "+strings.Join(rows, "\n2026-11-01 ")), Options{TimeZone: "America/Chicago"})
+		testutil.RequireNoError(t, err)
+		return series.Counts
+	}
+	expected := readCounts(rows)
+	testutil.RequireEqual(t, "counts without the retry", fmt.Sprint(expected), "[11 15 9 4 3]")
+	for _, retried := range [][2]int{{2, 3}, {2, 4}, {3, 4}, {4, 5}} {
+		actual := readCounts(slices.Concat(rows[:retried[1]], rows[retried[0]:]))
+		if !slices.EqualFunc(actual, expected, func(a, b float32) bool { return IsGap(a) || a == b }) {
+			t.Errorf("retried rows %v: counts are %v, expected %v or gaps", retried, actual, expected)
+		}
+	}
 }

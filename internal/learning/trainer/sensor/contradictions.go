@@ -34,7 +34,7 @@ func (r *rowReader) checkRegularity(filter *hourFilter) error {
 		return errors.New("serial days have too few decimals to tell the rows apart; save them with five decimals, or as YYYY-MM-DD hh:mm")
 	case len(filter.hours) >= HoursPerDay && r.instantCount == 0 && r.label.writtenHours&^hoursOfTwelveHourClock == 0 && r.label.writtenHours&noonAndOne == noonAndOne:
 		return errors.New("every hour is from 1 to 12, as with a 12-hour clock without AM and PM; write times from 00:00 to 23:59")
-	case len(filter.hours) < HoursPerDay || r.table.ColumnNames[tripColumn] != "":
+	case len(filter.hours) < HoursPerDay || r.hasTrips():
 		return nil
 	case filter.hasScatteredHours():
 		return errors.New("hourly timestamps fall both before and after the full hour, so some hours would get two rows and others none; round them to the hour")
@@ -84,7 +84,7 @@ func (f *hourFilter) hasScatteredHours() bool {
 
 // removeScatteredHours removes the hours that may have the row of a neighbor, if they are too few to refuse the file.
 func (r *rowReader) removeScatteredHours(f *hourFilter) {
-	if len(f.hours) >= HoursPerDay && r.table.ColumnNames[tripColumn] == "" {
+	if len(f.hours) >= HoursPerDay && !r.hasTrips() {
 		minutes, _ := f.findScatteredMinutes()
 		f.removeHours(causeScatteredTime, func(_ int64, total *hourTotal) bool { return total.countedMinutes&minutes != 0 })
 	}
@@ -111,8 +111,31 @@ func (r *rowReader) removeMergedHours(f *hourFilter) {
 	})
 }
 
-// removeMisorderedHours removes the hours that only the row order tells apart, if the file has no order, or if
-// they have other numbers of rows than all hours around them. A retried or a lost row has then moved the others.
+// retryDetector compares the rows of the two occurrences of a local time that the clock repeats.
+type retryDetector struct {
+	rowHashes map[uint64]bool
+	// endHash is that of the last row of the earlier occurrence, while the later one has only copies.
+	latestHash, endHash uint64
+}
+
+// addRow reports whether the row with rowHash completes a copy of the last rows of the earlier occurrence.
+func (d *retryDetector) addRow(rowHash uint64, startsHour bool) (isRetry bool) {
+	if startsHour {
+		d.endHash = d.latestHash
+	}
+	if !d.rowHashes[rowHash] {
+		d.endHash = 0
+	}
+	if d.rowHashes == nil || len(d.rowHashes) >= duplicateWindowRows {
+		d.rowHashes = map[uint64]bool{}
+	}
+	d.rowHashes[rowHash], d.latestHash = true, rowHash
+	return rowHash == d.endHash
+}
+
+// removeMisorderedHours removes the hours that only the row order tells apart, if the file has no order, if they
+// have other numbers of rows than all hours around them, or if one starts with a copy of the last rows of the other,
+// among irregular times. A retried or a lost row has then moved the others.
 func (f *hourFilter) removeMisorderedHours() {
 	const radius = 3
 	isSorted := f.isSorted()
@@ -121,14 +144,23 @@ func (f *hourFilter) removeMisorderedHours() {
 			return false
 		}
 		repeatedCounts, otherCounts, otherHourCount := map[int]bool{}, map[int]bool{}, 0
+		hasCopy, hasEqualTimes := false, true
 		for distance := int64(-radius); distance <= radius; distance++ {
-			if other := f.totals[hour+distance]; other != nil && other.isAtRepeatedTime {
-				repeatedCounts[other.rowCount] = true
-			} else if other != nil {
+			other := f.totals[hour+distance]
+			if other == nil {
+				continue
+			} else if other.isAtRepeatedTime {
+				repeatedCounts[other.rowCount], hasCopy = true, hasCopy || other.mayBeRetry
+			} else {
 				otherCounts[other.rowCount], otherHourCount = true, otherHourCount+1
 			}
+			hasEqualTimes = hasEqualTimes && (other.minutes == total.minutes || max(distance, -distance) > 1 && other.minutes&^total.minutes == 0)
 		}
-		return !isSorted || otherHourCount >= radius && len(otherCounts) == 1 && !maps.Equal(repeatedCounts, otherCounts)
+		if otherHourCount >= radius && len(otherCounts) == 1 && !maps.Equal(repeatedCounts, otherCounts) {
+			return true
+		}
+		isRegular := hasEqualTimes || len(otherCounts) == 1 && total.rowCount > 1
+		return !isSorted || hasCopy && !isRegular
 	})
 }
 

@@ -94,7 +94,8 @@ type counterHour struct {
 	hour          int64
 	hourOfDay     int
 	previousTotal float64
-	isAdjacent    bool
+	// isAdjacent tells that previousTotal is that of the hour before, and followsRows that the hour before has any row.
+	isAdjacent, followsRows bool
 	// isDailyReset tells that the total decreases at this time on most nearby days, and mayBeReset that it does on many.
 	isDailyReset, mayBeReset bool
 }
@@ -106,7 +107,7 @@ func (f *hourFilter) computeIncreases(hasEndLabels bool) (increases map[int64]fl
 	counters := map[uint64][]counterHour{}
 	for _, hour := range f.hours {
 		for index := range f.totals[hour].counters {
-			current := counterHour{counterReadings: &f.totals[hour].counters[index], hour: hour, hourOfDay: f.getHourOfDay(hour)}
+			current := counterHour{counterReadings: &f.totals[hour].counters[index], hour: hour, hourOfDay: f.getHourOfDay(hour), followsRows: f.totals[hour-1] != nil}
 			earlier := counters[current.stopHash]
 			if last := len(earlier) - 1; last >= 0 {
 				current.previousTotal, current.isAdjacent = earlier[last].lastTotal, earlier[last].hour == hour-1
@@ -158,7 +159,7 @@ func findDailyResets(hours []counterHour) {
 		for index, current := range days {
 			nearbyDays, adjacentCount := days[max(0, index-resetWindowDays):min(len(days), index+resetWindowDays+1)], 0
 			for _, day := range nearbyDays {
-				if day.isAdjacent {
+				if day.followsRows {
 					adjacentCount++
 				}
 			}
@@ -206,7 +207,8 @@ func computeCounterIncreases(hours []counterHour, hasEndLabels bool) []float64 {
 				increases[index-1] = math.NaN()
 			}
 		case decreaseIndex >= 0 && current.lastTotal >= hours[decreaseIndex].previousTotal:
-			for ; decreaseIndex < index; decreaseIndex++ {
+			// The hours in between were empty, after a reset as well as during wrong readings, if it returns exactly.
+			for ; decreaseIndex < index && current.lastTotal > hours[decreaseIndex].previousTotal; decreaseIndex++ {
 				increases[decreaseIndex] = math.NaN()
 			}
 		case current.mayBeReset && current.previousTotal > 0 && !isBesideDecrease:

@@ -1,12 +1,14 @@
 package sensor
 
+import "slices"
+
 // doorCounts holds, by local hour, 60 times the rows in each interval of the hours that have all intervals.
 // A file has a row for each door, route or other category.
 type doorCounts map[int64]int
 
 // findHoursWithoutADoor returns the hours that have all intervals, but fewer rows in each than the days before and after.
 func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
-	const minRecurringFraction = 0.75
+	const minRecurringFraction, maxServiceDayStartHour = 0.75, 5
 	counts, hours := doorCounts{}, map[int64]int64{}
 	for _, hour := range f.hours {
 		// Rows that only their count tells apart may be trips.
@@ -19,12 +21,24 @@ func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
 	if !counts.hasFixedDoors(func(localHour int64) *hourTotal { return f.totals[hours[localHour]] }) {
 		return lacksDoor
 	}
-	var recurringHours []int64
+	var recurringHours, weekendHours []int64
 	for localHour, hour := range hours {
-		if isOutage, isRecurring := counts.findOutage(localHour); isOutage {
+		if isOutage, isRecurring, isWeekdayKnown := counts.findOutage(localHour); isOutage {
 			if lacksDoor[hour] = true; isRecurring {
 				recurringHours = append(recurringHours, hour)
+			} else if !isWeekdayKnown && IsWeekend(localHour) {
+				weekendHours = append(weekendHours, localHour)
 			}
+		}
+	}
+	// In a file of one weekend, only a door that is missing for whole service days counts as a route that pauses.
+	if !slices.ContainsFunc(weekendHours, func(localHour int64) bool {
+		isPresent := func(other int64) bool { return counts[other] > counts[localHour] && !lacksDoor[hours[other]] }
+		hourOfDay := localHour % HoursPerDay
+		return hourOfDay > maxServiceDayStartHour && isPresent(localHour-1) || hourOfDay >= maxServiceDayStartHour && hourOfDay < HoursPerDay-1 && isPresent(localHour+1)
+	}) {
+		for _, localHour := range weekendHours {
+			recurringHours = append(recurringHours, hours[localHour])
 		}
 	}
 	// Routes that do not run on some days lack the same rows in each week. Lost rows do so only by chance.
@@ -99,20 +113,20 @@ func (c doorCounts) describeDays(localHour, direction int64) (history doorHistor
 
 // findOutage reports whether localHour is in a run of days with fewer rows than most days before and after it. At an
 // end of the file, a door may have been added or removed, so such a run counts only while it makes no sensor stale.
-func (c doorCounts) findOutage(localHour int64) (isOutage, isRecurring bool) {
+func (c doorCounts) findOutage(localHour int64) (isOutage, isRecurring, isWeekdayKnown bool) {
 	const minDayCount, maxOpenOutageDays = 2, maxSilentHours/HoursPerDay - 1
 	before, after := c.describeDays(localHour, -1), c.describeDays(localHour, 1)
 	runDays, higherCount := before.runDays+1+after.runDays, before.higherCount+after.higherCount
 	if runDays > maxOutageDays || higherCount <= minDayCount || 2*higherCount < before.dayCount+after.dayCount {
-		return false, false
+		return false, false, false
 	}
 	// A door that is added or removed changes whole hours, and not only some of their intervals.
 	if isPartial := c[localHour]%60 != 0; !isPartial || runDays > 2*maxOpenOutageDays {
 		for _, side := range []doorHistory{before, after} {
 			if 2*side.higherCount < side.dayCount || side.dayCount < minDayCount && runDays > maxOpenOutageDays {
-				return false, false
+				return false, false, false
 			}
 		}
 	}
-	return true, before.isWeekdayEqual || after.isWeekdayEqual || !before.isWeekdayKnown && !after.isWeekdayKnown && IsWeekend(localHour)
+	return true, before.isWeekdayEqual || after.isWeekdayEqual, before.isWeekdayKnown || after.isWeekdayKnown
 }

@@ -103,7 +103,7 @@ func (r *rowReader) chooseLabelDelay(written *timestamp, identity uint64) int64 
 		return 0
 	}
 	delay, seconds := &r.conventions.endDelay, written.localSeconds
-	if isLong, isEvidence := r.endLabels.addLabel(identity, seconds); isLong && r.table.ColumnNames[tripColumn] == "" {
+	if isLong, isEvidence := r.endLabels.addLabel(identity, seconds); isLong && !r.hasTrips() {
 		delay.votes[1]++
 	} else if isEvidence {
 		delay.votes[0]++

@@ -59,7 +59,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	if r.earliestSeconds-int64(maxOffset/time.Second) < r.minHour*secondsPerHour {
 		firstMinute = int(r.earliestSeconds % secondsPerDay / 60)
 	}
-	labelErr := r.label.checkAmbiguity(&filter, r.aggregation, firstMinute)
+	labelErr := cmp.Or(r.label.checkAmbiguity(&filter, r.aggregation, firstMinute), r.checkLateLabels(&filter))
 	getCount, aggregationErr := r.aggregateHours(&filter)
 	if len(filter.hours) > 0 {
 		data.series = r.buildSeries(&filter, getCount)
@@ -101,7 +101,7 @@ func (r *rowReader) aggregateHours(filter *hourFilter) (getCount func(hour int64
 		rule, err := r.chooseRepeatRule(filter)
 		filter.skipDuplicates(rule.addsDuplicates)
 		filter.removeHours(causeAmbiguousRepeat, func(_ int64, total *hourTotal) bool { return math.IsNaN(rule.computeSum(total)) })
-		r.removeIncompleteHours(filter)
+		err = cmp.Or(err, r.removeIncompleteHours(filter))
 		r.removeMergedHours(filter)
 		filter.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return rule.computeSum(total) > maxCount })
 		return func(hour int64) float64 { return rule.computeSum(filter.totals[hour]) }, err
@@ -113,9 +113,9 @@ func (r *rowReader) aggregateHours(filter *hourFilter) (getCount func(hour int64
 		filter.removeConflictingHours()
 	}
 	if r.aggregation == AggregationIncrease {
-		r.removeIncompleteHours(filter)
+		incompleteErr := r.removeIncompleteHours(filter)
 		increases, err := filter.computeIncreases(r.label.name == labelEnd)
-		return func(hour int64) float64 { return increases[hour] }, err
+		return func(hour int64) float64 { return increases[hour] }, cmp.Or(incompleteErr, err)
 	}
 	return func(hour int64) float64 { return filter.totals[hour].total / float64(filter.totals[hour].rowCount) }, nil
 }
@@ -179,7 +179,7 @@ func (r *rowReader) checkSeries(data *hourlyData) error {
 	if hoursOfDay == 1 && len(series.Counts) > 2 {
 		return errors.New("no timestamp has a time of day; the file needs a reading for each hour, or name its column of hours with " + formatSetting("time_column"))
 	}
-	if r.options.Aggregation == "" && r.aggregation == AggregationSum && r.table.ColumnNames[tripColumn] == "" {
+	if r.options.Aggregation == "" && r.aggregation == AggregationSum && !r.hasTrips() {
 		if distance := data.findRowDistance(); distance > 1 {
 			return fmt.Errorf("rows are %d hours apart, so each may count several hours; write a row for each hour, or set %s to sum if each counts one", distance, formatSetting("aggregation"))
 		}

@@ -122,7 +122,8 @@ func (f *hourFilter) findDelayWindow(hours []int64) (step int, window uint64) {
 }
 
 // findGrids returns the times and the fixed interval of each of f.hours. The interval can change within a file.
-func (f *hourFilter) findGrids() rowGrids {
+// allowsDelays tells that rows may be up to maxGridDelayMinutes late.
+func (f *hourFilter) findGrids(allowsDelays bool) rowGrids {
 	days := slices.Collect(slices.Chunk(f.hours, HoursPerDay))
 	grids, spacings := make(rowGrids, len(f.hours)), make([]rowSpacing, len(days))
 	getWindow := func(dayIndex int) (first, end int) {
@@ -131,6 +132,9 @@ func (f *hourFilter) findGrids() rowGrids {
 	for dayIndex, hours := range days {
 		first, end := getWindow(dayIndex)
 		step, window := f.findDelayWindow(slices.Concat(days[first:end]...))
+		if !allowsDelays {
+			window = 0
+		}
 		for _, hour := range hours {
 			minutes := f.totals[hour].countedMinutes
 			grids[hour] = &rowGrid{minutes: minutes &^ window}

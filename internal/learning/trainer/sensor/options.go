@@ -23,6 +23,9 @@ const (
 // The values of Options.IntervalLabel.
 const labelStart, labelEnd = "start", "end"
 
+// The values of Options.RowType.
+const rowTypeInterval, rowTypeTrip = "interval", "trip"
+
 // allStops is the Options.Stop that combines the rows of all stops.
 const allStops = "*"
 
@@ -31,6 +34,7 @@ type Options struct {
 	TimeZone        string `toml:"time_zone" comment:"IANA time zone of the stop, such as America/Chicago. Empty means the time zone of the network."`
 	Aggregation     string `toml:"aggregation" comment:"How the rows of an hour combine: sum, mean, or increase for a running total. Empty sums flows\n(boardings, ridership, entries) and averages levels (count, passengers, occupancy)."`
 	IntervalLabel   string `toml:"interval_label" comment:"Whether a timestamp is the start or the end of the interval that its row counts. Empty means\nstart, unless the column has a name such as hour_ending."`
+	RowType         string `toml:"row_type" comment:"What a row counts: a fixed interval, or a trip at its exact time. Empty means trip for a file\nwith a column such as trip_id; a file that may be either is refused."`
 	CountColumn     string `toml:"count_column" comment:"Column of data_file with the counts. Empty finds the usual names, as for the next four keys."`
 	TimestampColumn string `toml:"timestamp_column" comment:"Column with the date and the time of day."`
 	DateColumn      string `toml:"date_column" comment:"Column with the date, if the time of day has its own."`
@@ -39,7 +43,7 @@ type Options struct {
 	Stop            string `toml:"stop" comment:"Reads only the rows with this value in stop_column; * combines all. Empty expects one stop."`
 }
 
-// Validate checks the time zone, the aggregation, the interval label and the combination of columns.
+// Validate checks the time zone, the aggregation, the interval label, the row type and the combination of columns.
 func (o *Options) Validate() error {
 	_, err := LoadLocation(o.TimeZone)
 	if !slices.Contains([]string{"", AggregationSum, AggregationMean, AggregationIncrease}, o.Aggregation) {
@@ -47,6 +51,9 @@ func (o *Options) Validate() error {
 	}
 	if !slices.Contains([]string{"", labelStart, labelEnd}, o.IntervalLabel) {
 		err = errors.Join(err, fmt.Errorf("interval label is %q, expected start or end", o.IntervalLabel))
+	}
+	if !slices.Contains([]string{"", rowTypeInterval, rowTypeTrip}, o.RowType) {
+		err = errors.Join(err, fmt.Errorf("row type is %q, expected interval or trip", o.RowType))
 	}
 	if o.TimestampColumn != "" && o.DateColumn != "" {
 		err = errors.Join(err, errors.New("the timestamp column and the date column are both named, expected one of them"))

@@ -50,7 +50,7 @@ var causeMessages = [causeCount]string{
 	causeSkippedTime:        "local time does not exist in the time zone",
 	causeOutlierDate:        "date is far from those of the other lines",
 	causeFutureTime:         "timestamp is in the future; check the sensor's clock and the time zone",
-	causeIncompleteHour:     "another reading of the hour is missing, so its sum is unknown; if the rows are trips, add a column trip_id",
+	causeIncompleteHour:     "another reading of the hour is missing, so its sum is unknown; if the rows are trips, set " + formatSetting("row_type"),
 	causeScatteredTime:      "hourly timestamp is on the other side of the full hour than most, so its hour is unknown; round it to the hour",
 	causeMergedHours:        "rows of the hour that the clock repeats cannot be told apart; write timestamps with their offset",
 	causeUnknownIncrease:    "running total was reset or has no reading an hour earlier, so its increase is unknown",
@@ -122,7 +122,7 @@ func (r *Report) String() string {
 		text.WriteString(", timestamps end their intervals")
 	}
 	if r.hasLateLabels {
-		text.WriteString(" up to 4.5 minutes late (if they are exact times of trips, add a column trip_id)")
+		text.WriteString(" up to 4.5 minutes late (if they are exact times of trips, set " + formatSetting("row_type") + ")")
 	}
 	for reason, lines := range r.skipped {
 		if lines.count == 1 {

@@ -26,15 +26,19 @@ type hourTotal struct {
 	rowCount                   int
 	firstLine, lastLine        int
 	firstSecond, offsetSeconds int32
+	// lastMissingSecond is the time of the last row without a count.
+	lastMissingSecond int32
 	// zeroCount, oneCount and twoCount are the numbers of rows with the counts 0, 1 and 2.
 	zeroCount, oneCount, twoCount int32
 	// hasConflict tells that a row has the time of the first one, and another count.
 	hasConflict, hasSeveralStops bool
 	// isAtRepeatedTime tells that only the row order has placed a row in this hour.
 	isAtRepeatedTime bool
-	repeats          repeatedRows
-	counters         []counterReadings
-	written          writtenRows
+	// mayBeRetry tells that its first rows equal the last ones of the other occurrence of that time.
+	mayBeRetry bool
+	repeats    repeatedRows
+	counters   []counterReadings
+	written    writtenRows
 	// otherWritten is nil unless the clock or the notation of the file changes inside the hour.
 	otherWritten *writtenRows
 }
@@ -52,6 +56,7 @@ type rowReader struct {
 	resolver    zoneResolver
 	hashSeed    maphash.Seed
 	history     rowHistory
+	retries     retryDetector
 	// firstHour and lastHour are those of the first and the latest row, and timeLength is the length of the time fields of the latest.
 	firstHour, lastHour int64
 	timeLength          int
@@ -228,7 +233,15 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 		hour = &hourTotal{firstLine: row.Line, offsetSeconds: rowTime.offsetSeconds}
 		hours[rowTime.getHour()] = hour
 	}
-	hour.isAtRepeatedTime = hour.isAtRepeatedTime || rowTime.notation == 0 && rowTime.occurrences != bothOccurrences
+	if rowTime.notation == 0 && rowTime.occurrences != bothOccurrences {
+		rowHash := maphash.Comparable(r.hashSeed, [...]uint64{identity, uint64(rowTime.writtenSeconds), math.Float64bits(count)})
+		hour.mayBeRetry = r.retries.addRow(rowHash, !hour.isAtRepeatedTime) || hour.mayBeRetry
+		hour.isAtRepeatedTime = true
+	}
+	second := int32(rowTime.localSeconds % secondsPerHour)
+	if math.IsNaN(count) {
+		hour.lastMissingSecond = max(hour.lastMissingSecond, second)
+	}
 	if isDuplicate := r.recordRow(row, rowTime.zonedTime, identity, count, &hour.repeats); isDuplicate || math.IsNaN(count) {
 		return reason
 	}
@@ -248,7 +261,6 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 		r.writtenTotals[rowTime.writtenSeconds/secondsPerHour] += count
 		r.endTotals[(rowTime.writtenSeconds-maxEndDelaySeconds)/secondsPerHour] += count
 	}
-	second := int32(rowTime.localSeconds % secondsPerHour)
 	if r.aggregation == AggregationIncrease {
 		hour.addCounterReading(stopHash, second, count)
 	}
