@@ -4,4 +4,4 @@
 
 **Cause.** A read waits five minutes for a mirror that reports an overload. The five minutes of `--follow` start when that read fails.
 
-**Result.** No bug in the program: by its code it exits with 3 after two such reads. Counting from the start of the first read would end a writer after an outage that has just passed, because only a failed read is followed by a check that the head is served. The manual now states both durations.
+**Result.** No bug in the program: it exits with 3 after two such reads, as `TestFollowingEndsIfTheOnlySourceStaysOverloaded` shows. Counting from the start of the first read would end a writer after an outage that has just passed, because only a failed read is followed by a check that the head is served. The manual now states both durations.

@@ -137,6 +137,25 @@ func TestFollowingEndsIfReachableSourcesLackARound(t *testing.T) {
 	})
 }
 
+func TestFollowingEndsIfTheOnlySourceStaysOverloaded(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newReaderFixture(t)
+		handler := f.NewHandler(nil)
+		url := memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, "/v1/blobs/") {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				handler.ServeHTTP(writer, request)
+			}
+		}))
+		startTime := time.Now()
+		f.runReader(t, exitUnavailable, "no round was verified for 5m", "audit", "--follow", "--first-round", "4", "--store", url)
+		if duration := time.Since(startTime); duration > 11*time.Minute {
+			t.Errorf("the audit ended after %s, expected about 10 minutes", duration)
+		}
+	})
+}
+
 func TestModelGetReadsSkippedRoundsOfAnExport(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		t.Chdir(t.TempDir())
