@@ -10,7 +10,8 @@ import (
 )
 
 func newGenerateCommand() *cobra.Command {
-	return &cobra.Command{
+	var protocolVersion uint64
+	command := &cobra.Command{
 		Use:   "generate SEED",
 		Short: "Print a scenario in which random proposals coincide with random faults",
 		Args:  cobra.ExactArgs(1),
@@ -19,11 +20,13 @@ func newGenerateCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("SEED is %q, expected an unsigned 32-bit integer", arguments[0])
 			}
-			text, err := scenario.Generate(uint32(seed))
+			text, err := scenario.GenerateForVersion(uint32(seed), protocolVersion)
 			if err == nil {
 				_, err = command.OutOrStdout().Write(text)
 			}
 			return err
 		},
 	}
+	command.Flags().Uint64Var(&protocolVersion, "protocol-version", 0, "first protocol version of the network; by default, SEED draws one from 1 to 3")
+	return command
 }

@@ -8,15 +8,20 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/scenario"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Seed 2 has Byzantine depots, wipes and key rotations, and seed 3 an upgrade from version 1.
+// Seed 2 has Byzantine depots, wipes and key rotations, and seed 3 an upgrade from version 1. Seed 2 then runs
+// again in version 4, and seed 3 with an upgrade to it.
 func TestExternalGeneratedScenarios(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint32{2, 3} {
+	for seed, secondVersion := range map[uint32]uint64{2: protocol.Version4, 3: protocol.Version3} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			requireNoViolation(t, testutil.RequireValue(scenario.Generate(seed)))
+			t.Run(fmt.Sprint("from version ", secondVersion), func(t *testing.T) {
+				requireNoViolation(t, testutil.RequireValue(scenario.GenerateForVersion(seed, secondVersion)))
+			})
 		})
 	}
 }

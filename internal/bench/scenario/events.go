@@ -54,6 +54,9 @@ type Event struct {
 type RoundEvent struct {
 	Ordinal int
 	devnet.FinishedRound
+	// OffsetDuringRound is how far time offsets moved the ledger's time between the opening and the cutoff.
+	// It is set only for a round with too few updates.
+	OffsetDuringRound protocol.Milliseconds
 }
 
 // AuditEvent records that the auditor verified a round with all its content.

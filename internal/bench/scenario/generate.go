@@ -51,16 +51,28 @@ type generator struct {
 const lastGeneratedVersion = protocol.Version3
 
 // Generate returns the scenario file of seed, in which random proposals coincide with random faults.
-func Generate(seed uint32) ([]byte, error) {
+// The seed also draws the protocol version.
+func Generate(seed uint32) ([]byte, error) { return GenerateForVersion(seed, 0) }
+
+// GenerateForVersion is Generate for a network that starts in protocolVersion, unless that is 0. The
+// scenario has an upgrade if a later version exists.
+func GenerateForVersion(seed uint32, protocolVersion uint64) ([]byte, error) {
+	if err := checkRange("protocol version", protocolVersion, 0, protocol.LatestVersion); err != nil {
+		return nil, err
+	}
 	g := &generator{Rand: rand.New(rand.NewChaCha8(protocol.HashValue([]any{"generated scenario", seed})))}
 	depots := g.Perm(protocol.DepotCount)
 	g.byzantineDepots, g.honestDepots, g.damagedDepot, g.replacedDepot = depots[:2], depots[2:], depots[2], depots[3]
 	g.protocolVersion = 1 + g.Uint64N(lastGeneratedVersion)
+	hasUpgrade := g.protocolVersion < lastGeneratedVersion
+	if protocolVersion != 0 {
+		g.protocolVersion, hasUpgrade = protocolVersion, protocolVersion < protocol.LatestVersion
+	}
 	upgradeRound := 2 * (1 + g.IntN(generatedFaultCount))
 	for round := 2; round <= 2*generatedFaultCount; round += 2 {
 		fault := g.drawFault(round)
 		g.faults = append(g.faults, fault)
-		if round == upgradeRound && g.protocolVersion < lastGeneratedVersion {
+		if round == upgradeRound && hasUpgrade {
 			g.addProposal(ActionUpgrade, &fault)
 		}
 		for range proposalsPerFault {

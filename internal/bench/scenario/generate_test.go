@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestGeneratedScenariosAreValidAndPairEveryProposalWithEveryFault(t *testing.T) {
@@ -22,6 +23,15 @@ func TestGeneratedScenariosAreValidAndPairEveryProposalWithEveryFault(t *testing
 	}
 	testutil.RequireEqual(t, "number of pairs", len(pairs), len(randomActions)*len(proposalActions))
 	testutil.RequireEqual(t, "repetition", slices.Equal(testutil.RequireValue(Generate(1)), testutil.RequireValue(Generate(1))), true)
+}
+
+func TestGeneratedScenarioStartsInTheRequestedVersion(t *testing.T) {
+	for seed := range uint32(40) {
+		version := uint64(1 + seed%protocol.LatestVersion)
+		generated := testutil.RequireValue(Parse("generated", testutil.RequireValue(GenerateForVersion(seed, version))))
+		testutil.RequireEqual(t, "protocol version", generated.ProtocolVersion, version)
+		testutil.RequireEqual(t, "presence of an upgrade", hasAction(generated.Faults, ActionUpgrade), version < protocol.LatestVersion)
+	}
 }
 
 func TestProposalsThatCannotCommitAreRefused(t *testing.T) {

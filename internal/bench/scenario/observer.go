@@ -70,6 +70,11 @@ func (o *observer) run(ctx context.Context) error {
 					return err
 				}
 				event := &RoundEvent{Ordinal: ordinal, FinishedRound: *round}
+				if summary.Reason == protocol.ReasonTooFewUpdates && summary.TimeOffset > 0 {
+					if event.OffsetDuringRound, err = o.measureOffsetDuringRound(ctx, summary); err != nil {
+						return err
+					}
+				}
 				o.log.record(Event{Round: event})
 				fmt.Fprintf(o.output, "round %d is %s with %d updates\n", summary.Round, summary.Outcome, summary.CommittedCount)
 				finishedRounds <- event
@@ -87,6 +92,23 @@ func (o *observer) run(ctx context.Context) error {
 		return ctx.Err()
 	})
 	return group.Wait()
+}
+
+// measureOffsetDuringRound compares the parents of the opening and the cutoff block, because an offset
+// affects only the times of later blocks.
+func (o *observer) measureOffsetDuringRound(ctx context.Context, summary *protocol.Summary) (offset protocol.Milliseconds, err error) {
+	err = client.RetryWhileUnavailable(ctx, func() error {
+		beforeOpening, err := o.reader.GetHeader(ctx, summary.OpenHeight-1)
+		if err != nil {
+			return err
+		}
+		beforeCutoff, err := o.reader.GetHeader(ctx, summary.Height-1)
+		if err == nil {
+			offset = beforeCutoff.State.TimeOffset - beforeOpening.State.TimeOffset
+		}
+		return err
+	})
+	return offset, err
 }
 
 // endSetup replaces the parameters of the setup round of view, and abandons it.

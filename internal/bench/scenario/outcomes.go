@@ -9,8 +9,8 @@ import (
 )
 
 // anyOutcome in CheckSettings.ExpectedOutcomes is for a round whose outcome depends on the timing of
-// faults beyond the fault model. It accepts a void round only if the run recorded such faults, or if a
-// proposal ended it or skipped over half of it.
+// faults beyond the fault model. It accepts a void round only if the run recorded such faults, if it
+// was abandoned, or if time offsets left it open for less than half a period of wall time.
 const anyOutcome protocol.Outcome = "any"
 
 // checkOutcome adds a violation unless round has the outcome that the scenario expects.
@@ -18,9 +18,8 @@ func (m *merger) checkOutcome(round *RoundEvent) {
 	expected, summary := m.scenario.Checks.getExpectedOutcome(round.Ordinal), &round.Summary
 	if expected == anyOutcome {
 		openTime := round.Opening.ToWallTime(round.Opening.Round.OpenTime).ToTime()
-		// A time offset moves the ledger toward the deadline, so the units may have had little of the round.
-		duration := protocol.Milliseconds(round.Opening.Round.Deadline - round.Opening.Round.OpenTime)
-		isShortened := summary.TimeOffset-round.Opening.TimeOffset > max(0, duration/2)
+		wallDuration := protocol.Milliseconds(summary.Time-round.Opening.Round.OpenTime) - round.OffsetDuringRound
+		isShortened := round.OffsetDuringRound > 0 && wallDuration.ToDuration() < m.scenario.Rounds.Period.ToDuration()/2
 		if summary.Reason == protocol.ReasonAbandoned || isShortened || m.scenario.isFaultModelExceeded(m.report.Faults, openTime, summary.GetWallTime().ToTime()) {
 			return
 		}
@@ -50,14 +49,21 @@ func (s *Scenario) isFaultModelExceeded(executed []*FaultEvent, startTime, endTi
 	return faultyDepots.Len() > protocol.MaxFaultyDepots
 }
 
-// checkRoundFraction applies Checks.MinRoundSavedFraction.
+// checkRoundFraction applies Checks.MinRoundSavedFraction and Checks.MinAnySavedFraction.
 func (m *merger) checkRoundFraction() {
 	checks := &m.scenario.Checks
+	var anySavedCount, anyExpectedCount int
 	for index, round := range m.report.Rounds {
+		if checks.getExpectedOutcome(index+1) == anyOutcome {
+			anySavedCount, anyExpectedCount = anySavedCount+round.SavedCount, anyExpectedCount+round.ExpectedCount
+		}
 		minCount := checks.MinRoundSavedFraction * float64(round.ExpectedCount)
 		if checks.getExpectedOutcome(index+1) == protocol.OutcomeAggregated && float64(round.SavedCount) < minCount {
 			m.report.addViolation("round %d saved %d of %d updates, expected at least %.1f", round.Round, round.SavedCount, round.ExpectedCount, minCount)
 		}
+	}
+	if minCount := checks.MinAnySavedFraction * float64(max(anyExpectedCount, 1)); float64(anySavedCount) < minCount {
+		m.report.addViolation("the rounds with outcome %q saved %d of %d updates, expected at least %.1f", anyOutcome, anySavedCount, anyExpectedCount, minCount)
 	}
 }
 

@@ -38,15 +38,39 @@ faults = [{ action = "kill", round = 1, depots = [0] }]`, test.outcome)))
 	}
 }
 
-func TestTimeOffsetExcusesAVoidRoundOnlyIfItSkipsMostOfIt(t *testing.T) {
-	const previousOffset = 60_000
-	for addedOffset, expectedViolationCount := range map[protocol.Milliseconds]int{0: 1, 5000: 1, 5001: 0} {
+func TestTimeOffsetExcusesAVoidRoundOnlyIfItWasOpenForUnderHalfAPeriod(t *testing.T) {
+	const openTime = 100_000
+	for name, test := range map[string]struct {
+		duration, cutoffDelay, offsetDuringRound, summaryOffset protocol.Milliseconds
+		expectedViolationCount                                  int
+	}{
+		"no offset":                      {10_000, 0, 0, 0, 1},
+		"half a period remains":          {10_000, 0, 5000, 5000, 1},
+		"less remains":                   {10_000, 0, 5001, 5001, 0},
+		"offset just before the cutoff":  {8000, 4900, 5000, 5000, 1},
+		"offset in the block of cutoff":  {8000, 0, 0, 5000, 1},
+		"over half of a long round left": {16_000, 0, 10_000, 10_000, 1},
+	} {
 		merger := newMerger(requireScenario(t, `checks.expected_outcomes = ["any", "any", "any"]`))
-		round := &RoundEvent{Ordinal: 1}
-		round.Opening.TimeOffset, round.Opening.Round.OpenTime, round.Opening.Round.Deadline = previousOffset, 100_000, 110_000
-		round.Summary = protocol.Summary{Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonTooFewUpdates}
-		round.Summary.TimeOffset = previousOffset + addedOffset
+		merger.scenario.Rounds.Period = 10
+		round := &RoundEvent{Ordinal: 1, OffsetDuringRound: test.offsetDuringRound}
+		round.Opening.Round.OpenTime, round.Opening.Round.Deadline = openTime, protocol.Timestamp(openTime+test.duration)
+		round.Summary = protocol.Summary{Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonTooFewUpdates, Time: round.Opening.Round.Deadline.Add(test.cutoffDelay)}
+		round.Summary.TimeOffset = test.summaryOffset
 		merger.checkOutcome(round)
-		testutil.RequireEqual(t, fmt.Sprintf("violation count with an offset of %d ms", addedOffset), merger.report.ViolationCount, expectedViolationCount)
+		testutil.RequireEqual(t, name+": violation count", merger.report.ViolationCount, test.expectedViolationCount)
+	}
+}
+
+func TestRoundsThatMustAggregateDoNotCountTowardTheFractionOfTheOthers(t *testing.T) {
+	for savedCount, expectedViolationCount := range map[int]int{19: 1, 20: 0} {
+		merger := newMerger(requireScenario(t, `checks = { expected_outcomes = ["any", "any", "aggregated"], min_any_saved_fraction = 0.1 }`))
+		for _, count := range []int{savedCount, 0, 100} {
+			round := &RoundReport{}
+			round.SavedCount, round.ExpectedCount = count, 100
+			merger.report.Rounds = append(merger.report.Rounds, round)
+		}
+		merger.checkRoundFraction()
+		testutil.RequireEqual(t, fmt.Sprintf("violation count with %d saved updates", savedCount), merger.report.ViolationCount, expectedViolationCount)
 	}
 }

@@ -167,6 +167,8 @@ type CheckSettings struct {
 	MinSavedFraction float64 `toml:"min_saved_fraction"`
 	// MinRoundSavedFraction is the lowest acceptable saved fraction of each round that must aggregate.
 	MinRoundSavedFraction float64 `toml:"min_round_saved_fraction"`
+	// MinAnySavedFraction is the lowest acceptable saved fraction of all rounds with the outcome "any" together.
+	MinAnySavedFraction float64 `toml:"min_any_saved_fraction"`
 	// MinPeakFraction, unless zero, applies MinSavedFraction to each round instead, and also accepts a
 	// round that saves this fraction of the highest saved count of any round.
 	MinPeakFraction float64 `toml:"min_peak_fraction"`
@@ -265,6 +267,7 @@ func (s *Scenario) validate() error {
 		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
 		checkRange("checks.spare_seconds", s.Checks.SpareTime, 0, s.Rounds.Period),
 		checkRange("checks.min_round_saved_fraction", s.Checks.MinRoundSavedFraction, 0, 1),
+		checkRange("checks.min_any_saved_fraction", s.Checks.MinAnySavedFraction, 0, 1),
 		checkRange("checks.min_peak_fraction", s.Checks.MinPeakFraction, 0, 1),
 		s.validateLoads(),
 		s.Limits.validate(),
