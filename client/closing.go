@@ -1,21 +1,27 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// acceptClosing records that store denies the update in a closed round. A hostile store can do that
-// for a saved update, so the submission ends only once an honest depot is among the denials.
+// acceptClosing records that store denies the update in a closed round. A hostile store can do that for a saved
+// update, so the submission ends only with a proof, or before version 4 once an honest depot is among the denials.
 func (s *submission) acceptClosing(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
 	if err := s.adoptClosingHead(ctx, store, limits, response); err != nil {
 		return err
 	}
-	if s.recordDenial(store) < protocol.WeakQuorum {
+	isProven, err := s.verifyAbsence(ctx, store, limits, response)
+	if err != nil {
+		return err
+	}
+	if !isProven && s.recordDenial(store) < protocol.WeakQuorum {
 		s.pollGroup.Go(func() { s.pollQuorumAfterTimeout(ctx) })
 		return nil
 	}
@@ -25,6 +31,29 @@ func (s *submission) acceptClosing(ctx context.Context, store source, limits *ti
 	})
 	s.cancel()
 	return nil
+}
+
+// verifyAbsence returns false without an error only for a round that closed before version 4.
+func (s *submission) verifyAbsence(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) (isProven bool, _ error) {
+	c := s.client
+	if state := &c.GetView().Head.Last.State; state.Version < protocol.Version4 && state.Round.IsClosed(s.envelope.Round) {
+		return false, nil
+	}
+	head, err := c.verifyHead(ctx, store, limits, response.Closed, httpapi.HeadExtension{Consistency: response.Consistency})
+	if err != nil {
+		return false, err
+	}
+	// A store that has not reached the upgrade sends no proof, and its head shows the version.
+	proof := cmp.Or(response.Absence, &protocol.AbsenceProof{Closing: head.head.Last})
+	if isProven, err = checkpoint.VerifyAbsence(proof, s.envelope.Round, s.envelope.Unit, head.head.Checkpoint.Checkpoint); err != nil {
+		return false, markInvalid(err)
+	}
+	if len(head.transitions) > len(c.GetView().Transitions) { // adoptCheckpoint does not store a change of validators.
+		if _, err := c.synchronize(ctx, head, 1); err != nil {
+			return false, err
+		}
+	}
+	return isProven, c.adoptCheckpoint(ctx, store, limits, head.getStatement(), response.Consistency)
 }
 
 // pollQuorumAfterTimeout limits the wait for the further denials: three of any five depots answer at

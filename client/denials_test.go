@@ -15,7 +15,7 @@ import (
 // Each denial is a response without an outcome, and must not lengthen the wait for the later depots.
 func TestOutcomeArrivesInTimeBesideAnyTwoAdjacentHostileDepots(t *testing.T) {
 	const outcomeTimeout = 20 * time.Second // The unit daemon may wait no longer.
-	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+	for _, version := range []uint64{protocol.Version1, protocol.Version2, protocol.Version4} {
 		mockstore.RunInVirtualTime(t, mockstore.Options{Version: version}, func(t *testing.T, network *mockstore.Network) {
 			saved := commitUpdate(t, network, network.UnitKeys[0], 1)
 			late, _ := newUpdate(network, network.UnitKeys[1], 1)

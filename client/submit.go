@@ -62,8 +62,9 @@ func (u *Update) getSegmentChain() (protocol.SegmentChain, error) {
 // Submit uploads update, fails over between depots, and returns a verified receipt that extends
 // the stored checkpoint. It may be called again for the same update, also after its round.
 //
-// No single depot can end it with an error. It fails with ErrRoundClosed if three depots have closed
-// the round without the update, and with ErrRefused if three give the same final reason or another
+// No single depot can end it with an error. It fails with ErrRoundClosed if the round has closed without the
+// update, which one depot proves or, before protocol version 4, three state, and
+// with ErrRefused if three give the same final reason or another
 // update of the unit is committed. When ctx ends first, the outcome is unknown.
 func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *Update) (*protocol.Receipt, error) {
 	envelope := &update.Envelope.Envelope

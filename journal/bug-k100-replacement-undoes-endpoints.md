@@ -12,8 +12,8 @@ refuse it after a change that it lacks. With another key they only list the addr
 could prevent its own replacement. An `endpoints` proposal for a depot with a pending replacement is refused, unless it
 expires with the round. That exception lets a round end that needs the old depot at a new address.
 
-A block rule would not help. Applying the change to the replacement would give a new server the addresses of the old one, and the
-operator can repair any result alone.
+Applying the change to the replacement would give a new server the addresses of the old one. From version 4, the ledger
+[repeats these checks](bug-k240-waiting-proposals-undo-each-other.md).
 
 **The other proposals.** `parameters` and `replace-model` are merged with their base, or compared in version 1. `retention`,
 `delegate` and `encoding` carry only what their author names. `enroll` can restore a unit that was swapped meanwhile; a refusal

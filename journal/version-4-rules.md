@@ -1,6 +1,6 @@
 # Corrected rules of protocol version 4
 
-Three bugs needed a block rule. No type but `Proposal` changes, and the upgrade converts no state. The options
+Five bugs needed a block rule. `Proposal` and `State` gain fields, and the upgrade converts no state. The options
 were compared by argument, and only the chosen ones were built.
 
 ## The lifetime of a proposal
@@ -27,6 +27,14 @@ rollback reached the stops although training never used it. Only a later rollbac
 An abandoned round with an update counted toward the expiry of earlier void rounds, although it can last a second.
 It no longer does. Each abandonment needs five operators, so nobody else can fill disks that way.
 
+## Proofs of absence
+
+The block that closes a round [commits to the units without an update](bug-w9-three-denials.md).
+
+## Concurrent changes of endpoints
+
+A proposal can [sign the endpoints that it overwrites](bug-k240-waiting-proposals-undo-each-other.md).
+
 ## Units of release 0.3
 
 They cannot verify a head of version 4. They log the release that they need and keep their model, but get no later
@@ -36,5 +44,4 @@ therefore refuses the upgrade until every enrolled unit has reported support, or
 
 ## Left out
 
-[KX8](bug-kx8-replayed-blobs.md), [KX11](bug-kx11-sampling-and-overrides.md), [S10](bug-s10-blocked-releases.md),
-[W9](bug-w9-three-denials.md) and [concurrent changes of endpoints](bug-k100-replacement-undoes-endpoints.md) have their reasons.
+[KX8](bug-kx8-replayed-blobs.md), [KX11](bug-kx11-sampling-and-overrides.md) and [S10](bug-s10-blocked-releases.md) have their reasons.

@@ -100,6 +100,7 @@ type (
 	plainModelHashes     ModelHashes
 	plainSignedProposal  SignedProposal
 	plainUnitReport      UnitReport
+	plainReceiptResponse ReceiptResponse
 )
 
 // MarshalCBOR implements cbor.Marshaler.
@@ -214,4 +215,12 @@ func (r *UnitReport) MarshalCBOR() ([]byte, error) { return encodeExtensible(r) 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (r *UnitReport) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainUnitReport)(r))
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *ReceiptResponse) MarshalCBOR() ([]byte, error) { return encodeExtensible(r) }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *ReceiptResponse) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainReceiptResponse)(r))
 }

@@ -88,3 +88,41 @@ type Receipt struct {
 	// sends none; the client adds those that it has verified before it saves the receipt.
 	Transitions []Transition `json:"transitions"`
 }
+
+// UnitGap is the range between two consecutive units with updates in a manifest. The first gap has
+// no Lower and the last has no Upper; those are zero.
+type UnitGap struct {
+	_     struct{}  `cbor:",toarray"`
+	Lower PublicKey `json:"lower"`
+	Upper PublicKey `json:"upper"`
+}
+
+// AbsenceProof proves that a unit has no update in a round.
+type AbsenceProof struct {
+	_ struct{} `cbor:",toarray"`
+	// Closing is the block that closed or skipped the round. The other fields are zero unless it has State.UnitGaps
+	// for that round.
+	Closing  HeaderProof `json:"closing"`
+	Gap      UnitGap     `json:"gap"`
+	GapIndex uint64      `json:"gap_index"`
+	GapProof []Hash      `json:"gap_proof"`
+}
+
+// ReceiptResponse ends an upload attempt. Exactly one of Receipt and Closed is set.
+type ReceiptResponse struct {
+	_       struct{} `cbor:",toarray"`
+	Receipt *Receipt `json:"receipt"`
+	// Closed is a head in which the round is closed. The store has no committed update of the unit.
+	Closed *Head `json:"closed"`
+	// Consistency is the consistency proof between the size that the request names and the checkpoint of
+	// this response. It is empty if that size is absent or is not the smaller one.
+	Consistency []Hash `json:"consistency"`
+
+	ReceiptResponseExtension `cbor:"extension" version:"4"`
+}
+
+// ReceiptResponseExtension holds the fields that version 4 adds to ReceiptResponse.
+type ReceiptResponseExtension struct {
+	// Absence accompanies a Closed head of version 4 or later, and refers to its checkpoint.
+	Absence *AbsenceProof `cbor:"1,keyasint,omitempty,omitzero" json:"absence,omitzero"`
+}

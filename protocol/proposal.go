@@ -127,6 +127,9 @@ type ProposalExtension struct {
 	// ExpiryTime, unless zero, is the last block time at which the proposal can commit. Unlike
 	// ExpiryRound, it does not depend on the round period.
 	ExpiryTime Timestamp `cbor:"2,keyasint,omitempty,omitzero" json:"expiry_time_ms,omitzero" version:"4"`
+	// BaseEndpoints, unless zero, is the hash of the Endpoints that the author of a SetEndpoints or
+	// ReplaceDepot action means to overwrite.
+	BaseEndpoints Hash `cbor:"3,keyasint,omitempty,omitzero" json:"base_endpoints,omitzero" version:"4"`
 }
 
 // BuildMessage returns the message that an operator or delegate signs for p.

@@ -107,6 +107,10 @@ type StateExtension struct {
 	// VoidBlobsRetainedFrom also expires the blobs of the void rounds below it, so that a network
 	// whose rounds stay void does not fill its disks.
 	VoidBlobsRetainedFrom uint64 `cbor:"12,keyasint,omitempty,omitzero" json:"void_blobs_retained_from,omitzero"`
+	// ClosedRound is set only after a block that closes that round or skips the numbers after it.
+	// UnitGaps is set only in the first case, to the tree of the UnitGap leaves of its manifest.
+	ClosedRound uint64     `cbor:"13,keyasint,omitempty,omitzero" json:"closed_round,omitzero" version:"4"`
+	UnitGaps    Checkpoint `cbor:"14,keyasint,omitempty,omitzero" json:"unit_gaps,omitzero" version:"4"`
 }
 
 // HasExpiredBlobs reports whether the blobs of the round of summary have expired.

@@ -22,6 +22,7 @@ func (l *governedLedger) previewProposal(proposal protocol.Proposal) (*governanc
 		return nil, err
 	}
 	proposal.Sequence = min(proposal.Sequence, nextSequence)
+	proposal.BaseEndpoints = protocol.Hash{} // checkConcurrentChanges also knows the endpoints that full stores do not serve.
 	return l.state.PreviewProposal(l.getContext(), &proposal)
 }
 
@@ -68,7 +69,7 @@ func (l *governedLedger) checkConcurrentChanges(file *proposalFile) error {
 	proposal := &file.Proposal
 	overwritten, replacement := l.hashOverwrittenValue(proposal), proposal.Action.ReplaceDepot
 	keepsEndpoints := replacement != nil && overwritten == protocol.HashValue(&replacement.Depot.Endpoints)
-	if file.Overwrites != (protocol.Hash{}) && file.Overwrites != overwritten && !keepsEndpoints {
+	if expected := cmp.Or(proposal.BaseEndpoints, file.Overwrites); expected != (protocol.Hash{}) && expected != overwritten && !keepsEndpoints {
 		return errors.New("the proposal would undo a change that was committed after it was created; create it again")
 	}
 	// Such a change stays possible, because the round may be unable to end without it.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -146,6 +149,71 @@ func TestEndpointsChangeFollowsAReplacementThatFullStoresDoNotServe(t *testing.T
 		ledger.unstored.Depots[0].HasPendingReplacement = true
 		if err := ledger.checkConcurrentChanges(file); err == nil || !strings.Contains(err.Error(), "when round 5 ends") {
 			t.Errorf("error is %v, expected one about the pending replacement", err)
+		}
+	})
+}
+
+// Both were submitted during a stall, so neither command has seen the other proposal.
+func TestOnlyOneOfTwoWaitingChangesOfEndpointsCommits(t *testing.T) {
+	for _, version := range []uint64{protocol.Version3, protocol.LatestVersion} {
+		for name, testCase := range map[string]struct {
+			isRotationFirst bool
+			roundCount      int
+		}{"endpoints first": {false, 0}, "rotation first": {true, 0}, "rotation a round earlier": {true, 1}} {
+			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+				runInVirtualTime(t, func(t *testing.T) {
+					fixture := serveVersion(t, version)
+					fixture.createRotation(t, func(depot *protocol.Depot) { depot.Endpoints.ValidatorAddress = "moved.invalid:1" })
+					first := &fixture.createProposal(t, "", addedStoreArguments).SignedProposal
+					second := &testutil.RequireValue(readProposalFile("rotation.json", fixture.Network)).SignedProposal
+					first.AddSignature(fixture.Network.ID, fixture.OperatorKeys[0])
+					for _, key := range fixture.OperatorKeys[:protocol.Quorum] {
+						second.AddSignature(fixture.Network.ID, key)
+					}
+					if testCase.isRotationFirst {
+						first, second = second, first
+					}
+					now := fixture.Chain.GetSnapshot().Header.Time + 1
+					testutil.RequireNoError(t, fixture.Chain.CheckEntry(&protocol.Entry{Proposal: second}, now))
+					fixture.AppendNext(protocol.Entry{Proposal: first})
+					fixture.AppendRounds(testCase.roundCount)
+					err := fixture.Chain.CheckEntry(&protocol.Entry{Proposal: second}, fixture.Chain.GetSnapshot().Header.Time+1)
+					if version >= protocol.Version4 || err != nil {
+						testchain.RequireCode(t, err, protocol.CodeInvalidValue)
+					}
+					if version < protocol.Version4 {
+						knownissue.ExpectFailure(t, "before version 4, a replace-depot and an endpoints change that wait together undo each other", func() error {
+							if err == nil {
+								return errors.New("the ledger accepts both proposals")
+							}
+							return nil
+						})
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		endpoints, file := ledger.getLatestEndpoints(0), &proposalFile{}
+		endpoints.ValidatorAddress = "moved.invalid:1"
+		file.Proposal = protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}}
+		file.Proposal.BaseEndpoints = ledger.hashOverwrittenValue(&file.Proposal)
+		network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
+		time.AfterFunc(5*time.Second, func() {
+			network.Modify(func(ledger *testchain.Ledger) { ledger.AppendNext(ledger.SignDepotReplacement(0, "successor")) })
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := ledger.commitProposal(ctx, file, "")
+		if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "a committed replace-depot overwrites") || strings.Contains(err.Error(), "may still commit") {
+			t.Errorf("error is %v, expected the refusal of the stores", err)
 		}
 	})
 }

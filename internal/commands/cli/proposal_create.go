@@ -67,6 +67,9 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		}
 		proposal.SetBase(ledger.state.Next.Config)
 		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
+		if proposal.Version >= protocol.Version4 { // It has a Base for every other value.
+			proposal.BaseEndpoints = file.Overwrites
+		}
 		file.ExpiryTime = ledger.getExpiryTime(proposal, lifetime)
 		if file.RetentionDurations, err = ledger.findRetentionDurations(command.Context(), proposal.Action.SetRetention); err != nil {
 			return err

@@ -145,14 +145,16 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 		}
 	}
 	if err := l.client.SubmitProposal(ctx, signed); protocol.GetErrorCode(err) == protocol.CodeProposalReplayed || errors.Is(err, client.ErrNotSubmitted) {
-		return l.findEarlyCommit(ctx, &signed.Proposal, err)
+		return l.findEarlyCommit(ctx, signed, err)
 	} else if errors.Is(err, client.ErrRefused) {
 		return 0, err
 	} else if err != nil { // One depot that received it suffices for its commit.
-		return l.findEarlyCommit(ctx, &signed.Proposal, fmt.Errorf("%w; if a depot has received the proposal, it may still commit, which `proposal list` shows", err))
+		return l.findEarlyCommit(ctx, signed, fmt.Errorf("%w; if a depot has received the proposal, it may still commit, which `proposal list` shows", err))
 	}
-	height, err := l.waitForProposal(ctx, &signed.Proposal)
-	if err != nil {
+	height, err := l.waitForProposal(ctx, signed)
+	if errors.Is(err, client.ErrRefused) {
+		return 0, err
+	} else if err != nil {
 		return 0, fmt.Errorf("the proposal was accepted and may still commit, but its commit was not observed: %w", err)
 	}
 	return height, nil
@@ -160,11 +162,11 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 
 // findEarlyCommit returns refusal unless the ledger holds proposal. A proposal that commits
 // through the first depot, or another submission, is a replay by the time that it reaches the others.
-func (l *governedLedger) findEarlyCommit(ctx context.Context, proposal *protocol.Proposal, refusal error) (uint64, error) {
+func (l *governedLedger) findEarlyCommit(ctx context.Context, signed *protocol.SignedProposal, refusal error) (uint64, error) {
 	const checkpointTimeout = 10 * time.Second
 	ctx, cancel := notify.WithActiveTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	if height, err := l.waitForProposal(ctx, proposal); err == nil {
+	if height, err := l.waitForProposal(ctx, signed); err == nil {
 		return height, nil
 	}
 	return 0, refusal
@@ -206,9 +208,12 @@ func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.Signed
 	return err
 }
 
-func (l *governedLedger) waitForProposal(ctx context.Context, proposal *protocol.Proposal) (uint64, error) {
+func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.SignedProposal) (uint64, error) {
 	const pollInterval = 200 * time.Millisecond
-	encoded := protocol.Encode(proposal)
+	encoded, hasRival := protocol.Encode(&signed.Proposal), false
+	isRival := func(entry protocol.Entry) bool {
+		return entry.Proposal != nil && (entry.Proposal.Proposal.Action.SetEndpoints != nil || entry.Proposal.Proposal.Action.ReplaceDepot != nil)
+	}
 	isProposal := func(entry protocol.Entry) bool {
 		return entry.Proposal != nil && bytes.Equal(protocol.Encode(&entry.Proposal.Proposal), encoded)
 	}
@@ -222,9 +227,17 @@ func (l *governedLedger) waitForProposal(ctx context.Context, proposal *protocol
 				if slices.ContainsFunc(committed.Block.Entries, isProposal) {
 					return height, nil
 				}
+				hasRival = hasRival || slices.ContainsFunc(committed.Block.Entries, isRival)
 				height++
 			}
 			continue
+		}
+		// Another change of endpoints may have invalidated the proposal, which the stores then refuse.
+		if hasRival && signed.Proposal.BaseEndpoints != (protocol.Hash{}) {
+			if err := l.client.SubmitProposal(ctx, signed); errors.Is(err, client.ErrRefused) && protocol.GetErrorCode(err) == protocol.CodeInvalidValue {
+				return 0, err
+			}
+			hasRival = false
 		}
 		if err := notify.WaitForDuration(ctx, pollInterval); err != nil {
 			return 0, err

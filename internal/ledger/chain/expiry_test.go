@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -36,6 +37,15 @@ func TestExpiryTimeIsEnforcedAndNeedsVersion4(t *testing.T) {
 		if err := ledger.Chain.CheckEntry(&entry, blockTime); protocol.GetErrorCode(err) != testCase.expected {
 			t.Errorf("error for %+v is %v", testCase, err)
 		}
+	}
+}
+
+func TestFieldOfALaterVersionIsRefusedWithTheVersionOfTheProposal(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version4).Ledger
+	now := ledger.Chain.GetSnapshot().Header.Time + 1
+	err := ledger.Chain.GetSnapshot().CheckProposal(signExpiringHold(ledger, protocol.Version3, now), now)
+	if err == nil || !strings.Contains(err.Error(), "proposal has version 3, but a field of a later version") {
+		t.Errorf("error is %v", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -32,6 +33,7 @@ func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey f
 	} else if len(seedProof) > 0 {
 		b.next.prepareSample()
 	}
+	b.recordClosing()
 	b.advanceRetention()
 	b.next.Header.Proposer, b.next.Header.SeedProof = proposer, seedProof
 	return b.sealBlock(b.chain.snapshot), nil
@@ -44,6 +46,20 @@ func (b *blockBuilder) closeRound() {
 	next.State.Round.Phase = protocol.PhaseAggregating
 	next.State.Round.Manifest = b.addObject(next.Manifest)
 	b.result.Manifest = next.Manifest
+}
+
+// recordClosing commits to the units that have no update in the rounds that the block closes or skips.
+func (b *blockBuilder) recordClosing() {
+	state, previousNumber := &b.next.State, b.chain.snapshot.State.Round.Number
+	state.ClosedRound, state.UnitGaps = 0, protocol.Checkpoint{}
+	if state.Version < protocol.Version4 {
+		return
+	}
+	if b.result.Manifest != nil {
+		state.ClosedRound, state.UnitGaps = previousNumber, checkpoint.NewGapTree(b.result.Manifest).GetCheckpoint()
+	} else if state.Round.Number > previousNumber+1 {
+		state.ClosedRound = previousNumber
+	}
 }
 
 // recordOutcome appends the summary of the closed round.

@@ -95,13 +95,50 @@ func checkVersionRules(version uint64, proposal *protocol.Proposal) error {
 	if proposal.Version > version {
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "proposal has version %d, but the network runs version %d", proposal.Version, version)
 	}
-	if err := protocol.CheckFieldVersions("proposal", proposal, proposal.Version); err != nil || version == protocol.Version1 {
+	if err := protocol.CheckFieldVersions("proposal", proposal, version); err != nil {
 		return err
+	}
+	if protocol.CheckFieldVersions("proposal", proposal, proposal.Version) != nil {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "proposal has version %d, but a field of a later version; create it again", proposal.Version)
+	}
+	if version == protocol.Version1 {
+		return nil
 	}
 	if proposal.Action.IsChangingConfig() != (proposal.Base != nil) {
 		return protocol.Errorf(protocol.CodeInvalidValue, "since protocol version 2, a proposal names a base exactly if it changes the configuration; create it again")
 	}
 	return proposal.Action.CheckKeyStrength()
+}
+
+// checkBaseEndpoints refuses a proposal that would undo a change of endpoints that its author has not
+// seen, or that a pending replacement would undo. Their authorities have separate sequence numbers.
+func (s *State) checkBaseEndpoints(context Context, proposal *protocol.Proposal) error {
+	if proposal.BaseEndpoints == (protocol.Hash{}) {
+		return nil
+	}
+	var overwritten protocol.Hash
+	switch change, replacement := proposal.Action.SetEndpoints, proposal.Action.ReplaceDepot; {
+	case change != nil: // checkFreshness has checked its index.
+		if s.IsDepotReplaced(int(change.DepotIndex)) && proposal.ExpiryRound > context.RoundNumber {
+			return protocol.Errorf(protocol.CodeInvalidValue, "a committed replace-depot overwrites the endpoints of depot %d when round %d ends; create the proposal again after that",
+				change.DepotIndex, context.RoundNumber)
+		}
+		overwritten = protocol.HashValue(&s.Current.Roster[change.DepotIndex].Endpoints)
+	case replacement != nil:
+		if err := checkDepotIndex(replacement.DepotIndex); err != nil {
+			return err
+		}
+		overwritten = protocol.HashValue(&s.Next.Roster[replacement.DepotIndex].Endpoints)
+		if overwritten == protocol.HashValue(&replacement.Depot.Endpoints) {
+			return nil
+		}
+	default:
+		return protocol.Errorf(protocol.CodeInvalidValue, "proposal has base_endpoints, but neither sets endpoints nor replaces a depot")
+	}
+	if overwritten != proposal.BaseEndpoints {
+		return protocol.Errorf(protocol.CodeInvalidValue, "the proposal would undo a change that was committed after it was created; create it again")
+	}
+	return nil
 }
 
 func checkDepotIndex(depotIndex uint8) error {

@@ -105,6 +105,9 @@ func (s *State) PreviewProposal(context Context, proposal *protocol.Proposal) (*
 	if err := checkVersionRules(context.Version, proposal); err != nil {
 		return nil, err
 	}
+	if err := s.checkBaseEndpoints(context, proposal); err != nil {
+		return nil, err
+	}
 	next := *s
 	next.Record = cloneRecord(s.Record)
 	if err := next.applyAction(context, proposal); err != nil {

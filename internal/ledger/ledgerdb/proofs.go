@@ -65,6 +65,40 @@ func (db *DB) ListTransitions(lastEpoch uint64) (transitions []protocol.Transiti
 	return transitions, nil
 }
 
+// Closing is the block that closed or skipped a round. Round 0 is closed at height 0.
+type Closing struct {
+	Height uint64
+	// Gaps is nil unless the state at Height has the UnitGaps of the round.
+	Gaps *checkpoint.GapTree
+}
+
+// FindClosing returns the closing of round, which must be closed in state.
+func (db *DB) FindClosing(round uint64, state *protocol.State) (closing Closing, _ error) {
+	if round == 0 {
+		return closing, nil
+	}
+	manifestHash := state.Round.Manifest
+	if round != state.Round.Number {
+		summary, err := db.FindSummary(round)
+		if err != nil {
+			return closing, err
+		} else if summary.Reason == protocol.ReasonSkipped {
+			return Closing{Height: summary.Height}, nil
+		}
+		manifestHash = summary.Manifest
+	}
+	manifest, err := LoadObject[protocol.Manifest](db, manifestHash)
+	if err != nil {
+		return closing, err
+	}
+	closing.Height = manifest.CutoffHeight
+	header, err := db.GetHeader(closing.Height)
+	if err == nil && header.Version >= protocol.Version4 {
+		closing.Gaps = checkpoint.NewGapTree(manifest)
+	}
+	return closing, err
+}
+
 // entryTree is a block with the Merkle tree of its entries.
 type entryTree struct {
 	block *protocol.Block

@@ -59,17 +59,8 @@ func ParseHeadExtension(value string) HeadExtension {
 	return HeadExtension{}
 }
 
-// ReceiptResponse ends an upload attempt. Exactly one of Receipt and Closed is set.
-type ReceiptResponse struct {
-	_       struct{} `cbor:",toarray"`
-	Receipt *protocol.Receipt
-	// Closed is a head in which the round is closed. The store has no committed update of
-	// the unit; clients accept that from three depots.
-	Closed *protocol.Head
-	// Consistency is the consistency proof between QueryKnownSize and the checkpoint of
-	// this response. It is empty if QueryKnownSize is absent or is not the smaller size.
-	Consistency []protocol.Hash
-}
+// ReceiptResponse is the response to FormatReceiptPath.
+type ReceiptResponse = protocol.ReceiptResponse
 
 // FeedItem is one frame of a feed. Blocks arrive in height order, and a checkpoint
 // arrives after its last block.

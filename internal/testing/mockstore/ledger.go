@@ -89,7 +89,9 @@ func (q query) getReceipt() []byte {
 	case isCommitted && height < q.size:
 		response.Receipt = q.ledger.GetReceipt(height, 0, q.size)
 	case q.getCurrentRound().IsClosed(key.round):
-		response.Closed = q.ledger.GetHead(q.size)
+		if response.Closed = q.ledger.GetHead(q.size); response.Closed.Last.State.Version >= protocol.Version4 {
+			response.Absence = q.ledger.GetAbsenceProof(key.round, key.unit, q.size)
+		}
 	default:
 		return nil
 	}

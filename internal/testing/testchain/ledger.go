@@ -69,9 +69,7 @@ func (l *Ledger) recordBlock(result *chain.Result, certificate protocol.VoteCert
 
 // Append commits a block with all of entries at time.
 func (l *Ledger) Append(time protocol.Timestamp, entries ...protocol.Entry) *chain.Result {
-	parent := l.Chain.GetSnapshot()
-	proposer := (int(parent.Header.Proposer) + 1) % protocol.DepotCount
-	result := l.Chain.Build(entries, time, proposer, l.privateKeys[parent.Validators.Keys[proposer]])
+	parent, result := l.Chain.GetSnapshot(), l.BuildNext(time, entries...)
 	if len(result.Block.Entries) != len(entries) {
 		var errs []error
 		for index := range entries {
@@ -159,6 +157,39 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 	return protocol.Entry{Proposal: signed}
 }
 
+// RenewSignatures signs a modified entry again with those of its signers whose keys the ledger has.
+func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
+	renewAttestations := func(attestations *protocol.MultiSignature, message []byte) {
+		if attestations != nil && attestations.Signers&^protocol.AllDepots == 0 {
+			*attestations = l.signMessage(l.Chain.GetSnapshot().StoreKeys, attestations.Signers, message)
+		}
+	}
+	if update := entry.Update; update != nil {
+		if key := l.privateKeys[update.Envelope.Envelope.Unit]; key != nil {
+			update.Envelope = protocol.SignEnvelope(l.Network.ID, key, update.Envelope.Envelope)
+		}
+		renewAttestations(&update.Attestations, protocol.BuildAttestationMessage(l.Network.ID, &update.Envelope.Envelope, update.SquaredNorms))
+	}
+	if model := entry.Model; model != nil {
+		renewAttestations(&model.Attestations, model.Statement.BuildMessage(l.Network.ID))
+	}
+	if signed := entry.Proposal; signed != nil {
+		for index := range signed.Signatures {
+			if key := l.privateKeys[signed.Signatures[index].Key]; key != nil {
+				signed.Signatures[index].Signature = key.Sign(signed.Proposal.BuildMessage(l.Network.ID))
+			}
+		}
+		renewAttestations(signed.Attestations, signed.Proposal.BuildStagingMessage(l.Network.ID))
+	}
+}
+
+// BuildNext returns a block at time with those of entries that are valid, without committing it.
+func (l *Ledger) BuildNext(time protocol.Timestamp, entries ...protocol.Entry) *chain.Result {
+	parent := l.Chain.GetSnapshot()
+	proposer := (int(parent.Header.Proposer) + 1) % protocol.DepotCount
+	return l.Chain.Build(entries, time, proposer, l.privateKeys[parent.Validators.Keys[proposer]])
+}
+
 // SignCheckpoint returns the checkpoint of size, signed by the first five validators.
 func (l *Ledger) SignCheckpoint(size uint64) *protocol.SignedCheckpoint {
 	body := protocol.Checkpoint{Size: size, Root: testutil.RequireValue(checkpoint.ComputeRoot(size, &l.Log))}
@@ -197,6 +228,16 @@ func (l *Ledger) GetReceipt(height uint64, entryIndex int, size uint64) *protoco
 		HeaderProof: l.GetHeaderProof(height, size).Proof,
 		Checkpoint:  *l.SignCheckpoint(size),
 	}
+}
+
+// GetAbsenceProof proves in the log of size that unit has no update in the closed round.
+func (l *Ledger) GetAbsenceProof(round uint64, unit protocol.PublicKey, size uint64) *protocol.AbsenceProof {
+	height := slices.IndexFunc(l.Results, func(result *chain.Result) bool { return result.Snapshot.State.Round.IsClosed(round) })
+	var gaps *checkpoint.GapTree
+	if result := l.Results[height]; result.Manifest != nil && result.Snapshot.State.ClosedRound == round {
+		gaps = checkpoint.NewGapTree(result.Manifest)
+	}
+	return testutil.RequireValue(checkpoint.ProveAbsence(l.GetHeaderProof(uint64(height), size), gaps, unit))
 }
 
 // GetObject is a chain.ObjectSource.

@@ -28,6 +28,7 @@ type LedgerHandlers struct {
 	formatGenesisFile func() ([]byte, error)
 	extensions        *lru.Cache[extensionKey, string]
 	transitions       loadingCache[uint64, *protocol.Transition]
+	closings          loadingCache[uint64, ledgerdb.Closing]
 	proposals         proposalDecoder
 }
 

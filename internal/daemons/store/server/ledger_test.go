@@ -40,7 +40,11 @@ type ledgerFixture struct {
 }
 
 func newLedgerFixture(t testing.TB) *ledgerFixture {
-	f := &ledgerFixture{Network: testfeed.NewNetwork(t, testchain.Options{}), mux: http.NewServeMux()}
+	return newLedgerFixtureWithOptions(t, testchain.Options{})
+}
+
+func newLedgerFixtureWithOptions(t testing.TB, options testchain.Options) *ledgerFixture {
+	f := &ledgerFixture{Network: testfeed.NewNetwork(t, options), mux: http.NewServeMux()}
 	f.StartValidators(protocol.AllDepots)
 	f.mirror = f.NewMirror(crashfs.New())
 	submitter := mirror.NewSubmitter(f.mirror)
@@ -101,8 +105,9 @@ func TestLedgerResponsesMatchTheChain(t *testing.T) {
 			checkpoint.FormatNote(snapshot.NetworkID, &head.Checkpoint, &snapshot.Validators.Keys))
 		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[1].GetPublicKey())+"?known_size=2", transport.CacheNever,
 			protocol.Encode(httpapi.ReceiptResponse{Receipt: f.GetReceipt(3, 1, f.size), Consistency: f.proveConsistency(t, 2, f.size)}))
-		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[7].GetPublicKey())+"?known_size=99", transport.CacheNever,
-			protocol.Encode(httpapi.ReceiptResponse{Closed: head}))
+		denial := httpapi.ReceiptResponse{Closed: head}
+		denial.Absence = f.GetAbsenceProof(1, f.UnitKeys[7].GetPublicKey(), f.size)
+		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[7].GetPublicKey())+"?known_size=99", transport.CacheNever, protocol.Encode(denial))
 	})
 }
 

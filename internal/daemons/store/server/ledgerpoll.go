@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // parsePollTimeout returns how long a long poll may wait.
@@ -114,7 +115,8 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	if location != nil && round+1 < head.GetState().Round.Number {
+	provesAbsence := location == nil && head.GetState().Version >= protocol.Version4
+	if (location != nil || provesAbsence) && round+1 < head.GetState().Round.Number {
 		transport.ChargeUnsentBytes(request, oldReceiptSize)
 	}
 	var response httpapi.ReceiptResponse
@@ -123,6 +125,11 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	} else if response.Receipt, err = h.db.BuildReceipt(*location, &head.Value.Checkpoint); err != nil {
 		return err
 	}
+	if provesAbsence {
+		if response.Absence, err = h.proveAbsence(request.Context(), head, round, unit); err != nil {
+			return err
+		}
+	}
 	if knownSize > 0 && knownSize < head.GetSize() {
 		if response.Consistency, err = checkpoint.ProveConsistency(knownSize, head.GetSize(), h.db); err != nil {
 			return err
@@ -130,4 +137,16 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	}
 	transport.WriteValue(writer, transport.CacheNever, &response)
 	return nil
+}
+
+func (h *LedgerHandlers) proveAbsence(ctx context.Context, head *mirror.Head, round uint64, unit protocol.PublicKey) (*protocol.AbsenceProof, error) {
+	closing, err := h.closings.getValue(ctx, round, maxCachedClosings, func() (ledgerdb.Closing, error) { return h.db.FindClosing(round, head.GetState()) })
+	if err != nil {
+		return nil, err
+	}
+	header, err := h.db.BuildHeaderProof(closing.Height, head.GetSize())
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint.ProveAbsence(header, closing.Gaps, unit)
 }

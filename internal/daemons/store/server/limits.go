@@ -37,7 +37,10 @@ const maxCachedExtensions = 256
 // maxCachedTransitions limits the cached transitions, each of which decodes a block.
 const maxCachedTransitions = 64
 
-// oldReceiptSize is charged for a receipt of a round before the previous one, whose block is rarely cached.
+// maxCachedClosings limits the cached trees for proofs of absence, each with 96 bytes per update of its round.
+const maxCachedClosings = 4
+
+// oldReceiptSize is charged for a receipt or a proof of absence in a round before the previous one, whose data is rarely cached.
 const oldReceiptSize = 256 << 10
 
 // maxCachedChains limits the cached segment chains, each a thousandth of its file.

@@ -45,7 +45,13 @@ from fedledger_audit.release import (
     start_recovery,
     start_release,
 )
-from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
+from fedledger_audit.rounds import (
+    UpdateSet,
+    compute_median_loss,
+    compute_unit_gaps,
+    draw_sample,
+    list_included,
+)
 from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
 from fedledger_audit.units import UnitHasher
 from fedledger_audit.validation import check_range
@@ -113,13 +119,22 @@ class Chain:
             self._apply_entry(entry, header, effects)
         if self.state.version > 1:
             self._reveal_seed(header)
+        closed_manifest = None
         if effects.is_cutoff or (effects.is_abandoned and current.phase == "open"):
             self.manifest = self.update_set.close_round(header, self.state.version)
+            closed_manifest = self.manifest
             closed = replace(current, phase="aggregating", manifest=hash_value(self.manifest))
             self.state = replace(self.state, round=closed)
         results = self._record_outcome(header, effects)
+        self._record_closing(current.number, closed_manifest)
         self._finish_block(header)
         return results
+
+    def _record_closing(self, old_number: int, manifest: Manifest | None) -> None:
+        self.state = replace(self.state, closed_round=0, unit_gaps=None)
+        if self.state.version > 3 and (manifest or self.state.round.number > old_number + 1):
+            gaps = compute_unit_gaps(manifest) if manifest else None
+            self.state = replace(self.state, closed_round=old_number, unit_gaps=gaps)
 
     def _verify_seed_proof(self, header: Header) -> bytes:
         seed = self.state.round.seed if self.state.next_seed == ZERO else self.state.next_seed

@@ -25,6 +25,7 @@ from fedledger_audit.proposal_records import (
     Governance,
     HoldRelease,
     PendingUpgrade,
+    Proposal,
     ReplaceDepot,
     ReplaceModel,
     RevokeUnits,
@@ -174,6 +175,25 @@ class Governor:
         for signature in signed.signatures:
             require(signature.key in keys, f"{signature.key.hex()} may not sign the proposal")
             verify_signature(signature.key, message, signature.signature, "the proposal")
+        if proposal.base_endpoints != ZERO:
+            self._check_base_endpoints(proposal, round_number)
+
+    def _check_base_endpoints(self, proposal: Proposal, round_number: int) -> None:
+        match proposal.action:
+            case SetEndpoints(depot_index=index):
+                is_lasting = proposal.expiry_round > round_number
+                require(
+                    not is_lasting or index not in self.replaced_depots, "the depot is replaced"
+                )
+                overwritten = self.roster[index].endpoints
+            case ReplaceDepot(index, depot):
+                check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+                overwritten = self.next_roster[index].endpoints
+                if overwritten == depot.endpoints:
+                    return
+            case _:
+                raise VerificationError("the proposal's action has no base endpoints")
+        require_equal(proposal.base_endpoints, hash_value(overwritten), "the base endpoints")
 
     def apply_action(self, action: Action, state: State, time_ms: int) -> None:
         """Applies any action but Retention and AbandonRound, which belong to the chain."""

@@ -126,6 +126,12 @@ class Round:
 
 
 @dataclass(frozen=True)
+class Checkpoint:
+    size: U64
+    root: Hash
+
+
+@dataclass(frozen=True)
 class State:
     version: U64
     round: Round
@@ -148,6 +154,8 @@ class State:
     next_sample_threshold: Annotated[Hash, Extension(8)] = ZERO
     sample_units: Annotated[Hash, Extension(9)] = ZERO
     void_blobs_retained_from: Annotated[U64, Extension(12)] = 0
+    closed_round: Annotated[U64, Extension(13)] = 0
+    unit_gaps: Annotated[Checkpoint | None, Extension(14)] = None
 
 
 @dataclass(frozen=True)
@@ -224,12 +232,6 @@ class Summary:
     time_offset_ms: Annotated[I64, Extension(1)] = 0
     decision: Annotated[Decision | None, Extension(2)] = None
     released: Annotated[RoundModel | None, Extension(3)] = None
-
-
-@dataclass(frozen=True)
-class Checkpoint:
-    size: U64
-    root: Hash
 
 
 @dataclass(frozen=True)

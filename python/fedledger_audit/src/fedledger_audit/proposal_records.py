@@ -200,6 +200,7 @@ class Proposal:
     action: Action
     base: Annotated[ConfigBase | None, Extension(1)] = None
     expiry_time_ms: Annotated[I64, Extension(2)] = 0
+    base_endpoints: Annotated[Hash, Extension(3)] = ZERO
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import require, require_equal
@@ -10,13 +11,14 @@ from fedledger_audit.governance import Governor
 from fedledger_audit.ledger_records import (
     AvailabilityCertificate,
     BoundUsage,
+    Checkpoint,
     CommittedUpdate,
     Exclusion,
     Header,
     Manifest,
     Round,
 )
-from fedledger_audit.merkle import hash_bytes, hash_value
+from fedledger_audit.merkle import compute_root, hash_bytes, hash_leaf, hash_value
 from fedledger_audit.release import MAX_SCORE
 from fedledger_audit.signatures import build_message, verify_multi_signature, verify_signature
 
@@ -120,3 +122,10 @@ class UpdateSet:
         message = build_message("attestation", network_id, (envelope, norms))
         keys = [depot.store_key for depot in self.governor.roster]
         verify_multi_signature(keys, message, attestations, quorum, f"the attestation of {subject}")
+
+
+def compute_unit_gaps(manifest: Manifest) -> Checkpoint:
+    """Returns the tree of the ranges between the units that have updates."""
+    bounds = [ZERO, *(update.unit for update in manifest.updates), ZERO]
+    leaves = [hash_leaf(lower + upper) for lower, upper in pairwise(bounds)]
+    return Checkpoint(len(leaves), compute_root(leaves))

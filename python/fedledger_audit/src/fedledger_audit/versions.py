@@ -5,7 +5,7 @@ from typing import get_args
 
 from fedledger_audit.codec import has_extension
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.genesis_records import Config, Parameters, Schema
+from fedledger_audit.genesis_records import ZERO, Config, Parameters, Schema
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.proposal_records import (
     Action,
@@ -47,6 +47,7 @@ def check_version_rules(proposal: Proposal, version: int) -> None:
     action = proposal.action
     require(proposal.version <= version, "the proposal's version is not in force")
     require(proposal.version > 3 or not proposal.expiry_time_ms, "an expiry time needs version 4")
+    require(proposal.version > 3 or proposal.base_endpoints == ZERO, "the base needs version 4")
     if proposal.version == 1:
         is_version_1 = isinstance(action, VERSION_1_ACTIONS) and not has_extension(proposal)
         require(is_version_1, "the proposal needs version 2")
