@@ -6,4 +6,4 @@
 
 **Fix.** It counts the current units, the enrolled ones that are not active yet, and the waiting ones.
 
-**Test.** `TestUpgradeCountsAUnitThatReplacesAReadyOne`. **Cost.** A revoked unit counts until its round ends.
+**Tests.** `TestUpgradeCountsAUnitThatReplacesAReadyOne`, `TestUpgradeCountsASwappedUnitThatIsStillWaiting`. **Cost.** A revoked unit counts until its round ends.

@@ -61,6 +61,22 @@ func TestUpgradeCountsAUnitThatReplacesAReadyOne(t *testing.T) {
 	})
 }
 
+func TestUpgradeCountsASwappedUnitThatIsStillWaiting(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture, delegateKey := serveVersion(t, protocol.Version3), testchain.DeriveKey("delegate", 0)
+		fixture.AddKeys(delegateKey)
+		fixture.AppendNext(fixture.SignProposal(protocol.Action{SetDelegate: &protocol.SetDelegate{Key: delegateKey.GetPublicKey(), SwapsPerDay: 1}}))
+		fixture.AppendRounds(1)
+		fixture.AppendNext(fixture.SignProposal(protocol.Action{SwapUnit: &protocol.SwapUnit{
+			Delegate: delegateKey.GetPublicKey(), OldKey: fixture.UnitKeys[0].GetPublicKey(), NewKey: testchain.DeriveKey("spare", 0).GetPublicKey(),
+		}}))
+		fixture.AppendRounds(1)
+		fixture.createProposal(t, "", "upgrade 4")
+		url := fixture.startJSONMirror(t, httpapi.PathFleet, httpapi.Fleet{NextVersion: 4, SeenCount: 11, ReadyCount: 11})
+		fixture.runReader(t, exitFailure, "1 of 12 units have not reported", "proposal", "submit", "proposal.json", "--store", url)
+	})
+}
+
 func TestUpgradeNamesOutdatedDepots(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		fixture := serveVersion(t, protocol.Version3)

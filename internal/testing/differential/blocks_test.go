@@ -148,7 +148,7 @@ func (m *blockMutator) addRandomTrial() {
 		block.Header.SeedProof = slices.Clone(original.SeedProof)
 		mutateValue(m.random, &block.Header, keys)
 		block.Header.EntryCount, block.Header.EntriesRoot = original.EntryCount, original.EntriesRoot // Python checks them with the certificate.
-		if protocol.CheckVersion("header", block.Header.Version, protocol.LatestVersion) == nil { // Python checks it while it decodes.
+		if protocol.CheckVersion("header", block.Header.Version, protocol.LatestVersion) == nil {     // Python checks it while it decodes.
 			m.addTrial(block)
 		}
 		return
