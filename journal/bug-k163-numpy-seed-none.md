@@ -8,6 +8,6 @@
 
 **Test.** `test_numpy_gets_the_seed_of_the_request_unless_the_script_has_seeded_it`.
 
-**Cost.** None.
+**After a draw** the initial state is overwritten, so such a script still counted as seeded, also with `random.seed(None)`. Both generators are Mersenne Twisters, which are now run backwards until a state shows a seed. `test_numpy_gets_the_seed_of_the_request_after_a_draw_without_a_seed` and `test_numpy_keeps_the_seed_of_the_script_after_draws` show it.
 
-**Still open.** A script that also draws from that generator before `run_trainer` counts as seeded, because a draw overwrites the initial state. Running the generator backwards would recover it; that was not tried. `test_numpy_gets_the_seed_of_the_request_after_a_draw_without_a_seed` is expected to fail.
+**Cost.** Such a script starts about half a second later. The search ends after 2.5 million floats, so a script that has drawn more gets the seed of the request.

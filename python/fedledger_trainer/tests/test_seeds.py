@@ -27,6 +27,7 @@ assert draw_number("", "") == request_number
 assert draw_number("", "random.shuffle(list(range(5000)))") == request_number
 assert draw_number("", "torch.manual_seed(0)") == request_number
 assert draw_number("", "random.seed(None)") == request_number
+assert draw_number("", "random.seed(None); random.random()") == request_number
 assert draw_number("random.seed(7)", "") == script_number
 assert draw_number("", "random.seed(7)") == script_number
 for code in [("random.seed('text')", "random.random()"), ("", "random.seed(7); random.random()")]:
@@ -50,9 +51,19 @@ def test_numpy_gets_the_seed_of_the_request_unless_the_script_has_seeded_it(
     assert (np.random.random() != np.random.RandomState([0, 5]).random()) == is_seeded
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a draw hides the kind of seed")
 def test_numpy_gets_the_seed_of_the_request_after_a_draw_without_a_seed() -> None:
     np.random.seed(None)
     np.random.random(1000)
     seeds.RandomState().restore_generators(5)
     assert np.random.random() == np.random.RandomState([0, 5]).random()
+
+
+@pytest.mark.parametrize("seed", [0, 7, 2**31, [7, 8]])
+@pytest.mark.parametrize("draw_count", [1, 312, 313, 1_000_000])
+def test_numpy_keeps_the_seed_of_the_script_after_draws(
+    seed: int | list[int], draw_count: int
+) -> None:
+    np.random.seed(seed)
+    np.random.random(draw_count)
+    seeds.RandomState().restore_generators(5)
+    assert np.random.random() == np.random.RandomState(seed).random(draw_count + 1)[-1]
