@@ -21,7 +21,7 @@ type trainerSettings struct {
 // buildForecastRequest returns the time and the parameters of a forecast. Any goroutine may call it.
 func (d *Daemon) buildForecastRequest() *trainer.Request {
 	settings, bounds := d.forecastSettings.Load(), d.ledgerTime.getBounds()
-	now := bounds.selectTime(time.Now())
+	now := d.ledgerTime.getCurrentTime()
 	// The unit's own clock proves no end of an hour, however little it is ahead of the verified time.
 	isUnverified := !now.Truncate(zoneOffsetStep).Equal(bounds.earliest.Truncate(zoneOffsetStep))
 	return &trainer.Request{Config: settings.Config, Clock: trainer.Clock{Now: now, TimeZone: settings.TimeZone, IsUnverified: isUnverified}}

@@ -103,3 +103,19 @@ func TestForecastIsRepeatedOnceTheClockIsVerified(t *testing.T) {
 		testutil.RequireEqual(t, "clock is unverified after a head", recorder.clock.Load().IsUnverified, false)
 	})
 }
+
+// The virtual clock starts in 2000, and the blocks are from 2027.
+func TestStoredBlockCorrectsAClockThatIsBehindWithoutALink(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		recorder := &clockRecorder{}
+		u.config.Source, u.config.Trainer = &laggingSource{}, recorder
+		u.startDaemon()
+		u.runUntil(1)
+		u.stop()
+		u.setFaults(mockstore.NeverRespond())
+		u.startDaemon()
+		time.Sleep(time.Second)
+		u.requireForecastFrom(u.network.GetHead().Last.Header.Time.ToTime())
+		testutil.RequireEqual(t, "clock is unverified without a head", recorder.clock.Load().IsUnverified, true)
+	})
+}

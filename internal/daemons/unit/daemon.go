@@ -228,6 +228,8 @@ func (d *Daemon) Run(ctx context.Context) error {
 	}
 	if view := d.client.GetView(); view != nil {
 		d.lastUpdateRound = view.GetRound().Number
+		storedTime := max(view.GetWallTime(), d.state.Usage.BlockTime)
+		d.ledgerTime.storedBounds, d.ledgerTime.startTime = timeBounds{earliest: storedTime.ToTime()}, time.Now()
 	}
 	d.forecastRequests = make(chan struct{}, 1)
 	genesis := &d.config.Network.Genesis.Config.Parameters

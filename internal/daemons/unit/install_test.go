@@ -353,3 +353,26 @@ func TestRestartedTrainerWithoutEvaluationPostponesNoRelease(t *testing.T) {
 		u.requireInstalledRound(released.Round, 0)
 	})
 }
+
+func TestDownloadOfTheBaseModelResumesAfterTheLinkDrops(t *testing.T) {
+	options := onlyUnitOptions
+	options.Model = mockstore.NewModel(500_000)
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		var firstSegmentCount atomic.Int32
+		var dropTime atomic.Pointer[time.Time]
+		u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if dropTime.CompareAndSwap(nil, new(time.Now())) {
+				firstSegmentCount.Add(1)
+				mockstore.InterruptBody(0)(writer, request, honest)
+			} else if time.Since(*dropTime.Load()) < time.Second {
+				panic(http.ErrAbortHandler)
+			} else if request.URL.Query().Get("segment") == "0" && !strings.Contains(u.getLog(), "update saved") {
+				firstSegmentCount.Add(1)
+			}
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/models/"))
+		u.startDaemon()
+		u.waitForLog(`"update saved" round=1`)
+		testutil.RequireEqual(t, "downloads from the first segment", firstSegmentCount.Load(), 1)
+	})
+}

@@ -18,6 +18,9 @@ type ledgerTime struct {
 	arrivalTime time.Time
 	// bounds held at arrivalTime.
 	bounds timeBounds
+	// storedBounds held at startTime. They come from the state files, and are set before any concurrent use.
+	storedBounds timeBounds
+	startTime    time.Time
 }
 
 // timeBounds has a zero time for an unknown bound.
@@ -45,6 +48,16 @@ func (l *ledgerTime) getBounds() timeBounds {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.bounds.addElapsed(time.Since(l.arrivalTime))
+}
+
+// getCurrentTime returns the best estimate of the time. Before the first head, the time that the unit had
+// verified before its start corrects a clock that is behind.
+func (l *ledgerTime) getCurrentTime() time.Time {
+	bounds := l.getBounds()
+	if bounds.earliest.IsZero() {
+		bounds = l.storedBounds.addElapsed(time.Since(l.startTime))
+	}
+	return bounds.selectTime(time.Now())
 }
 
 // observeHead records that last is the latest block now.

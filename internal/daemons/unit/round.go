@@ -123,16 +123,23 @@ func (d *Daemon) reserveBytes(payloadBytes int) error {
 
 func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schema *protocol.Schema) (*tensor.Model, error) {
 	var data []byte
+	baseFile := view.SelectTrainingFile(d.GetPublicKey())
+	baseFile.Partial, d.downloadSize = &client.PartialDownload{}, 0
 	err := client.RetryWhileUnavailable(ctx, func() (err error) {
 		startTime, startBytes := time.Now(), d.client.GetTraffic().ReceivedBytes
-		data, err = d.downloadCopy(ctx, view.SelectTrainingFile(d.GetPublicKey()), schema)
-		d.downloadDuration, d.downloadSize = time.Since(startTime), int(d.client.GetTraffic().ReceivedBytes-startBytes)
+		data, err = d.downloadCopy(ctx, baseFile, schema)
+		// The short remainder of an interrupted download would understate the rate of the link.
+		size := int(d.client.GetTraffic().ReceivedBytes - startBytes)
+		if isResumable := baseFile.Partial.HasContentOf(baseFile.Hash); size >= d.downloadSize && (err == nil || isResumable) {
+			d.downloadDuration, d.downloadSize = time.Since(startTime), size
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return d.decodeCopy(ctx, view, view.GetTrainingFile().Hash, schema, data, func(file client.ModelFile) (content []byte, err error) {
+		file.Partial = &client.PartialDownload{}
 		err = client.RetryWhileUnavailable(ctx, func() (err error) {
 			content, err = d.client.GetModel(ctx, file)
 			return err
