@@ -1,6 +1,6 @@
 # K159: a corrected sensor clock shifted the noisy counts
 
-**Found by** a model tester of the clients. **Partly open.**
+**Found by** a model tester of the clients.
 
 **Symptom.** A file was exported again with its times moved by 9 hours, in the same notation. The last 9 rows got a second noisy count, and all others the count of another row.
 
@@ -19,4 +19,6 @@ At first the check needed equal counts. After a change of `aggregation` it misse
 
 **Cost.** Loading the training series of a full year of hourly rows takes about 0.13 s (three calls, busy machine), most of it for this check.
 
-**Still open.** A shift of more than 26 hours looks like a correction of the counts. Searching all shifts would let daily and weekly patterns compete with the true one, and costs the square of the record's length; it was not tried. `TestCorrectionOfTheSensorClockByDaysKeepsEachNoisyCountAtItsRows` is expected to fail. Noisy counts also cannot show a shift of only a few rows, or of part of an hour.
+**Shifts of over 26 hours** first looked like a correction of the counts. Each lookup now compares the first and the last week of the entries with the rows at every shift. A shift counts if it fits as closely as a count fits its own row, and far better than every near shift and than a constant. It then becomes three more states of the alignment. So that a wrong decision gives no second noisy count, every hour without a count at the old or the new time of an entry is withheld, and the record keeps that. This costs as many hours as the shift has if the clock was ahead, and twice as many around a change of daylight saving time. The tests are `TestCorrectionOfTheSensorClockByDaysKeepsEachNoisyCountAtItsRows`, `TestSequencesOfLargeClockCorrectionsGiveNoSecondNoisyCount` and `TestCorrectionOfTheCountsIsNoCorrectionOfTheClock`.
+
+**Limit.** Noisy counts cannot show a shift of only a few rows or of part of an hour. Nor can they if no recorded time still has a row, because that file equals a rotated one.

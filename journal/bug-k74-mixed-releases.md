@@ -12,4 +12,6 @@ A unit of 0.3.0 that was first started beside an upgraded one still drew its his
 
 **Tests.** `TestVersion1RecordOfACopyIsMigratedSoThatItsUnitDrawsNoMore`, `TestUnitOfRelease030CanRecognizeACopyBeforeItsFirstDraw`.
 
-**Cost.** That pause, and one more small file for each new hour. Release 0.3.0 recognizes no copy with another `interval_label` ([KX1](bug-kx1-interval-label.md)); an upgraded unit stops it only after its first draw. `TestUnitOfRelease030CanRecognizeACopyWithAnotherLabel` is expected to fail.
+Release 0.3.0 recognizes no copy with another `interval_label` ([KX1](bug-kx1-interval-label.md)). A second directory therefore has the totals of the other label, beside an empty record that it refuses. `TestUnitOfRelease030CanRecognizeACopyWithAnotherLabel` shows that.
+
+**Cost.** That pause, and two more small files for each new hour.

@@ -21,6 +21,8 @@ type alignment struct {
 	isShiftUnknown bool
 	// medianOffset is that of the time zones with which entries were recorded.
 	medianOffset int64
+	// farShift is the result of findFarShift, or zero.
+	farShift farShift
 	// hours holds the hours with a reading, in ascending order of middleSeconds.
 	hours []alignedHour
 }
@@ -67,9 +69,7 @@ func (l *recordLookup) newAlignment(entries []recordEntry) *alignment {
 	}
 	slices.Sort(offsets)
 	a.medianOffset = offsets[len(offsets)/2]
-	slices.SortStableFunc(entries, func(first, second recordEntry) int {
-		return cmp.Compare(a.getEntryStart(&first), a.getEntryStart(&second))
-	})
+	a.sortEntries(entries)
 	for index, rows := range l.rows {
 		if rows != nil {
 			shift := a.getRowShift(rows)
@@ -81,21 +81,37 @@ func (l *recordLookup) newAlignment(entries []recordEntry) *alignment {
 	return a
 }
 
+func (a *alignment) sortEntries(entries []recordEntry) {
+	slices.SortStableFunc(entries, func(first, second recordEntry) int {
+		return cmp.Compare(a.getEntryStart(&first), a.getEntryStart(&second))
+	})
+}
+
 // alignEntries takes entries of one alignmentGroup that no hour has matched by its written
-// time. It withholds the hours that get none of them, but may have the rows of one.
-func (l *recordLookup) alignEntries(entries []recordEntry) {
+// time. It withholds the hours that get none of them, but may have the rows of one. relatedEntries holds
+// all entries of that group, with the aliases.
+func (l *recordLookup) alignEntries(entries, relatedEntries []recordEntry) {
 	a := l.newAlignment(entries)
-	costs, getCoarseCosts, endSeconds := a.computeExactCosts(1), sync.OnceValue(a.computeCoarseCosts), int64(0)
+	if entries[0].notation.getRevision() != l.revision {
+		a.sortEntries(relatedEntries)
+		a.farShift = a.findFarShift(relatedEntries)
+	}
+	costs, getCoarseCosts, endSeconds := a.computeExactCosts(cmp.Or(a.farShift.factor, 1)), sync.OnceValue(a.computeCoarseCosts), int64(0)
 	for index := range entries {
 		entry := &entries[index]
 		hour := a.findCertainHour(entry, &costs[index])
-		if a.isShiftUnknown && costs[index][unexplainedState] < minExclusionCost {
+		if a.farShift.seconds != 0 && costs[index][unexplainedState] < minExclusionCost {
+			hour = nil
+		} else if a.isShiftUnknown && costs[index][unexplainedState] < minExclusionCost {
 			hour = a.findCertainHour(entry, &getCoarseCosts()[index])
 		}
 		if hour != nil && !a.hasRival(index) && a.isOpen(hour, entry) && l.assignCount(hour.index, entry.count) {
 			l.newEntries = append(l.newEntries, recordEntry{l.rows[hour.index].hourIdentity, entry.count, true})
 		}
 		endSeconds = max(endSeconds, a.findEndSeconds(entry, &costs[index]))
+	}
+	if a.farShift.seconds != 0 {
+		a.withholdMovedHours()
 	}
 	for index := range entries {
 		entry := &entries[index]
@@ -168,7 +184,7 @@ func (a *alignment) listHours(startSeconds, endSeconds int64) []alignedHour {
 
 // findHour returns the hour of entry in state, or nil.
 func (a *alignment) findHour(entry *recordEntry, state int) *alignedHour {
-	startSeconds := a.getEntryStart(entry) + getShiftSeconds(state)
+	startSeconds := a.getEntryStart(entry) + a.getShiftSeconds(state)
 	switch hours := a.listHours(startSeconds, startSeconds+secondsPerHour); {
 	case len(hours) == 0 || len(hours) > 1 && entry.occurrences == bothOccurrences:
 		return nil
@@ -189,7 +205,7 @@ func (a *alignment) findCertainHour(entry *recordEntry, costs *stateCosts) *alig
 		}
 	}
 	// Beside a change of the clock, a shift varies for too few hours to show in the counts.
-	if shiftHours := getShiftSeconds(bestState) / secondsPerHour; hour != nil && shiftHours != 0 {
+	if shiftHours := a.getShiftSeconds(bestState) / secondsPerHour; hour != nil && shiftHours != 0 {
 		utcHour, distance := a.series.StartHour+int64(hour.index), max(shiftHours, -shiftHours)+1
 		if a.series.Zone.getOffset(utcHour-distance) != a.series.Zone.getOffset(utcHour+distance) {
 			return nil
@@ -211,10 +227,10 @@ func (a *alignment) findEndSeconds(entry *recordEntry, costs *stateCosts) int64 
 		// The file may now write the end of each interval in place of its start.
 		maxShiftSeconds = secondsPerHour
 	}
-	shiftSeconds := getShiftSeconds(costs.findBestState())
+	shiftSeconds := a.getShiftSeconds(costs.findBestState())
 	for state, cost := range costs {
 		// The prior cost of a shift is no evidence against it.
-		if shift := getShiftSeconds(state); cost < minExclusionCost || shift <= maxShiftSeconds && (costs[unexplainedState] < minExclusionCost || cost < firstShiftCost+minExclusionCost) {
+		if shift := a.getShiftSeconds(state); cost < minExclusionCost || shift <= maxShiftSeconds && (costs[unexplainedState] < minExclusionCost || cost < firstShiftCost+minExclusionCost) {
 			shiftSeconds = max(shiftSeconds, shift)
 		}
 	}

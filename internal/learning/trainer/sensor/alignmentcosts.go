@@ -29,17 +29,25 @@ const (
 // clockChangeMarginSeconds covers the local times at which the zones with equal dates change their clocks.
 const clockChangeMarginSeconds = 3 * secondsPerHour
 
-// The states of an alignment are the shifts from -maxShiftHours to maxShiftHours, and unexplainedState, whose shift is zero.
-const unexplainedState = 2*maxShiftHours + 1
+// The states of an alignment are the shifts from -maxShiftHours to maxShiftHours, unexplainedState, whose shift is zero,
+// and farState with its two neighbors, which are an hour before and after alignment.farShift.
+const unexplainedState, farState = 2*maxShiftHours + 1, 2*maxShiftHours + 3
 
-func getShiftSeconds(state int) int64 {
-	if state == unexplainedState {
+// impossibleCost is that of the far states of an alignment without a far shift.
+const impossibleCost = 1000
+
+func (a *alignment) getShiftSeconds(state int) int64 {
+	switch {
+	case state < unexplainedState:
+		return int64(state-maxShiftHours) * secondsPerHour
+	case state == unexplainedState || a.farShift.seconds == 0:
 		return 0
+	default:
+		return a.farShift.seconds + int64(state-farState)*secondsPerHour
 	}
-	return int64(state-maxShiftHours) * secondsPerHour
 }
 
-type stateCosts [unexplainedState + 1]float32
+type stateCosts [farState + 2]float32
 
 func (c *stateCosts) findBestState() int { return slices.Index(c[:], slices.Min(c[:])) }
 
@@ -56,12 +64,12 @@ func (c *stateCosts) addCosts(added *stateCosts) {
 
 // applyTransitions converts the costs of an entry, of which the lowest is zero, to the prior costs of its neighbor.
 // clockChangeDistance is in seconds.
-func (c *stateCosts) applyTransitions(clockChangeDistance int64) {
+func (a *alignment) applyTransitions(c *stateCosts, clockChangeDistance int64) {
 	previous := *c
 	for state := range c {
 		c[state] = min(c[state], shiftChangeCost)
 		// With a wrong zone, the local time of an entry or of its hour is wrong by the shift.
-		if shift := getShiftSeconds(state); state != unexplainedState && clockChangeDistance <= max(shift, -shift)+clockChangeMarginSeconds {
+		if shift := a.getShiftSeconds(state); state < unexplainedState && clockChangeDistance <= max(shift, -shift)+clockChangeMarginSeconds {
 			c[state] = min(c[state], slices.Min(previous[max(0, state-1):min(unexplainedState, state+2)])+clockChangeCost)
 		}
 	}
@@ -96,6 +104,10 @@ func (a *alignment) estimateFactor(entries []recordEntry) (factor float64, entry
 	return max(0, entrySum/hourSum), entryCount
 }
 
+func computeLogCost(entryLog, hourLog, scale float64) float64 {
+	return min(maxEntryCost, math.Abs(entryLog-hourLog)/scale)
+}
+
 // computeEntryCosts returns the cost of each entry in each state, if the logarithm of its count has a Laplace
 // distribution with scale around that of factor times the count of its hour.
 func (a *alignment) computeEntryCosts(factor, scale float64, unexplainedStateCost float32) []stateCosts {
@@ -106,10 +118,12 @@ func (a *alignment) computeEntryCosts(factor, scale float64, unexplainedStateCos
 	for index := range a.entries {
 		entry := &a.entries[index]
 		logCount := math.Log1p(float64(entry.count))
-		for state := range unexplainedState {
-			if costs[index][state] = missingRowCost; entry.count > -1 {
+		for state := range costs[index] {
+			if state > unexplainedState && a.farShift.seconds == 0 {
+				costs[index][state] = impossibleCost
+			} else if costs[index][state] = missingRowCost; entry.count > -1 {
 				if hour := a.findHour(entry, state); hour != nil {
-					costs[index][state] = float32(min(maxEntryCost, math.Abs(logCount-logCounts[hour.index])/scale))
+					costs[index][state] = float32(computeLogCost(logCount, logCounts[hour.index], scale))
 				}
 			}
 		}
@@ -125,19 +139,19 @@ func (a *alignment) smoothCosts(shiftCost float32, entryCosts []stateCosts) []st
 	costs, distances := make([]stateCosts, len(entryCosts)), a.computeClockChangeDistances()
 	var earlierCosts, laterCosts stateCosts
 	for state := range earlierCosts {
-		if getShiftSeconds(state) != 0 {
+		if a.getShiftSeconds(state) != 0 {
 			earlierCosts[state] = shiftCost
 		}
 	}
 	for index := range costs {
 		earlierCosts.addCosts(&entryCosts[index])
 		costs[index] = earlierCosts
-		earlierCosts.applyTransitions(distances[index+1])
+		a.applyTransitions(&earlierCosts, distances[index+1])
 	}
 	for index := len(costs) - 1; index >= 0; index-- {
 		costs[index].addCosts(&laterCosts)
 		laterCosts.addCosts(&entryCosts[index])
-		laterCosts.applyTransitions(distances[index])
+		a.applyTransitions(&laterCosts, distances[index])
 	}
 	return costs
 }

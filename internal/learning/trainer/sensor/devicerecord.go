@@ -45,13 +45,34 @@ func (s *FileSource) openTotals(directory string) (*storedRecord, error) {
 }
 
 // saveVersion1Totals lets a unit of release 0.3.0 recognize that it reads a copy. It then refuses the record in
-// directory, and draws no second noisy counts.
+// directory, and draws no second noisy counts. That release compares only counted hours, so a second directory
+// with an empty record has the totals of the other interval label.
 func (s *FileSource) saveVersion1Totals(directory string, data *hourlyData) error {
+	otherTotals := data.endTotals
+	if data.report.HasEndLabels {
+		otherTotals = data.writtenTotals
+	}
+	otherDirectory := s.FS.PathJoin(s.DeviceDirectory, protocol.HashBytes([]byte(s.FS.PathBase(directory))).String())
+	if err := vfs.MakeDirectory(s.FS, otherDirectory); err != nil {
+		return err
+	}
+	emptyRecord, err := openRecord(s.FS, otherDirectory, noiseRecordFileNames)
+	if err == nil {
+		err = emptyRecord.saveChanges()
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.writeVersion1Totals(directory, data, func(hour int64) float64 { return data.totals[hour].total }),
+		s.writeVersion1Totals(otherDirectory, data, func(hour int64) float64 { return otherTotals[data.totals[hour].written.writtenStart/secondsPerHour] }))
+}
+
+func (s *FileSource) writeVersion1Totals(directory string, data *hourlyData, getTotal func(hour int64) float64) error {
 	hours := data.hours[max(0, len(data.hours)-maxComparedHours):]
 	totals := recordVersion1{TimeZone: data.report.TimeZone, HasLocalTimes: data.hasLocalTimes, StartHour: hours[0]}
 	totals.Counts = slices.Repeat([]uint32{math.Float32bits(gap)}, int(hours[len(hours)-1]+1-hours[0]))
 	for _, hour := range hours {
-		totals.Counts[hour-hours[0]] = math.Float32bits(float32(data.totals[hour].total))
+		totals.Counts[hour-hours[0]] = math.Float32bits(float32(getTotal(hour)))
 	}
 	path, content := s.FS.PathJoin(directory, version1TotalsFileNames[0]), formatRecordFile(1, protocol.Encode(&totals))
 	if saved, err := vfs.ReadFile(s.FS, path); err == nil && bytes.Equal(saved, content) {

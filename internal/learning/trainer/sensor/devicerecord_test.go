@@ -1,9 +1,11 @@
 package sensor
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -210,6 +212,33 @@ func TestCopyOfAFileWithVersion1RecordsIsRecognizedWithAnotherLabel(t *testing.T
 			if len(newCounts) > 1 {
 				t.Errorf("interval %v, labels %v: %d hours have a second noisy count", interval, labels, len(newCounts))
 			}
+		}
+	}
+}
+
+// Release 0.3.0 compares the totals of version 1 with its own by UTC hour, as hasSameTotals does, and then opens the record beside them.
+func TestUnitOfRelease030CanRecognizeACopyWithAnotherLabel(t *testing.T) {
+	for _, interval := range []time.Duration{time.Hour, 15 * time.Minute} {
+		stop := newSimulatedSensor(1, interval, 0)
+		stop.advanceHours(12 * HoursPerDay)
+		for label, oldLabel := range map[string]string{labelStart: labelEnd, labelEnd: labelStart} {
+			source := restartSource(newTestSource(t, stop.formatFile(time.DateTime, 0)), Options{IntervalLabel: label})
+			loadNoisyCounts(t, source, stop.getClock("America/Chicago"))
+			series, _, err := ReadFile(source.Path, Options{TimeZone: "America/Chicago", IntervalLabel: oldLabel})
+			testutil.RequireNoError(t, err)
+			oldTotals, isRefused := map[int64]float32{}, false
+			for index, count := range series.Counts {
+				oldTotals[series.StartHour+int64(index)] = count
+			}
+			for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(source.DeviceDirectory, "*", "recent-totals.bin"))) {
+				record, totals := readVersion1Record(t, path), map[int64]float32{}
+				for index, bits := range record.Counts {
+					totals[record.StartHour+int64(index)] = math.Float32frombits(bits)
+				}
+				content := testutil.RequireValue(os.ReadFile(filepath.Join(filepath.Dir(path), noiseRecordFileNames[0])))
+				isRefused = isRefused || hasSameTotals(oldTotals, totals) && binary.BigEndian.Uint64(content[len(protocol.Hash{}):]) == noiseRecordVersion
+			}
+			testutil.RequireEqual(t, fmt.Sprint("refusal with intervals of ", interval, " and the label ", oldLabel), isRefused, true)
 		}
 	}
 }

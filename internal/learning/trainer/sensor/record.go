@@ -108,7 +108,8 @@ func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
 	}
 	for _, entries := range r.groupEntries(func(index int) bool { return !isMatched[index] && !r.entries[index].isAlias }) {
 		if lookup.hasOpenHour() {
-			lookup.alignEntries(entries)
+			group := entries[0].getAlignmentGroup()
+			lookup.alignEntries(entries, slices.DeleteFunc(slices.Clone(r.entries), func(entry recordEntry) bool { return entry.getAlignmentGroup() != group }))
 		}
 	}
 	for index, rows := range lookup.rows {

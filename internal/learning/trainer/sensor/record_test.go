@@ -396,12 +396,12 @@ func TestUnitOfRelease030CanRecognizeACopyBeforeItsFirstDraw(t *testing.T) {
 	const hourCount = 3 * HoursPerWeek
 	source, clock := newTestSource(t, buildFile(time.DateTime, hourCount, getRampCount)), newClock(hourCount+20, "America/Chicago")
 	loadNoisyCounts(t, source, clock)
-	paths := testutil.RequireValue(filepath.Glob(filepath.Join(source.DeviceDirectory, "*", "recent-totals.bin")))
-	testutil.RequireEqual(t, "files with totals of version 1", len(paths), 1)
+	paths := testutil.RequireValue(filepath.Glob(filepath.Join(source.DeviceDirectory, "*", "totals.bin")))
+	testutil.RequireEqual(t, "files with totals of the unit's own label", len(paths), 1)
 	exact := testutil.RequireValue(source.LoadExactSeries(clock)).Slice(hourCount-maxComparedHours, hourCount)
 	expected := recordVersion1{TimeZone: clock.TimeZone, HasLocalTimes: true, StartHour: exact.StartHour}
 	for _, count := range exact.Counts {
 		expected.Counts = append(expected.Counts, math.Float32bits(count))
 	}
-	testutil.RequireEqual(t, "hash of the totals", protocol.HashValue(readVersion1Record(t, paths[0])), protocol.HashValue(&expected))
+	testutil.RequireEqual(t, "hash of the totals", protocol.HashValue(readVersion1Record(t, filepath.Join(filepath.Dir(paths[0]), "recent-totals.bin"))), protocol.HashValue(&expected))
 }

@@ -42,6 +42,9 @@ func (r *noiseRecord) selectRevision(data *hourlyData) notation {
 // hasMovedRows reports whether some of entries, which have the form of the rows, clearly fit other hours than their own.
 func (l *recordLookup) hasMovedRows(entries []recordEntry) bool {
 	a := l.newAlignment(entries)
+	if a.findFarShift(entries).seconds != 0 {
+		return true
+	}
 	// The first week of the file may have been recorded with another aggregation.
 	const minFactorChange = 1.1
 	first, _ := slices.BinarySearchFunc(entries, a.hours[0].firstSeconds, func(entry recordEntry, seconds int64) int { return cmp.Compare(a.getEntryStart(&entry), seconds) })
@@ -52,7 +55,7 @@ func (l *recordLookup) hasMovedRows(entries []recordEntry) bool {
 	for _, factor := range factors {
 		for index, costs := range a.computeExactCosts(factor) {
 			state := costs.findBestState()
-			if getShiftSeconds(state) != 0 && costs[maxShiftHours] >= minExclusionCost && a.findHour(&entries[index], state) != nil {
+			if a.getShiftSeconds(state) != 0 && costs[maxShiftHours] >= minExclusionCost && a.findHour(&entries[index], state) != nil {
 				return true
 			}
 		}

@@ -1,13 +1,14 @@
 package sensor
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -54,9 +55,60 @@ func TestCorrectionOfTheSensorClockKeepsEachNoisyCountAtItsRows(t *testing.T) {
 }
 
 func TestCorrectionOfTheSensorClockByDaysKeepsEachNoisyCountAtItsRows(t *testing.T) {
-	knownissue.ExpectFailure(t, "a correction of the sensor's clock by more than 26 hours misplaces noisy counts", func() error {
-		return checkClockErrors(t, newSimulatedSensor(1, time.Hour, 0), time.DateTime, -48*time.Hour, 0)
-	})
+	testutil.RequireNoError(t, checkClockErrors(t, newSimulatedSensor(1, time.Hour, 0), time.DateTime, -48*time.Hour, 0))
+}
+
+// newProfileSensor returns a stop whose days differ only by the randomness of its passengers.
+func newProfileSensor(seed uint64, dayCount int, peakCount float64) *simulatedSensor {
+	stop, file := newSimulatedSensor(seed, time.Hour, 0), newGeneratedFile(0, seed, 0, 0)
+	stop.endTime = stop.endTime.AddDate(0, int(seed%2), 0)
+	stop.advanceHours(dayCount * HoursPerDay)
+	for index, rowTime := range stop.times {
+		stop.counts[index] = file.drawPoisson(peakCount * (0.03 + math.Pow(math.Sin(math.Pi*float64(rowTime.Hour())/HoursPerDay), 4)))
+	}
+	return stop
+}
+
+func TestSequencesOfLargeClockCorrectionsGiveNoSecondNoisyCount(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			stop, checker := newProfileSensor(seed, 80, []float64{4, 30, 200}[seed%3]), disclosureChecker{map[float32][]int{}, map[int]bool{}}
+			source, all, rowCount := newTestSource(t, nil), *stop, 30*HoursPerDay
+			clockErrors := []time.Duration{0, []time.Duration{27, 48, -27, 61, 168, -50, 24 * 14, 100}[seed/2%8] * time.Hour}
+			for step := range 4 {
+				clockError := clockErrors[(step+int(seed/16))%2]
+				for _, addedCount := range []int{0, 1, 2 + stop.random.IntN(60)} {
+					rowCount += addedCount
+					stop.times, stop.counts, stop.endTime = all.times[:rowCount], all.counts[:rowCount], all.times[rowCount]
+					writeFile(t, source.Path, stop.formatShiftedFile(testLayouts[seed/6%4], clockError))
+					source = restartSource(source, Options{IntervalLabel: labelStart})
+					// Hours within the shift of a change of the clock, which the even seeds have, are withheld.
+					usedFraction, err := checker.checkTraining(source, stop.getClock("America/Chicago"), 0)
+					if err != nil && !errors.Is(err, ErrWithheldHistory) || seed%2 == 1 && usedFraction < 0.85-math.Abs(clockErrors[1].Hours())/float64(rowCount) {
+						t.Fatalf("step %d, clock error %v: error is %v, and %.2f of the hours have a noisy count", step, clockError, err, usedFraction)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestCorrectionOfTheCountsIsNoCorrectionOfTheClock(t *testing.T) {
+	for seed := range uint64(12) {
+		stop, other := newProfileSensor(seed, 60, []float64{2, 30, 200}[seed%3]), newProfileSensor(seed+100, 60, []float64{2, 30, 200, 260}[seed%4])
+		if seed%2 == 0 { // The sensor was dead twice, and its last days are filled in later.
+			clear(stop.counts[200:300])
+			clear(other.counts[200:300])
+			clear(stop.counts[len(stop.counts)-90:])
+		}
+		source := newTestSource(t, stop.formatFile(time.DateTime, 0))
+		expected := loadNoisyCounts(t, source, stop.getClock("America/Chicago"))
+		writeFile(t, source.Path, other.formatFile(time.DateTime, 0))
+		if actual := loadNoisyCounts(t, restartSource(source, Options{}), stop.getClock("America/Chicago")); fmt.Sprint(actual) != fmt.Sprint(expected) {
+			t.Errorf("seed %d: the noisy counts have changed", seed)
+		}
+	}
 }
 
 func TestUncorrectedCopySharesTheNoisyCountsOfACorrectedFile(t *testing.T) {
