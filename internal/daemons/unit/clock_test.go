@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // The virtual clock starts in 2000, and the blocks are from 2027.
@@ -117,5 +118,43 @@ func TestStoredBlockCorrectsAClockThatIsBehindWithoutALink(t *testing.T) {
 		time.Sleep(time.Second)
 		u.requireForecastFrom(u.network.GetHead().Last.Header.Time.ToTime())
 		testutil.RequireEqual(t, "clock is unverified without a head", recorder.clock.Load().IsUnverified, true)
+	})
+}
+
+// simulateSuspension moves the past of l, as if the wall clock had advanced by duration and the monotonic clock had not.
+func simulateSuspension(l *ledgerTime, duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.arrivalWallTime, l.bounds = l.arrivalWallTime.Add(-duration), timeBounds{l.bounds.earliest.Add(-duration), l.bounds.latest.Add(-duration)}
+}
+
+func observeTwoHeads(l *ledgerTime) {
+	for height := range uint64(2) {
+		time.Sleep(time.Second)
+		l.observeHead(&protocol.HeaderProof{Header: protocol.Header{Height: height, Time: protocol.NewTimestamp(time.Now())}})
+	}
+}
+
+func TestSuspensionDoesNotMakeACorrectClockWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clock ledgerTime
+		observeTwoHeads(&clock)
+		simulateSuspension(&clock, 30*time.Hour)
+		testutil.RequireEqual(t, "error of the time", time.Since(clock.getCurrentTime()), 0)
+	})
+}
+
+func TestSuspensionAtTheMonthlyLimitDoesNotProlongThePause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d Daemon
+		observeTwoHeads(&d.ledgerTime)
+		startTime := time.Now()
+		time.AfterFunc(time.Hour, func() {
+			d.ledgerTime.mutex.Lock()
+			defer d.ledgerTime.mutex.Unlock()
+			d.ledgerTime.arrivalWallTime = d.ledgerTime.arrivalWallTime.Add(-30 * time.Hour)
+		})
+		d.waitWhileBefore(t.Context(), startTime.Add(40*time.Hour))
+		testutil.RequireEqual(t, "time awake", time.Since(startTime).Round(10*time.Minute), 10*time.Hour)
 	})
 }

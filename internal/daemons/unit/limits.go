@@ -57,6 +57,8 @@ const (
 	maxRetryDelay    = time.Minute
 	// maxDriftRatio is the inverse of the assumed worst drift of the monotonic clock.
 	maxDriftRatio = 2000
+	// suspensionCheckInterval limits the time for which a suspension prolongs the pause at the monthly limit.
+	suspensionCheckInterval = time.Minute
 	// maxPreciseTimeRange is the distance of the bounds on the ledger's time below which a forecast ignores
 	// the unit's own clock. It exceeds the time between two check-ins.
 	maxPreciseTimeRange = 15 * time.Minute

@@ -42,8 +42,7 @@ func (d *Daemon) waitForNextMonth(ctx context.Context) {
 		latestTime, nextMonthStart := d.ledgerTime.getBounds().latest, d.quota.getUsage().getNextMonthStart()
 		if !latestTime.IsZero() && nextMonthStart.Sub(latestTime) > syncBackoff.Min {
 			d.client.CloseIdleConnections()
-			pause := nextMonthStart.Sub(latestTime)
-			_ = notify.WaitForDuration(ctx, pause-pause/maxDriftRatio)
+			d.waitWhileBefore(ctx, nextMonthStart)
 			failureCount, wastedBytes = 0, 0
 			continue
 		}
@@ -59,6 +58,17 @@ func (d *Daemon) waitForNextMonth(ctx context.Context) {
 		}
 		if bounds := d.ledgerTime.getBounds(); !hasAdvanced || bounds.latest.IsZero() || nextMonthStart.Sub(bounds.latest) <= syncBackoff.Min {
 			_ = notify.WaitForDuration(ctx, delay)
+		}
+	}
+}
+
+// waitWhileBefore returns shortly before the ledger may reach endTime. It waits in steps, because timers stop
+// while the machine is suspended.
+func (d *Daemon) waitWhileBefore(ctx context.Context, endTime time.Time) {
+	for {
+		pause := endTime.Sub(d.ledgerTime.getBounds().latest)
+		if pause <= syncBackoff.Min || notify.WaitForDuration(ctx, min(pause-pause/maxDriftRatio, suspensionCheckInterval)) != nil {
+			return
 		}
 	}
 }
