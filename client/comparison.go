@@ -29,6 +29,8 @@ type comparison struct {
 	retrySources []source
 	// askedSources holds those of all passes of compareSources.
 	askedSources []source
+	// timedOutSources holds the first source of each depot or mirror that has timed out.
+	timedOutSources []source
 	// overloadCounts holds for each depot the number of further failures for which it counts as overloaded.
 	// Such a depot also closes connections, or lets them time out.
 	overloadCounts [protocol.DepotCount]int
@@ -50,34 +52,46 @@ func (m *comparison) collectHeads(ctx context.Context, sources []source, targetC
 	return err
 }
 
+// maxSlowStoreCount is the number of stores of a depot for whose heads a sync waits one after another.
+const maxSlowStoreCount = 2
+
 type headResult struct {
 	source source
 	head   *candidate
 	err    error
+	isSlow bool
 }
 
 // fetchHeads requests as many heads as are missing, and returns the sources that have not answered.
 // Whenever a head is late, it asks two depots more, so two hostile ones cost one hedge delay. Of three
 // requests, one goes to an honest depot. They are late only in relation to the first head, so that
-// overloaded depots get no further handshakes.
+// overloaded depots get no further handshakes. After maxSlowStoreCount slow failures of a depot, it asks
+// the other stores of that depot at once, so listing many gains it nothing.
 func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount int) ([]source, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c, results := m.client, make(chan headResult, len(idle))
-	var asked []source
+	var asked, superseded []source
+	slowFailureCounts := map[source]int{}
 	// Among equal heads, that of the preferred source comes first and serves the further requests.
 	preference := append(m.listHeadSources(), idle...)
 	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
 	hedgeTimer, spareCount, refusalCount, hasHead := time.After(hedgeDelay), 0, 0, false
 	for len(m.heads) < targetCount {
 		index := slices.IndexFunc(idle, func(next source) bool {
-			return !slices.ContainsFunc(append(m.listHeadSources(), asked...), next.hasGroupOf)
+			return !slices.ContainsFunc(m.listHeadSources(), next.hasGroupOf) && slices.ContainsFunc(asked, next.hasGroupOf) &&
+				slowFailureCounts[next.getGroup()] >= maxSlowStoreCount
 		})
+		if index < 0 && len(m.heads)+countGroups(asked)-spareCount < targetCount {
+			index = slices.IndexFunc(idle, func(next source) bool {
+				return !slices.ContainsFunc(append(m.listHeadSources(), asked...), next.hasGroupOf)
+			})
+		}
 		// The other depots are probably as overloaded, so compareSources asks them after a pause.
 		isDeferred := refusalCount >= protocol.WeakQuorum && targetCount == protocol.WeakQuorum && c.isDeferrable(ctx, m.heads) && len(m.listOverloadCandidates()) > 0
-		if index >= 0 && len(m.heads)+len(asked)-spareCount < targetCount && !isDeferred {
+		if index >= 0 && !isDeferred {
 			next, limits, ctx := idle[index], *m.limits, c.deferHandshakes(ctx, m.heads)
 			if targetCount == protocol.WeakQuorum { // A timeout would add a handshake as well.
 				limits.stall = max(limits.stall, 2*c.getFailoverTimeout())
@@ -89,14 +103,14 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 				if err == nil {
 					head.requestDuration = time.Since(startTime)
 				}
-				results <- headResult{next, head, err}
+				results <- headResult{source: next, head: head, err: err, isSlow: time.Since(startTime) >= hedgeDelay}
 			})
 			continue
 		} else if len(asked) == 0 {
 			break
 		}
 		activeTimer := hedgeTimer
-		if !hasHead && len(asked) >= protocol.WeakQuorum {
+		if !hasHead && countGroups(asked) >= protocol.WeakQuorum {
 			activeTimer = nil
 		}
 		select {
@@ -104,7 +118,13 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 			spareCount += protocol.MaxFaultyDepots
 			hedgeTimer = time.After(hedgeDelay * time.Duration(spareCount))
 		case result := <-results:
+			if !slices.Contains(asked, result.source) {
+				continue
+			}
 			asked = slices.DeleteFunc(asked, func(other source) bool { return other == result.source })
+			if result.isSlow { // A stale head is a failure as well.
+				slowFailureCounts[result.source.getGroup()]++
+			}
 			if result.err != nil {
 				if m.recordFailure(ctx, result.source, result.err); getResponseCode(result.err) == protocol.CodeOverloaded {
 					refusalCount++
@@ -117,6 +137,10 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 				hedgeTimer = time.After(max(hedgeDelay-duration, 2*duration))
 			}
 			hasHead = true
+			if slices.ContainsFunc(m.listHeadSources(), result.source.hasGroupOf) {
+				superseded = append(superseded, slices.DeleteFunc(slices.Clone(asked), func(other source) bool { return !other.hasGroupOf(result.source) })...)
+				asked = slices.DeleteFunc(asked, result.source.hasGroupOf)
+			}
 		}
 	}
 	slices.SortFunc(m.heads, func(a, b *candidate) int {
@@ -125,7 +149,7 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 	for _, overtaken := range asked {
 		c.sources.demoteSource(overtaken, c.getRoundPeriod())
 	}
-	return append(idle, asked...), nil
+	return slices.Concat(idle, asked, superseded), nil
 }
 
 // newHeadRequest asks for the proof from base together with the head, which saves a request. For a
@@ -206,7 +230,13 @@ func (m *comparison) recordFailure(ctx context.Context, failed source, err error
 		return sourceError.URL == failed.target.URL && !errors.Is(earlier, ErrVerification)
 	})
 	m.failures = append(m.failures, m.client.recordFailure(failed, err))
-	m.limits.recordFailure(err)
+	// Only one store of each depot counts, because timeouts are doubled for a cause that is no faulty depot.
+	if !slices.ContainsFunc(m.timedOutSources, failed.hasGroupOf) && isTimeout(err) {
+		m.timedOutSources = append(m.timedOutSources, failed)
+	}
+	if slices.Contains(m.timedOutSources, failed) {
+		m.limits.recordFailure(err)
+	}
 	if failed.depotIndex >= 0 {
 		count := &m.overloadCounts[failed.depotIndex]
 		if *count = max(0, *count-1); getResponseCode(err) == protocol.CodeOverloaded {

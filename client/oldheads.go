@@ -87,7 +87,7 @@ func (m *comparison) fetchAllHeads(ctx context.Context, sources []source, timeou
 		limits := *m.limits
 		go func() {
 			head, err := m.client.fetchHead(ctx, asked, &limits, m.newHeadRequest(asked, allSourcesCount))
-			results <- headResult{asked, head, err}
+			results <- headResult{source: asked, head: head, err: err}
 		}()
 	}
 	for range sources {
