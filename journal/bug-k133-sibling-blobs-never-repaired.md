@@ -11,3 +11,5 @@ Copying all blobs of the full store needs no questions, but would use up the spa
 
 **Cost.** While a sibling is full, each check or scrubbing of a round sends it one `HEAD` per blob that only it should have. A store that is rebuilt while its full sibling is down is ready without
 those blobs, as it is without the sibling's others, and `status` shows that sibling as unreachable. It checks those rounds again when the sibling returns.
+
+[K260](bug-k260-ready-without-blobs-of-a-sibling.md) replaced this mechanism.

@@ -66,12 +66,6 @@ func (p *Pool) IsDiskFull(peer Peer) (isDiskFull bool) {
 	return isDiskFull
 }
 
-// WasProbed is false while peer is only assumed to be live and to have space.
-func (p *Pool) WasProbed(peer Peer) (wasProbed bool) {
-	p.accessState(peer, func(state *peerState) { wasProbed = state.wasProbed })
-	return wasProbed
-}
-
 // ConfirmLiveness is IsLive, except that it probes a store that has not been probed yet.
 func (p *Pool) ConfirmLiveness(ctx context.Context, peer Peer) bool {
 	var isLive, wasProbed bool

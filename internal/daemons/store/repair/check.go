@@ -16,6 +16,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+var errAwaitingSibling = errors.New("the responsible sibling store has yet to fetch a blob")
+
 // checkRounds alternates between the newest unchecked round and a due incomplete one, so
 // that neither kind starves.
 func (r *Repairer) checkRounds(ctx context.Context) {
@@ -126,9 +128,6 @@ func (r *Repairer) inspectRound(layout *placement, round uint64) (*repairPlan, e
 		if state.contradictsSavedResult(round, found) {
 			state.requeueAllRounds()
 		}
-		if plan != nil {
-			state.recordDownSiblings(firstRound, plan.downSiblings)
-		}
 		state.removeUnchecked(firstRound, lastRound+1)
 		if firstRound < state.recheckBelow && state.recheckBelow <= lastRound+1 {
 			state.recheckBelow = firstRound
@@ -149,7 +148,7 @@ func (r *Repairer) checkRound(ctx context.Context, round uint64) {
 		return
 	}
 	var repairErr error
-	r.confirmSiblingBlobs(ctx, layout, round)
+	r.coverFullSiblings(ctx, layout, round)
 	plan, err := r.inspectRound(layout, round)
 	if err == nil && plan.getShortfall() != (shortfall{}) {
 		repairErr = r.executePlan(ctx, layout, plan)
@@ -203,13 +202,13 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *rep
 		}
 	}
 	startFetches(plan.modelFiles, slices.Concat(plan.heldBlobs, plan.substituteBlobs))
-	if plan.hasUnconfirmedBlobs {
-		startFetches(nil, r.querySiblingBlobs(ctx, layout, plan))
-	}
 	for _, key := range plan.misplacedBlobs {
 		startTask(nil, func() error { return r.handOverBlob(ctx, layout, key) })
 	}
 	startFetches(plan.lostModelFiles, plan.lostBlobs) // A disk may have been restored.
+	for _, blob := range plan.awaitedBlobs {          // The search for a loss also makes the sibling notice that it lacks the blob.
+		startTask(&contentID{blob: blob.key}, func() error { return errAwaitingSibling })
+	}
 	err := group.Wait()
 	if count := lossCount.Load(); count > 0 {
 		r.config.Logger.Error("content is lost: no store of the roster has it", "round", plan.round, "file_count", count)

@@ -348,7 +348,8 @@ func TestRebuiltStoreFetchesExactlyTheBlobsThatItsFullSiblingLacks(t *testing.T)
 
 		full.Stop()
 		rebuildStore(sibling)
-		waitForReadiness(t, cluster, sibling)
+		time.Sleep(5 * time.Second)
+		testutil.RequireEqual(t, "readiness while the sibling is down", isReady(sibling), false)
 		isProbeSlow.Store(false)
 		full.Start()
 		time.Sleep(2 * time.Second) // Scrubbing has not begun.

@@ -34,9 +34,14 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	}
 	// The former store may have attested any update of the round in which it was removed.
 	lastRound := stores[0].LastRound
-	var isChecked, hasShortfall bool
+	hasSiblings := len(layout.listSiblings()) > 0
+	// A full store cannot fetch the blobs that a sibling holds for it.
+	ignoresMissingBlobs := hasSiblings && r.config.Blobs.CheckSpace(r.config.Mirror.GetSnapshot().Config.Schema.GetBlobSize()) != nil
+	var isChecked, isConfirmed, hasShortfall bool
 	r.accessProgress(func(state *progress) {
-		isChecked, hasShortfall = state.Placement == layout.computeHash() && state.isCheckedThrough(lastRound), state.hasShortfallThrough(lastRound)
+		isConfirmed = !hasSiblings || max(state.siblings.ConfirmedBelow, r.getFirstRetainedRound()) > lastRound
+		isChecked = state.Placement == layout.computeHash() && state.isCheckedThrough(lastRound) && isConfirmed
+		hasShortfall = state.hasShortfallThrough(lastRound, ignoresMissingBlobs && isConfirmed)
 	})
 	if isRosterStored && !hasShortfall && r.config.Mirror.GetSnapshot().Header.Time > stores[0].Time.Add(handoverReportDuration) {
 		return nil
@@ -55,8 +60,12 @@ func (p *progress) isCheckedThrough(lastRound uint64) bool {
 }
 
 // hasShortfallThrough reports whether a round up to lastRound awaits a check for another reason than lost content.
-func (p *progress) hasShortfallThrough(lastRound uint64) bool {
+func (p *progress) hasShortfallThrough(lastRound uint64, ignoresMissingBlobs bool) bool {
 	return slices.ContainsFunc(p.Incomplete, func(entry incompleteRound) bool {
-		return entry.Round <= lastRound && entry.Shortfall != shortfall{lostFiles: max(entry.Shortfall.lostFiles, 1)}
+		ignored := shortfall{lostFiles: entry.Shortfall.lostFiles}
+		if ignoresMissingBlobs {
+			ignored.HeldBlobs, ignored.SubstituteBlobs = entry.Shortfall.HeldBlobs, entry.Shortfall.SubstituteBlobs
+		}
+		return entry.Round <= lastRound && (entry.Shortfall != ignored || ignored == shortfall{}) // An empty one awaits its check.
 	})
 }

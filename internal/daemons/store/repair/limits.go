@@ -28,8 +28,10 @@ const (
 	recentRoundCount = 4
 	// maxProbeCandidates limits the updates that are searched for a blob of each store.
 	maxProbeCandidates = 128
-	// maxSiblingBlobSets covers the rounds that are being compared at one time.
-	maxSiblingBlobSets = 64
+	// maxInventorySize admits several uncommitted blobs for each unit of the largest sample.
+	maxInventorySize = 4 << 20
+	// minLoggedSiblingFailures lets a sibling restart without a warning.
+	minLoggedSiblingFailures = 16
 	// maxLosses limits the blobs and model files that are remembered as lost.
 	maxLosses = 1 << 18
 	// maxQueuedReports limits the reports of damage. Scrubbing finds what is dropped.
@@ -45,6 +47,8 @@ const (
 	// maxOpenRoundRetryInterval while they fail.
 	openRoundCheckInterval    = time.Second
 	maxOpenRoundRetryInterval = 8 * time.Second
+	// maxSiblingRetryInterval separates the searches for the blobs of a round among the stores of the depot.
+	maxSiblingRetryInterval = 2 * time.Second
 	// newModelTimeout is the time for which the model of the round that has just ended does not count as missing.
 	newModelTimeout = 10 * time.Second
 	// lossReviewCost lengthens the interval of forgetObsoleteLosses for each loss.

@@ -42,12 +42,8 @@ func (r *Repairer) planOpenRound(layout *placement, view *mirror.View) (*repairP
 	defer cache.mutex.Unlock()
 	snapshot := view.Snapshot
 	if cache.view != view || time.Since(cache.time) >= openRoundCheckInterval {
-		blobs := make([]committedBlob, len(view.Updates))
-		for index, update := range view.Updates {
-			blobs[index] = committedBlob{blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope), update.Certificate.Attestations.Signers}
-		}
 		plan := repairPlan{round: snapshot.State.Round.Number, blobSize: snapshot.Config.Schema.GetBlobSize()}
-		if _, err := r.addMissingBlobs(&plan, layout, blobs); err != nil {
+		if _, err := r.addMissingBlobs(&plan, layout, listOpenBlobs(view)); err != nil {
 			return nil, err
 		}
 		plan.misplacedBlobs = nil // They record which envelopes this store has attested, until the round ends.
@@ -69,6 +65,14 @@ func (r *Repairer) planOpenRound(layout *placement, view *mirror.View) (*repairP
 		}
 	}
 	return &plan, nil
+}
+
+func listOpenBlobs(view *mirror.View) []committedBlob {
+	blobs := make([]committedBlob, len(view.Updates))
+	for index, update := range view.Updates {
+		blobs[index] = committedBlob{blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope), update.Certificate.Attestations.Signers}
+	}
+	return blobs
 }
 
 // isComputingBaseModel reports whether the missing base model is the result of the round that has just
@@ -110,7 +114,6 @@ func (r *Repairer) repairOpenRound(ctx context.Context) {
 		if layout == nil {
 			continue
 		}
-		r.requeueForReturnedSiblings(layout)
 		plan, err := r.planOpenRound(layout, view)
 		if err == nil {
 			if time.Since(lossCheckTime) < maxRetryInterval {

@@ -78,6 +78,15 @@ func (p *placement) listOtherStores() []peers.Peer {
 	return slices.DeleteFunc(peers.ConvertRoster(p.roster), func(store peers.Peer) bool { return storeID{store.DepotIndex, store.Name} == p.self })
 }
 
+// listSiblings returns the other stores of the depot. It returns none unless the roster lists this store.
+func (p *placement) listSiblings() []peers.Peer {
+	if !p.isListed() {
+		return nil
+	}
+	depot := &p.roster[p.self.depotIndex]
+	return slices.DeleteFunc(peers.ConvertStores(p.self.depotIndex, depot, depot.Endpoints.Stores), func(store peers.Peer) bool { return store.Name == p.self.name })
+}
+
 func (p *placement) getResponsibleStore(depotIndex int, key blobfiles.Key) storeID {
 	return storeID{depotIndex, p.roster.RankStores(depotIndex, key.Round, key.Unit)[0].Name}
 }

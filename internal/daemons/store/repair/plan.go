@@ -26,19 +26,15 @@ type repairPlan struct {
 	// No store has lostBlobs and lostModelFiles. The other lists exclude them.
 	lostBlobs      []committedBlob
 	lostModelFiles []modelsync.ModelFile
-	// siblingBlobs were attested by this depot and belong to a full sibling. This store lacks them, and must fetch
-	// those that the sibling lacks too. hasUnconfirmedBlobs is true unless it is known to have all.
-	siblingBlobs        []committedBlob
-	hasUnconfirmedBlobs bool
-	// downSiblings holds the names of the siblings that could not state whether they are full.
-	downSiblings []string
+	// awaitedBlobs were attested by this depot, and the sibling that they belong to has yet to fetch them.
+	awaitedBlobs []committedBlob
 }
 
 func (p *repairPlan) getShortfall() shortfall {
 	return shortfall{
 		HeldBlobs: uint64(len(p.heldBlobs)), SubstituteBlobs: uint64(len(p.substituteBlobs)),
 		MisplacedBlobs: uint64(len(p.misplacedBlobs)), ModelFiles: uint64(len(p.modelFiles)),
-		lostFiles: uint64(len(p.lostBlobs) + len(p.lostModelFiles)), isUnknown: p.hasUnconfirmedBlobs,
+		lostFiles: uint64(len(p.lostBlobs) + len(p.lostModelFiles)),
 	}
 }
 
@@ -57,17 +53,25 @@ func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repair
 			r.addMissingModelFile(plan, file)
 		}
 	}
-	if r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) || r.losses.hasExpiredInState(newRoundID(plan.round)) {
+	if !r.hasRetainedBlobs(content) {
 		return plan, nil
 	}
-	blobs := make([]committedBlob, len(content.manifest.Updates))
-	for index := range blobs {
-		update := &content.manifest.Updates[index]
-		blobs[index] = committedBlob{blobfiles.NewUpdateKey(plan.round, update), update.Holders}
-	}
-	localCount, err := r.addMissingBlobs(plan, layout, blobs)
+	localCount, err := r.addMissingBlobs(plan, layout, content.listBlobs())
 	r.recordRoundSize(content, localCount)
 	return plan, err
+}
+
+func (r *Repairer) hasRetainedBlobs(content *roundContent) bool {
+	return !r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) && !r.losses.hasExpiredInState(newRoundID(content.manifest.Round))
+}
+
+func (c *roundContent) listBlobs() []committedBlob {
+	blobs := make([]committedBlob, len(c.manifest.Updates))
+	for index := range blobs {
+		update := &c.manifest.Updates[index]
+		blobs[index] = committedBlob{blobfiles.NewUpdateKey(c.manifest.Round, update), update.Holders}
+	}
+	return blobs
 }
 
 func (r *Repairer) addMissingModelFile(plan *repairPlan, file modelsync.ModelFile) {
@@ -90,22 +94,18 @@ func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []
 	for _, key := range localKeys {
 		isLocal[key] = true
 	}
-	space := r.getSiblingSpace(layout, plan.blobSize)
+	fullNames, isListed := r.listFullSiblings(layout), layout.isListed()
 	rand.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] }) // Unavailable blobs must not always be first.
 	for _, blob := range blobs {
 		switch id, isHolder := (contentID{blob: blob.key}), blob.holders.Contains(layout.self.depotIndex); {
 		case !layout.isResponsible(blob.key):
-			isIntact := isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key)
-			switch {
-			case isIntact || !isHolder || !space.replacesFullSibling(layout, blob.key):
+			if !isListed || isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key) {
 				r.losses.removeLoss(id)
-			case r.losses.contains(id):
+			} else if r.losses.contains(id) { // coverSiblings has found that.
 				plan.lostBlobs = append(plan.lostBlobs, blob)
-			default:
-				plan.siblingBlobs = append(plan.siblingBlobs, blob)
 			}
 			// Scrubbing starts the handover to a full sibling once it has space.
-			if isLocal[blob.key] && !slices.Contains(space.fullNames, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name) {
+			if isLocal[blob.key] && !slices.Contains(fullNames, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name) {
 				plan.misplacedBlobs = append(plan.misplacedBlobs, blob.key)
 			}
 		case isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key):
@@ -119,6 +119,5 @@ func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []
 			plan.substituteBlobs = append(plan.substituteBlobs, blob)
 		}
 	}
-	plan.hasUnconfirmedBlobs, plan.downSiblings = !r.areSiblingBlobsConfirmed(plan), space.downNames
 	return len(localKeys), nil
 }

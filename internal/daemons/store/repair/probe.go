@@ -138,7 +138,7 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 }
 
 // isWithheld reports whether store fails to return a blob that exists elsewhere. A blob that
-// is lost everywhere says nothing about one holder.
+// is lost everywhere says nothing about one holder, and a sibling may hold it for a full store.
 func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfiles.Key) bool {
 	holders, size, err := r.findCommittedBlob(key)
 	if err != nil || r.waitForQuota(ctx, r.scrubLimiter, size) != nil {
@@ -146,9 +146,14 @@ func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfil
 	}
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(size/minProbeBytesPerSecond)*time.Second)
 	defer cancel()
-	blob, err := r.config.Peers.Fetch(probeContext, store, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
-	if err == nil && protocol.HashBytes(blob) == key.Blob || ctx.Err() != nil || vfs.IsResourceError(err) {
-		return false
+	siblings := slices.DeleteFunc(r.config.Peers.RankStores(store.DepotIndex, key.Round, key.Unit), func(sibling peers.Peer) bool {
+		return sibling == store || !r.config.Peers.IsDiskFull(store) || !r.config.Peers.IsLive(sibling)
+	})
+	for _, source := range append([]peers.Peer{store}, siblings...) {
+		blob, err := r.config.Peers.Fetch(probeContext, source, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
+		if err == nil && protocol.HashBytes(blob) == key.Blob || ctx.Err() != nil || vfs.IsResourceError(err) {
+			return false
+		}
 	}
 	return r.config.Blobs.Has(key) || r.config.Peers.FetchBlob(ctx, key, holders.Remove(store.DepotIndex), make([]byte, size)) == nil
 }

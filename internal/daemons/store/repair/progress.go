@@ -39,8 +39,8 @@ type progress struct {
 	// recheckBelow is the end of the checked rounds that get another check, which the status does not await.
 	// resumedBelow is that of the rounds whose result may stem from an earlier process. Neither is saved.
 	recheckBelow, resumedBelow uint64
-	// firstRoundsWithout holds, by name, the first round that was checked while that sibling was down. It is not saved.
-	firstRoundsWithout map[string]uint64
+	// siblings is saved beside the identifier of the progress file.
+	siblings *siblingProgress
 }
 
 // roundRange holds the round numbers Start to End-1.
@@ -69,7 +69,7 @@ type shortfall struct {
 	MisplacedBlobs uint64
 	// lostFiles counts the blobs and model files that no store has. The other counts exclude them.
 	lostFiles uint64
-	// isUnknown is true if the comparison failed or awaits a sibling. It and lostFiles are not saved.
+	// isUnknown is true if the comparison failed. It and lostFiles are not saved.
 	isUnknown bool
 }
 
@@ -96,7 +96,7 @@ type progressFile struct {
 
 // newProgress starts at round 1, the first that has a summary.
 func newProgress() progress {
-	return progress{PrunedBelow: 1, ModelsDeletedBelow: 1, QueuedBelow: 1, ScrubRound: 1}
+	return progress{PrunedBelow: 1, ModelsDeletedBelow: 1, QueuedBelow: 1, ScrubRound: 1, siblings: &siblingProgress{}}
 }
 
 func encodeProgress(state *progress) []byte {
@@ -127,8 +127,9 @@ func (r *Repairer) loadProgress() {
 	if err == nil {
 		state, err = decodeProgress(data)
 	}
-	if err == nil && r.isProgressOriginal() {
+	if siblings, isOriginal := r.loadProgressID(); err == nil && isOriginal {
 		r.progress = *state
+		r.progress.siblings = siblings
 		r.progress.resumeChecks()
 	} else if err == nil {
 		r.progress = *state
@@ -154,22 +155,24 @@ func (r *Repairer) accessProgress(access func(*progress)) {
 // nothing.
 func (r *Repairer) saveProgressPeriodically(ctx context.Context) {
 	var saved []byte
+	var savedSiblings siblingProgress
 	for isRunning := true; isRunning; {
 		isRunning = notify.WaitForDuration(ctx, saveInterval) == nil
 		var data []byte
-		r.accessProgress(func(state *progress) { data = encodeProgress(state) })
-		if slices.Equal(data, saved) {
+		var siblings siblingProgress
+		r.accessProgress(func(state *progress) { data, siblings = encodeProgress(state), *state.siblings })
+		if slices.Equal(data, saved) && siblings == savedSiblings {
 			continue
 		}
 		err := vfs.WriteFileAtomic(r.config.FS, r.getProgressPath(), data)
 		if err == nil {
-			err = r.saveProgressID()
+			err = r.saveProgressID(siblings)
 		}
 		if err != nil {
 			r.config.Logger.Warn("repair progress was not saved", "error", err)
 			continue
 		}
-		saved = data
+		saved, savedSiblings = data, siblings
 	}
 }
 
@@ -191,7 +194,7 @@ func (p *progress) requeueAllRounds() {
 	if p.resumedBelow > 0 {
 		p.recheckBelow = 0
 	}
-	p.QueuedBelow, p.Unchecked, p.resumedBelow = 1, nil, 0
+	p.QueuedBelow, p.Unchecked, p.resumedBelow, p.siblings = 1, nil, 0, &siblingProgress{}
 }
 
 // removeUnchecked removes the rounds start to end-1 from Unchecked.

@@ -5,7 +5,7 @@
 //   - check.go compares each finished round with the disk once after the start, and again while
 //     it is incomplete, fetches what is missing and hands blobs over to the sibling that they belong to;
 //   - openround.go does that every second for the open round and the models in use;
-//   - fullsiblings.go adds the blobs that a full sibling lacks to both;
+//   - siblings.go confirms that the other stores of the depot have their blobs, and fetches those that a full one lacks;
 //   - scrub.go verifies all retained content, endlessly and slowly, and compacts packs;
 //   - probe.go samples the blobs of other stores, and declares a store lost after
 //     repair_delay, which makes substitute depots copy its blobs.
@@ -28,7 +28,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -83,8 +82,6 @@ type Repairer struct {
 
 	openRound openRoundCache
 	losses    lossSet
-	// siblingBlobSets holds, by round, the hashBlobSet of the blobs that full siblings have last confirmed.
-	siblingBlobSets *lru.Cache[uint64, protocol.Hash]
 	// listedName is the name under which the roster lists this store, if that differs from its own.
 	listedName atomic.Pointer[string]
 	// inspectionMutex lets concurrent readers of the status share the comparison of a new round.
@@ -104,7 +101,6 @@ func New(config Config) *Repairer {
 		damagedBlobs:    make(chan blobfiles.Key, maxQueuedReports),
 		losses:          lossSet{losses: map[contentID]loss{}},
 	}
-	r.siblingBlobSets, _ = lru.New[uint64, protocol.Hash](maxSiblingBlobSets) // It fails only for a size below 1.
 	r.loadProgress()
 	r.metrics = newMetrics(r)
 	return r
@@ -116,6 +112,7 @@ func (r *Repairer) Run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		r.pruneRounds, r.expireContent, r.expireAheadOfLedger, r.checkRounds, r.repairReportedBlobs, r.scrubContent,
 		r.expireVoidRounds, r.scrubKeptModels, r.probeStores, r.saveProgressPeriodically, r.repairOpenRound, r.forgetObsoleteLosses, r.watchListedName,
+		r.confirmSiblingRounds,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

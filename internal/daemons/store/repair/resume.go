@@ -2,25 +2,47 @@ package repair
 
 import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
-// progressIDSuffix ends the name of the file that holds the vfs.GetFileID of the progress file.
+// progressIDSuffix ends the name of the file that holds the encoded progressID.
 const progressIDSuffix = "-id"
 
-// saveProgressID lets the next start tell the progress file that this store has written from a copy.
-func (r *Repairer) saveProgressID() error {
-	id := vfs.GetFileID(r.config.FS, r.getProgressPath())
-	if id == "" {
-		return nil
-	}
-	return vfs.WriteFileAtomic(r.config.FS, r.getProgressPath()+progressIDSuffix, []byte(id))
+// progressID lets the next start tell the progress file that this store has written from a copy.
+type progressID struct {
+	_ struct{} `cbor:",toarray"`
+	// Checksum is the protocol.HashValue of the vfs.GetFileID of the progress file and of Siblings.
+	Checksum protocol.Hash
+	Siblings siblingProgress
 }
 
-// isProgressOriginal reports whether a store has written the progress file in this directory. A copy
+// computeProgressID reports whether the filesystem identifies files.
+func (r *Repairer) computeProgressID(siblings siblingProgress) (id progressID, isSupported bool) {
+	fileID := vfs.GetFileID(r.config.FS, r.getProgressPath())
+	return progressID{Checksum: protocol.HashValue([]any{[]byte(fileID), &siblings}), Siblings: siblings}, fileID != ""
+}
+
+func (r *Repairer) saveProgressID(siblings siblingProgress) error {
+	id, isSupported := r.computeProgressID(siblings)
+	if !isSupported {
+		return nil
+	}
+	return vfs.WriteFileAtomic(r.config.FS, r.getProgressPath()+progressIDSuffix, protocol.Encode(&id))
+}
+
+// loadProgressID reports whether a store has written the progress file in this directory. A copy
 // may be newer than the files beside it.
-func (r *Repairer) isProgressOriginal() bool {
-	savedID, err := vfs.ReadFile(r.config.FS, r.getProgressPath()+progressIDSuffix)
-	return err == nil && len(savedID) > 0 && string(savedID) == vfs.GetFileID(r.config.FS, r.getProgressPath())
+func (r *Repairer) loadProgressID() (siblings *siblingProgress, isOriginal bool) {
+	data, err := vfs.ReadFile(r.config.FS, r.getProgressPath()+progressIDSuffix)
+	if err != nil {
+		return nil, false
+	}
+	saved, err := protocol.Decode[progressID](data)
+	if err != nil {
+		return nil, false
+	}
+	expected, isSupported := r.computeProgressID(saved.Siblings)
+	return &saved.Siblings, isSupported && *saved == expected
 }
 
 // resumeChecks relies on the saved results of all but the newest and the incomplete rounds, until

@@ -55,7 +55,7 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 		}
 	}
 	if layout := r.getPlacement(); layout != nil {
-		r.confirmSiblingBlobs(ctx, layout, content.summary.Round)
+		r.coverFullSiblings(ctx, layout, content.summary.Round)
 		if plan, err := r.planRepair(layout, content); err != nil || plan.getShortfall() != (shortfall{}) {
 			r.requestCheck(content.summary.Round)
 		}

@@ -39,6 +39,7 @@ func (r *Repairer) GetStatus() Status {
 	}
 	r.inspectNewRounds(layout, end, view.Snapshot.State.SummaryCount)
 	status.addShortfall(openRound)
+	isCurrent := !r.config.Mirror.GetStatus().IsCatchingUp
 	r.accessProgress(func(state *progress) {
 		state.updateQueues(r.getFirstRetainedRound(), end, layout.computeHash())
 		for _, entry := range state.Incomplete {
@@ -49,6 +50,9 @@ func (r *Repairer) GetStatus() Status {
 		}
 		for _, rounds := range state.Unchecked {
 			status.UncheckedRoundCount += min(rounds.End, end) - min(rounds.Start, end)
+		}
+		if len(layout.listSiblings()) > 0 {
+			status.UncheckedRoundCount = max(status.UncheckedRoundCount, state.siblings.countUnconfirmedRounds(r.getFirstRetainedRound(), view, isCurrent))
 		}
 		for _, entry := range state.Suspects {
 			if entry.IsLost {

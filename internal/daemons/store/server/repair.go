@@ -24,6 +24,19 @@ func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
 		return nil
 	})
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
+	mux.Handle("GET "+repair.PatternInventory, flow.ClassControl, requireSibling(h.Peers, h.serveInventory))
+}
+
+func (h *RepairHandlers) serveInventory(writer http.ResponseWriter, request *http.Request) error {
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return err
+	}
+	inventory, err := h.Repairer.BuildInventory(round)
+	if err == nil {
+		transport.WriteBody(writer, "application/octet-stream", transport.CacheNever, inventory)
+	}
+	return err
 }
 
 func (h *RepairHandlers) serveHandover(_ http.ResponseWriter, request *http.Request) error {

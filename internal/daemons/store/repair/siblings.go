@@ -1,0 +1,239 @@
+package repair
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// PatternInventory is a peer path within a depot. It serves the result of BuildInventory.
+const PatternInventory = inventoryPrefix + "{round}"
+
+const inventoryPrefix = httpapi.PathPeerPrefix + "inventories/"
+
+// siblingProgress is the position of confirmSiblingRounds. A store takes the uploads of a sibling that is full or
+// down, so the ledger does not tell which blobs it has lost with its disk. It must find each at some store of the depot.
+type siblingProgress struct {
+	_ struct{} `cbor:",toarray"`
+	// The depot had all its blobs of the rounds below ConfirmedBelow when they were compared.
+	ConfirmedBelow uint64
+	// HasCaughtUp is true once that included the open round. A later gap is the loss of a sibling, which reports it.
+	HasCaughtUp bool
+	// confirmedHeight is that of the last successful comparison of the open round. It is not saved.
+	confirmedHeight uint64
+}
+
+func hashKey(key blobfiles.Key) string {
+	hash := sha256.Sum256([]byte(key.FormatName()))
+	return string(hash[:])
+}
+
+// BuildInventory concatenates the SHA-256 of the name of each blob of round that is stored and not known to be corrupt.
+func (r *Repairer) BuildInventory(round uint64) (inventory []byte, err error) {
+	keys, err := r.config.Blobs.ListBlobs(round)
+	for _, key := range slices.DeleteFunc(keys, r.config.Blobs.IsCorrupt) {
+		inventory = append(inventory, hashKey(key)...)
+	}
+	return inventory, err
+}
+
+func removeListedBlobs(blobs []committedBlob, inventory []byte) []committedBlob {
+	isListed := map[string]bool{}
+	for hash := range slices.Chunk(inventory, sha256.Size) {
+		isListed[string(hash)] = true
+	}
+	return slices.DeleteFunc(blobs, func(blob committedBlob) bool { return isListed[hashKey(blob.key)] })
+}
+
+func (r *Repairer) fetchInventory(ctx context.Context, sibling peers.Peer, round uint64) ([]byte, error) {
+	if !r.config.Peers.IsLive(sibling) {
+		return nil, errors.New("store is unreachable")
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return r.config.Peers.Fetch(ctx, sibling, peers.Control, transport.Request{Path: fmt.Sprint(inventoryPrefix, round)}, maxInventorySize)
+}
+
+// listAbsentBlobs returns those of blobs that the depot must hold, and that none of its stores has.
+func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round uint64, blobs []committedBlob) ([]committedBlob, error) {
+	inventory, err := r.BuildInventory(round) // It comes first, so a concurrent handover from this store hides no blob.
+	if err != nil {
+		return nil, err
+	}
+	blobs = slices.DeleteFunc(removeListedBlobs(blobs, inventory), func(blob committedBlob) bool {
+		return !blob.holders.Contains(layout.self.depotIndex) && !layout.isSubstitute(blob.key, blob.holders)
+	})
+	var queryErr error
+	for _, sibling := range layout.listSiblings() {
+		if len(blobs) == 0 {
+			break
+		}
+		if inventory, err := r.fetchInventory(ctx, sibling, round); protocol.GetErrorCode(err) == protocol.CodeNotFound {
+			// A release without this path never states that it is full either.
+			blobs = slices.DeleteFunc(blobs, func(blob committedBlob) bool {
+				return layout.getResponsibleStore(sibling.DepotIndex, blob.key).name == sibling.Name
+			})
+		} else if err != nil {
+			queryErr = fmt.Errorf("list the blobs of sibling store %q: %w", sibling.Name, err)
+		} else {
+			blobs = removeListedBlobs(blobs, inventory)
+		}
+	}
+	if len(blobs) > 0 && queryErr != nil {
+		return nil, queryErr
+	}
+	return blobs, nil
+}
+
+// listFullSiblings returns the names of the siblings that last stated that they have no space for blobs.
+func (r *Repairer) listFullSiblings(layout *placement) (names []string) {
+	for _, sibling := range layout.listSiblings() {
+		if r.config.Peers.IsDiskFull(sibling) {
+			names = append(names, sibling.Name)
+		}
+	}
+	return names
+}
+
+// coverSiblings fetches the absent blobs of full siblings. Other stores repair their own. It fails unless each of
+// blobs that the depot attested is then at a store of the depot or is lost.
+func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round uint64, blobSize int, blobs []committedBlob) error {
+	absentBlobs, err := r.listAbsentBlobs(ctx, layout, round, blobs)
+	if err != nil || len(absentBlobs) == 0 {
+		return err
+	}
+	plan, fullNames := &repairPlan{round: round, blobSize: blobSize}, r.listFullSiblings(layout)
+	var absentCount int
+	for _, blob := range absentBlobs {
+		isHolder := blob.holders.Contains(layout.self.depotIndex)
+		switch isFull := slices.Contains(fullNames, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name); {
+		case r.losses.contains(contentID{blob: blob.key}): // The checks of the round ask for it again.
+		case layout.isResponsible(blob.key):
+			if isHolder {
+				absentCount++
+			}
+		case isFull && isHolder:
+			plan.heldBlobs = append(plan.heldBlobs, blob)
+		case isFull:
+			plan.substituteBlobs = append(plan.substituteBlobs, blob)
+		case isHolder:
+			plan.awaitedBlobs = append(plan.awaitedBlobs, blob)
+		}
+	}
+	err = r.executePlan(ctx, layout, plan)
+	var hasLoss bool
+	for _, blob := range slices.Concat(plan.heldBlobs, plan.awaitedBlobs) {
+		if id := (contentID{blob: blob.key}); r.losses.contains(id) {
+			hasLoss = true
+		} else if !r.hasContent(id) {
+			absentCount++
+		}
+	}
+	if hasLoss && round < r.config.Mirror.GetSnapshot().State.Round.Number {
+		r.requestCheck(round)
+	}
+	if absentCount > 0 {
+		return errors.Join(fmt.Errorf("no store of this depot has %d of its blobs of round %d", absentCount, round), err)
+	}
+	return nil
+}
+
+// coverFinishedRound is coverSiblings for the retained blobs of a finished round.
+func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, content *roundContent) error {
+	if !r.hasRetainedBlobs(content) {
+		return nil
+	}
+	return r.coverSiblings(ctx, layout, content.manifest.Round, content.schema.GetBlobSize(), content.listBlobs())
+}
+
+// coverFullSiblings restores what a full sibling has lost, or must copy for a lost depot, since the round was confirmed.
+func (r *Repairer) coverFullSiblings(ctx context.Context, layout *placement, round uint64) {
+	if len(r.listFullSiblings(layout)) == 0 || slices.ContainsFunc(layout.listSiblings(), func(sibling peers.Peer) bool { return !r.config.Peers.IsLive(sibling) }) {
+		return
+	}
+	content, err := r.loadRound(round)
+	if err == nil {
+		err = r.coverFinishedRound(ctx, layout, content)
+	}
+	r.logFailure(ctx, "blobs of a full sibling were not restored", err, "round", round)
+}
+
+// confirmSiblingRounds calls coverSiblings for each round in turn, until that succeeds.
+func (r *Repairer) confirmSiblingRounds(ctx context.Context) {
+	backoff := flow.Backoff{Min: minRetryInterval, Max: maxSiblingRetryInterval}
+	for failureCount := 0; ctx.Err() == nil; {
+		_, viewChanged := r.config.Mirror.Watch()
+		hasAdvanced, err := r.confirmNextRound(ctx)
+		if err != nil {
+			if failureCount++; failureCount >= minLoggedSiblingFailures && failureCount&(failureCount-1) == 0 {
+				r.logFailure(ctx, "the stores of this depot do not have all its blobs yet", err)
+			}
+			_ = notify.WaitForDuration(ctx, backoff.GetDelay(failureCount-1)) // Fails only with ctx.
+		} else if failureCount = 0; !hasAdvanced {
+			select {
+			case <-viewChanged:
+			case <-time.After(openRoundCheckInterval):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err error) {
+	isCurrent := !r.config.Mirror.GetStatus().IsCatchingUp // It is read before the view to which it applies.
+	view, _ := r.config.Mirror.Watch()
+	layout, snapshot := r.getPlacement(), view.Snapshot
+	if layout == nil || len(layout.listSiblings()) == 0 {
+		return false, nil
+	}
+	var position *siblingProgress
+	var next siblingProgress
+	r.accessProgress(func(state *progress) {
+		state.updateQueues(r.getFirstRetainedRound(), snapshot.State.Round.Number, layout.computeHash())
+		position, next = state.siblings, *state.siblings
+	})
+	if round := max(next.ConfirmedBelow, r.getFirstRetainedRound()); round < snapshot.State.Round.Number {
+		content, err := r.loadRound(round)
+		if err == nil {
+			err = r.coverFinishedRound(ctx, layout, content)
+		}
+		if err != nil {
+			return false, err
+		}
+		next.ConfirmedBelow, hasAdvanced = content.summary.Round+1, true
+	} else if !next.HasCaughtUp {
+		if next.confirmedHeight != snapshot.Header.Height {
+			if err := r.coverSiblings(ctx, layout, snapshot.State.Round.Number, snapshot.Config.Schema.GetBlobSize(), listOpenBlobs(view)); err != nil {
+				return false, err
+			}
+		}
+		next.confirmedHeight, next.HasCaughtUp = snapshot.Header.Height, isCurrent
+	}
+	r.accessProgress(func(*progress) { *position = next }) // It has no effect if requeueAllRounds has replaced position.
+	return hasAdvanced, nil
+}
+
+// countUnconfirmedRounds counts the rounds from firstRound that the readiness of a store with siblings awaits. In a stall,
+// isCurrent is false, and the count reaches zero without HasCaughtUp.
+func (p *siblingProgress) countUnconfirmedRounds(firstRound uint64, view *mirror.View, isCurrent bool) (count uint64) {
+	if p.HasCaughtUp {
+		return 0
+	}
+	if isCurrent || p.confirmedHeight != view.Snapshot.Header.Height {
+		count++
+	}
+	end := view.Snapshot.State.Round.Number
+	return count + end - min(max(p.ConfirmedBelow, firstRound), end)
+}

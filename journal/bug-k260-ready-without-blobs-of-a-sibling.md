@@ -1,0 +1,25 @@
+# K260: a rebuilt store was ready without the blobs that it had taken for a sibling
+
+**Found by** a model that reviewed the fix of [K133](bug-k133-sibling-blobs-never-repaired.md), as five leads. Four were reproduced in virtual time.
+
+| Lead | Result |
+| --- | --- |
+| The rebuilt store is itself full at first | Ready, with 25 of 25 such blobs on no disk of the depot |
+| The sibling has space while the store checks, and is full again later | The same |
+| The sibling is down | The same |
+| A substitute copy belongs to a full store | No store of its depot made it |
+| `HEAD` counts a corrupt copy as present | No bug. A store denies a copy once a read or its scrubbing has found it corrupt, and before that it counts for its own readiness too. |
+
+A rolling rebuild loses an update if this happens at each of its holders.
+
+**Cause.** The store asked its sibling only if that was full at the moment of the check, and otherwise recorded the round as complete. Which blobs it had taken depends on the past.
+
+**Fix.** The question no longer depends on anyone's space. One cursor passes each round, and moves on only if every blob that the depot attested is at this store, in the inventory of a sibling, or lost everywhere.
+The store fetches what a full sibling lacks, and waits for any other. After a new or copied disk, or a change of the depot's stores, it is not ready until the cursor has passed the open round.
+Later, the cursor counts only for handovers, so the outage or rebuild of one store leaves its siblings ready. This replaced the requeueing, the cache of confirmed sets and the `HEAD` per blob.
+
+Copying everything that a sibling lacks would need no waiting, but two stores that are rebuilt together would each download the whole depot.
+
+**Tests.** `TestRebuiltStoreIsReadyOnlyOnceItsDepotHasTheBlobsOfASibling`, `TestStoreTakesTheSubstituteCopiesOfItsFullSibling` and the seeded `TestRollingRebuildsBesideFullAndStoppedSiblingsLoseNoBlob` fail without the fix.
+
+**Cost.** In a depot with several stores, one request per round and sibling, with 32 bytes per blob. A rebuilt store is not ready while a sibling is down or still lacks its own blobs. A sibling of 0.3.0 has no inventory, and is trusted.
