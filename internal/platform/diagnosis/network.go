@@ -291,11 +291,14 @@ func (a *assessment) findDepotsReachedByOthers() (reached protocol.DepotSet) {
 	return reached
 }
 
-// isObserverCutOff reports whether too few stores answer to vouch for the others, although each of them
-// knows enough running ones.
+// isObserverCutOff reports whether too few stores answer to vouch for the others, and none of them shows that
+// too few are running. A depot that is alone cannot tell that from a fault of its own link.
 func (a *assessment) isObserverCutOff() bool {
-	return a.faulty != 0 && a.answering != 0 && a.answering.Len() < protocol.WeakQuorum && !slices.ContainsFunc(a.Reports, func(report StoreReport) bool {
-		return report.Status != nil && report.DepotIndex >= 0 && report.Status.ActiveDepots.Len() < int(a.Parameters.WriteQuorum)
+	if a.faulty == 0 || a.answering == 0 || a.answering.Len() >= protocol.WeakQuorum {
+		return false
+	}
+	return a.answering.Len() == 1 || !slices.ContainsFunc(a.Reports, func(report StoreReport) bool {
+		return report.Status != nil && report.DepotIndex >= 0 && report.Status.ActiveDepots.Len() != 1 && report.Status.ActiveDepots.Len() < int(a.Parameters.WriteQuorum)
 	})
 }
 

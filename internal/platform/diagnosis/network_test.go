@@ -110,6 +110,14 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.statuses[0].ActiveDepots, f.LastSummary = protocol.AllDepots, voidSummary
 			clear(f.statuses[1:])
 		}},
+		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 1 of 7", func(f *healthFixture) {
+			f.statuses[0].ActiveDepots = 0b111
+			clear(f.statuses[1:])
+		}},
+		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 2 of 7", func(f *healthFixture) {
+			f.statuses[0].ActiveDepots, f.statuses[1].ActiveDepots = 0b1, protocol.AllDepots
+			clear(f.statuses[2:])
+		}},
 		{0, CauseTooFewStores, "Stalled: the stores of 2 of 7", func(f *healthFixture) {
 			f.statuses[0].ActiveDepots, f.statuses[1].ActiveDepots = 0b1111, protocol.AllDepots
 			clear(f.statuses[2:])
