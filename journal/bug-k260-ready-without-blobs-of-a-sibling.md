@@ -1,6 +1,6 @@
 # K260: a rebuilt store was ready without the blobs that it had taken for a sibling
 
-**Found by** a model that reviewed the fix of [K133](bug-k133-sibling-blobs-never-repaired.md), as five leads. Four were reproduced in virtual time.
+**Found by** a model that reviewed the fix of [K133](bug-k133-sibling-blobs-never-repaired.md), as five leads. Four were reproduced in virtual time. A model tester of late changes lost 3 of 64 saved updates on real daemons through the second.
 
 | Lead | Result |
 | --- | --- |

@@ -23,6 +23,15 @@ import (
 // ErrKeyMismatch means that a server did not present the pinned key.
 var ErrKeyMismatch = errors.New("server key differs from the pinned key")
 
+// KeyMismatchError is an ErrKeyMismatch. Actual is zero unless the server presented an Ed25519 key, which it has not proved to own.
+type KeyMismatchError struct{ Actual, Expected protocol.PublicKey }
+
+func (e *KeyMismatchError) Error() string {
+	return fmt.Sprintf("%v: received %s, expected %s", ErrKeyMismatch, e.Actual, e.Expected)
+}
+
+func (e *KeyMismatchError) Unwrap() error { return ErrKeyMismatch }
+
 // createCertificate returns a self-signed certificate without extensions or expiry.
 func createCertificate(key crypto.Signer, subject pkix.Name) (*tls.Certificate, error) {
 	template := &x509.Certificate{
@@ -83,7 +92,7 @@ func newClientConfig(serverName string, serverKey protocol.PublicKey, clientKey 
 	config.InsecureSkipVerify = true // VerifyConnection replaces the check of chain, name and time.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if actual, _ := getCertificateKey(&state); actual != serverKey {
-			return fmt.Errorf("%w: received %s, expected %s", ErrKeyMismatch, actual, serverKey)
+			return &KeyMismatchError{Actual: actual, Expected: serverKey}
 		}
 		return nil
 	}

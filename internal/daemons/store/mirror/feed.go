@@ -23,6 +23,8 @@ var errNoCheckpoint = errors.New("feed delivered no current checkpoint within th
 
 // feedState is what other goroutines read about a feed.
 type feedState struct {
+	// isTemporary ends the connection after checkpointTimeout, whatever it delivers.
+	isTemporary   bool
 	isConnected   atomic.Bool
 	lastHeartbeat atomic.Pointer[heartbeat]
 	damagedCount  atomic.Int32
@@ -81,8 +83,11 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 		snapshot := m.GetSnapshot()
 		ownDepotIndex, _ := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
 		target := getValidatorTarget(&snapshot.Roster[selectFeedDepot(max(ownDepotIndex, 0), feedIndex, attempt)])
-		err := m.followFeed(ctx, client, feedIndex, target)
+		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target)
 		wasConnected := m.feeds[feedIndex].isConnected.Swap(false)
+		if mismatch, isMismatch := errors.AsType[*transport.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !m.isCurrent() {
+			m.followUnknownValidator(ctx, client, transport.Target{URL: target.URL, Key: mismatch.Actual})
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -98,12 +103,19 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 	}
 }
 
+// followUnknownValidator briefly reads the feed of a server whose key the stored roster lacks. A mirror that is
+// behind may know only retired keys. It verifies the blocks, and relies on nothing else of that server.
+func (m *Mirror) followUnknownValidator(ctx context.Context, client *transport.Client, target transport.Target) {
+	err := m.followFeed(ctx, client, &feedState{isTemporary: true}, target)
+	m.options.Logger.Debug("feed of a validator with an unknown key ended", "source", target.URL, "error", err)
+}
+
 // followFeed delivers the items of one connection, and returns why it ended.
-func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target) error {
+func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, state *feedState, target transport.Target) error {
 	connectionContext, origin := m.newSource(ctx, target)
 	defer origin.disconnect(nil)
 	connection := &feedConnection{
-		source: origin, state: &m.feeds[feedIndex], nextHeight: m.getNextHeight(),
+		source: origin, state: state, nextHeight: m.getNextHeight(),
 		checkpointTimer: time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) }),
 	}
 	defer connection.checkpointTimer.Stop()
@@ -177,7 +189,7 @@ func (c *feedConnection) advancePosition(item *httpapi.FeedItem, headSize uint64
 	}
 	if signed := item.Checkpoint; signed != nil && signed.Checkpoint.Size > c.checkpointSize {
 		c.checkpointSize = signed.Checkpoint.Size
-		if c.checkpointSize >= headSize {
+		if c.checkpointSize >= headSize && !c.state.isTemporary {
 			c.checkpointTimer.Reset(checkpointTimeout)
 			isProgress = true
 		}

@@ -164,6 +164,23 @@ func TestWithholdingFeedsAreReplacedWhileTheOwnValidatorIsDown(t *testing.T) {
 	})
 }
 
+func TestMirrorThatKnowsNoKeyOfAValidatorGetsItsBlocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 0)
+		network.AppendRound(2)
+		keys := network.ValidatorKeys
+		for depotIndex := range network.ValidatorKeys { // Only the servers have the new keys, so the mirror never learns them.
+			network.ValidatorKeys[depotIndex] = testchain.DeriveKey("rotated", depotIndex)
+		}
+		network.StartValidators(protocol.AllDepots)
+		network.ValidatorKeys = keys
+		follower := startMirror(t, network, crashfs.New())
+		requireCurrentHead(t, network, follower)
+		testutil.RequireEqual(t, "reachability of the validator", follower.GetStatus().IsValidatorReachable, false)
+	})
+}
+
 func TestSignedCheckpointOfAnotherHistoryIsNotServed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -226,7 +228,13 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile)
 	if err := r.waitForQuota(ctx, r.downloadLimiter, file.Size); err != nil {
 		return err
 	}
-	if err := r.config.ModelSyncer.FetchModelFile(ctx, file, protocol.AllDepots); err != nil {
+	hasExpired := func() bool {
+		status, err := r.GetModelStatus(file.Hash)
+		return err == nil && status == ModelExpired
+	}
+	if err := r.runUntilExpiry(ctx, hasExpired, func(ctx context.Context) error {
+		return r.config.ModelSyncer.FetchModelFile(ctx, file, protocol.AllDepots)
+	}); err != nil {
 		return err
 	}
 	r.metrics.restoredModels.Inc()
@@ -244,6 +252,29 @@ func (r *Repairer) fetchBlob(ctx context.Context, key blobfiles.Key, holders pro
 	return err
 }
 
+// runUntilExpiry cancels download once its content has expired. The honest stores then lack it, and the silent
+// stores of one depot would each hold the download for a timeout.
+func (r *Repairer) runUntilExpiry(ctx context.Context, hasExpired func() bool, download func(context.Context) error) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		for notify.WaitForDuration(ctx, expiryRetryInterval) == nil {
+			if hasExpired() {
+				cancel()
+			}
+		}
+	})
+	return download(ctx)
+}
+
+func (r *Repairer) fetchRetainedBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
+	return r.runUntilExpiry(ctx, func() bool { return r.config.Mirror.HasExpiredBlobs(key.Round) }, func(ctx context.Context) error {
+		return r.config.Peers.FetchBlob(ctx, key, holders, buffer)
+	})
+}
+
 func (r *Repairer) downloadBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int) error {
 	if r.config.Mirror.HasExpiredBlobs(key.Round) {
 		return nil
@@ -258,7 +289,7 @@ func (r *Repairer) downloadBlob(ctx context.Context, key blobfiles.Key, holders 
 	if r.config.Blobs.ReadBlob(key, blob) == nil {
 		return nil
 	}
-	if err := r.config.Peers.FetchBlob(ctx, key, holders, blob); err != nil {
+	if err := r.fetchRetainedBlob(ctx, key, holders, blob); err != nil {
 		return err
 	}
 	if err := r.config.Blobs.PutBlob(key, blob); err != nil {

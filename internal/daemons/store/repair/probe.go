@@ -155,7 +155,7 @@ func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfil
 			return false
 		}
 	}
-	return r.config.Blobs.Has(key) || r.config.Peers.FetchBlob(ctx, key, holders.Remove(store.DepotIndex), make([]byte, size)) == nil
+	return r.config.Blobs.Has(key) || r.fetchRetainedBlob(ctx, key, holders.Remove(store.DepotIndex), make([]byte, size)) == nil
 }
 
 func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) {

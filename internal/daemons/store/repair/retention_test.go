@@ -325,3 +325,37 @@ func TestIgnoredClockStepDeletesNoUnreferencedModelFile(t *testing.T) {
 		testutil.RequireValue(node.FS.Stat(path))
 	})
 }
+
+func TestSilentStoresOfOneDepotDoNotHoldARepairBeyondItsExpiry(t *testing.T) {
+	t.Parallel()
+	for name, isModelAbsent := range map[string]bool{"blobs": false, "model file": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startCluster(t, teststores.Options{})
+				_, models := runRounds(cluster, 4)
+				endpoints, node := teststores.NewEndpoints(6, 0, 1, 2, 3, 4), cluster.Nodes[0]
+				for _, entry := range endpoints.Stores[1:] {
+					listener := cluster.OpenListener(entry.Address) // It accepts no connection.
+					defer func() { _ = listener.Close() }()
+				}
+				cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: 6, Endpoints: endpoints}}))
+				for _, other := range cluster.Nodes[1:] { // They have applied the expiry first.
+					if isModelAbsent {
+						testutil.RequireNoError(t, other.FS.Remove(teststores.GetModelPath(models[0].Model)))
+					} else {
+						testutil.RequireNoError(t, other.OpenBlobs().DeleteRound(1))
+					}
+				}
+				rebuildStore(node)
+				time.Sleep(3 * time.Second)
+				cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+				blobs := cluster.NewBlobs(1, testchain.FirstQuorum) // The round is void.
+				cluster.StoreBlobs(protocol.AllDepots.Remove(0), blobs)
+				cluster.CommitBlobs(blobs)
+				cluster.CloseRound()
+				time.Sleep(5 * time.Second)
+				requireHeldBlobs(t, node, blobs)
+			})
+		})
+	}
+}
