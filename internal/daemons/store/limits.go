@@ -6,6 +6,12 @@ import "time"
 // the TLS listener.
 const maxPlainConnections = 2048
 
+// A forwarded request is answered from the stored ledger if it exceeds these limits. The size covers a full page of summaries.
+const (
+	forwardingTimeout = 2 * time.Second
+	maxForwardedSize  = 1 << 20
+)
+
 // ledgerFloorRatio divides the disk reserve to give the free space below which the mirror stores
 // no block. The default of 32 MiB covers the logs and flushes of the memtables, also at a restart.
 const ledgerFloorRatio = 16

@@ -285,7 +285,7 @@ func (s *Store) Run(ctx context.Context) error {
 
 func (s *Store) buildRouteGroups() []server.RouteGroup {
 	return []server.RouteGroup{
-		server.NewLedgerHandlers(s.mirror, s.submitter, &server.Openings{StoreKey: s.config.Key.GetPublicKey(), Admission: s.admission}),
+		forwardingRoutes{store: s, routes: server.NewLedgerHandlers(s.mirror, s.submitter, &server.Openings{StoreKey: s.config.Key.GetPublicKey(), Admission: s.admission})},
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		server.UnitReportHandlers{Registry: s.reports},
 		explorer.Handlers{},

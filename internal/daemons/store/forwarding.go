@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/server"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+)
+
+// forwardedPrefixes covers what a client reads to verify a head and to learn its roster.
+var forwardedPrefixes = []string{httpapi.PathHead, "/v1/consistency/", "/v1/transitions/", "/v1/summaries/", "/v1/objects/"}
+
+// forwardingRoutes lets a removed store without space for the ledger answer from its successor. It cannot serve the
+// block that names the successor, so clients that know only such stores would never find the current ones.
+type forwardingRoutes struct {
+	store  *Store
+	routes server.RouteGroup
+	mux    transport.Mux
+}
+
+func (f forwardingRoutes) RegisterRoutes(mux transport.Mux) {
+	f.mux = mux
+	f.routes.RegisterRoutes(f)
+}
+
+func (f forwardingRoutes) Handle(pattern string, class flow.Class, handler transport.HandlerFunc) {
+	if !slices.ContainsFunc(forwardedPrefixes, func(prefix string) bool { return strings.HasPrefix(pattern, "GET "+prefix) }) {
+		f.mux.Handle(pattern, class, handler)
+		return
+	}
+	f.mux.Handle(pattern, class, func(writer http.ResponseWriter, request *http.Request) error {
+		if successor, isFound := f.store.findSuccessor(request); isFound && f.store.forwardRequest(writer, request, successor) == nil {
+			return nil
+		}
+		return handler(writer, request)
+	})
+}
+
+// findSuccessor finds none for the request of a store, which could otherwise be forwarded in a cycle.
+func (s *Store) findSuccessor(request *http.Request) (successor peers.Peer, isFound bool) {
+	if s.mirror.GetUnstoredLedger() == nil {
+		return successor, false
+	}
+	self, isMember := s.peers.GetSelf()
+	if key, hasKey := transport.GetPeerKey(request); !isMember || self.Address != "" || hasKey && s.peers.IsStoreKey(key) {
+		return successor, false
+	}
+	stores := slices.DeleteFunc(s.peers.ListStores(self.DepotIndex), func(store peers.Peer) bool { return !s.peers.IsLive(store) })
+	if len(stores) == 0 {
+		return successor, false
+	}
+	return stores[max(slices.IndexFunc(stores, func(store peers.Peer) bool { return !s.peers.IsDiskFull(store) }), 0)], true
+}
+
+// forwardRequest writes nothing if it fails. A long poll does not wait, so that it holds no connection to successor.
+func (s *Store) forwardRequest(writer http.ResponseWriter, request *http.Request, successor peers.Peer) error {
+	ctx, cancel := context.WithTimeout(request.Context(), forwardingTimeout)
+	defer cancel()
+	query := request.URL.Query()
+	query.Del(httpapi.QueryAfterRound)
+	response, err := s.peers.Send(ctx, successor, peers.Bulk, transport.Request{Path: request.URL.EscapedPath() + "?" + query.Encode()})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := transport.ReadLimited(response.Body, maxForwardedSize)
+	if err != nil {
+		return err
+	}
+	if extension := response.Header.Get(httpapi.HeaderHeadExtension); extension != "" {
+		writer.Header().Set(httpapi.HeaderHeadExtension, extension)
+	}
+	defer transport.TrackResponseBuffer(request, body)()
+	transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
+	return nil
+}

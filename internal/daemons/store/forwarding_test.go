@@ -1,0 +1,52 @@
+package store_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestClientsFindTheSuccessorsOfStoresWithoutSpaceForTheLedger(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := teststores.NewCluster(t, teststores.Options{})
+		c.StartDepots(protocol.AllDepots)
+		c.WaitForModel(protocol.AllDepots)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		openClient := func(unitKey *protocol.PrivateKey) *client.Client {
+			opened := testutil.RequireValue(client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial, UnitKey: unitKey}))
+			t.Cleanup(func() { testutil.RequireNoError(t, opened.Close()) })
+			return opened
+		}
+		unit := openClient(c.UnitKeys[0])
+		testutil.RequireValue(unit.Sync(ctx))
+		for _, node := range c.Nodes {
+			node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 30})
+		}
+		for depotIndex := range protocol.DepotCount {
+			endpoints := teststores.NewEndpoints(depotIndex, 1)
+			c.AddNode(depotIndex, endpoints.Stores[0])
+			c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
+		}
+		c.StartDepots(protocol.AllDepots)
+		c.CloseRound()
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		testutil.RequireEqual(t, "stored round of a removed store", c.Nodes[0].Daemon.GetStatus().Round.Number, 1)
+		result, err := unit.WaitForRound(ctx, 1)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "roster of the unit", &result.View.Roster, c.Chain.GetSnapshot().Roster)
+		result, err = openClient(nil).Sync(ctx)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "round of a new client", result.View.GetRound().Number, 3)
+	})
+}
