@@ -18,8 +18,6 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-var errAwaitingSibling = errors.New("the responsible sibling store has yet to fetch a blob")
-
 // checkRounds alternates between the newest unchecked round and a due incomplete one, so
 // that neither kind starves.
 func (r *Repairer) checkRounds(ctx context.Context) {
@@ -208,8 +206,8 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *rep
 		startTask(nil, func() error { return r.handOverBlob(ctx, layout, key) })
 	}
 	startFetches(plan.lostModelFiles, plan.lostBlobs) // A disk may have been restored.
-	for _, blob := range plan.awaitedBlobs {          // The search for a loss also makes the sibling notice that it lacks the blob.
-		startTask(&contentID{blob: blob.key}, func() error { return errAwaitingSibling })
+	for _, blob := range plan.awaitedBlobs {         
+		startTask(&contentID{blob: blob.key}, func() error { return r.reportToSibling(ctx, layout, blob.key) })
 	}
 	err := group.Wait()
 	if count := lossCount.Load(); count > 0 {

@@ -46,15 +46,18 @@ func (r *Repairer) requestCheck(round uint64) {
 // repairReportedBlobs leaves a blob that it has recently failed to fetch to the checks. Each request
 // for a missing blob makes the other holders report it too, so they would otherwise ask each other forever.
 func (r *Repairer) repairReportedBlobs(ctx context.Context) {
-	failureTimes, _ := lru.New[blobfiles.Key, time.Time](protocol.MaxSampleSize) // Fails only for a size below 1.
+	retryTimes, _ := lru.New[blobfiles.Key, time.Time](protocol.MaxSampleSize) // Fails only for a size below 1.
 	for {
 		select {
 		case key := <-r.damagedBlobs:
-			if failureTime, _ := failureTimes.Get(key); time.Since(failureTime) < maxRetryInterval {
+			if retryTime, _ := retryTimes.Get(key); time.Now().Before(retryTime) {
 				continue
 			}
-			if err := r.restoreBlob(ctx, key, false); err != nil && protocol.GetErrorCode(err) != protocol.CodeNotFound {
-				failureTimes.Add(key, time.Now())
+			switch err := r.restoreBlob(ctx, key, false); {
+			case protocol.GetErrorCode(err) == protocol.CodeDiskFull: // It has asked nobody, and a rebuilt sibling awaits it once there is space.
+				retryTimes.Add(key, time.Now().Add(maxSiblingRetryInterval))
+			case err != nil && protocol.GetErrorCode(err) != protocol.CodeNotFound:
+				retryTimes.Add(key, time.Now().Add(maxRetryInterval))
 				r.logFailure(ctx, "damaged blob was not repaired yet", err, "round", key.Round, "unit", key.Unit)
 			}
 		case <-ctx.Done():

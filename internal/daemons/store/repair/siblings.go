@@ -150,6 +150,16 @@ func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round u
 	return nil
 }
 
+// reportToSibling asks the responsible sibling for a blob, which makes it repair a missing one without its retry delay.
+func (r *Repairer) reportToSibling(ctx context.Context, layout *placement, key blobfiles.Key) error {
+	name := layout.getResponsibleStore(layout.self.depotIndex, key).name
+	stores := slices.DeleteFunc(layout.listSiblings(), func(store peers.Peer) bool { return store.Name != name })
+	if r.queryPresence(ctx, stores, contentID{blob: key}) != presenceClaimed {
+		return fmt.Errorf("sibling store %q has yet to fetch a blob", name)
+	}
+	return nil
+}
+
 // coverFinishedRound is coverSiblings for the retained blobs of a finished round.
 func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, content *roundContent) error {
 	if !r.hasRetainedBlobs(content) {

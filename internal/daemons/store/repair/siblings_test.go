@@ -141,6 +141,20 @@ func TestRebuiltStoreIsReadyOnlyOnceItsDepotHasTheBlobsOfASibling(t *testing.T) 
 	}
 }
 
+func TestRebuiltStoreDoesNotAwaitTheRetryDelayOfASiblingThatHasSpaceAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, 20*time.Second) // Probes report the blobs to the full store.
+		full, sibling, blobs := startWithFullStore(t, c)
+		time.Sleep(35 * time.Second)
+		c.isFull[full].Store(false)
+		rebuildStore(sibling)
+		time.Sleep(8 * time.Second)
+		testutil.RequireEqual(t, "readiness", isReady(sibling), true)
+		testutil.RequireEqual(t, "blobs on no disk of the depot", c.countAbsentBlobs(0, blobs), 0)
+	})
+}
+
 func TestRebuiltStoreReportsALostBlobOfItsFullSiblingAndIsReady(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
