@@ -1,8 +1,30 @@
 # KX11: biased sampling, public samples, plain check-ins and missed overrides
 
-**Found by** the developers of each mechanism. One part is **open**, one is fixed, and two break no promise.
+**Found by** the developers of each mechanism. One part is fixed from protocol version 4, one in every version, and two break no promise.
 
-**Two depots lower a chosen unit's sampling rate** (152 of 175 expected samples in the test). In the two rounds of seven in which a hostile depot supplies the seed, it can withhold it. [seed.md](seed.md) records the designs that were tried. Every one in which a single party reveals the seed leaves it that choice; only a threshold signature removes it, which needs distributed key generation at each depot change. A rule that mixes all revealed seeds gives the same choice to the last depot that reveals, and one that waits for a withheld seed lets that depot stall the rounds. [Version 4](version-4-rules.md) therefore has no rule for it. `TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate` checks the bound of one half, and is expected to fail on the bias.
+**Two depots lowered a chosen unit's sampling rate.** In the two rounds of seven in which a hostile depot was first in the seed order, it could withhold a seed that samples the unit. Every [design](seed.md) in which one party reveals the seed leaves it that choice, and a threshold signature needs distributed key generation at each depot change. But the choice need not be free.
+
+From version 4, a first depot that reveals nothing goes to the end of the order. At most two are there; a third replaces both, so at least three of the five to seven rotating depots are honest. Hostile depots thereby withhold at most three seeds, and three more for each turn that an honest depot misses. A depot that stays down misses only one.
+
+| Option | Verdict |
+| --- | --- |
+| Mix all revealed seeds | The last depot that reveals has the same choice |
+| Wait for a withheld seed | That depot can stall the rounds |
+| One depot supplies all seeds until it fails | A hostile one knows every future sample, so a delegate could choose keys again |
+| Skip a demoted depot in the old order | Its successor is first in up to three rounds in a row, which exceeds the wait of a swapped key |
+| **Rotate among the other depots** | Chosen. A search of all hostile pairs, demoted sets and round numbers gave at most two hostile seeds in a row, as before. |
+
+The target's share of its fair rate, in a model of 400,000 rounds with a tenth of the units sampled:
+
+| Turns that honest depots miss at random | Version 3 | Version 4 |
+| --- | --- | --- |
+| None | 0.73 | 1.00 |
+| 0.1% | 0.73 | 0.98 |
+| 1% | 0.72 | 0.87 |
+| 10% | 0.71 | 0.71 |
+| 50% | 0.60 | 0.54 |
+
+**Cost.** Two bytes of state. The rule gains nothing where rounds often have fewer than seven blocks, and the last row is worse. **Tests.** `TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate`, which is expected to fail in version 3, whose blocks cannot change, and `TestEachMissedTurnOfAnHonestDepotPermitsAtMostThreeWithheldSeeds`.
 
 **A unit that missed a hold or rollback installed the next release without its comparison.** That needed no rule, and is [fixed](bug-k150-missed-override.md).
 

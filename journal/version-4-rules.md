@@ -1,6 +1,6 @@
 # Corrected rules of protocol version 4
 
-Five bugs needed a block rule. `Proposal` and `State` gain fields, and the upgrade converts no state. The options
+Six bugs needed a block rule. `Proposal` and `State` gain fields, and the upgrade converts no state. The options
 were compared by argument, and only the chosen ones were built.
 
 ## The lifetime of a proposal
@@ -35,6 +35,10 @@ The block that closes a round [commits to the units without an update](bug-w9-th
 
 A proposal can [sign the endpoints that it overwrites](bug-k240-waiting-proposals-undo-each-other.md).
 
+## Withheld seeds
+
+A depot that withholds its seed [loses its turns](bug-kx11-sampling-and-overrides.md).
+
 ## Units of release 0.3
 
 They cannot verify a head of version 4. They log the release that they need and keep their model, but get no later
@@ -44,4 +48,4 @@ therefore refuses the upgrade until every enrolled unit has reported support, or
 
 ## Left out
 
-[KX8](bug-kx8-replayed-blobs.md), [KX11](bug-kx11-sampling-and-overrides.md) and [S10](bug-s10-blocked-releases.md) have their reasons.
+[KX8](bug-kx8-replayed-blobs.md) and [S10](bug-s10-blocked-releases.md) have their reasons.

@@ -1,13 +1,36 @@
 package chain
 
-import "github.com/ciderlane/fedledger/protocol"
+import (
+	"slices"
 
-// computeSeedPriority returns 7 for the depot whose VRF output should be the seed revealed in
-// roundNumber, 6 for its successor, and so on. The order depends on nothing that a depot controls,
-// and a live depot proposes one of any seven blocks, so two Byzantine depots can influence only
-// the two rounds in seven in which one of them is first.
-func computeSeedPriority(roundNumber uint64, depotIndex uint8) uint8 {
-	return uint8((roundNumber+protocol.DepotCount-1-uint64(depotIndex))%protocol.DepotCount) + 1
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// listSeedOrder returns the depots, first the one whose VRF output should be the seed revealed in the
+// round of state. A live depot proposes one of any seven blocks, so a Byzantine depot can influence
+// only a round in which it is first.
+func listSeedOrder(state *protocol.State) []int {
+	eligible := slices.Collect((protocol.AllDepots &^ state.DemotedDepots).All())
+	first := state.Round.Number % uint64(max(1, len(eligible))) // A restored state may be forged.
+	return slices.AppendSeq(slices.Concat(eligible[first:], eligible[:first]), state.DemotedDepots.All())
+}
+
+// computeSeedPriority returns 7 for the first depot of the seed order, 6 for the second, and so on.
+func computeSeedPriority(state *protocol.State, depotIndex uint8) uint8 {
+	return uint8(protocol.DepotCount - slices.Index(listSeedOrder(state), int(depotIndex)))
+}
+
+// demoteSilentDepot moves the first depot of an ending round to the end of the seed order if it has revealed no
+// seed. A Byzantine depot that withholds an unwelcome seed thereby has no further choice until other depots fail.
+func demoteSilentDepot(state *protocol.State) {
+	if state.Version < protocol.Version4 || state.Round.Phase == protocol.PhaseGenesis || state.RevealedSeedPriority == protocol.DepotCount {
+		return
+	}
+	silentDepot := listSeedOrder(state)[0]
+	if state.DemotedDepots.Len() >= protocol.MaxFaultyDepots { // Most of the rotating depots must be honest.
+		state.DemotedDepots = 0
+	}
+	state.DemotedDepots = state.DemotedDepots.Add(silentDepot)
 }
 
 // isSeedProofDue reports whether the block, with the entries added so far, carries a seed proof.
@@ -16,13 +39,13 @@ func (b *blockBuilder) isSeedProofDue(proposer uint8) bool {
 	if state.Version == protocol.Version1 {
 		return b.isOpeningRound()
 	}
-	return computeSeedPriority(state.Round.Number, proposer) > state.RevealedSeedPriority
+	return computeSeedPriority(state, proposer) > state.RevealedSeedPriority
 }
 
 // ListDueSeedProposers returns the depots whose next block would replace the revealed seed.
 func (s *Snapshot) ListDueSeedProposers() (proposers protocol.DepotSet) {
-	for depotIndex := range protocol.DepotCount {
-		if s.State.Version > protocol.Version1 && computeSeedPriority(s.State.Round.Number, uint8(depotIndex)) > s.State.RevealedSeedPriority {
+	for index, depotIndex := range listSeedOrder(&s.State) {
+		if s.State.Version > protocol.Version1 && protocol.DepotCount-index > int(s.State.RevealedSeedPriority) {
 			proposers = proposers.Add(depotIndex)
 		}
 	}
@@ -34,13 +57,14 @@ func (s *Snapshot) ListDueSeedProposers() (proposers protocol.DepotSet) {
 func (b *blockBuilder) applySeedProof(proposer uint8, seedProof []byte, getVRFKey func() protocol.PublicKey) (seed protocol.Hash, err error) {
 	state := &b.next.State
 	if b.isSeedProofDue(proposer) {
-		state.RevealedSeedPriority = computeSeedPriority(state.Round.Number, proposer)
+		state.RevealedSeedPriority = computeSeedPriority(state, proposer)
 		state.RevealedSeed, err = protocol.VerifySeed(getVRFKey(), b.next.NetworkID, state.GetLatestSeed(), seedProof)
 	} else if len(seedProof) > 0 {
 		err = protocol.Errorf(protocol.CodeInvalidBlock, "block has a seed proof, but none is due from depot %d", proposer)
 	}
 	seed = state.RevealedSeed
 	if b.isOpeningRound() {
+		demoteSilentDepot(state)
 		state.RevealedSeed, state.RevealedSeedPriority = protocol.Hash{}, 0
 	}
 	return seed, err

@@ -3,6 +3,7 @@ package chain_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -12,25 +13,30 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Depots 0 and 1 order the proposers, know every VRF output in advance, and propose only if their
-// seed omits the target. One of them opens the round whenever it can.
-func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
-	const roundCount, unitCount, sampleSize = 700, 8, 2
-	fixture := testchain.NewFixture(testchain.Options{UnitCount: unitCount, Config: testchain.NewConfig(sampleSize)})
+const targetedRoundCount, targetedUnitCount, targetedSampleSize = 700, 8, 2
+
+// runTargetedRounds returns how often the target was sampled, and how often the seed was not that of the first
+// depot. Depots 0 and 1 order the proposers, know every VRF output in advance, and propose only if their
+// seed omits the target. One of them opens the round whenever it can. isDown stops honest depots.
+func runTargetedRounds(t *testing.T, version uint64, isDown func(round uint64, depotIndex int) bool) (sampledCount, redrawnCount int) {
+	fixture := testchain.NewFixture(testchain.Options{Version: version, UnitCount: targetedUnitCount, Config: testchain.NewConfig(targetedSampleSize)})
 	ledger, _ := chain.New(fixture.Network)
 	buildBlock := func(proposer int, time protocol.Timestamp) *chain.Result {
 		return ledger.Build(nil, time, proposer, fixture.ValidatorKeys[proposer])
 	}
 	ledger.Commit(buildBlock(0, testchain.StartTime))
-	target, random, sampledCount := fixture.UnitKeys[0].GetPublicKey(), rand.New(rand.NewPCG(1, 1)), 0
-	for range roundCount {
-		current, input, opener := ledger.GetSnapshot().State.Round, ledger.GetSnapshot().State.NextSeed, 2
+	target, random := fixture.UnitKeys[0].GetPublicKey(), rand.New(rand.NewPCG(1, 1))
+	for range targetedRoundCount {
+		state := ledger.GetSnapshot().State
+		current, input, opener := state.Round, state.NextSeed, 2
 		for _, proposer := range random.Perm(protocol.DepotCount) {
 			if proposer < protocol.MaxFaultyDepots {
 				if buildBlock(proposer, current.Deadline).Snapshot.State.IsSampledNext(target) {
 					continue
 				}
 				opener = proposer
+			} else if isDown(current.Number, proposer) {
+				continue
 			}
 			ledger.Commit(buildBlock(proposer, 0))
 		}
@@ -39,23 +45,48 @@ func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
 		if opened.Round.IsSampled(target) {
 			sampledCount++
 		}
-		if first := current.Number % protocol.DepotCount; first >= protocol.MaxFaultyDepots {
-			key, networkID := fixture.ValidatorKeys[first], fixture.Network.ID
-			if expected := testutil.RequireValue(protocol.VerifySeed(key.GetVRFKey(), networkID, input, key.ProveSeed(networkID, input))); opened.NextSeed != expected {
+		eligible := slices.Collect((protocol.AllDepots &^ state.DemotedDepots).All())
+		first := eligible[current.Number%uint64(len(eligible))]
+		if len(eligible) < protocol.Quorum || version < protocol.Version4 && state.DemotedDepots != 0 {
+			t.Fatalf("round %d has the demoted depots %07b", current.Number, state.DemotedDepots)
+		}
+		key, networkID := fixture.ValidatorKeys[first], fixture.Network.ID
+		if expected := testutil.RequireValue(protocol.VerifySeed(key.GetVRFKey(), networkID, input, key.ProveSeed(networkID, input))); opened.NextSeed != expected {
+			if redrawnCount++; first >= protocol.MaxFaultyDepots && !isDown(current.Number, first) {
 				t.Fatalf("round %d announces seed %s, expected %s of depot %d", opened.Round.Number, opened.NextSeed, expected, first)
 			}
 		}
 	}
-	const unbiasedCount = roundCount * sampleSize / unitCount
-	t.Logf("sampled in %d of %d rounds; %d without bias", sampledCount, roundCount, unbiasedCount)
-	if sampledCount < unbiasedCount/2 {
-		t.Errorf("target is sampled in %d rounds, expected at least %d", sampledCount, unbiasedCount/2)
-	}
-	knownissue.ExpectFailure(t, "two depots lower the sampling rate of a chosen unit", func() error {
-		const standardDeviation = 11 // It is that of a binomial count with probability 1/4.
-		if sampledCount < unbiasedCount-standardDeviation {
-			return fmt.Errorf("target is sampled in %d rounds, expected about %d", sampledCount, unbiasedCount)
+	t.Logf("version %d: sampled in %d of %d rounds, with %d redrawn seeds", version, sampledCount, targetedRoundCount, redrawnCount)
+	return sampledCount, redrawnCount
+}
+
+func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
+	const unbiasedCount = targetedRoundCount * targetedSampleSize / targetedUnitCount
+	for _, version := range []uint64{protocol.Version3, protocol.LatestVersion} {
+		sampledCount, redrawnCount := runTargetedRounds(t, version, func(uint64, int) bool { return false })
+		if sampledCount < unbiasedCount/2 {
+			t.Errorf("target is sampled in %d rounds of version %d, expected at least %d", sampledCount, version, unbiasedCount/2)
 		}
-		return nil
-	})
+		// Each redrawn seed costs the target at most one sample.
+		var biasErr error
+		if redrawnCount > protocol.MaxFaultyDepots {
+			biasErr = fmt.Errorf("two depots redraw %d seeds, and the target is sampled in %d rounds instead of about %d", redrawnCount, sampledCount, unbiasedCount)
+		}
+		if version >= protocol.Version4 {
+			testutil.RequireNoError(t, biasErr)
+		} else {
+			knownissue.ExpectFailure(t, "before version 4, two depots lower the sampling rate of a chosen unit", func() error { return biasErr })
+		}
+	}
+}
+
+func TestEachMissedTurnOfAnHonestDepotPermitsAtMostThreeWithheldSeeds(t *testing.T) {
+	const outageInterval = 99
+	const outageCount = targetedRoundCount / outageInterval
+	// Depot 2 may have to open the round, so it stays up.
+	_, redrawnCount := runTargetedRounds(t, protocol.LatestVersion, func(round uint64, depotIndex int) bool { return depotIndex > 2 && round%outageInterval == 0 })
+	if limit := protocol.MaxFaultyDepots + (1+3)*outageCount; redrawnCount > limit || redrawnCount <= protocol.MaxFaultyDepots {
+		t.Errorf("%d seeds are redrawn, expected more than %d and at most %d", redrawnCount, protocol.MaxFaultyDepots, limit)
+	}
 }

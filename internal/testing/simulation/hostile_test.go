@@ -37,10 +37,18 @@ func TestFormerEquivocatorsAndAWipedValidatorStallUntilAnEquivocatorIsOverridden
 }
 
 func TestHostileLeadersCannotDisplaceTheSeedOfAnHonestDepot(t *testing.T) {
+	checkHonestSeeds(t, protocol.LatestVersion)
+}
+
+func TestHostileLeadersCannotDisplaceTheSeedOfAnHonestDepotInVersion3(t *testing.T) {
+	checkHonestSeeds(t, protocol.Version3)
+}
+
+func checkHonestSeeds(t *testing.T, version uint64) {
 	const period = 8 * engine.IdleBlockInterval
 	config := getFixtures()[0].Network.Genesis.Config
 	config.Parameters.RoundPeriod = protocol.NewMilliseconds(period)
-	fixture := testchain.NewFixture(testchain.Options{UnitCount: unitCount, Config: &config})
+	fixture := testchain.NewFixture(testchain.Options{Version: version, UnitCount: unitCount, Config: &config})
 	runScenarioOnFixture(t, fixture, func(w *world) {
 		for _, depotIndex := range w.random.Perm(protocol.DepotCount)[:protocol.MaxFaultyDepots] {
 			n := w.nodes[depotIndex]
@@ -52,7 +60,8 @@ func TestHostileLeadersCannotDisplaceTheSeedOfAnHonestDepot(t *testing.T) {
 		})
 		for height := 2; height < len(w.checker.results); height++ {
 			finished, result := w.checker.results[height-1].Snapshot.State.Round, w.checker.results[height]
-			first := w.nodes[finished.Number%protocol.DepotCount]
+			eligible := slices.Collect((protocol.AllDepots &^ w.checker.results[height-1].Snapshot.State.DemotedDepots).All())
+			first := w.nodes[eligible[finished.Number%uint64(len(eligible))]]
 			if !result.HasOpenedRound || first.role != roleHonest {
 				continue
 			}

@@ -59,6 +59,7 @@ from fedledger_audit.versions import check_version_rules, merge_action
 from fedledger_audit.windows import VoidRanges, scale_retention
 
 MODEL_THRESHOLD = 3
+MAX_DEMOTED_DEPOTS = 2
 MAX_TIME_MS = 253_402_300_799_999
 
 
@@ -142,8 +143,23 @@ class Chain:
         vrf_key = self.governor.roster[header.proposer].vrf_key
         return hash_bytes(vrf.verify_proof(vrf_key, alpha, header.seed_proof))
 
+    def _list_seed_order(self) -> list[int]:
+        demoted = [index for index in range(DEPOT_COUNT) if self.state.demoted_depots >> index & 1]
+        check_range(len(demoted), 0, MAX_DEMOTED_DEPOTS, "the number of demoted depots")
+        others = [index for index in range(DEPOT_COUNT) if index not in demoted]
+        first = self.state.round.number % len(others)
+        return others[first:] + others[:first] + demoted
+
+    def _demote_silent_depot(self) -> None:
+        state = self.state
+        is_silent = state.revealed_seed_priority < DEPOT_COUNT
+        if state.version > 3 and state.round.phase != "genesis" and is_silent:
+            is_full = state.demoted_depots.bit_count() == MAX_DEMOTED_DEPOTS
+            demoted = (0 if is_full else state.demoted_depots) | 1 << self._list_seed_order()[0]
+            self.state = replace(state, demoted_depots=demoted)
+
     def _reveal_seed(self, header: Header) -> None:
-        priority = DEPOT_COUNT - (header.proposer - self.state.round.number) % DEPOT_COUNT
+        priority = DEPOT_COUNT - self._list_seed_order().index(header.proposer)
         if priority > self.state.revealed_seed_priority:
             seed = self._verify_seed_proof(header)
             self.state = replace(self.state, revealed_seed=seed, revealed_seed_priority=priority)
@@ -341,6 +357,7 @@ class Chain:
         seed = (
             self._verify_seed_proof(header) if self.state.version == 1 else self.state.revealed_seed
         )
+        self._demote_silent_depot()
         self.governor = previous.build_successor()
         version = self.governor.activate_upgrade(previous.roster) or self.state.version
         if self.state.release and (self.state.version, version) == (2, 3):

@@ -156,6 +156,7 @@ class State:
     void_blobs_retained_from: Annotated[U64, Extension(12)] = 0
     closed_round: Annotated[U64, Extension(13)] = 0
     unit_gaps: Annotated[Checkpoint | None, Extension(14)] = None
+    demoted_depots: Annotated[DepotSet, Extension(15)] = 0
 
 
 @dataclass(frozen=True)
