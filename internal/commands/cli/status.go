@@ -37,6 +37,8 @@ type statusOutput struct {
 	Handovers []handoverOutput `json:"handovers"`
 	// rosterHash is that of the head.
 	rosterHash protocol.Hash
+	// lastOpenedSummary is LastSummary, or the one before if that covers skipped round numbers.
+	lastOpenedSummary *protocol.Summary
 }
 
 type storeOutput struct {
@@ -115,8 +117,8 @@ func (s *statusOutput) checkHealth() error {
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
 	case s.NetworkHealth.State == diagnosis.NetworkStalled:
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
-	case s.LastSummary.Outcome != protocol.OutcomeAggregated:
-		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.LastSummary))
+	case s.lastOpenedSummary.Outcome != protocol.OutcomeAggregated:
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.lastOpenedSummary))
 	default:
 		return nil
 	}
@@ -146,12 +148,8 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	output.QuantizedFrozenTensors = config.Schema.ListQuantizedFrozenTensors()
 	output.rosterHash = result.View.GetState().Roster
 	output.Handovers = listHandovers(output.Stores, output.rosterHash)
-	if summary := result.View.LastSummary; summary != nil {
-		roundNumber := summary.Round
-		if summary.Reason == protocol.ReasonSkipped {
-			roundNumber = summary.FirstRound - 1
-		}
-		output.Bounds, err = assessBounds(ctx, lightClient, roundNumber)
+	if output.lastOpenedSummary, err = getLastOpenedSummary(ctx, lightClient, result.View); err == nil && output.lastOpenedSummary != nil {
+		output.Bounds, err = assessBounds(ctx, lightClient, output.lastOpenedSummary.Round)
 	}
 	return output, err
 }

@@ -30,17 +30,23 @@ func fetchStoreOutputs(ctx context.Context, lightClient *client.Client) (stores 
 	return stores
 }
 
+// getLastOpenedSummary passes over skipped round numbers. It returns nil if no round has ended.
+func getLastOpenedSummary(ctx context.Context, lightClient *client.Client, view *client.View) (*protocol.Summary, error) {
+	if last := view.LastSummary; last != nil && last.Reason == protocol.ReasonSkipped {
+		return lightClient.GetSummary(ctx, last.FirstRound-1)
+	}
+	return view.LastSummary, nil
+}
+
 // assessNetwork returns the verdict on the view of lightClient, which was current at syncTime.
 func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime time.Time, parameters *protocol.Parameters, stores []storeOutput,
 ) (health diagnosis.NetworkHealth, err error) {
 	view := lightClient.GetView()
 	observation := &diagnosis.Observation{
 		Header: &view.Head.Last.Header, State: view.GetState(), Parameters: parameters, Roster: &view.Roster,
-		LastSummary: view.LastSummary, Reports: listStoreReports(stores), LocalTime: protocol.NewTimestamp(syncTime),
+		Reports: listStoreReports(stores), LocalTime: protocol.NewTimestamp(syncTime),
 	}
-	if last := view.LastSummary; last != nil && last.Reason == protocol.ReasonSkipped {
-		observation.LastSummary, err = lightClient.GetSummary(ctx, last.FirstRound-1)
-	}
+	observation.LastSummary, err = getLastOpenedSummary(ctx, lightClient, view)
 	health = diagnosis.AssessNetwork(observation)
 	if err != nil || health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {
 		return health, err

@@ -66,3 +66,18 @@ func TestStatusWaitsForEachStoreAndItsValidator(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusWaitsForTheLastRoundThatOpened(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.CertifyUpdates(3)...)
+			cutoff := ledger.AppendCutoff().Snapshot
+			result := ledger.Append(cutoff.Header.Time.Add(3*cutoff.Config.Parameters.RoundPeriod), ledger.CertifyModel(testchain.DeriveModel(1)))
+			testutil.RequireEqual(t, "reason of the last summary", result.Summaries[len(result.Summaries)-1].Reason, protocol.ReasonSkipped)
+		})
+		serveStatuses(t, network, func(int, *httpapi.Status) {})
+		if result := runCommand(t, "status", "--wait", "3s"); result.exitCode != exitSuccess {
+			t.Errorf("result is %+v, expected success", result)
+		}
+	})
+}
