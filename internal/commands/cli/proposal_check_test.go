@@ -179,6 +179,26 @@ func TestProposalIsCheckedAgainstThePendingChangesOfUnits(t *testing.T) {
 	})
 }
 
+// No store reports a time, so the command cannot tell a stall from a clock that is ahead.
+func TestLifetimeDoesNotStartLongAfterTheLastBlock(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.LatestVersion)
+		lastBlockTime := fixture.Chain.GetSnapshot().Header.Time
+		time.Sleep(time.Until(lastBlockTime.ToTime()) + 20*time.Hour)
+		expiryTime := fixture.createProposal(t, "", "hold-release --expires-after 5s").Proposal.ExpiryTime
+		knownissue.ExpectFailure(t, "clocks that are all ahead extend a lifetime by up to its length or a day", func() error {
+			if lifetime := expiryTime.ToTime().Sub(lastBlockTime.ToTime()); lifetime > time.Minute {
+				return fmt.Errorf("a proposal with a lifetime of 5 s expires %s after the last block", lifetime)
+			}
+			return nil
+		})
+		time.Sleep(460 * time.Hour)
+		fixture.runReader(t, exitFailure, "pass --expires-after 482h", strings.Fields("proposal create hold-release --output refused.json")...)
+		fixture.createProposal(t, "", "hold-release --expires-after 482h")
+		fixture.createProposal(t, "", "hold-release --expires-after 0s")
+	})
+}
+
 func TestClockThatIsAheadOfTheDepotsDoesNotExtendALifetime(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		time.Sleep(time.Until(testchain.StartTime.ToTime()) + 1000*time.Hour)

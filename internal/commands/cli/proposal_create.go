@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -62,6 +63,9 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		proposal := &file.Proposal
 		proposal.Version, proposal.Sequence = ledger.view.GetState().Version, sequence
 		ledger.setExpiry(proposal, lifetime)
+		if err := ledger.checkLifetimeStart(proposal, lifetime); err != nil {
+			return err
+		}
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err
 		}
@@ -100,6 +104,22 @@ func (l *governedLedger) setExpiry(proposal *protocol.Proposal, lifetime time.Du
 	// The last block is old in an outage, and ahead of the clock after wrong clocks.
 	ledgerTime := max(l.view.Head.Last.Header.Time, l.getCorrectedTime().Add(l.view.GetState().TimeOffset))
 	proposal.ExpiryRound, proposal.ExpiryTime = unlimitedExpiryRound, ledgerTime.Add(protocol.NewMilliseconds(lifetime))
+}
+
+// checkLifetimeStart refuses a lifetime that starts long after the last block. A stall looks like clocks that are
+// all ahead, which would extend the lifetime by that interval.
+func (l *governedLedger) checkLifetimeStart(proposal *protocol.Proposal, lifetime time.Duration) error {
+	const toleratedInterval = 24 * time.Hour
+	if proposal.ExpiryTime == 0 {
+		return nil
+	}
+	unstoredDuration := time.Duration(l.getLatestRoundNumber()-l.view.GetRound().Number) * l.state.Next.Config.Parameters.RoundPeriod.ToDuration()
+	interval := proposal.ExpiryTime.ToTime().Sub(l.view.Head.Last.Header.Time.ToTime()) - lifetime - unstoredDuration
+	if interval <= max(lifetime, toleratedInterval) {
+		return nil
+	}
+	return fmt.Errorf("the clock is %s ahead of the last block, so the proposal could outlive --expires-after %s by that time; "+
+		"correct the clocks, or if the ledger has stalled for that long, pass --expires-after %dh", interval.Round(time.Minute), lifetime, interval/time.Hour+2)
 }
 
 // getLatestRoundNumber includes the rounds that full stores do not serve.
