@@ -16,7 +16,7 @@ A rolling rebuild loses an update if this happens at each of its holders.
 
 **Fix.** The question no longer depends on anyone's space. One cursor passes each round, and moves on only if every blob that the depot attested is at this store, in the inventory of a sibling, or lost everywhere.
 The store fetches what a full sibling lacks, and reports the gap to any other, which then repairs it without its retry delay. After a new or copied disk, or a change of the depot's stores, it is not ready until the cursor has passed the open round.
-Later, the cursor counts only for handovers, so the outage or rebuild of one store leaves its siblings ready. This replaced the requeueing, the cache of confirmed sets and the `HEAD` per blob.
+A plain restart awaits it from its saved position, since the disk may be a snapshot, unless a sibling is down. Later, the cursor counts only for handovers, so the outage or rebuild of one store leaves its siblings ready. This replaced the requeueing, the cache of confirmed sets and the `HEAD` per blob.
 
 Copying everything that a sibling lacks would need no waiting, but two stores that are rebuilt together would each download the whole depot.
 

@@ -129,7 +129,7 @@ func (r *Repairer) loadProgress() {
 	}
 	if siblings, isOriginal := r.loadProgressID(); err == nil && isOriginal {
 		r.progress = *state
-		r.progress.siblings = siblings
+		r.progress.siblings, siblings.isResuming = siblings, true
 		r.progress.resumeChecks()
 	} else if err == nil {
 		r.progress = *state

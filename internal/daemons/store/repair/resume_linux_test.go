@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -81,5 +83,38 @@ func TestRestartAwaitsTheCheckOfOldRoundsOnlyIfTheDirectoryHasChanged(t *testing
 		restartStore("copy", false, func() { disk.inodeNumber++ })
 		restartStore("restart of the copy", true, func() {})
 		restartStore("loss of round 2", false, func() { deleteRound("2") })
+	})
+}
+
+func TestRestartedStoreAwaitsTheLaterBlobsOfItsSiblingUnlessThatIsDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		resumed := make(chan struct{})
+		close(resumed)
+		c.Nodes[1].WrapFS = func(fs vfs.FS) vfs.FS { return identifiedDisk{FS: fs, inodeNumber: 1, resumed: resumed} }
+		full, sibling, _ := startWithFullStore(t, c)
+		time.Sleep(time.Second)
+		sibling.Stop()
+		snapshot := crashfs.Crash(sibling.FS)
+		sibling.Start()
+		blobs := c.commitUploads(slices.DeleteFunc(c.NewBlobs(20, testchain.FirstQuorum), func(blob teststores.Blob) bool { return c.RankNodes(0, blob)[0] != full }))
+		c.CloseRound()
+		time.Sleep(20 * time.Second) // The clock passes the time of the last block of the snapshot.
+		c.StopDepots(0b10) // It is the only source.
+		sibling.Stop()
+		sibling.FS = snapshot
+		sibling.Start()
+		time.Sleep(10 * time.Second)
+		testutil.RequireEqual(t, "readiness of the snapshot", isReady(sibling), false)
+		c.StartDepots(0b10)
+		waitForReadiness(t, c.Cluster, sibling)
+		requireHeldBlobs(t, sibling, blobs)
+
+		c.isFull[full].Store(false)
+		c.commitUploads(c.NewBlobs(20, testchain.FirstQuorum))
+		c.StopDepots(0b1)
+		sibling.Start()
+		waitForReadiness(t, c.Cluster, sibling)
 	})
 }

@@ -31,9 +31,14 @@ type siblingProgress struct {
 	ConfirmedBelow uint64
 	// HasCaughtUp is true once that included the open round. A later gap is the loss of a sibling, which reports it.
 	HasCaughtUp bool
-	// confirmedHeight is that of the last successful comparison of the open round. It is not saved.
+	// isResuming is true from a restart until the cursor has caught up again, or has met a sibling that is down. The
+	// disk may be a snapshot that lacks the later rounds.
+	isResuming bool
+	// confirmedHeight is that of the last successful comparison of the open round. It and isResuming are not saved.
 	confirmedHeight uint64
 }
+
+func (p *siblingProgress) isAwaited() bool { return !p.HasCaughtUp || p.isResuming }
 
 func hashKey(key blobfiles.Key) string {
 	hash := sha256.Sum256([]byte(key.FormatName()))
@@ -107,6 +112,10 @@ func (r *Repairer) listFullSiblings(layout *placement) (names []string) {
 	return names
 }
 
+func (r *Repairer) hasDownSibling(layout *placement) bool {
+	return slices.ContainsFunc(layout.listSiblings(), func(sibling peers.Peer) bool { return !r.config.Peers.IsLive(sibling) })
+}
+
 // coverSiblings fetches the absent blobs of full siblings. Other stores repair their own. It fails unless each of
 // blobs that the depot attested is then at a store of the depot or is lost.
 func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round uint64, blobSize int, blobs []committedBlob) error {
@@ -170,7 +179,7 @@ func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, co
 
 // coverFullSiblings restores what a full sibling has lost, or must copy for a lost depot, since the round was confirmed.
 func (r *Repairer) coverFullSiblings(ctx context.Context, layout *placement, round uint64) {
-	if len(r.listFullSiblings(layout)) == 0 || slices.ContainsFunc(layout.listSiblings(), func(sibling peers.Peer) bool { return !r.config.Peers.IsLive(sibling) }) {
+	if len(r.listFullSiblings(layout)) == 0 || r.hasDownSibling(layout) {
 		return
 	}
 	content, err := r.loadRound(round)
@@ -208,10 +217,12 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 	if layout == nil || len(layout.listSiblings()) == 0 {
 		return false, nil
 	}
+	hasDownSibling := r.hasDownSibling(layout)
 	var position *siblingProgress
 	var next siblingProgress
 	r.accessProgress(func(state *progress) {
 		state.updateQueues(r.getFirstRetainedRound(), snapshot.State.Round.Number, layout.computeHash())
+		state.siblings.isResuming = state.siblings.isResuming && !hasDownSibling
 		position, next = state.siblings, *state.siblings
 	})
 	if round := max(next.ConfirmedBelow, r.getFirstRetainedRound()); round < snapshot.State.Round.Number {
@@ -223,22 +234,24 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 			return false, err
 		}
 		next.ConfirmedBelow, hasAdvanced = content.summary.Round+1, true
-	} else if !next.HasCaughtUp {
+	} else if next.isAwaited() {
 		if next.confirmedHeight != snapshot.Header.Height {
 			if err := r.coverSiblings(ctx, layout, snapshot.State.Round.Number, snapshot.Config.Schema.GetBlobSize(), listOpenBlobs(view)); err != nil {
 				return false, err
 			}
 		}
-		next.confirmedHeight, next.HasCaughtUp = snapshot.Header.Height, isCurrent
+		if next.confirmedHeight = snapshot.Header.Height; isCurrent {
+			next.HasCaughtUp, next.isResuming = true, false
+		}
 	}
 	r.accessProgress(func(*progress) { *position = next }) // It has no effect if requeueAllRounds has replaced position.
 	return hasAdvanced, nil
 }
 
 // countUnconfirmedRounds counts the rounds from firstRound that the readiness of a store with siblings awaits. In a stall,
-// isCurrent is false, and the count reaches zero without HasCaughtUp.
+// isCurrent is false, and the count reaches zero although the cursor is still awaited.
 func (p *siblingProgress) countUnconfirmedRounds(firstRound uint64, view *mirror.View, isCurrent bool) (count uint64) {
-	if p.HasCaughtUp {
+	if !p.isAwaited() {
 		return 0
 	}
 	if isCurrent || p.confirmedHeight != view.Snapshot.Header.Height {
