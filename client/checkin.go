@@ -24,8 +24,11 @@ const (
 	plainCheckInPausePeriods = 12
 	// The request with TLS follows three plain ones after three times maxCheckInHedgeDelay, which is within 10 s.
 	maxCheckInHedgeDelay = idleConnectionTimeout / 8
-	// After an outage or a timeout, one in comparisonSpreadCount idle units compares depots in each period.
+	// After an outage or a slow check-in, one in comparisonSpreadCount idle units compares depots in each period.
 	comparisonSpreadCount = 4
+	// After a failed comparison, one in retrySpreadCount does. Stores that cannot serve a quarter of the fleet
+	// would otherwise stay overloaded by comparisons that time out.
+	retrySpreadCount = 16
 )
 
 // WaitForCheckIn is WaitForRound for the unit of Options.UnitKey. If the view announces a next sample
@@ -38,8 +41,8 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		return c.WaitForRound(ctx, afterRound)
 	}
 	var checkInTime protocol.Timestamp
-	var hasFailed, isSpreading bool
-	comparisonTimeout := c.getFailoverTimeout()
+	var hasFailed bool
+	spreadCount, comparisonTimeout := 1, c.getFailoverTimeout()
 	return c.syncUntilRound(ctx, afterRound, func(ctx context.Context, afterRound uint64) (*SyncResult, error) {
 		config, err := c.GetConfig(ctx, view.GetState().Config)
 		if err != nil {
@@ -55,8 +58,10 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 				return nil, err
 			}
 		}
+		startTime := time.Now()
 		head, err := c.fetchCheckInHead(ctx)
-		isAfterOutage := hasFailed
+		// Stores that answer this late are overloaded, and have made many other units miss a round too.
+		isAfterOutage := hasFailed || time.Since(startTime) > c.getFailoverTimeout()
 		if hasFailed = err != nil; hasFailed {
 			return nil, err
 		}
@@ -64,8 +69,10 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		// unit can leave it to a later period, so that the handshakes of the sampled units go first.
 		nextTime := c.findNextCheckInTime(checkInTime, period, period/10)
 		isIdle := head != nil && nextTime != checkInTime && !c.isAdoptable(head, afterRound) && c.isIdleUntil(&head.head.Last, &config.Parameters, nextTime)
-		if isIdle && (isAfterOutage || head.getRound() == afterRound || isSpreading && rand.N(comparisonSpreadCount) > 0) {
-			checkInTime, isSpreading = nextTime, isSpreading || isAfterOutage
+		if isIdle && (isAfterOutage || head.getRound() == afterRound || rand.N(spreadCount) > 0) {
+			if checkInTime = nextTime; isAfterOutage {
+				spreadCount = max(spreadCount, comparisonSpreadCount)
+			}
 			return &SyncResult{}, nil
 		} else if isIdle {
 			var cancel context.CancelFunc
@@ -74,7 +81,7 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		}
 		result, err := c.adoptCheckInHead(ctx, head, afterRound)
 		if isIdle && isOutage(err) {
-			checkInTime, isSpreading, comparisonTimeout = nextTime, true, min(2*comparisonTimeout, maxCheckInInterval)
+			checkInTime, spreadCount, comparisonTimeout = nextTime, retrySpreadCount, min(2*comparisonTimeout, maxCheckInInterval)
 			return &SyncResult{}, nil
 		} else if hasFailed = err != nil; hasFailed {
 			return nil, err

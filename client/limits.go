@@ -17,6 +17,8 @@ const (
 	hedgesPerFailoverTimeout = 10
 	// idleTimeoutFactor times the failover timeout, 25 s, is below the idle timeouts of carriers.
 	idleTimeoutFactor = 5
+	// pollHandshakeFactor times the failover timeout limits the handshake of the poll of a sampled unit.
+	pollHandshakeFactor = 3
 	// slowBodyFactor times the failover timeout limits each segment's worth of a response.
 	slowBodyFactor = 6
 	// stagingTimeout is the time in which a store checks a staged model.
