@@ -16,3 +16,6 @@ the connections of the largest address, so a client cannot end a unit's download
 **Cost.** Up to five more cached copies, 10 MB at full size.
 
 The second test was checked later: it fails if an eviction closes all holders of a buffer.
+
+**The tester's script for patches reported the bug again** on a busy machine: 155 MiB more for 218 connections. It allows 0.5 MiB per connection, so below about 310 connections the fixed
+bound, 128 MiB and a cache of 38 MiB, exceeds its limit. The memory is bounded: in 420 s instead of 80 s, 781 connections added 151 MiB, and the script passed.

@@ -11,3 +11,6 @@ request too was not needed: with 0 to 7 depots upgraded, each of four rounds sav
 
 **Cost.** 70 lines that only an upgrade from 0.2 uses. Until five depots are upgraded, a unit that starts at an upgraded store uploads again, so the stores of 0.2 take all uploads; that was not run
 at full size. Depots of 0.3.0 itself still refuse the request. In protocol version 1, units and depots of different releases share no upload protocol, so such a network is upgraded to version 2 first.
+
+**Why the code stays.** It serves only old depots, so its removal was considered. An upgrade through 0.3.0 is no substitute: that release has this very bug, so seven operators would have to
+restart together, and would run a release that can lose saved updates. Without the code, the fix would be a changelog entry. It can go with the first release that no longer opens networks of version 2.

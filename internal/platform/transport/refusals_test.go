@@ -113,5 +113,8 @@ func TestDeferrableHandshakesDelayNoOtherAndAreAllServed(t *testing.T) {
 		for _, result := range results {
 			testutil.RequireNoError(t, <-result)
 		}
+		if duration := time.Since(startTime); duration > time.Duration(len(results)+1)*handshakeDuration {
+			t.Errorf("%d handshakes of %s took %s", len(results)+1, handshakeDuration, duration)
+		}
 	})
 }
