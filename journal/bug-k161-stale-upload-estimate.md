@@ -10,4 +10,4 @@
 
 **Tests.** `TestTrainerThatNeedsMostOfItsTimeRecoversFromSlowUploads`, `TestTrainerThatBecomesSlowerAfterSlowUploadsRecovers`.
 
-**Cost.** On a slow uplink, a trainer that uses all its time can miss the first round after two failures.
+**Cost.** [Failures of other kinds then cost later rounds](bug-k296-failed-trainings-cost-later-rounds.md).

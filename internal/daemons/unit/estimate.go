@@ -10,6 +10,8 @@ type uploadEstimator struct {
 	SufficientTime time.Duration `json:"sufficient_time_ns"`
 	// FailureCount counts the trainings since, which may have failed because the measurements left them too little.
 	FailureCount int `json:"failure_count,omitzero"`
+	// UsesAllTime tells that the last successful training took most of its time, so that more would delay the upload.
+	UsesAllTime bool `json:"uses_all_time,omitzero"`
 }
 
 func (e *uploadEstimator) recordTraining(timeLeft time.Duration, isSuccessful bool) {
@@ -20,6 +22,14 @@ func (e *uploadEstimator) recordTraining(timeLeft time.Duration, isSuccessful bo
 
 func (e *uploadEstimator) recordDuration(duration time.Duration) {
 	e.Durations = [...]time.Duration{e.Durations[1], duration}
+}
+
+// recordLateUpload takes the duration of an upload that missed the deadline. It needs more than it had.
+func (e *uploadEstimator) recordLateUpload(duration time.Duration) {
+	e.recordDuration(max(1, 2*duration, min(e.Durations[0], e.Durations[1])))
+	if e.UsesAllTime {
+		e.SufficientTime = 0
+	}
 }
 
 // getDuration returns fallback in place of a missing measurement.
@@ -42,10 +52,12 @@ func (e *uploadEstimator) getTrainingTime(availableTime, estimateFromDownload ti
 	uploadDuration := e.getDuration(estimateFromDownload)
 	timeLeft = max(availableTime-uploadDuration, availableTime/minTrainingDivisor)
 	// Only an upload would correct the measurements, so a failing trainer gets what sufficed, and then all that is left.
-	if e.FailureCount == 1 {
-		timeLeft = max(timeLeft, min(e.SufficientTime, availableTime-estimateFromDownload))
-	} else if e.FailureCount > 1 {
+	// It may have failed for another reason, so one that would use all of that gets it only now and then.
+	const failuresPerTrial = 8
+	if e.FailureCount > 1 && (!e.UsesAllTime || e.FailureCount%failuresPerTrial == 0) {
 		timeLeft = max(timeLeft, availableTime-estimateFromDownload)
+	} else if e.FailureCount > 0 {
+		timeLeft = max(timeLeft, min(e.SufficientTime, availableTime-estimateFromDownload))
 	}
 	return timeLeft, max(0, availableTime-estimateFromDownload-timeLeft)
 }

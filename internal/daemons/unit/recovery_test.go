@@ -191,3 +191,49 @@ func TestTrainerThatBecomesSlowerAfterSlowUploadsRecovers(t *testing.T) {
 		estimator.recordTraining(timeLeft, false)
 	}
 }
+
+func TestFailedTrainingsCostNoLaterRoundOnASlowUplink(t *testing.T) {
+	for _, failureCount := range []int{1, 2, 5} {
+		t.Run(fmt.Sprint(failureCount, " failures"), func(t *testing.T) {
+			runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+				var hasData atomic.Bool
+				program := &timedTrainer{getDuration: func(timeLeft time.Duration) time.Duration { return timeLeft }}
+				program.change = func(uint64, *trainer.Result) error { return map[bool]error{false: trainer.ErrNoData}[hasData.Load()] }
+				u.config.Trainer = program
+				u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					if notify.WaitForDuration(request.Context(), 2*maxUploadMargin) == nil {
+						honest.ServeHTTP(writer, request)
+					}
+				}).RestrictTo("/v1/uploads/"))
+				hasData.Store(true)
+				u.startDaemon()
+				for range 4 {
+					u.runRound()
+				}
+				u.requireSavedRound()
+				hasData.Store(false)
+				for range failureCount {
+					u.runRound()
+				}
+				hasData.Store(true)
+				for range 3 {
+					u.requireSavedRound()
+				}
+			})
+		})
+	}
+}
+
+func TestLateUploadLowersNoEstimate(t *testing.T) {
+	const availableTime, downloadEstimate = 9 * time.Second, 100 * time.Millisecond
+	estimator := uploadEstimator{Durations: [2]time.Duration{5 * time.Second, 5 * time.Second}, UsesAllTime: true, FailureCount: 8}
+	timeLeft, _ := estimator.getTrainingTime(availableTime, downloadEstimate)
+	testutil.RequireEqual(t, "time after eight failures", timeLeft, availableTime-downloadEstimate)
+	estimator.recordTraining(timeLeft, true)
+	estimator.recordLateUpload(time.Second)
+	for range 2 {
+		timeLeft, _ = estimator.getTrainingTime(availableTime, downloadEstimate)
+		testutil.RequireEqual(t, "time after the late upload", timeLeft, 4*time.Second)
+		estimator.recordTraining(timeLeft, false)
+	}
+}

@@ -94,8 +94,8 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	err = d.submitPendingUpdate(ctx, signed)
 	if duration := min(time.Since(startTime), timeLeft); err == nil {
 		d.state.Uploads.recordDuration(max(1, duration))
-	} else if errors.Is(err, client.ErrRoundClosed) { // The upload needs more than it had.
-		d.state.Uploads.recordDuration(max(1, 2*duration))
+	} else if errors.Is(err, client.ErrRoundClosed) {
+		d.state.Uploads.recordLateUpload(duration)
 	}
 	return err
 }
@@ -161,7 +161,12 @@ func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *pro
 	request := training.NewRequest(view, config, base, 0)
 	request.TimeLeft, request.GracePeriod = d.state.Uploads.getTrainingTime(availableTime,
 		estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration))
-	defer func() { d.state.Uploads.recordTraining(request.TimeLeft, err == nil) }()
+	startTime := time.Now()
+	defer func() {
+		if d.state.Uploads.recordTraining(request.TimeLeft, err == nil); err == nil {
+			d.state.Uploads.UsesAllTime = time.Since(startTime) > request.TimeLeft*3/4
+		}
+	}()
 	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft+request.GracePeriod)
 	defer cancel()
 	// Each stage leaves garbage of the size of the model. Releasing its pages between the stages
