@@ -12,4 +12,6 @@
 
 **Tests.** `TestVaryingDelaysOfEndLabelsKeepTheHours`, `TestLateEndLabelsOfAFileThatOmitsZerosKeepTheHours`, `TestExactEndLabelsOfShortIntervalsWithSeveralDoorsKeepTheHours`, `TestExactEndLabelsOfTimetabledRoutesKeepTheHours`.
 
-**Cost.** A timetable whose routes all leave in the first minutes of a common interval equals a logger with several doors. [Such a file is refused](bug-k290-trips-or-intervals.md). A column that differs in each row, such as a record number, hides the doors.
+**Record numbers.** A column that differs in each row hid the doors, so their late labels stayed wrong. Columns with over 64 values are now ignored for this (`TestRecordNumbersDoNotHideTheDoorsOfLateEndLabels`).
+
+**Cost.** A timetable whose routes all leave in the first minutes of a common interval equals a logger with several doors. [Such a file is refused](bug-k290-trips-or-intervals.md).

@@ -40,6 +40,11 @@ func (r *Row) HasField(columnIndex int) bool {
 	return r.header.fieldIndexes[columnIndex] < len(r.record)
 }
 
+// EndsEarlyAt reports whether the column is the last of the record, but not of the header.
+func (r *Row) EndsEarlyAt(columnIndex int) bool {
+	return r.header.fieldIndexes[columnIndex] == len(r.record)-1 && len(r.record) < len(r.header.names)
+}
+
 // ListOtherFields yields the fields outside Format.Columns that are not empty, with their index
 // in the first header. It is valid until the next row is read.
 func (r *Row) ListOtherFields() iter.Seq2[int, string] {

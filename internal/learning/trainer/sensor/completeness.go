@@ -21,7 +21,7 @@ func (r *rowReader) removeIncompleteHours(f *hourFilter) (err error) {
 		if !isSum {
 			// A running total needs only the last reading of the hour.
 			lacksInterval = int(total.getLastCounterSecond()) < 60*(60-grids[hour].interval)
-			lacksCount = lacksCount && total.lastMissingSecond >= total.getLastCounterSecond()
+			lacksCount = lacksCount && int32(total.lastMissingSecond) >= total.getLastCounterSecond()
 		}
 		isIncomplete[hour] = isIncomplete[hour] || lacksCount || !isIrregular && lacksInterval ||
 			isSum && r.isBesideDamage(hour) && !f.hasUsualRowCount(index)

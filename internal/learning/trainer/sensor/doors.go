@@ -1,6 +1,9 @@
 package sensor
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // doorCounts holds, by local hour, 60 times the rows in each interval of the hours that have all intervals.
 // A file has a row for each door, route or other category.
@@ -18,7 +21,16 @@ func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
 		}
 	}
 	lacksDoor := map[int64]bool{}
-	if !counts.hasFixedDoors(func(localHour int64) *hourTotal { return f.totals[hours[localHour]] }) {
+	writesZeros, isRecurring := counts.describeDoors(func(localHour int64) *hourTotal { return f.totals[hours[localHour]] })
+	if !writesZeros {
+		return lacksDoor
+	} else if !isRecurring {
+		// Rows with times of their own may be vehicles, of which some did not stop.
+		sharedHourCount := f.countHours(func(total *hourTotal) bool { return total.rowCount > bits.OnesCount64(total.minutes)*3/2 })
+		fullCount := counts.findFullCount()
+		for localHour, hour := range hours {
+			lacksDoor[hour] = counts[localHour] < fullCount && 2*sharedHourCount > len(f.hours)
+		}
 		return lacksDoor
 	}
 	var recurringHours, weekendHours []int64
@@ -50,8 +62,21 @@ func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
 	return lacksDoor
 }
 
-// hasFixedDoors reports whether most hours have the rows of the day before, and a door without passengers has a row.
-func (c doorCounts) hasFixedDoors(getTotal func(localHour int64) *hourTotal) bool {
+// findFullCount returns the count of an hour with all doors, if only a few scattered rows are lost, and otherwise zero.
+func (c doorCounts) findFullCount() int {
+	const minPresentFraction = 0.95
+	fullCount, sum := 0, 0
+	for _, count := range c {
+		fullCount, sum = max(fullCount, count/60*60), sum+count
+	}
+	if len(c) < 2*HoursPerDay || float64(sum) < minPresentFraction*float64(fullCount*len(c)) {
+		return 0
+	}
+	return fullCount
+}
+
+// describeDoors reports whether a door without passengers has a row, and whether most hours have the rows of the day before.
+func (c doorCounts) describeDoors(getTotal func(localHour int64) *hourTotal) (writesZeros, isRecurring bool) {
 	const minEqualFraction, maxOnesPerZero, minRowsPerOne = 0.55, 20, 100
 	frequencies, usualCount, comparedCount, equalCount := map[int]int{}, 0, 0, 0
 	for localHour, count := range c {
@@ -73,8 +98,8 @@ func (c doorCounts) hasFixedDoors(getTotal func(localHour int64) *hourTotal) boo
 		}
 	}
 	// A file that has hardly any ones has no zeros to omit.
-	writesZeros := minRowsPerOne*allOneCount < rowCount || zeroCount > 1 && maxOnesPerZero*zeroCount >= oneCount
-	return writesZeros && float64(equalCount) >= minEqualFraction*float64(comparedCount)
+	writesZeros = minRowsPerOne*allOneCount < rowCount || zeroCount > 1 && maxOnesPerZero*zeroCount >= oneCount
+	return writesZeros, float64(equalCount) >= minEqualFraction*float64(comparedCount)
 }
 
 // doorHistory describes the days on one side of an hour, at the same time.

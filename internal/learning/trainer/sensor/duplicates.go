@@ -19,7 +19,8 @@ type repeatedRows struct {
 	// firstTotal and adjacentTotal are the sums of the first rows and of their adjacent repeats, in which a
 	// distant repeat replaces the row at its position.
 	firstTotal, adjacentTotal float64
-	duplicateCount, firstLine int
+	firstLine                 int
+	duplicateCount            int32
 	// positionCount is the number of rows with a count, without distant repeats.
 	positionCount int32
 	// missingCount is the number of rows without a count that no distant repeat has replaced.
@@ -204,7 +205,7 @@ func (r repeatRule) computeSum(total *hourTotal) float64 {
 func (f *hourFilter) skipDuplicates(isAdded func(*repeatedRows) bool) {
 	for _, hour := range f.hours {
 		if repeats := &f.totals[hour].repeats; repeats.duplicateCount > 0 && !isAdded(repeats) {
-			f.skipped.addLines(causeDuplicateRow, repeats.firstLine, repeats.duplicateCount)
+			f.skipped.addLines(causeDuplicateRow, repeats.firstLine, int(repeats.duplicateCount))
 		}
 	}
 }

@@ -1,6 +1,11 @@
 package sensor
 
-import "math/bits"
+import (
+	"hash/maphash"
+	"math/bits"
+
+	"github.com/ciderlane/fedledger/internal/platform/csvtable"
+)
 
 // longIntervalMinutes holds the intervals whose end labels may be maxLongEndDelaySeconds late.
 var longIntervalMinutes = [...]int64{5, 6, 10, 12, 15, 20, 30, 60}
@@ -16,7 +21,9 @@ type categoryLabels struct {
 
 // endLabelHistory describes the latest end labels of a file.
 type endLabelHistory struct {
-	// Once there are too many categories, as with record numbers, hasNoCategories is set and all rows count as one.
+	// columnValues holds the hashes of the values of each other column, up to one more than maxCategoryCount.
+	columnValues map[int]map[uint64]bool
+	// Once there are too many categories, hasNoCategories is set and all rows count as one.
 	categories      map[uint64]*categoryLabels
 	hasNoCategories bool
 	// misfitScores is low for each of longIntervalMinutes that the latest labels end.
@@ -27,9 +34,32 @@ type endLabelHistory struct {
 	shortDistanceScore int
 }
 
+// hashCategory returns the hash of the stop and the other fields of row, without columns such as record numbers.
+func (r *rowReader) hashCategory(row *csvtable.Row) uint64 {
+	history, identity := &r.endLabels, maphash.String(r.hashSeed, row.Fields[stopColumn])
+	if history.columnValues == nil {
+		history.columnValues = map[int]map[uint64]bool{}
+	}
+	for index, field := range row.ListOtherFields() {
+		values := history.columnValues[index]
+		if len(values) > maxCategoryCount {
+			continue
+		} else if values == nil {
+			values = map[uint64]bool{}
+			history.columnValues[index] = values
+		}
+		hash := r.extendHash(uint64(index), field)
+		if values[hash] = true; len(values) > maxCategoryCount {
+			history.categories, history.hasNoCategories = nil, false
+		} else {
+			identity += hash
+		}
+	}
+	return identity
+}
+
 // getCategory returns the labels of the rows with identity.
 func (h *endLabelHistory) getCategory(identity uint64) *categoryLabels {
-	const maxCategoryCount = 64
 	if h.categories == nil || len(h.categories) > maxCategoryCount {
 		h.categories, h.hasNoCategories = map[uint64]*categoryLabels{}, h.categories != nil
 	}
@@ -46,14 +76,15 @@ func (h *endLabelHistory) getCategory(identity uint64) *categoryLabels {
 // categories end one of longIntervalMinutes, and isLong also that category has had one in each part of the hour, unlike a route.
 func (h *endLabelHistory) fitLongIntervals(category *categoryLabels, seconds int64) (mayBeLong, isLong bool) {
 	const misfitPenalty, omissionPenalty = 8, 2
-	previousSeconds := category.latestSeconds
 	category.usedMinutes |= 1 << (seconds % secondsPerHour / 60)
+	// A label may also be slightly early.
+	seconds, previousSeconds := seconds+maxJitterSeconds, category.latestSeconds+maxJitterSeconds
 	for index, minutes := range longIntervalMinutes {
 		score, interval := &h.misfitScores[index], 60*minutes
 		intervalCount, delayChange := seconds/interval-previousSeconds/interval, seconds%interval-previousSeconds%interval
 		isDelayConstant := max(delayChange, -delayChange) <= maxEndJitterSeconds
 		switch {
-		case intervalCount == 0 || seconds%interval > maxLongEndDelaySeconds:
+		case intervalCount == 0 || seconds%interval > maxLongEndDelaySeconds+maxJitterSeconds:
 			*score = min(*score+misfitPenalty, 2*misfitPenalty)
 		// Most times are that soon after a short interval, so they must omit none or keep their delay.
 		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && !isDelayConstant:
@@ -98,12 +129,12 @@ func (h *endLabelHistory) addLabel(identity uint64, seconds int64) (isLong, isEv
 
 // chooseLabelDelay returns the seconds by which written is after a time inside its interval. The longer
 // the intervals of a file are, the later its logger may write their ends.
-func (r *rowReader) chooseLabelDelay(written *timestamp, identity uint64) int64 {
+func (r *rowReader) chooseLabelDelay(written *timestamp, row *csvtable.Row) int64 {
 	if r.label.name != labelEnd || written.isRangeStart {
 		return 0
 	}
 	delay, seconds := &r.conventions.endDelay, written.localSeconds
-	if isLong, isEvidence := r.endLabels.addLabel(identity, seconds); isLong && !r.hasTrips() {
+	if isLong, isEvidence := r.endLabels.addLabel(r.hashCategory(row), seconds); isLong && !r.hasTrips() {
 		delay.votes[1]++
 	} else if isEvidence {
 		delay.votes[0]++

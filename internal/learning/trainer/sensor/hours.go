@@ -55,6 +55,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
 	r.removeScatteredHours(&filter)
 	filter.removeMisorderedHours()
+	r.removeSuspectHours(&filter)
 	firstMinute := -1
 	if r.earliestSeconds-int64(maxOffset/time.Second) < r.minHour*secondsPerHour {
 		firstMinute = int(r.earliestSeconds % secondsPerDay / 60)

@@ -12,6 +12,8 @@ const (
 	maxCount = 1e6
 	// duplicateWindowRows is the least number of earlier rows with which a row is compared.
 	duplicateWindowRows = 100_000
+	// maxCategoryCount limits the values of the other columns that count as doors, routes or other categories.
+	maxCategoryCount = 64
 	// maxAmbiguousFraction is the share of rows with two interpretations, such as 1.234, that counts as
 	// damage. Skipping more would remove the peak hours, so the file is refused.
 	maxAmbiguousFraction = 0.01

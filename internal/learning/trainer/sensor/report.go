@@ -20,6 +20,7 @@ const (
 	causeSeveralStops
 	causeRepeatedTimestamp
 	causeAmbiguousRepeat
+	causeRenumberedCopy
 	causeUnknownAggregation
 	causeYearOutOfRange
 	// The causes from here on are no sign that a file is misread.
@@ -28,6 +29,7 @@ const (
 	causeOutlierDate
 	causeFutureTime
 	causeIncompleteHour
+	causeTornCount
 	causeScatteredTime
 	causeMergedHours
 	causeUnknownIncrease
@@ -44,6 +46,8 @@ var causeMessages = [causeCount]string{
 	causeSeveralStops:       "hour has rows of several stops; select one with " + formatSetting("stop"),
 	causeRepeatedTimestamp:  "timestamp repeats with another count; keep the rows of one stop, or set " + formatSetting("aggregation"),
 	causeAmbiguousRepeat:    "rows repeat with equal and with other counts, which may be copies, corrections or other trips; remove the copies, or add a column that tells the rows apart",
+	causeRenumberedCopy:     "rows repeat a time and its count, and differ only in a column such as a row number, so they may be copies; remove the copies or that column",
+	causeTornCount:          "a line of the hour lacks the columns after its count, so that may be torn",
 	causeUnknownAggregation: "hour has several rows, which may add up or average; set " + formatSetting("aggregation"),
 	causeYearOutOfRange:     fmt.Sprintf("year is out of range, expected %d to %d", minYear, maxYear),
 	causeUnsetClock:         "year is 1970, from a clock that was not set",

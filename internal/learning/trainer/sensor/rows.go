@@ -22,12 +22,12 @@ type hourTotal struct {
 	// minutes has a bit for each written minute with a reading, and countedMinutes for the minute in which it counts.
 	minutes, countedMinutes uint64
 	// stopHash identifies the stop of the first row that names one.
-	stopHash                   uint64
-	rowCount                   int
-	firstLine, lastLine        int
-	firstSecond, offsetSeconds int32
-	// lastMissingSecond is the time of the last row without a count.
-	lastMissingSecond int32
+	stopHash            uint64
+	rowCount            int
+	firstLine, lastLine int
+	offsetSeconds       int32
+	// firstSecond is the time of the first row, and lastMissingSecond that of the last one without a count.
+	firstSecond, lastMissingSecond int16
 	// zeroCount, oneCount and twoCount are the numbers of rows with the counts 0, 1 and 2.
 	zeroCount, oneCount, twoCount int32
 	// hasConflict tells that a row has the time of the first one, and another count.
@@ -39,6 +39,8 @@ type hourTotal struct {
 	repeats    repeatedRows
 	counters   []counterReadings
 	written    writtenRows
+	// suspects is nil unless the hour has such rows.
+	suspects *suspectRows
 	// otherWritten is nil unless the clock or the notation of the file changes inside the hour.
 	otherWritten *writtenRows
 }
@@ -56,7 +58,10 @@ type rowReader struct {
 	resolver    zoneResolver
 	hashSeed    maphash.Seed
 	history     rowHistory
-	retries     retryDetector
+	// identities holds the hashes of the other columns, up to one more than maxCategoryCount.
+	identities     map[uint64]bool
+	isLastRowShort bool
+	retries        retryDetector
 	// firstHour and lastHour are those of the first and the latest row, and timeLength is the length of the time fields of the latest.
 	firstHour, lastHour int64
 	timeLength          int
@@ -240,11 +245,12 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 	}
 	second := int32(rowTime.localSeconds % secondsPerHour)
 	if math.IsNaN(count) {
-		hour.lastMissingSecond = max(hour.lastMissingSecond, second)
+		hour.lastMissingSecond = max(hour.lastMissingSecond, int16(second))
 	}
 	if isDuplicate := r.recordRow(row, rowTime.zonedTime, identity, count, &hour.repeats); isDuplicate || math.IsNaN(count) {
 		return reason
 	}
+	r.recordSuspectRow(row, rowTime.zonedTime, identity, count, hour)
 	var stopHash uint64
 	if stop := row.Fields[stopColumn]; stop != "" {
 		stopHash = maphash.String(r.hashSeed, stop)
@@ -271,7 +277,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 
 func (h *hourTotal) addReading(line int, second int32, count float64) {
 	if h.rowCount == 0 {
-		h.firstSecond, h.firstCount = second, count
+		h.firstSecond, h.firstCount = int16(second), count
 	}
 	switch count {
 	case 0:
@@ -281,7 +287,7 @@ func (h *hourTotal) addReading(line int, second int32, count float64) {
 	case 2:
 		h.twoCount++
 	}
-	h.hasConflict = h.hasConflict || second == h.firstSecond && count != h.firstCount
+	h.hasConflict = h.hasConflict || int16(second) == h.firstSecond && count != h.firstCount
 	h.total, h.rowCount, h.minutes, h.lastLine = h.total+count, h.rowCount+1, h.minutes|1<<(second/60), line
 }
 

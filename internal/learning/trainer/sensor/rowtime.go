@@ -32,7 +32,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 		written.localSeconds = r.resolver.applyClockChange(written.localSeconds)
 	}
 	r.label.addTimestamp(&written)
-	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, identity)}
+	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, row)}
 	if r.earliestSeconds = min(cmp.Or(r.earliestSeconds, written.localSeconds), written.localSeconds); written.isCoarse {
 		r.coarseTimeCount++
 	}
@@ -136,12 +136,15 @@ func (r *rowReader) applyYearOrder(text string) string {
 	return text
 }
 
-// roundSeconds moves a time that is just before a minute to that minute, if most other rows are on
-// theirs. Spreadsheets save 07:00 as 06:59:59.995, and loggers wake early.
+// roundSeconds moves a time that is just before a minute to that minute, if over a quarter of the
+// other rows are on theirs. Spreadsheets save 07:00 as 06:59:59.995, and loggers wake early.
 func (r *rowReader) roundSeconds(line int, seconds int64) int64 {
 	switch rounding := &r.conventions.rounding; {
 	case seconds%60 < maxJitterSeconds:
-		rounding.votes[1]++
+		// A few rows of events can be there by chance, so they need a majority.
+		if rounding.votes[1]++; rounding.votes[1] > minMisreadRows {
+			rounding.votes[1] += 2
+		}
 	case seconds%60 < 60-maxJitterSeconds:
 		rounding.votes[0]++
 	default:

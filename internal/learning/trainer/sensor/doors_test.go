@@ -1,0 +1,26 @@
+package sensor
+
+import (
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+func TestStaggeredDoorsWithJitterKeepTheHours(t *testing.T) {
+	for _, column := range []string{"timestamp", "interval_end"} {
+		for _, doorCount := range []int{2, 4} {
+			file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
+			file.addLoggerRows(loggerLayout{column: column, doorCount: doorCount, getInterval: getConstant(15),
+				getDelaySeconds: func(door int) int { return 30*door + file.random.IntN(7) - 3 }})
+			if err := file.compareCounts(0); err != nil {
+				t.Errorf("%s with %d doors: %v", column, doorCount, err)
+			}
+		}
+	}
+}
+
+func TestLostRowsOfManyDoorsGiveGaps(t *testing.T) {
+	file := newGeneratedFile(2*HoursPerWeek, 1, 0.03, 200)
+	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 8, getInterval: getConstant(15), isLost: func(int, int, int) bool { return file.drawDamage() }})
+	testutil.RequireNoError(t, file.compareCounts(0))
+}

@@ -1,0 +1,13 @@
+# K301: sums were low if most hours lacked a row of some door
+
+**Found by** the model that compared releases on generated files. Release 0.3.0 has it too.
+
+**Symptom.** With eight doors, of which 2% of the rows were lost, half of the hours were too low.
+
+**Cause.** A missing door was sought only if most hours have as many rows as on the day before.
+
+**Fix.** Otherwise, if a file writes its zeros, its doors share their times, and it has at least 95% of the rows of its fullest hours, every other hour is a gap.
+
+**Test.** `TestLostRowsOfManyDoorsGiveGaps`.
+
+**Cost.** Such a file keeps few hours. If more than a twentieth of the rows are lost in most hours, it equals a file of routes that do not always run, and is summed.
