@@ -206,7 +206,7 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *rep
 		startTask(nil, func() error { return r.handOverBlob(ctx, layout, key) })
 	}
 	startFetches(plan.lostModelFiles, plan.lostBlobs) // A disk may have been restored.
-	for _, blob := range plan.awaitedBlobs {         
+	for _, blob := range plan.awaitedBlobs {
 		startTask(&contentID{blob: blob.key}, func() error { return r.reportToSibling(ctx, layout, blob.key) })
 	}
 	err := group.Wait()

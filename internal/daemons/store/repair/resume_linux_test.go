@@ -101,7 +101,7 @@ func TestRestartedStoreAwaitsTheLaterBlobsOfItsSiblingUnlessThatIsDown(t *testin
 		blobs := c.commitUploads(slices.DeleteFunc(c.NewBlobs(20, testchain.FirstQuorum), func(blob teststores.Blob) bool { return c.RankNodes(0, blob)[0] != full }))
 		c.CloseRound()
 		time.Sleep(20 * time.Second) // The clock passes the time of the last block of the snapshot.
-		c.StopDepots(0b10) // It is the only source.
+		c.StopDepots(0b10)           // It is the only source.
 		sibling.Stop()
 		sibling.FS = snapshot
 		sibling.Start()
