@@ -1,0 +1,27 @@
+//go:build external
+
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// These files name version 3, in which TestExternalFaultScenarios runs them.
+func TestExternalOutagesAndPowerLossInTheLatestVersion(t *testing.T) {
+	for _, fileName := range []string{"outages.toml", "power-loss.toml"} {
+		t.Run(fileName, func(t *testing.T) {
+			var settings table
+			text := testutil.RequireValue(os.ReadFile(filepath.Join("..", "..", "scenarios", "faults", fileName)))
+			testutil.RequireNoError(t, toml.Unmarshal(text, &settings))
+			settings["protocol_version"] = protocol.LatestVersion
+			requireNoViolation(t, testutil.RequireValue(toml.Marshal(settings)))
+		})
+	}
+}
