@@ -19,6 +19,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -122,6 +123,8 @@ func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context)
 
 	if err = auditRounds(ctx); err == nil {
 		err = a.checkExpiry()
+	} else if errors.Is(err, client.ErrUnavailable) && !a.options.IsArchive {
+		err = a.source.explainContinuousMirror(ctx, err)
 	}
 	if saveErr := a.progress.save(); err == nil {
 		err = saveErr

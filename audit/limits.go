@@ -48,6 +48,8 @@ const (
 	saveInterval = time.Second
 	// maxOutageDuration is how long Follow retries data that is unavailable although a head is.
 	maxOutageDuration = 5 * time.Minute
+	// mirrorProbeTimeout limits the requests that only explain a failure.
+	mirrorProbeTimeout = 5 * time.Second
 	// maxHeadLead is how far a head may be ahead of the local clock before its time is distrusted.
 	maxHeadLead = 5 * time.Second
 	// maxArchivedHeadLead is maxHeadLead for an archive whose writer recorded no lead. Such a head fails

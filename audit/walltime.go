@@ -3,11 +3,9 @@ package audit
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sort"
 	"time"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -32,32 +30,6 @@ func findWallTime(limit time.Time, count int, getSummary func(position int) *pro
 // clocks are wrong, a time offset will give later rounds an earlier wall time.
 func (s *source) isHeadAhead() bool {
 	return s.view.GetWallTime().ToTime().After(s.viewTime.Add(maxHeadLead))
-}
-
-// loadMirrorIndex sets the writer's time if the view comes from an archive that serves as a mirror. The first mirror
-// that has a valid index, or none, decides.
-func (s *source) loadMirrorIndex(ctx context.Context) (firstErr error) {
-	for _, mirrorURL := range s.client.ListHeadMirrors() {
-		err := s.loadIndexOfMirror(ctx, mirrorURL)
-		if err == nil {
-			return nil
-		}
-		firstErr = cmp.Or(firstErr, err)
-	}
-	return firstErr
-}
-
-func (s *source) loadIndexOfMirror(ctx context.Context, mirrorURL string) error {
-	data, err := s.client.FetchOptionalFile(ctx, mirrorURL, archiveIndexPath, maxArchiveIndexSize)
-	if err != nil || data == nil {
-		return err
-	}
-	index, err := decodeArchiveIndex(data, s.client.GetNetwork().ID, s.view.GetState().SummaryCount)
-	if err != nil {
-		return fmt.Errorf("%w: index of the archive at %s: %w", client.ErrVerification, mirrorURL, err)
-	}
-	s.writerTime, s.archiveMirrorURL = index.WriterTime, mirrorURL
-	return nil
 }
 
 // getWriterTime returns the time that an archive records beside the view, or zero.

@@ -124,8 +124,19 @@ func (s *proposalSearch) fetchRecords(ctx context.Context, height uint64) ([]Pro
 
 // loadOnce calls load once for each key of cache.
 func loadOnce[T any](cache *sync.Map, key any, load func() (T, error)) (T, error) {
-	loader, _ := cache.LoadOrStore(key, sync.OnceValues(load))
-	return loader.(func() (T, error))()
+	type result struct {
+		isDone chan struct{} // Unlike the mutex of sync.Once, a channel lets virtual time advance.
+		value  T
+		err    error
+	}
+	stored, isShared := cache.LoadOrStore(key, &result{isDone: make(chan struct{})})
+	loaded := stored.(*result)
+	if !isShared {
+		loaded.value, loaded.err = load()
+		close(loaded.isDone)
+	}
+	<-loaded.isDone
+	return loaded.value, loaded.err
 }
 
 // mapHeights calls fetch for all heights in parallel.

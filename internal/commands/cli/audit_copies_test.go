@@ -203,3 +203,14 @@ func TestCopyIsComparedAgainAfterAShorterCheckpointOfTheNetworkAdvances(t *testi
 		requireOutput(t, exitFailure, "evidence saved to", "audit --ledger-only --state state --archive fork")
 	})
 }
+
+func TestContinuousArchiveAsAStoreIsNotTakenForDamaged(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		f := newReaderFixture(t)
+		f.runReader(t, exitSuccess, "", "archive", "--follow", "--first-round", "3", "--last-round", "4", "--output", "history")
+		for _, command := range [][]string{{"audit"}, {"archive", "--output", "export"}} {
+			f.runReader(t, exitUnavailable, "is a continuous archive", append(command, "--round", "4", "--store", "history")...)
+		}
+	})
+}
