@@ -82,3 +82,7 @@ const (
 // resendBackoff separates the submissions of an uncommitted entry, in addition to the longest batch of a
 // leader. Min exceeds the usual time of consensus.
 var resendBackoff = flow.Backoff{Min: 350 * time.Millisecond, Max: 2 * time.Second}
+
+// startupSummaryCount is the number of stored summaries that a start searches for void rounds. It covers the 15
+// minutes of their alert at one round per second.
+const startupSummaryCount = 1024

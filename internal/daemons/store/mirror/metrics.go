@@ -57,10 +57,12 @@ func (m *Mirror) toUnixSeconds(ledgerTime protocol.Timestamp) float64 {
 // observeVoidRounds exports block times and no counter, so that a store that replays old blocks
 // raises no alert.
 func observeVoidRounds(m *Mirror, factory promauto.Factory) {
+	summaryCount := m.GetSnapshot().State.SummaryCount
+	stored, _ := m.options.DB.ListSummaries(summaryCount-min(summaryCount, startupSummaryCount), summaryCount) // A rebuild may still lack them.
 	for _, reason := range []protocol.VoidReason{protocol.ReasonTooFewUpdates, protocol.ReasonSkipped, protocol.ReasonAbandoned} {
 		var lastSummary atomic.Pointer[protocol.Summary]
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last void round seen since the start, by reason, or 0.",
+			Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last recent void round, by reason, or 0.",
 			ConstLabels: prometheus.Labels{"reason": string(reason)},
 		}, func() float64 {
 			summary := lastSummary.Load()
@@ -70,12 +72,14 @@ func observeVoidRounds(m *Mirror, factory promauto.Factory) {
 			// A later time offset shows that the clocks were ahead when the round ended.
 			return min(float64(summary.GetWallTime())/1000, m.toUnixSeconds(summary.Time))
 		})
-		m.Subscribe(func(result *chain.Result) {
-			for _, summary := range result.Summaries {
+		recordSummaries := func(summaries []protocol.Summary) {
+			for _, summary := range summaries {
 				if summary.Outcome == protocol.OutcomeVoid && summary.Reason == reason {
 					lastSummary.Store(&summary)
 				}
 			}
-		})
+		}
+		recordSummaries(stored)
+		m.Subscribe(func(result *chain.Result) { recordSummaries(result.Summaries) })
 	}
 }

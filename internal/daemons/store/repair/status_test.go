@@ -310,6 +310,23 @@ func TestVoidRoundTimeFollowsALaterTimeOffset(t *testing.T) {
 	})
 }
 
+func TestVoidRoundTimeSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const name = "fedledger_mirror_void_round_timestamp_seconds"
+		cluster := startCluster(t, teststores.Options{})
+		node := cluster.Nodes[0]
+		cluster.CloseRound()
+		runRounds(cluster, 1)
+		voidTime := node.GetMetric(name, "")
+		node.Stop()
+		node.Start()
+		if actual := node.GetMetric(name, ""); actual != voidTime || actual == 0 {
+			t.Errorf("time of the void round is %v, expected %v", actual, voidTime)
+		}
+	})
+}
+
 func TestStoreReportsTheReadinessOfItsOwnValidator(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
