@@ -86,6 +86,8 @@ type auditor struct {
 	// mutex guards report and serializes the callbacks.
 	mutex  sync.Mutex
 	report Report
+	// reportedCounts is report.Counts without the work on rounds that are not yet reported.
+	reportedCounts Counts
 }
 
 func newAuditor(lightClient *client.Client, options Options) *auditor {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -131,8 +130,7 @@ func (c *contentAuditor) loadBaseModel(ctx context.Context, round *replayedStep)
 	if c.latest != nil && c.latest.Hashes == hashes {
 		return c.latest, nil
 	}
-	// The base model does not expire before the blobs, whatever the retention of models.
-	served, err := c.fetchModel(ctx, at, hashes, client.ModelFile{Round: math.MaxUint64, Config: round.summary.Config})
+	served, err := c.fetchModel(ctx, at, hashes, c.source.describeBaseModel(round.summary))
 	if err != nil {
 		return nil, err
 	}

@@ -2,13 +2,17 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -96,4 +100,70 @@ func TestFaultySourceDoesNotFailARoundThatExpiresDuringTheAudit(t *testing.T) {
 	result := runAudit(t, history, Options{OnPlan: func(Plan) { history.AppendRounds(1) }}, startSource(testhistory.FlipByte(path, 90)), startSource(testhistory.OmitPaths(path)))
 	result.requireRounds(t, 1, 2, 3)
 	testutil.RequireEqual(t, "content of round 2", result.rounds[1].Content, ContentExpired)
+}
+
+// newRaisedRetentionHistory returns a history of version 1 whose rounds 1 to 6 expired before the retention was raised.
+func newRaisedRetentionHistory() *testhistory.History {
+	history := testhistory.New(testchain.Options{Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 2}})
+	history.AppendRounds(8)
+	history.AppendRound(testhistory.Round{Proposals: []protocol.Action{{SetRetention: &protocol.Retention{BlobRounds: 500, ModelRounds: 500}}}})
+	return history
+}
+
+func TestSampleOmitsRoundsThatExpiredUnderAnEarlierRetention(t *testing.T) {
+	history := newRaisedRetentionHistory()
+	result := runAudit(t, history, Options{SampleSize: 9}, history.StartServer(t, nil))
+	result.requireRounds(t, 7, 8, 9)
+	testutil.RequireEqual(t, "expired count", result.ExpiredCount, 0)
+}
+
+func TestExportKeepsItsHeadBesideModelsThatExpiredUnderAnEarlierRetention(t *testing.T) {
+	history := newRaisedRetentionHistory()
+	handler, expiredPaths := history.NewHandler(nil), map[string]bool{}
+	for _, summary := range history.Summaries[:5] {
+		for _, hash := range listModelHashes(summary.Model) {
+			expiredPaths[httpapi.FormatModelPath(hash)] = true
+		}
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var round uint64
+		if _, err := fmt.Sscanf(request.URL.Path, "/v1/blobs/%d/", &round); err == nil && round < 7 {
+			select { // The request for the base model fails first.
+			case <-request.Context().Done():
+			case <-time.After(50 * time.Millisecond):
+			}
+		} else if expiredPaths[request.URL.Path] {
+			transport.WriteError(writer, protocol.Errorf(protocol.CodeExpired, "model has expired"))
+			return
+		} else if request.URL.Path == httpapi.PathHead {
+			history.AppendRound(testhistory.Round{IsEmpty: true}) // Each sync finds a new head.
+		}
+		handler.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	lightClient, directory := openClient(t, history, client.Options{Mirrors: []string{server.URL}}), t.TempDir()
+	defer lightClient.Close()
+	testutil.RequireValue(Export(t.Context(), lightClient, directory, addTestClock(Options{})))
+	result := runAudit(t, history, Options{IsArchive: true}, directory)
+	testutil.RequireNoError(t, result.err)
+	testutil.RequireEqual(t, "expired count", result.ExpiredCount, 6)
+}
+
+func TestRetriesOfFollowAreNotCountedTwice(t *testing.T) {
+	history := newHistory(4)
+	path := httpapi.FormatModelPath(history.Summaries[2].Model.Model)
+	var counts []Counts
+	for _, failureCount := range []int32{0, 3} {
+		var requestCount atomic.Int32
+		lightClient := openClient(t, history, client.Options{Mirrors: []string{history.StartServer(t, func(requested string, body []byte) []byte {
+			if requested == path && requestCount.Add(1) <= failureCount {
+				return nil
+			}
+			return body
+		})}})
+		counts = append(counts, testutil.RequireValue(Follow(t.Context(), lightClient, Options{LastRound: 4})).Counts)
+		testutil.RequireNoError(t, lightClient.Close())
+	}
+	testutil.RequireEqual(t, "blob count after retries", counts[1].BlobCount, counts[0].BlobCount)
+	testutil.RequireEqual(t, "blob bytes after retries", counts[1].BlobBytes, counts[0].BlobBytes)
 }

@@ -67,7 +67,7 @@ func (a *auditor) auditNextRounds(ctx context.Context) (isDone bool, err error) 
 	selection := Options{FirstRound: a.nextRound, LastRound: min(openRound-1, lastRound)}
 	if _, err := a.auditSelection(ctx, &selection); err != nil {
 		// The replay may have passed blocks whose checks did not finish.
-		a.replayer = &replayer{source: a.source}
+		a.replayer, a.report.Counts = &replayer{source: a.source}, a.reportedCounts
 		return false, err
 	}
 	a.nextRound = max(a.nextRound, selection.LastRound+1)

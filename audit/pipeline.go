@@ -177,6 +177,12 @@ func (a *auditor) reportRound(round RoundReport) {
 	if round.Content == ContentExpired {
 		a.report.ExpiredCount++
 	}
+	earlier := a.reportedCounts
+	a.reportedCounts = a.report.Counts
+	a.reportedCounts.BlobCount, a.reportedCounts.BlobBytes = earlier.BlobCount, earlier.BlobBytes+round.BlobBytes
+	if round.Content == ContentVerified {
+		a.reportedCounts.BlobCount += uint64(round.CommittedCount)
+	}
 	if a.options.OnRound != nil {
 		a.options.OnRound(round)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -83,7 +82,7 @@ func (a *auditor) prefetchRound(ctx context.Context, summary *protocol.Summary) 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		if _, err := a.content.fetchModel(ctx, at, manifest.BaseModel, client.ModelFile{Round: math.MaxUint64, Config: summary.Config}); err != nil {
+		if _, err := a.content.fetchModel(ctx, at, manifest.BaseModel, a.source.describeBaseModel(summary)); err != nil {
 			return err
 		}
 		// The audit recomputes a result that has expired.

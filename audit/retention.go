@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/ciderlane/fedledger/client"
@@ -58,4 +59,13 @@ func (a *auditor) mayBeKept(summary *protocol.Summary) bool {
 	state := a.source.view.GetState()
 	isInWindow := summary.Round >= a.firstKeptRound && (summary.Outcome != protocol.OutcomeVoid || summary.Round >= a.firstKeptVoidRound)
 	return !state.HasExpiredBlobs(summary) || isInWindow && !isExpiryExact(state, summary)
+}
+
+// describeBaseModel returns the properties, other than the hash, of the base model's files of summary. They expire with
+// its blobs, whatever the retention of models. A client that doubts an expiry syncs, which would change the head of an export.
+func (s *source) describeBaseModel(summary *protocol.Summary) client.ModelFile {
+	if s.archivedIndexes == nil && s.view.GetState().HasExpiredBlobs(summary) {
+		return client.ModelFile{Round: 0, Config: summary.Config}
+	}
+	return client.ModelFile{Round: math.MaxUint64, Config: summary.Config}
 }

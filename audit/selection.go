@@ -145,6 +145,12 @@ func (a *auditor) sampleRounds(summaries []*protocol.Summary) ([]*protocol.Summa
 		}
 		return status == ContentNone || status == ContentExpired
 	})
+	// Stores may keep rounds that the state counts as expired, or may have deleted them under an earlier retention.
+	hasExpired := a.source.view.GetState().HasExpiredBlobs
+	if !a.options.hasRange() && !a.isPartialArchive && !a.options.IsLedgerOnly &&
+		slices.ContainsFunc(summaries, func(summary *protocol.Summary) bool { return summary.CommittedCount > 0 && !hasExpired(summary) }) {
+		summaries = slices.DeleteFunc(summaries, hasExpired)
+	}
 	if len(summaries) == 0 && a.undrawnExpiredCount == 0 {
 		return nil, errNoRound
 	}

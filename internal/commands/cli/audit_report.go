@@ -59,6 +59,7 @@ func reportAudit(command *cobra.Command, flags *readerFlags, options audit.Optio
 	var lastSummary protocol.Summary
 	options.OnRound = func(round audit.RoundReport) {
 		lastSummary = round.Summary
+		progress.countRound(&round)
 		if flags.isJSON {
 			output.Rounds = append(output.Rounds, round)
 		} else {
@@ -151,9 +152,16 @@ func printSuspects(writer io.Writer, suspects []audit.Suspect) error {
 type progressPrinter struct {
 	writer               io.Writer
 	startTime, printTime time.Time
-	// total is the sum of the plans so far.
-	total      audit.Plan
-	hasPrinted bool
+	// total is the sum of the latest plan and the rounds that had finished before it.
+	total, finished audit.Plan
+	hasPrinted      bool
+}
+
+func (p *progressPrinter) countRound(round *audit.RoundReport) {
+	p.finished.RoundCount++
+	if round.Content == audit.ContentVerified {
+		p.finished.BlobCount += uint64(round.CommittedCount)
+	}
 }
 
 func (p *progressPrinter) printPlan(plan audit.Plan) {
@@ -161,8 +169,7 @@ func (p *progressPrinter) printPlan(plan audit.Plan) {
 		printLine(p.writer, "auditing %s with %s: about %s to download",
 			formatCount(plan.RoundCount, "round"), formatCount(plan.BlobCount, "blob"), formatBytes(plan.DownloadBytes))
 	}
-	p.total.RoundCount += plan.RoundCount
-	p.total.BlobCount += plan.BlobCount
+	p.total.RoundCount, p.total.BlobCount = p.finished.RoundCount+plan.RoundCount, p.finished.BlobCount+plan.BlobCount
 	p.hasPrinted, p.printTime = true, time.Now()
 }
 
