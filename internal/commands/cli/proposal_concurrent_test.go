@@ -217,3 +217,45 @@ func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testin
 		}
 	})
 }
+
+func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
+	hold := protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}
+	appendCutoff := func(ledger *testchain.Ledger) { ledger.AppendCutoff() }
+	for name, testCase := range map[string]struct {
+		proposal protocol.Proposal
+		modify   func(*testchain.Ledger)
+		expected string
+	}{
+		"abandon":      {protocol.Proposal{ExpiryRound: 100, Action: protocol.Action{AbandonRound: &protocol.AbandonRound{Round: 1}}}, appendCutoff, "round 1 ended before"},
+		"expiry round": {protocol.Proposal{ExpiryRound: 1, Action: hold}, appendCutoff, "expired before it could commit"},
+		"expiry time":  {protocol.Proposal{ExpiryRound: 100, Action: hold, ProposalExtension: protocol.ProposalExtension{ExpiryTime: 1}}, appendCutoff, "expired before it could commit"},
+		"same signers": {protocol.Proposal{ExpiryRound: 100, Action: hold}, func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{}}))
+		}, "sequence number 1 is already used"},
+		"other signer": {protocol.Proposal{ExpiryRound: 100, Action: hold}, func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: ledger.Chain.GetSnapshot().Roster[0].Endpoints}}))
+		}, "may still commit"},
+	} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+			defer reader.Close()
+			ledger, file := &governedLedger{network: network.Network, client: reader}, &proposalFile{}
+			testutil.RequireNoError(t, ledger.loadState(t.Context()))
+			file.Proposal = testCase.proposal
+			if file.Proposal.Version, file.Proposal.Sequence = protocol.LatestVersion, 1; file.Proposal.ExpiryTime != 0 {
+				file.Proposal.ExpiryTime = ledger.view.GetRound().Deadline - 1
+			}
+			network.Modify(func(ledger *testchain.Ledger) {
+				for _, key := range ledger.OperatorKeys[:protocol.Quorum] {
+					file.AddSignature(network.Network.ID, key)
+				}
+			})
+			time.AfterFunc(5*time.Second, func() { network.Modify(testCase.modify) })
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			if _, err := ledger.commitProposal(ctx, file, ""); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+				t.Errorf("%s: error is %v, expected one with %q", name, err, testCase.expected)
+			}
+		})
+	}
+}

@@ -211,6 +211,9 @@ func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.Signed
 func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.SignedProposal) (uint64, error) {
 	const pollInterval = 200 * time.Millisecond
 	encoded, hasRival := protocol.Encode(&signed.Proposal), false
+	usesSequence := func(entry protocol.Entry) bool {
+		return entry.Proposal != nil && haveSameSequence(&entry.Proposal.Proposal, &signed.Proposal)
+	}
 	isRival := func(entry protocol.Entry) bool {
 		return entry.Proposal != nil && (entry.Proposal.Proposal.Action.SetEndpoints != nil || entry.Proposal.Proposal.Action.ReplaceDepot != nil)
 	}
@@ -218,7 +221,8 @@ func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.S
 		return entry.Proposal != nil && bytes.Equal(protocol.Encode(&entry.Proposal.Proposal), encoded)
 	}
 	for height := l.view.GetHeight() + 1; ; {
-		if size := l.client.GetView().GetHeight() + 1; height < size {
+		view := l.client.GetView()
+		if size := view.GetHeight() + 1; height < size {
 			blocks, err := l.client.GetBlocks(ctx, height, min(size, height+httpapi.MaxBlocksPerRequest))
 			if err != nil {
 				return 0, err
@@ -227,10 +231,17 @@ func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.S
 				if slices.ContainsFunc(committed.Block.Entries, isProposal) {
 					return height, nil
 				}
+				if slices.ContainsFunc(committed.Block.Entries, usesSequence) {
+					return 0, fmt.Errorf("%w: %w", client.ErrRefused, protocol.Errorf(protocol.CodeProposalReplayed,
+						"sequence number %d is already used, by another proposal at height %d", signed.Proposal.Sequence, height))
+				}
 				hasRival = hasRival || slices.ContainsFunc(committed.Block.Entries, isRival)
 				height++
 			}
 			continue
+		}
+		if err := checkStillTimely(&signed.Proposal, view); err != nil {
+			return 0, fmt.Errorf("%w: %w", client.ErrRefused, err)
 		}
 		// Another change of endpoints may have invalidated the proposal, which the stores then refuse.
 		if hasRival && signed.Proposal.BaseEndpoints != (protocol.Hash{}) {
@@ -246,6 +257,35 @@ func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.S
 			return 0, err
 		}
 	}
+}
+
+// haveSameSequence reports whether two proposals use one sequence number of one authority.
+func haveSameSequence(first, second *protocol.Proposal) bool {
+	getAuthority := func(action *protocol.Action) any {
+		switch {
+		case action.SetEndpoints != nil:
+			return action.SetEndpoints.DepotIndex
+		case action.SwapUnit != nil:
+			return action.SwapUnit.Delegate
+		case action.SupportUpgrade != nil:
+			return *action.SupportUpgrade
+		default:
+			return nil
+		}
+	}
+	return first.Sequence == second.Sequence && getAuthority(&first.Action) == getAuthority(&second.Action)
+}
+
+// checkStillTimely returns an error if no block after view can hold proposal.
+func checkStillTimely(proposal *protocol.Proposal, view *client.View) error {
+	roundNumber := view.GetRound().Number
+	if action := proposal.Action.AbandonRound; action != nil && action.Round < roundNumber {
+		return protocol.Errorf(protocol.CodeProposalExpired, "round %d ended before the proposal could abandon it", action.Round)
+	}
+	if proposal.ExpiryRound < roundNumber || proposal.ExpiryTime != 0 && proposal.ExpiryTime <= view.Head.Last.Header.Time {
+		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired before it could commit")
+	}
+	return nil
 }
 
 // waitForOpening returns once a round has opened at or after height.
