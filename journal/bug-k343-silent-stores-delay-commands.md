@@ -1,6 +1,6 @@
 # K343: one depot's silent stores delayed every audit and proposal by 4.5 minutes
 
-**Found** by a model tester of the core, also in 0.3.0. A depot listed 16 stores that drop packets, which needs only its own signature. That also delayed the `replace-depot` that would evict it.
+**Found** by a model tester of the core, also in 0.3.0. A depot listed 16 stores that drop packets, which needs only its own signature. That also delayed the `replace-depot` that would evict it, and units that started during a short outage saved nothing for over a minute after it.
 
 **Cause.** A comparison of all depots asked the stores of one depot one after another. It doubled the timeout from the third expiry, although all belonged to one depot.
 

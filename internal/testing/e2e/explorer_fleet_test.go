@@ -142,7 +142,7 @@ func TestExternalExplorerAtFullSize(t *testing.T) {
 			b.openPage(f.url)
 			for _, check := range []func(*browser){
 				f.checkPageContents, f.checkSearch, f.checkOddAddresses, f.checkCopy, f.checkCharts, f.checkClickDuringRefresh,
-				f.checkReaderPosition, f.checkVerdictOnEveryPage, f.checkPrivateExport,
+				f.checkReaderPosition, f.checkVerdictOnEveryPage, f.checkPrivateExport, f.checkExportOfSwappedUnit,
 			} {
 				check(b)
 			}
@@ -302,7 +302,17 @@ func (f *fleetExplorer) checkVerdictOnEveryPage(b *browser) {
 }
 
 func (f *fleetExplorer) checkPrivateExport(b *browser) {
-	b.waitUntil(`sessionStorage["stop-names"] = JSON.stringify([["%s", "pseudonym", '=Mill "Lane"']])`, f.failingUnit)
+	f.checkExportOfName(b, f.failingUnit, "pseudonym")
+}
+
+// A swapped unit has a new key and its old name on the ledger.
+func (f *fleetExplorer) checkExportOfSwappedUnit(b *browser) {
+	b.openPage(f.url)
+	f.checkExportOfName(b, protocol.PublicKey{1}, failingStopName)
+}
+
+func (f *fleetExplorer) checkExportOfName(b *browser, key protocol.PublicKey, ledgerName string) {
+	b.waitUntil(`sessionStorage["stop-names"] = JSON.stringify([["%s", %q, '=Mill "Lane"']])`, key, ledgerName)
 	b.openPage(f.url + "/faults")
 	b.waitForText("tbody", `=Mill "Lane"`)
 	b.waitUntil(`HTMLAnchorElement.prototype.click = () => {}, URL.createObjectURL = (blob) => blob.text().then((text) => (window.exported = text))`)

@@ -39,10 +39,13 @@ export function findStops(text) {
 /** Returns name as a CSV cell that a spreadsheet keeps as text, like the store's protectCell. */
 const formatCell = (name) => `"${name.replace(/;([\s"]*[=+\-@])/g, ";'$1").replace(/^\P{L}/u, "'$&").replaceAll('"', '""')}"`;
 
-/** Replaces the second cell of each row of csvText with the private name of the key in the first. */
+/** Replaces the second cell of each row of csvText with the private name of that pseudonym, or of the key in the first. */
 export function insertStopNames(csvText) {
   return csvText.replace(/(?<=\n)([0-9a-f]{64}),("(?:[^"]|"")*"|[^,]*)/g,
-    (cells, key) => (namesByKeyOrPseudonym.has(key) ? `${key},${formatCell(namesByKeyOrPseudonym.get(key))}` : cells));
+    (cells, key, name) => {
+      const privateName = getStopName({ key, name });
+      return privateName === name ? cells : `${key},${formatCell(privateName)}`;
+    });
 }
 
 /** Throws if file is not a list of units. */
