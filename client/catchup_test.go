@@ -206,3 +206,28 @@ func TestTwoDepotsCannotWithholdARound(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedCatchUpContinuesAtItsOldestSummary(t *testing.T) {
+	t.Parallel()
+	const missedCount = 3*httpapi.MaxSummariesPerRequest + 10
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		network.FinishRounds(missedCount)
+		var pageCount atomic.Int32
+		setFaults(network.Stores[:], mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if pageCount.Add(1) > 2 {
+				panic(http.ErrAbortHandler)
+			}
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/summaries/"))
+		for index, addedCount := range []int{0, 3} {
+			if _, err := c.Sync(t.Context()); err == nil {
+				t.Fatalf("sync %d needed only two pages", index)
+			}
+			time.Sleep(time.Minute)
+			network.FinishRounds(addedCount)
+			pageCount.Store(0)
+		}
+		testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, missedCount+3)
+	})
+}

@@ -123,6 +123,8 @@ type Client struct {
 	viewLock *semaphore.Weighted
 	// view is nil until the first Sync. It is durable before it is stored here.
 	view atomic.Pointer[View]
+	// catchUp is the progress of an interrupted sync, under viewLock.
+	catchUp summaryRange
 	// headMirrors is the result of ListHeadMirrors, or nil before the first sync.
 	headMirrors atomic.Pointer[[]string]
 	// acceptsSingleHead tells that a client without a view needs no comparison.

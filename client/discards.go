@@ -49,7 +49,7 @@ func (c *Client) findDiscardingChange(ctx context.Context, summary *protocol.Sum
 
 // listReturns returns the returns and the skipped ranges in the summaries from index start to the last one of state.
 func (c *Client) listReturns(ctx context.Context, state *protocol.State, start uint64) (changes []modelChange, skipped []protocol.Summary, _ error) {
-	err := c.visitSummaries(ctx, c.sources.listForRead(), state, start, nil, func(page []protocol.Summary) {
+	err := c.visitSummaries(ctx, c.sources.listForRead(), state, start, nil, &summaryRange{}, func(page []protocol.Summary) {
 		for _, summary := range page {
 			if summary.Reason == protocol.ReasonSkipped {
 				skipped = append(skipped, summary)

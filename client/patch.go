@@ -47,12 +47,12 @@ func (d *download) streamFrom(ctx context.Context, current source, limits *timeo
 	if d.base != nil && d.hasSegments && current.depotIndex < 0 {
 		pathRequest := request
 		pathRequest.Path = httpapi.FormatPatchPath(d.expectedHash, d.base.GetHash(), segmentIndex)
-		err := d.client.streamResponse(ctx, current, limits, pathRequest, consume)
+		err := d.client.streamCountedResponse(ctx, current, limits, pathRequest, d.maxSize, consume)
 		if code := getResponseCode(err); code != protocol.CodeNotFound && code != protocol.CodeForbidden {
 			return err
 		}
 	}
-	return d.client.streamResponse(ctx, current, limits, request, consume)
+	return d.client.streamCountedResponse(ctx, current, limits, request, d.maxSize, consume)
 }
 
 // limitToContentLength returns body, whose N reaches zero only at the Content-Length of response.

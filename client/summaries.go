@@ -20,11 +20,19 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// summaryRange is a verified part of the chain of summaries. Each hash is that of the last of so many summaries.
+type summaryRange struct {
+	startCount, endCount uint64
+	startHash, endHash   protocol.Hash
+}
+
 // visitSummaries passes the verified summaries from index start to the last one of state to visit,
-// newest page first. knownSummaries replaces a request if it verifies.
+// newest page first. knownSummaries replaces a request if it verifies. It skips the range in progress if
+// the chain leads there, and leaves the range that it has verified. That range must not begin before start.
 func (c *Client) visitSummaries(ctx context.Context, sources []source, state *protocol.State, start uint64,
-	knownSummaries []protocol.Summary, visit func(page []protocol.Summary),
+	knownSummaries []protocol.Summary, progress *summaryRange, visit func(page []protocol.Summary),
 ) error {
+	earlier := *progress
 	for end, lastHash := state.SummaryCount, state.LastSummary; end > start; {
 		count := min(end-start, httpapi.MaxSummariesPerRequest)
 		verify := func(page *[]protocol.Summary) error {
@@ -40,7 +48,20 @@ func (c *Client) visitSummaries(ctx context.Context, sources []source, state *pr
 			return err
 		}
 		visit(*page)
+		pageEnd, pageHash := end, lastHash
 		end, lastHash = end-count, (*page)[0].Previous
+		if earlier.startCount < end && end <= earlier.endCount && earlier.endCount <= pageEnd {
+			if earlier.endCount < pageEnd {
+				pageHash = (*page)[earlier.endCount-end].Previous
+			}
+			if pageHash == earlier.endHash {
+				end, lastHash = earlier.startCount, earlier.startHash
+			}
+		}
+		// Until the chain has reached the earlier range, that one is worth more.
+		if end <= earlier.endCount || earlier.endCount == 0 || end == start {
+			*progress = summaryRange{end, state.SummaryCount, lastHash, state.LastSummary}
+		}
 	}
 	return nil
 }

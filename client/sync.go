@@ -244,16 +244,24 @@ func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, known
 	if result.Previous != nil {
 		start, result.View.LastSummary = result.Previous.GetState().SummaryCount, result.Previous.LastSummary
 	}
-	previousHash := state.LastSummary
-	err := c.visitSummaries(ctx, sources, state, start, knownSummaries, func(page []protocol.Summary) {
+	progress := &c.catchUp
+	if progress.startCount < start {
+		*progress = summaryRange{}
+	}
+	err := c.visitSummaries(ctx, sources, state, start, knownSummaries, progress, func(page []protocol.Summary) {
 		if result.Summaries == nil {
 			result.Summaries, result.View.LastSummary = page, new(page[len(page)-1])
 		}
-		previousHash = page[0].Previous
-		result.SummaryCount += uint64(len(page))
 	})
-	if err != nil || result.Previous == nil {
+	if err != nil {
 		return err
+	}
+	previousHash := state.LastSummary
+	if state.SummaryCount > start {
+		previousHash, result.SummaryCount = progress.startHash, state.SummaryCount-start
+	}
+	if *progress = (summaryRange{}); result.Previous == nil {
+		return nil
 	}
 	return markInvalid(protocol.CheckHash("summary that precedes the new ones", previousHash, result.Previous.GetState().LastSummary))
 }

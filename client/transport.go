@@ -27,13 +27,17 @@ func (c *Client) GetTraffic() Traffic {
 	return Traffic{c.traffic.sentBytes.Load(), c.traffic.receivedBytes.Load(), c.traffic.requestCount.Load()}
 }
 
+// GetAbandonedBytes returns an upper estimate of the bytes since Open that were on their way when a download
+// changed its source or was canceled. They reach the device, but are in no Traffic, because nothing reads them.
+func (c *Client) GetAbandonedBytes() uint64 { return c.traffic.abandonedBytes.Load() }
+
 // CloseIdleConnections closes the connections that no request is using.
 func (c *Client) CloseIdleConnections() {
 	c.replaceOpeningPolls(nil)
 	c.transport.Close()
 }
 
-type trafficCounter struct{ sentBytes, receivedBytes, requestCount atomic.Uint64 }
+type trafficCounter struct{ sentBytes, receivedBytes, requestCount, abandonedBytes atomic.Uint64 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 

@@ -376,3 +376,24 @@ func TestDownloadOfTheBaseModelResumesAfterTheLinkDrops(t *testing.T) {
 		testutil.RequireEqual(t, "downloads from the first segment", firstSegmentCount.Load(), 1)
 	})
 }
+
+func TestAbandonedDownloadCountsWhatIsOnItsWay(t *testing.T) {
+	options := onlyUnitOptions
+	options.Model = mockstore.NewModel(500_000)
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		u.config.MonthlyByteLimit = 100 << 20
+		var requestCount atomic.Int32
+		u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if requestCount.Add(1) > 1 {
+				mockstore.NeverRespond()(writer, request, honest)
+			}
+			sendAtRate(200_000)(writer, request, honest)
+		}).RestrictTo("/v1/models/"))
+		u.startDaemon()
+		time.Sleep(time.Second)
+		u.stop()
+		if usedBytes := u.readStatus().Usage.Bytes; usedBytes < 350_000 || usedBytes > 550_000 {
+			t.Errorf("usage is %d bytes after 200,000 of a download, expected about twice that", usedBytes)
+		}
+	})
+}

@@ -57,6 +57,7 @@ func (d *Daemon) waitForNextMonth(ctx context.Context) {
 			delay = max(delay, min(time.Duration(usedBytes)*time.Second/probeBytesPerSecond, maxProbeDelay))
 		}
 		if bounds := d.ledgerTime.getBounds(); !hasAdvanced || bounds.latest.IsZero() || nextMonthStart.Sub(bounds.latest) <= syncBackoff.Min {
+			d.saveState()
 			_ = notify.WaitForDuration(ctx, delay)
 		}
 	}

@@ -54,7 +54,7 @@ func (q *quota) initialize(lightClient *client.Client, limit uint64, stored *sta
 // updateUsage adds the client's new traffic. The caller holds mutex.
 func (q *quota) updateUsage() {
 	traffic := q.client.GetTraffic()
-	newBytes := traffic.SentBytes + traffic.ReceivedBytes - q.countedBytes
+	newBytes := traffic.SentBytes + traffic.ReceivedBytes + q.client.GetAbandonedBytes() - q.countedBytes
 	q.usage.Bytes, q.countedBytes, q.reservedBytes = q.usage.Bytes+newBytes, q.countedBytes+newBytes, q.reservedBytes-min(q.reservedBytes, newBytes)
 }
 

@@ -1,0 +1,13 @@
+# K303: an interrupted catch-up started again from the newest summary
+
+**Found by** a model tester of the clients, as two finds.
+
+**Symptom.** After 20,000 missed rounds, a unit whose link dropped every 40 s never got a head. One at its monthly limit, where a sync may use 4 MiB, never learned that the month had changed, and spent that much on each attempt.
+
+**Cause.** The verified part of the chain of summaries was kept only within one `Sync`.
+
+**Fix.** The client remembers the hashes at both ends of that part, and the next sync skips it once its own chain reaches the upper one. The unit saves its count before it pauses between attempts.
+
+**Test.** `TestInterruptedCatchUpContinuesAtItsOldestSummary`.
+
+**Cost.** Each attempt reads the newest 1,024 summaries again, and a restart loses the progress. At the limit, each further 4 MiB waits an hour.
