@@ -6,8 +6,10 @@
 
 **Cause.** The upper bound on the ledger's time advanced with the monotonic clock, which stops during a suspension. The correct wall clock was then beyond the bound, and counted as wrong.
 
-**Fix.** That bound advances with the faster of the two clocks, and the pause at the monthly limit compares it with the end of the month once a minute. The lower bound, which starts a month and verifies an hour, still uses only the monotonic clock.
+**Fix.** The bounds also advance by the time for which the kernel was suspended, and the pause at the monthly limit compares them with the end of the month once a minute.
 
-**Tests.** `TestSuspensionDoesNotMakeACorrectClockWrong`, `TestSuspensionAtTheMonthlyLimitDoesNotProlongThePause`.
+The first fix took any advance of the wall clock for a suspension. A second model tester showed that a clock that wrongly stepped forward then replaced the forecast, at the limit for the rest of the month.
 
-**Cost.** A wall clock that wrongly steps forward equals a suspension, so the forecast follows it until two new blocks have arrived.
+**Tests.** `TestSuspensionDoesNotMakeACorrectClockWrong`, `TestSuspensionAtTheMonthlyLimitDoesNotProlongThePause`, `TestForwardStepOfTheWallClockIsNoSuspension`. They change the recorded duration; no test suspends a machine.
+
+**Cost.** None. A pause of a virtual machine that its kernel does not see equals a wrong step until the next block.

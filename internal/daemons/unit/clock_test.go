@@ -69,6 +69,7 @@ func TestClockThatIsMinutesAheadEndsNoHour(t *testing.T) {
 		for verifiedTime, isUnverified := range map[time.Time]bool{hourEnd.Add(-8 * time.Minute): true, hourEnd.Add(time.Minute): false, {}: true} {
 			var d Daemon
 			d.forecastSettings.Store(&trainerSettings{})
+			d.ledgerTime.suspendedDuration = measureSuspendedDuration()
 			d.ledgerTime.arrivalTime, d.ledgerTime.bounds.earliest = time.Now(), verifiedTime
 			testutil.RequireEqual(t, "clock is unverified after a block of "+verifiedTime.String(), d.buildForecastRequest().Clock.IsUnverified, isUnverified)
 		}
@@ -121,11 +122,11 @@ func TestStoredBlockCorrectsAClockThatIsBehindWithoutALink(t *testing.T) {
 	})
 }
 
-// simulateSuspension moves the past of l, as if the wall clock had advanced by duration and the monotonic clock had not.
+// simulateSuspension moves the past of l, as if the machine had been suspended for duration.
 func simulateSuspension(l *ledgerTime, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.arrivalWallTime, l.bounds = l.arrivalWallTime.Add(-duration), timeBounds{l.bounds.earliest.Add(-duration), l.bounds.latest.Add(-duration)}
+	l.suspendedDuration, l.bounds = l.suspendedDuration-duration, timeBounds{l.bounds.earliest.Add(-duration), l.bounds.latest.Add(-duration)}
 }
 
 func observeTwoHeads(l *ledgerTime) {
@@ -140,7 +141,7 @@ func TestSuspensionDoesNotMakeACorrectClockWrong(t *testing.T) {
 		var clock ledgerTime
 		observeTwoHeads(&clock)
 		simulateSuspension(&clock, 30*time.Hour)
-		testutil.RequireEqual(t, "error of the time", time.Since(clock.getCurrentTime()), 0)
+		testutil.RequireEqual(t, "error of the time", time.Since(clock.getCurrentTime()).Truncate(time.Minute), 0)
 	})
 }
 
@@ -152,9 +153,19 @@ func TestSuspensionAtTheMonthlyLimitDoesNotProlongThePause(t *testing.T) {
 		time.AfterFunc(time.Hour, func() {
 			d.ledgerTime.mutex.Lock()
 			defer d.ledgerTime.mutex.Unlock()
-			d.ledgerTime.arrivalWallTime = d.ledgerTime.arrivalWallTime.Add(-30 * time.Hour)
+			d.ledgerTime.suspendedDuration -= 30 * time.Hour
 		})
 		d.waitWhileBefore(t.Context(), startTime.Add(40*time.Hour))
 		testutil.RequireEqual(t, "time awake", time.Since(startTime).Round(10*time.Minute), 10*time.Hour)
+	})
+}
+
+func TestForwardStepOfTheWallClockIsNoSuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = 30 * time.Hour
+		var clock ledgerTime
+		observeTwoHeads(&clock)
+		clock.bounds = timeBounds{clock.bounds.earliest.Add(-step), clock.bounds.latest.Add(-step)}
+		testutil.RequireEqual(t, "correction of the wall clock", time.Since(clock.getCurrentTime()).Round(time.Minute), step)
 	})
 }

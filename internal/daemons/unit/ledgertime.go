@@ -16,8 +16,8 @@ type ledgerTime struct {
 	height      uint64
 	offset      protocol.Milliseconds
 	arrivalTime time.Time
-	// arrivalWallTime is arrivalTime without its monotonic reading.
-	arrivalWallTime time.Time
+	// suspendedDuration is the result of measureSuspendedDuration at arrivalTime.
+	suspendedDuration time.Duration
 	// bounds held at arrivalTime.
 	bounds timeBounds
 	// storedBounds held at startTime. They come from the state files, and are set before any concurrent use.
@@ -28,13 +28,12 @@ type ledgerTime struct {
 // timeBounds has a zero time for an unknown bound.
 type timeBounds struct{ earliest, latest time.Time }
 
-// addElapsed takes bounds on the elapsed time.
-func (b timeBounds) addElapsed(minElapsed, maxElapsed time.Duration) timeBounds {
+func (b timeBounds) addElapsed(elapsed time.Duration) timeBounds {
 	if !b.earliest.IsZero() {
-		b.earliest = b.earliest.Add(minElapsed - minElapsed/maxDriftRatio)
+		b.earliest = b.earliest.Add(elapsed - elapsed/maxDriftRatio)
 	}
 	if !b.latest.IsZero() {
-		b.latest = b.latest.Add(maxElapsed).Add(maxElapsed / maxDriftRatio)
+		b.latest = b.latest.Add(elapsed + elapsed/maxDriftRatio)
 	}
 	return b
 }
@@ -47,10 +46,9 @@ func (b timeBounds) selectTime(localTime time.Time) time.Time {
 	return localTime
 }
 
-// measureElapsed bounds the time since arrivalTime. The monotonic clock stops while the machine is suspended, and the wall clock may step.
-func (l *ledgerTime) measureElapsed() (minElapsed, maxElapsed time.Duration) {
-	minElapsed = time.Since(l.arrivalTime)
-	return minElapsed, max(minElapsed, time.Since(l.arrivalWallTime))
+// measureElapsed returns the time since arrivalTime. The monotonic clock stops while the machine is suspended.
+func (l *ledgerTime) measureElapsed() time.Duration {
+	return time.Since(l.arrivalTime) + max(0, measureSuspendedDuration()-l.suspendedDuration).Truncate(time.Second)
 }
 
 func (l *ledgerTime) getBounds() timeBounds {
@@ -64,7 +62,7 @@ func (l *ledgerTime) getBounds() timeBounds {
 func (l *ledgerTime) getCurrentTime() time.Time {
 	bounds := l.getBounds()
 	if bounds.earliest.IsZero() {
-		bounds = l.storedBounds.addElapsed(time.Since(l.startTime), 0)
+		bounds = l.storedBounds.addElapsed(time.Since(l.startTime))
 	}
 	return bounds.selectTime(time.Now())
 }
@@ -73,10 +71,10 @@ func (l *ledgerTime) getCurrentTime() time.Time {
 func (l *ledgerTime) observeHead(last *protocol.HeaderProof) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	minElapsed, maxElapsed := l.measureElapsed()
-	bounds, blockTime := l.bounds.addElapsed(minElapsed, maxElapsed), last.State.ToWallTime(last.Header.Time).ToTime()
+	elapsed := l.measureElapsed()
+	bounds, blockTime := l.bounds.addElapsed(elapsed), last.State.ToWallTime(last.Header.Time).ToTime()
 	// A new block was committed after the previous head arrived.
-	if latest := blockTime.Add(maxElapsed); !l.arrivalTime.IsZero() && last.Header.Height > l.height {
+	if latest := blockTime.Add(elapsed); !l.arrivalTime.IsZero() && last.Header.Height > l.height {
 		if last.State.TimeOffset != l.offset || latest.Before(bounds.earliest) { // The earlier block times were wrong.
 			bounds = timeBounds{}
 		}
@@ -88,5 +86,5 @@ func (l *ledgerTime) observeHead(last *protocol.HeaderProof) {
 		bounds.earliest = blockTime
 	}
 	l.height, l.offset, l.arrivalTime, l.bounds = last.Header.Height, last.State.TimeOffset, time.Now(), bounds
-	l.arrivalWallTime = l.arrivalTime.Round(0)
+	l.suspendedDuration = measureSuspendedDuration()
 }
