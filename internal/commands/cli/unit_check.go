@@ -163,6 +163,9 @@ func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
 	} else if err != nil {
 		return "", err
 	}
+	if err := checkOwnerCanRead(ctx, c.settings.DataDirectory, c.source.Path); err != nil {
+		return "", err
+	}
 	return fmt.Sprintf("%s up to %s, %s", formatCount(series.CountReadings(), "hour"),
 		sensor.FormatHour(series.GetLocalHour(len(series.Counts)-1)), c.source.GetReport()), nil
 }
