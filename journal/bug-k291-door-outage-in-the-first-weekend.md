@@ -6,8 +6,8 @@
 
 **Cause.** Without a second weekend to compare with, any rows that were missing on a weekend counted as a route that pauses.
 
-**Fix.** That holds only if the rows neither stop nor return during a service day.
+**Fix.** That holds only if the rows neither stop nor return during a service day, and are not missing on Friday or Monday too.
 
-**Test.** That test, with both lengths.
+**Test.** That test, with both lengths, and `TestOutagesAroundTheOnlyWeekendAreGaps` for the cases that a second model tester found.
 
 **Cost.** A route that ends early on Saturday gives gaps until the file has a second weekend.

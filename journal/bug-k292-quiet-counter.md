@@ -10,6 +10,6 @@
 - If the hour of the reset was removed on all nearby days, the next one counted as the start of the service, and so as the reset.
 - A total that restarted and reached its earlier value looked like a run of wrong readings, all of which became gaps.
 
-**Fix.** Only a missing last reading removes an hour. An hour starts the service only if the hour before it has no rows. If a total returns exactly, the hours in between were empty in both explanations, and stay.
+**Fix.** Only a missing last reading removes an hour. An hour starts the service only if the hour before it has no reading; two hours of `NA` count as a closure, as a second model tester required. If a total returns exactly, the hours in between were empty in both explanations, and stay.
 
-**Tests.** `TestRunningTotalNeedsOnlyTheLastReadingOfEachHour`, `TestHourAfterAnIncompleteResetIsNoReset`, `TestQuietCounterThatReturnsToItsTotalKeepsItsEmptyHours`. No cost.
+**Tests.** `TestRunningTotalNeedsOnlyTheLastReadingOfEachHour`, `TestCounterThatWritesNAAtNightKeepsItsFirstHour`, `TestHourAfterAnIncompleteResetIsNoReset`, `TestQuietCounterThatReturnsToItsTotalKeepsItsEmptyHours`. No cost.

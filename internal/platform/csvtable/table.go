@@ -112,13 +112,12 @@ func Open(reader io.Reader, format Format) (table *Table, err error) {
 // GetHeaderField returns the text that the header has for a column, or "".
 func (t *Table) GetHeaderField(columnIndex int) string { return t.headerFields[columnIndex] }
 
-// HasColumn reports whether the first header has a field with one of names, which need not be in Format.Columns.
-func (t *Table) HasColumn(names ...string) bool {
+// ListHeaderFields returns all fields of the first header, also those outside Format.Columns.
+func (t *Table) ListHeaderFields() []string {
 	if t.firstHeader == nil {
-		return false
+		return nil
 	}
-	fieldIndex, _ := Column{Names: names}.findField(t.firstHeader.names)
-	return fieldIndex >= 0
+	return t.firstHeader.names
 }
 
 // VisitRows calls visit for each row below the header, until either fails.

@@ -100,7 +100,7 @@ func (l *recordLookup) alignEntries(entries, relatedEntries []recordEntry) {
 	for index := range entries {
 		entry := &entries[index]
 		hour := a.findCertainHour(entry, &costs[index])
-		if a.farShift.seconds != 0 && costs[index][unexplainedState] < minExclusionCost {
+		if a.farShift.isFractional || a.farShift.seconds != 0 && costs[index][unexplainedState] < minExclusionCost {
 			hour = nil
 		} else if a.isShiftUnknown && costs[index][unexplainedState] < minExclusionCost {
 			hour = a.findCertainHour(entry, &getCoarseCosts()[index])

@@ -5,7 +5,11 @@ import "math"
 // removeIncompleteHours removes the hours whose sum would be too low: those with a row without a
 // count, those that an unusable line may belong to, and those that lack a fixed interval.
 func (r *rowReader) removeIncompleteHours(f *hourFilter) (err error) {
-	grids, isSum := f.findGrids(true), r.aggregation == AggregationSum
+	steps := delayedSteps
+	if r.options.RowType == rowTypeInterval {
+		steps = shortDelayedSteps
+	}
+	grids, isSum := f.findGrids(steps), r.aggregation == AggregationSum
 	if isSum {
 		f.applyHeadways(grids)
 		f.applyIntervalChanges(grids)

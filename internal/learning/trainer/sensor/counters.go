@@ -94,7 +94,7 @@ type counterHour struct {
 	hour          int64
 	hourOfDay     int
 	previousTotal float64
-	// isAdjacent tells that previousTotal is that of the hour before, and followsRows that the hour before has any row.
+	// isAdjacent tells that previousTotal is that of the hour before, and followsRows is the result of followsReadings.
 	isAdjacent, followsRows bool
 	// isDailyReset tells that the total decreases at this time on most nearby days, and mayBeReset that it does on many.
 	isDailyReset, mayBeReset bool
@@ -102,12 +102,18 @@ type counterHour struct {
 
 func (c *counterHour) isDecrease() bool { return c.minTotal < c.previousTotal }
 
+// followsReadings reports whether the hour before hour was in service. Several hours of rows without a count are a closure.
+func (f *hourFilter) followsReadings(hour int64) bool {
+	previous, earlier := f.totals[hour-1], f.totals[hour-2]
+	return previous != nil && (previous.rowCount > 0 || earlier != nil && earlier.rowCount > 0)
+}
+
 // computeIncreases returns the increase of each hour, and removes the hours for which it is unknown.
 func (f *hourFilter) computeIncreases(hasEndLabels bool) (increases map[int64]float64, err error) {
 	counters := map[uint64][]counterHour{}
 	for _, hour := range f.hours {
 		for index := range f.totals[hour].counters {
-			current := counterHour{counterReadings: &f.totals[hour].counters[index], hour: hour, hourOfDay: f.getHourOfDay(hour), followsRows: f.totals[hour-1] != nil}
+			current := counterHour{counterReadings: &f.totals[hour].counters[index], hour: hour, hourOfDay: f.getHourOfDay(hour), followsRows: f.followsReadings(hour)}
 			earlier := counters[current.stopHash]
 			if last := len(earlier) - 1; last >= 0 {
 				current.previousTotal, current.isAdjacent = earlier[last].lastTotal, earlier[last].hour == hour-1

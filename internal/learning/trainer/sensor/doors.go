@@ -11,7 +11,7 @@ type doorCounts map[int64]int
 
 // findHoursWithoutADoor returns the hours that have all intervals, but fewer rows in each than the days before and after.
 func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
-	const minRecurringFraction, maxServiceDayStartHour = 0.75, 5
+	const minRecurringFraction = 0.75
 	counts, hours := doorCounts{}, map[int64]int64{}
 	for _, hour := range f.hours {
 		// Rows that only their count tells apart may be trips.
@@ -44,11 +44,8 @@ func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
 		}
 	}
 	// In a file of one weekend, only a door that is missing for whole service days counts as a route that pauses.
-	if !slices.ContainsFunc(weekendHours, func(localHour int64) bool {
-		isPresent := func(other int64) bool { return counts[other] > counts[localHour] && !lacksDoor[hours[other]] }
-		hourOfDay := localHour % HoursPerDay
-		return hourOfDay > maxServiceDayStartHour && isPresent(localHour-1) || hourOfDay >= maxServiceDayStartHour && hourOfDay < HoursPerDay-1 && isPresent(localHour+1)
-	}) {
+	isMissing := func(localHour int64) bool { return counts[localHour] > 0 && lacksDoor[hours[localHour]] }
+	if !slices.ContainsFunc(weekendHours, func(localHour int64) bool { return counts.breaksServiceDay(localHour, isMissing) }) {
 		for _, localHour := range weekendHours {
 			recurringHours = append(recurringHours, hours[localHour])
 		}
@@ -60,6 +57,20 @@ func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
 		}
 	}
 	return lacksDoor
+}
+
+// breaksServiceDay reports whether the rows that are missing at localHour, on a weekend, stop or return during a service day.
+func (c doorCounts) breaksServiceDay(localHour int64, isMissing func(localHour int64) bool) bool {
+	const maxDayStartHour = 5
+	isPresent := func(other int64) bool { return c[other] > c[localHour] && !isMissing(other) }
+	hourOfDay, endHour := localHour%HoursPerDay, localHour+1
+	for isMissing(endHour) {
+		endHour++
+	}
+	stops, returns := isPresent(localHour-1), isPresent(endHour)
+	returnsDuringDay := endHour%HoursPerDay > maxDayStartHour && (returns || !IsWeekend(endHour-1))
+	return stops && (hourOfDay > maxDayStartHour || returns && endHour-localHour <= maxDayStartHour) || returnsDuringDay ||
+		!IsWeekend(localHour-1) && isMissing(localHour-1) && isMissing(localHour-2)
 }
 
 // findFullCount returns the count of an hour with all doors, if only a few scattered rows are lost, and otherwise zero.

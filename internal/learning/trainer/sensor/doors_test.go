@@ -24,3 +24,17 @@ func TestLostRowsOfManyDoorsGiveGaps(t *testing.T) {
 	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 8, getInterval: getConstant(15), isLost: func(int, int, int) bool { return file.drawDamage() }})
 	testutil.RequireNoError(t, file.compareCounts(0))
 }
+
+func TestOutagesAroundTheOnlyWeekendAreGaps(t *testing.T) {
+	const saturday = 5 * HoursPerDay
+	for _, outage := range [][2]int{{-6, 58}, {-6, 48}, {0, 58}, {24, 28}, {26, 27}} {
+		file := newGeneratedFile(11*HoursPerDay, 1, 0, 200)
+		file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(15),
+			isLost: func(hour, _, door int) bool {
+				return door == 0 && hour >= saturday+outage[0] && hour < saturday+outage[1]
+			}})
+		if err := file.compareCounts(0); err != nil {
+			t.Errorf("outage of the hours %v from Saturday: %v", outage, err)
+		}
+	}
+}

@@ -12,6 +12,10 @@ var fixedIntervals = [...]int{1, 2, 3, 4, 5, 6, 10, 12, 15, 20, 30}
 // minJitterInterval is the shortest interval whose rows may be a minute early or late.
 const minJitterInterval = 10
 
+// delayedSteps holds the minutes by which the intervals with varying delays are divisible. shortDelayedSteps adds
+// those that irregular rows could fit by chance.
+var delayedSteps, shortDelayedSteps = []int{15, 12, 10}, []int{15, 12, 10, 6, 5}
+
 // rowSpacing describes the times of the rows of consecutive hours.
 type rowSpacing struct {
 	// distanceCounts counts the distances in minutes between consecutive times.
@@ -90,8 +94,8 @@ func findEvenSpacing(minutes uint64) int {
 }
 
 // findDelayWindow returns a step in minutes, and the minutes of an hour that hold nearly all rows of hours: the
-// same maxGridDelayMinutes + 1 in each step. It returns zeros if there are none.
-func (f *hourFilter) findDelayWindow(hours []int64) (step int, window uint64) {
+// same up to maxGridDelayMinutes + 1 in each of one of steps. It returns zeros if there are none.
+func (f *hourFilter) findDelayWindow(hours []int64, steps []int) (step int, window uint64) {
 	const minFraction = 0.97
 	var minuteCounts [60]int
 	totalCount := 0
@@ -101,12 +105,12 @@ func (f *hourFilter) findDelayWindow(hours []int64) (step int, window uint64) {
 			totalCount++
 		}
 	}
-	for _, step := range []int{15, 12, 10} {
-		bestCount := 0
-		for firstMinute := range step - maxGridDelayMinutes {
+	for _, step := range steps {
+		bestCount, maxDelay := 0, min(maxGridDelayMinutes, step-2)
+		for firstMinute := range step - maxDelay {
 			count, minutes := 0, uint64(0)
 			for minute, minuteCount := range minuteCounts {
-				if delay := minute%step - firstMinute; delay >= 0 && delay <= maxGridDelayMinutes {
+				if delay := minute%step - firstMinute; delay >= 0 && delay <= maxDelay {
 					count, minutes = count+minuteCount, minutes|1<<minute
 				}
 			}
@@ -122,8 +126,8 @@ func (f *hourFilter) findDelayWindow(hours []int64) (step int, window uint64) {
 }
 
 // findGrids returns the times and the fixed interval of each of f.hours. The interval can change within a file.
-// allowsDelays tells that rows may be up to maxGridDelayMinutes late.
-func (f *hourFilter) findGrids(allowsDelays bool) rowGrids {
+// Rows may be up to maxGridDelayMinutes late in an interval that one of steps divides.
+func (f *hourFilter) findGrids(steps []int) rowGrids {
 	days := slices.Collect(slices.Chunk(f.hours, HoursPerDay))
 	grids, spacings := make(rowGrids, len(f.hours)), make([]rowSpacing, len(days))
 	getWindow := func(dayIndex int) (first, end int) {
@@ -131,10 +135,7 @@ func (f *hourFilter) findGrids(allowsDelays bool) rowGrids {
 	}
 	for dayIndex, hours := range days {
 		first, end := getWindow(dayIndex)
-		step, window := f.findDelayWindow(slices.Concat(days[first:end]...))
-		if !allowsDelays {
-			window = 0
-		}
+		step, window := f.findDelayWindow(slices.Concat(days[first:end]...), steps)
 		for _, hour := range hours {
 			minutes := f.totals[hour].countedMinutes
 			grids[hour] = &rowGrid{minutes: minutes &^ window}

@@ -155,3 +155,51 @@ func TestClockCorrectionsAndAnotherAggregationKeepEachNoisyCountAtItsRows(t *tes
 		}
 	}
 }
+
+func TestCorrectedDaysOfAVeryRegularStopKeepTheirNoisyCounts(t *testing.T) {
+	stop := newProfileSensor(34, 20, 1000)
+	source := newTestSource(t, stop.formatFile(time.DateTime, 0))
+	expected := loadNoisyCounts(t, source, stop.getClock("America/Chicago"))
+	copy(stop.counts[len(stop.counts)-60:], newProfileSensor(1034, 20, 250).counts[len(stop.counts)-60:])
+	writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+	actual := loadNoisyCounts(t, restartSource(source, Options{}), stop.getClock("America/Chicago"))
+	testutil.RequireEqual(t, "equality of the noisy counts", fmt.Sprint(actual) == fmt.Sprint(expected), true)
+}
+
+func TestPartialAndFractionalCorrectionsGiveNoSecondNoisyCount(t *testing.T) {
+	const hourCount = 700
+	for _, test := range []struct {
+		firstHour, endHour int
+		clockError         time.Duration
+	}{
+		{0, hourCount, 48*time.Hour + 15*time.Minute}, {0, hourCount, 48*time.Hour + 30*time.Minute}, {0, hourCount, 9*time.Hour + 15*time.Minute},
+		{300, 450, 48 * time.Hour}, {hourCount - 45, hourCount, 48 * time.Hour},
+	} {
+		for seed := range uint64(3) {
+			all, file := newSimulatedSensor(seed, 15*time.Minute, 0), newGeneratedFile(0, seed, 0, 0)
+			all.endTime = all.endTime.AddDate(0, 1, 0)
+			all.advanceHours(hourCount)
+			// The sensor was off for the time that its clock lost.
+			corrected, wrong := simulatedSensor{endTime: all.endTime}, simulatedSensor{}
+			for index, rowTime := range all.times {
+				if hour := index / 4; hour >= test.firstHour || hour < test.firstHour-int(test.clockError.Hours()) {
+					count := file.drawPoisson(0.5 + 7*math.Pow(math.Sin(math.Pi*float64(rowTime.Hour())/HoursPerDay), 4))
+					corrected.times, corrected.counts = append(corrected.times, rowTime), append(corrected.counts, count)
+					if hour >= test.firstHour && hour < test.endHour {
+						rowTime = rowTime.Add(-test.clockError)
+					}
+					wrong.times, wrong.counts = append(wrong.times, rowTime), corrected.counts
+				}
+			}
+			source, checker := newTestSource(t, nil), disclosureChecker{map[float32][]int{}, map[int]bool{}}
+			for step, stop := range []*simulatedSensor{&wrong, &corrected, &corrected} {
+				writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+				source = restartSource(source, Options{IntervalLabel: labelStart})
+				if _, err := checker.checkTraining(source, corrected.getClock("America/Chicago"), 0); err != nil && (step == 0 || !errors.Is(err, ErrWithheldHistory)) {
+					t.Errorf("%+v, seed %d, step %d: %v", test, seed, step, err)
+					break
+				}
+			}
+		}
+	}
+}

@@ -113,7 +113,7 @@ func newTableReader(table *csvtable.Table, options Options, location *time.Locat
 	r.subtotalHours, r.damagedHours = map[int64]*hourTotal{}, map[int64]bool{}
 	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
 	r.aggregation = cmp.Or(options.Aggregation, chooseAggregation(table.ColumnNames[countColumn]))
-	r.conventions = newConventions()
+	r.conventions, r.endLabels.hasNoTrips = newConventions(), options.RowType == rowTypeInterval
 	if table.Delimiter == ',' && r.aggregation != AggregationIncrease {
 		// A decimal comma would need quotes. Only running totals are all in the thousands.
 		r.conventions.decimalSeparator.fallback = firstInterpretation

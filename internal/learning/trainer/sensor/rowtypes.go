@@ -5,10 +5,26 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"strings"
 )
 
-// routeColumnNames holds the columns that suggest rows per trip. A logger may also divide its intervals by them.
-var routeColumnNames = []string{"route", "route_id", "route_name", "route_short_name", "line", "line_id", "line_name", "bus", "bus_id", "vehicle", "vehicle_id"}
+// hasRoutes reports whether the name of a column suggests rows per trip. A logger may also divide its intervals by route.
+func (r *rowReader) hasRoutes() bool {
+	for index, name := range r.table.ListHeaderFields() {
+		words := splitWords(name)
+		isNamed := func(prefixes ...string) bool {
+			return slices.ContainsFunc(words, func(word string) bool {
+				return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(word, prefix) })
+			})
+		}
+		// A line may also be that of the file.
+		if !strings.Contains(strings.ToLower(name), "stop") && name != r.table.GetHeaderField(countColumn) &&
+			(isNamed("route", "vehicle") || slices.Contains(words, "bus") || isNamed("line") && len(r.endLabels.columnValues[index]) <= maxCategoryCount) {
+			return true
+		}
+	}
+	return false
+}
 
 // hasTrips reports whether each row is known to count a vehicle at its exact time, and no fixed interval.
 func (r *rowReader) hasTrips() bool {
@@ -30,12 +46,12 @@ func (r *rowReader) checkLateLabels(f *hourFilter) error {
 	if r.options.RowType != "" || r.aggregation != AggregationSum || r.conventions.endDelay.choice != secondInterpretation ||
 		!f.affectsManyHours(f.countHours(func(total *hourTotal) bool { return total.minutes&lateMinutes != 0 })) {
 		return nil
-	} else if r.table.HasColumn(routeColumnNames...) {
+	} else if r.hasRoutes() {
 		return newRowTypeError("routes have end labels up to 4.5 minutes after the full hour, which may be exact or late")
 	}
 	// Most hours of a timetable have the same uneven times. Those of a logger are even, or vary with its omitted zeros.
 	const maxTimeCount = 20 // Two doors with their own delays have that many at intervals of 6 minutes.
-	hourCounts, grids := map[uint64]int{}, f.findGrids(true)
+	hourCounts, grids := map[uint64]int{}, f.findGrids(delayedSteps)
 	for _, hour := range f.hours {
 		if minutes := f.totals[hour].minutes; bits.OnesCount64(minutes) < maxTimeCount && findEvenSpacing(minutes) == 0 && findEvenSpacing(grids[hour].minutes) == 0 {
 			hourCounts[minutes]++
@@ -54,11 +70,11 @@ func (r *rowReader) checkMissingIntervals(f *hourFilter, grids rowGrids) error {
 		return grids[hour].countMissingIntervals() == 0 || f.totals[hour].repeats.missingCount > 0 || r.isBesideDamage(hour)
 	})
 	// An interval label tells that the rows are intervals, unless they have routes.
-	hasRoutes := r.table.HasColumn(routeColumnNames...)
+	hasRoutes := r.hasRoutes()
 	if r.options.RowType != "" || r.label.name != "" && !hasRoutes || !f.affectsManyHours(len(hours)) {
 		return nil
 	}
-	exactGrids := f.findGrids(false)
+	exactGrids := f.findGrids(nil)
 	hours = slices.DeleteFunc(hours, func(hour int64) bool {
 		hasOwnTimes := f.totals[hour].rowCount == bits.OnesCount64(f.totals[hour].minutes)
 		return exactGrids[hour].countMissingIntervals() > 0 && (!hasRoutes || !hasOwnTimes)

@@ -70,3 +70,34 @@ func TestUnevenTimetableWithoutRoutesNeedsARowType(t *testing.T) {
 	file.options.RowType = rowTypeTrip
 	testutil.RequireNoError(t, file.compareCounts(0))
 }
+
+func TestRowTypeIntervalOverrulesTheSignsOfTrips(t *testing.T) {
+	for name, getLayout := range map[string]func(*generatedFile) loggerLayout{
+		"recurring delays": func(file *generatedFile) loggerLayout {
+			return loggerLayout{column: "interval_end", getInterval: getConstant(15), getDelaySeconds: func(int) int { return []int{10, 70, 5, 130}[(len(file.lines)-1)%4] }}
+		},
+		"omitted zeros": func(file *generatedFile) loggerLayout {
+			return loggerLayout{column: "interval_end", getInterval: getConstant(5), omitsZeros: true, getDelaySeconds: func(int) int { return file.random.IntN(260) }}
+		},
+		"lost rows": func(file *generatedFile) loggerLayout {
+			return loggerLayout{column: "timestamp", getInterval: getConstant(5), getDelaySeconds: func(int) int { return file.random.IntN(70) }, isLost: func(int, int, int) bool { return file.drawDamage() }}
+		},
+	} {
+		file := newGeneratedFile(2*HoursPerWeek, 1, 0.01, 20)
+		layout := getLayout(file)
+		layout.doorCount, file.options.RowType = 1, rowTypeInterval
+		file.addLoggerRows(layout)
+		if err := file.compareCounts(0); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestWordsOfAColumnSuggestRoutes(t *testing.T) {
+	for column, isRefused := range map[string]bool{"route_no": true, "Route Number": true, "vehicleId": true, "line": true, "door": false, "bus_stop_door": false} {
+		file := newGeneratedFile(HoursPerWeek, 1, 0, 20)
+		file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: 2, getInterval: getConstant(30), getDelaySeconds: func(door int) int { return 60 + 120*door }})
+		file.lines[0] = "interval_end," + column + ",boardings"
+		testutil.RequireEqual(t, "refusal with the column "+column, file.compareCounts(0) != nil, isRefused)
+	}
+}

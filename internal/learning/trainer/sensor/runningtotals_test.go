@@ -63,3 +63,17 @@ func TestQuietCounterThatReturnsToItsTotalKeepsItsEmptyHours(t *testing.T) {
 	}
 	testutil.RequireNoError(t, file.compareCounts(0.06))
 }
+
+func TestCounterThatWritesNAAtNightKeepsItsFirstHour(t *testing.T) {
+	isClosed := func(hour int) bool { return hour%HoursPerDay < 5 }
+	file := newCounterFile(func(hour int) int { return map[bool]int{false: 2}[isClosed(hour)] }, func(hour, _, total int) any {
+		if isClosed(hour) {
+			return "NA"
+		}
+		return total
+	})
+	for hour := range file.hourCount {
+		file.mayBeGap[hour] = isClosed(hour)
+	}
+	testutil.RequireNoError(t, file.compareCounts(0))
+}
