@@ -1,9 +1,11 @@
-# T5: CI does not check the stated recovery limits
+# T5: CI did not check the stated recovery limits
 
 **Found by** a model, by reading `faults_test.go`.
 
-**Cause.** CI runs eleven networks at once, and replaces each recovery limit by 120 s. Those networks [saturate a smaller machine](bug-t1-fault-scenarios-need-cores.md), where a limit of 5 s
-would measure the machine. One after another, they do not fit into CI's time.
+**Cause.** CI runs eleven networks at once, and replaces each recovery limit by 120 s. Those networks [saturate the cores](bug-t1-fault-scenarios-need-cores.md), where a limit of 5 s
+would measure the machine: with 1.4 cores per network, a recovery from full disks took 4.3 s.
 
-**Fix.** `make slow` runs every fault scenario from its unchanged file (`TestScenariosAtTheirStatedLimits`), and each Byzantine behavior alone (`TestEachBehaviorAlone`). CI is unchanged.
-`soak.toml`, which had not run that way, passed on three cores: 500 rounds, 99.4% saved, all audited.
+**Fix.** A further step of CI runs the five scenarios that state such limits from their unchanged files, with six cores each (`TestScenariosAtTheirStatedLimits`). In two runs with 2.2 and 2.5 cores
+each, no recovery took half of its limit. `make slow` runs all fault scenarios that way, and each Byzantine behavior alone (`TestEachBehaviorAlone`).
+
+**Cost.** CI takes a minute longer.

@@ -94,7 +94,8 @@ func TestExternalFaultScenarios(t *testing.T) {
 	})
 }
 
-// TestScenariosAtTheirStatedLimits runs the files unchanged. Each needs about eight free cores, so its name keeps it out of CI.
+// TestScenariosAtTheirStatedLimits runs the files unchanged. Each needs about six free cores, so CI runs only those with
+// limits of recovery time, in a step of their own.
 func TestScenariosAtTheirStatedLimits(t *testing.T) {
 	paths := testutil.RequireValue(filepath.Glob("../../scenarios/faults/*.toml"))
 	for _, path := range append(paths, "../../scenarios/byzantine.toml") {

@@ -43,10 +43,25 @@ func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
 	}
 }
 
+// All processes of a scenario share its cores. TestOpenBugOverload has the same scenarios on fewer.
+func TestScenariosAtTheirStatedLimitsOnFewCores(t *testing.T) {
+	for name, coreCount := range map[string]int{"overload/restart": 8, "overload/descriptors": 4} {
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			if report := runScenarioWith(t, writePinnedExecutable(t, coreCount), []byte(readScenario(name))); report.ViolationCount > 0 {
+				t.Fatalf("report has %d violations", report.ViolationCount)
+			}
+		})
+	}
+}
+
 // writePinnedExecutable returns a script that runs this binary on the first coreCount cores of the process.
 func writePinnedExecutable(t *testing.T, coreCount int) string {
+	allowedCores := testutil.RequireValue(testutil.RequireValue(procfs.Self()).NewStatus()).CpusAllowedList
+	if len(allowedCores) < coreCount {
+		t.Fatalf("the process has %d cores, expected at least %d", len(allowedCores), coreCount)
+	}
 	var cores []string
-	for _, core := range testutil.RequireValue(testutil.RequireValue(procfs.Self()).NewStatus()).CpusAllowedList[:coreCount] {
+	for _, core := range allowedCores[:coreCount] {
 		cores = append(cores, strconv.FormatUint(core, 10))
 	}
 	path := filepath.Join(t.TempDir(), "pinned")
