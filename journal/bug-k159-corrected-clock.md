@@ -29,4 +29,4 @@ A second model tester found three corrections that this missed (`TestPartialAndF
 
 A shift does not count if the hours at its target fit their own entries, because corrected counts at a very regular stop also fit another week (`TestCorrectedDaysOfAVeryRegularStopKeepTheirNoisyCounts`). The searches about double the time to load a year.
 
-**Limit.** Noisy counts cannot show a shift of only a few rows or of less than an hour. Nor can they if no recorded time still has a row, because that file equals a rotated one.
+**Limit.** Noisy counts cannot show a shift of only a few rows or of less than an hour: three moved rows equal three removed rows and three new ones (`TestCorrectionOfAFewRowsGivesNoSecondNoisyCount`, expected to fail). Nor can they if no recorded time still has a row, because that file equals a rotated one.

@@ -10,4 +10,4 @@
 
 **Test.** `TestLostRowsOfManyDoorsGiveGaps`.
 
-**Cost.** Such a file keeps few hours. If more than a twentieth of the rows are lost in most hours, it equals a file of routes that do not always run, and is summed.
+**Cost.** Such a file keeps few hours. If more than a twentieth of the rows are lost in most hours, it equals a file of routes that do not always run, and is summed: `TestManyLostRowsOfManyDoorsGiveGaps` is expected to fail. Gaps for those would remove nearly all hours of the files that `TestRoutesThatDoNotAlwaysRunGiveCompleteSums` requires.
