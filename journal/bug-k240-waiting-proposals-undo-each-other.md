@@ -6,7 +6,7 @@
 
 **Cause.** The two authorities have separate sequence numbers, and only the commands compared a proposal with the endpoints that it overwrites. They cannot see a waiting proposal.
 
-**Fix.** `create` signs the hash of those endpoints, and the ledger applies the checks of the commands to it. A replacement with another operator key has no such hash, so a stolen key still cannot block it. The waiting `submit` of the second proposal reports the refusal instead of a timeout.
+**Fix.** `create` signs the hash of those endpoints, and the ledger applies the checks of the commands to it. A replacement with another operator key has no such hash, so a stolen key still cannot block it. The waiting `submit` of the second proposal reports the refusal instead of a timeout. [K245](bug-k245-postponed-proposal-reported-as-refused.md) has an exception.
 
 **Cost.** 35 bytes in those proposals. Which blocks versions 1 to 3 accept cannot change; there, the depot's operator repairs the endpoints alone.
 

@@ -159,7 +159,12 @@ func TestOnlyOneOfTwoWaitingChangesOfEndpointsCommits(t *testing.T) {
 		for name, testCase := range map[string]struct {
 			isRotationFirst bool
 			roundCount      int
-		}{"endpoints first": {false, 0}, "rotation first": {true, 0}, "rotation a round earlier": {true, 1}} {
+			expected        protocol.ErrorCode
+		}{
+			"endpoints first":          {false, 0, protocol.CodeInvalidValue},
+			"rotation first":           {true, 0, protocol.CodeProposalOutOfOrder},
+			"rotation a round earlier": {true, 1, protocol.CodeInvalidValue},
+		} {
 			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
 				runInVirtualTime(t, func(t *testing.T) {
 					fixture := serveVersion(t, version)
@@ -179,7 +184,7 @@ func TestOnlyOneOfTwoWaitingChangesOfEndpointsCommits(t *testing.T) {
 					fixture.AppendRounds(testCase.roundCount)
 					err := fixture.Chain.CheckEntry(&protocol.Entry{Proposal: second}, fixture.Chain.GetSnapshot().Header.Time+1)
 					if version >= protocol.Version4 || err != nil {
-						testchain.RequireCode(t, err, protocol.CodeInvalidValue)
+						testchain.RequireCode(t, err, testCase.expected)
 					}
 					if version < protocol.Version4 {
 						knownissue.ExpectFailure(t, "before version 4, a replace-depot and an endpoints change that wait together undo each other", func() error {
@@ -195,27 +200,43 @@ func TestOnlyOneOfTwoWaitingChangesOfEndpointsCommits(t *testing.T) {
 	}
 }
 
+// A replacement that keeps the endpoints only postpones the proposal, which any depot may still hold.
 func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testing.T) {
-	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
-		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
-		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
-		testutil.RequireNoError(t, ledger.loadState(t.Context()))
-		endpoints, file := ledger.getLatestEndpoints(0), &proposalFile{}
-		endpoints.ValidatorAddress = "moved.invalid:1"
-		file.Proposal = protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}}
-		file.Proposal.BaseEndpoints = ledger.hashOverwrittenValue(&file.Proposal)
-		network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
-		time.AfterFunc(5*time.Second, func() {
-			network.Modify(func(ledger *testchain.Ledger) { ledger.AppendNext(ledger.SignDepotReplacement(0, "successor")) })
+	for _, hasMoved := range []bool{true, false} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+			defer reader.Close()
+			ledger := &governedLedger{network: network.Network, client: reader}
+			testutil.RequireNoError(t, ledger.loadState(t.Context()))
+			endpoints, file, depot := ledger.getLatestEndpoints(0), &proposalFile{}, ledger.view.Roster[0]
+			endpoints.ValidatorAddress = "changed.invalid:1"
+			if hasMoved {
+				depot.Endpoints.ValidatorAddress = "moved.invalid:1"
+			}
+			file.Proposal = protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}}
+			file.Proposal.BaseEndpoints = ledger.hashOverwrittenValue(&file.Proposal)
+			network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
+			for seconds, modify := range map[time.Duration]func(*testchain.Ledger){
+				5: func(ledger *testchain.Ledger) {
+					ledger.AppendNext(ledger.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}}))
+				},
+				10: func(ledger *testchain.Ledger) { ledger.AppendCutoff() },
+				15: func(ledger *testchain.Ledger) { ledger.AppendNext(protocol.Entry{Proposal: &file.SignedProposal}) },
+			} {
+				if seconds < 15 || !hasMoved {
+					time.AfterFunc(seconds*time.Second, func() { network.Modify(modify) })
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			_, err := ledger.commitProposal(ctx, file, "")
+			if !hasMoved {
+				testutil.RequireNoError(t, err)
+			} else if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "would undo a change") || strings.Contains(err.Error(), "may still commit") {
+				t.Errorf("error is %v, expected the refusal of the stores", err)
+			}
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		_, err := ledger.commitProposal(ctx, file, "")
-		if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "a committed replace-depot overwrites") || strings.Contains(err.Error(), "may still commit") {
-			t.Errorf("error is %v, expected the refusal of the stores", err)
-		}
-	})
+	}
 }
 
 func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {

@@ -146,9 +146,9 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 	}
 	if err := l.client.SubmitProposal(ctx, signed); protocol.GetErrorCode(err) == protocol.CodeProposalReplayed || errors.Is(err, client.ErrNotSubmitted) {
 		return l.findEarlyCommit(ctx, signed, err)
-	} else if errors.Is(err, client.ErrRefused) {
+	} else if errors.Is(err, client.ErrRefused) && !isAwaitingReplacement(signed, err) {
 		return 0, err
-	} else if err != nil { // One depot that received it suffices for its commit.
+	} else if err != nil && !isAwaitingReplacement(signed, err) { // One depot that received it suffices for its commit.
 		return l.findEarlyCommit(ctx, signed, fmt.Errorf("%w; if a depot has received the proposal, it may still commit, which `proposal list` shows", err))
 	}
 	height, err := l.waitForProposal(ctx, signed)
@@ -210,7 +210,7 @@ func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.Signed
 
 func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.SignedProposal) (uint64, error) {
 	const pollInterval = 200 * time.Millisecond
-	encoded, hasRival := protocol.Encode(&signed.Proposal), false
+	encoded, hasRival, resubmissionHeight := protocol.Encode(&signed.Proposal), false, uint64(0)
 	usesSequence := func(entry protocol.Entry) bool {
 		return entry.Proposal != nil && haveSameSequence(&entry.Proposal.Proposal, &signed.Proposal)
 	}
@@ -243,12 +243,14 @@ func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.S
 		if err := checkStillTimely(&signed.Proposal, view); err != nil {
 			return 0, fmt.Errorf("%w: %w", client.ErrRefused, err)
 		}
-		// Another change of endpoints may have invalidated the proposal, which the stores then refuse.
-		if hasRival && signed.Proposal.BaseEndpoints != (protocol.Hash{}) {
-			if err := l.client.SubmitProposal(ctx, signed); errors.Is(err, client.ErrRefused) && protocol.GetErrorCode(err) == protocol.CodeInvalidValue {
+		// Another change of endpoints may have invalidated the proposal, which the stores then refuse. They drop one
+		// that must await a replacement, so it is sent again after each block.
+		if hasRival && signed.Proposal.BaseEndpoints != (protocol.Hash{}) && resubmissionHeight < height {
+			err := l.client.SubmitProposal(ctx, signed)
+			if errors.Is(err, client.ErrRefused) && protocol.GetErrorCode(err) == protocol.CodeInvalidValue { // Its sequence number is then unused.
 				return 0, err
 			}
-			hasRival = false
+			resubmissionHeight = height
 		}
 		if err := notify.WaitForDuration(ctx, pollInterval); err != nil {
 			return 0, err
@@ -257,6 +259,12 @@ func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.S
 			return 0, err
 		}
 	}
+}
+
+// isAwaitingReplacement reports whether refusal lasts only until a pending replace-depot takes effect.
+func isAwaitingReplacement(signed *protocol.SignedProposal, refusal error) bool {
+	return signed.Proposal.Action.SetEndpoints != nil && signed.Proposal.BaseEndpoints != protocol.Hash{} &&
+		protocol.GetErrorCode(refusal) == protocol.CodeProposalOutOfOrder
 }
 
 // haveSameSequence reports whether two proposals use one sequence number of one authority.

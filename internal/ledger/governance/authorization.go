@@ -120,7 +120,7 @@ func (s *State) checkBaseEndpoints(context Context, proposal *protocol.Proposal)
 	switch change, replacement := proposal.Action.SetEndpoints, proposal.Action.ReplaceDepot; {
 	case change != nil: // checkFreshness has checked its index.
 		if s.IsDepotReplaced(int(change.DepotIndex)) && proposal.ExpiryRound > context.RoundNumber {
-			return protocol.Errorf(protocol.CodeInvalidValue, "a committed replace-depot overwrites the endpoints of depot %d when round %d ends; create the proposal again after that",
+			return protocol.Errorf(protocol.CodeProposalOutOfOrder, "a committed replace-depot overwrites the endpoints of depot %d when round %d ends, so the proposal cannot commit before that",
 				change.DepotIndex, context.RoundNumber)
 		}
 		overwritten = protocol.HashValue(&s.Current.Roster[change.DepotIndex].Endpoints)
