@@ -31,6 +31,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -239,7 +240,7 @@ func (v *Validator) CheckReadiness() error {
 		return protocol.Errorf(protocol.CodeNotYetAvailable,
 			"validator is not ready: height %d; it has finished no step for %v, so its disk may hang", status.Height, v.getStatusAge().Round(time.Second))
 	case status.Mode != engine.ModeVoting:
-		return protocol.Errorf(protocol.CodeNotYetAvailable, "validator is not ready: mode %s, height %d", status.Mode, status.Height)
+		return protocol.Errorf(protocol.CodeNotYetAvailable, httpapi.ValidatorModePrefix+"%s, height %d", status.Mode, status.Height)
 	default:
 		return protocol.Errorf(protocol.CodeNotYetAvailable,
 			"validator is not ready: mode %s, height %d; it hears %d voting peers, and %d of those hear it, expected at least %d",

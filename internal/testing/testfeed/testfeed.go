@@ -42,6 +42,8 @@ type Network struct {
 
 	// UnreadyDepots holds the protocol.DepotSet of the validators that report that they do not vote.
 	UnreadyDepots atomic.Uint32
+	// StartingDepots holds those that report that they have not caught up since their start.
+	StartingDepots atomic.Uint32
 
 	test           testing.TB
 	publishedCount int
@@ -89,6 +91,9 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 			return n.acceptEntries(writer, request, depotIndex)
 		}))
 		mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(func(http.ResponseWriter, *http.Request) error {
+			if protocol.DepotSet(n.StartingDepots.Load()).Contains(depotIndex) {
+				return protocol.Errorf(protocol.CodeNotYetAvailable, httpapi.ValidatorModePrefix+"starting, height 0")
+			}
 			if protocol.DepotSet(n.UnreadyDepots.Load()).Contains(depotIndex) {
 				return protocol.Errorf(protocol.CodeNotYetAvailable, "validator is not ready")
 			}

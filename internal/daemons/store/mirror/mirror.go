@@ -67,6 +67,8 @@ type Mirror struct {
 	skips          notify.Signal
 	feeds          [feedCount]feedState
 	validatorFault atomic.Pointer[string]
+	// hasValidatorStarted is false until the own validator has caught up with four peers. Before that, its idle feed proves nothing.
+	hasValidatorStarted atomic.Bool
 	// These fields belong to the goroutine that applies deliveries. conflict is the first
 	// validly signed checkpoint of another history.
 	chain           *chain.Chain
@@ -202,7 +204,7 @@ func (m *Mirror) isCurrent() bool {
 	if header.Time > wallTime.Add(latest.State.TimeOffset-step+protocol.NewMilliseconds(maxBlockAge)) {
 		return endCount >= feedCount-1 // The clock is behind, so it tells nothing about the block's age.
 	}
-	return idleCount == feedCount || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
+	return idleCount == feedCount && m.hasValidatorStarted.Load() || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
 }
 
 // GetStatus returns the current status.

@@ -345,6 +345,24 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 	})
 }
 
+func TestIdleFeedOfAStartingValidatorDoesNotConfirmAnOldBlock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := testfeed.NewNetwork(t, testchain.Options{})
+		network.Append(testchain.StartTime - 3_600_000)
+		network.StartingDepots.Store(0b1)
+		network.StartValidators(0b111) // The other two may be hostile.
+		follower := startMirror(t, network, crashfs.New())
+		network.PublishTo(follower)
+		for range 50 {
+			time.Sleep(100 * time.Millisecond)
+			testutil.RequireEqual(t, "catching up", follower.GetStatus().IsCatchingUp, true)
+		}
+		network.StartingDepots.Store(0)
+		testutil.WaitUntil(t, "three feeds confirm the last block", func() bool { return !follower.GetStatus().IsCatchingUp })
+	})
+}
+
 func TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

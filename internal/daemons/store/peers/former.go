@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -26,4 +27,13 @@ func (p *Pool) recordUnreachableStore(peer Peer) {
 		return
 	}
 	p.accessState(peer, func(state *peerState) { state.downTime = time.Now() })
+}
+
+// forgetFormerStores deletes the states that no longer delay a request. A depot can retire any number of addresses.
+func (p *Pool) forgetFormerStores() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.states, func(peer Peer, state *peerState) bool {
+		return peer.Name == "" && time.Since(state.downTime) >= formerStoreRetryDelay
+	})
 }

@@ -108,6 +108,7 @@ func (p *Pool) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+			p.forgetFormerStores()
 		}
 	}
 }

@@ -46,3 +46,16 @@ func TestOwnSuspensionIsNeitherAFailedProbeNorAQueue(t *testing.T) {
 	testutil.RequireNoError(t, pool.probeStore(t.Context(), peer))
 	testutil.RequireEqual(t, "delay estimate", pool.states[peer].delay, delayEstimator{})
 }
+
+func TestStatesOfFormerStoresEndWithTheirRetryDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, former := newPoolFixture(t).pool, Peer{DepotIndex: 1, Address: "former.invalid:1"}
+		stop := testutil.RunUntilCleanup(t, pool.Run)
+		pool.recordUnreachableStore(former)
+		time.Sleep(formerStoreRetryDelay - time.Second)
+		testutil.RequireEqual(t, "liveness within the delay", pool.IsLive(former), false)
+		time.Sleep(3 * time.Second)
+		stop()
+		testutil.RequireEqual(t, "state after the delay", pool.states[former], nil)
+	})
+}
