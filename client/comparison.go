@@ -46,7 +46,12 @@ func (m *comparison) collectHeads(ctx context.Context, sources []source, targetC
 	for headCount := len(m.heads) + 1; err == nil && len(m.heads) < headCount && ctx.Err() == nil; {
 		if sources, err = m.fetchHeads(ctx, slices.Clone(sources), targetCount); err == nil {
 			headCount = len(m.heads)
+			unlinkedSources := m.listHeadSources()
 			err = m.linkHeads(ctx)
+			// Each further store of a depot that has failed a proof could take as long.
+			sources = slices.DeleteFunc(sources, func(other source) bool {
+				return slices.ContainsFunc(unlinkedSources, other.hasGroupOf) && !slices.ContainsFunc(m.listHeadSources(), other.hasGroupOf)
+			})
 		}
 	}
 	return err
@@ -213,8 +218,12 @@ func (m *comparison) linkLargestHead(ctx context.Context) error {
 	for _, head := range slices.Concat(m.heads[1:], m.staleHeads) {
 		statements = append(statements, head.getStatement())
 	}
+	provers := m.listHeadSources()
+	if len(m.askedSources) == 0 { // The only head came with a long poll or a receipt.
+		provers = m.client.listHedgedProvers(provers[0])
+	}
 	for _, statement := range statements {
-		if err := m.client.provePrefix(ctx, m.listHeadSources(), m.limits, statement, m.heads[0]); err != nil {
+		if err := m.client.provePrefix(ctx, provers, m.limits, statement, m.heads[0]); err != nil {
 			return err
 		}
 	}

@@ -154,6 +154,18 @@ func (c *Client) proveExtension(ctx context.Context, provers []source, limits *t
 	return c.checkConflict(older, &Statement{Checkpoint: newer.Checkpoint, Transitions: newer.Transitions, Header: header})
 }
 
+// listHedgedProvers returns prover and the first sources of two other depots or mirrors, so that one is honest.
+// A prover without an alternative could delay each proof by several timeouts.
+func (c *Client) listHedgedProvers(prover source) []source {
+	provers := []source{prover}
+	for _, other := range c.sources.listForRead() {
+		if len(provers) < protocol.WeakQuorum && !slices.ContainsFunc(provers, other.hasGroupOf) {
+			provers = append(provers, other)
+		}
+	}
+	return provers
+}
+
 // requestProofFromAny returns the response to path that verify accepts, or the error of the first of
 // provers. The others are asked once that one is late or has failed, and need not have the proof.
 func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source, limits *timeouts, path string, verify func(*T) error) (verified *T, err error) {

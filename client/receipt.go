@@ -191,7 +191,7 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 	view := *c.GetView()
 	storedLog, log := view.Checkpoint.Checkpoint, statement.Checkpoint.Checkpoint
 	if log.Size <= storedLog.Size {
-		return c.proveExtension(ctx, []source{prover}, limits, statement, view.getStatement(), nil)
+		return c.proveExtension(ctx, c.listHedgedProvers(prover), limits, statement, view.getStatement(), nil)
 	}
 	// A concurrent sync may have retired a signer, and loadView would then refuse the stored view.
 	if len(view.Transitions) != len(statement.Transitions) {
@@ -199,7 +199,7 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 			return markInvalid(err)
 		}
 	}
-	if err := c.proveExtension(ctx, []source{prover}, limits, view.getStatement(), statement, consistencyProof); err != nil {
+	if err := c.proveExtension(ctx, c.listHedgedProvers(prover), limits, view.getStatement(), statement, consistencyProof); err != nil {
 		return err
 	}
 	view.Checkpoint = statement.Checkpoint
