@@ -15,11 +15,14 @@ A rolling rebuild loses an update if this happens at each of its holders.
 **Cause.** The store asked its sibling only if that was full at the moment of the check, and otherwise recorded the round as complete. Which blobs it had taken depends on the past.
 
 **Fix.** The question no longer depends on anyone's space. One cursor passes each round, and moves on only if every blob that the depot attested is at this store, in the inventory of a sibling, or lost everywhere.
-The store fetches what a full sibling lacks, and reports the gap to any other, which then repairs it without its retry delay. After a new or copied disk, or a change of the depot's stores, it is not ready until the cursor has passed the open round.
-A plain restart awaits it from its saved position, since the disk may be a snapshot, unless a sibling is down. Later, the cursor counts only for handovers, so the outage or rebuild of one store leaves its siblings ready. This replaced the requeueing, the cache of confirmed sets and the `HEAD` per blob.
+The store fetches what a full sibling lacks, and reports the gap to any other, which then repairs it without its retry delay. After a new or copied disk, it is not ready until the cursor has passed the open round.
+A plain restart awaits it from its saved position, since the disk may be a snapshot, and a change of the depot's stores from the first round, both unless a sibling is down. Later, the cursor counts only for handovers, so the outage or rebuild of one store leaves its siblings ready. This replaced the requeueing, the cache of confirmed sets and the `HEAD` per blob.
 
 Copying everything that a sibling lacks would need no waiting, but two stores that are rebuilt together would each download the whole depot.
 
 **Tests.** `TestRebuiltStoreIsReadyOnlyOnceItsDepotHasTheBlobsOfASibling`, `TestStoreTakesTheSubstituteCopiesOfItsFullSibling` and the seeded `TestRollingRebuildsBesideFullAndStoppedSiblingsLoseNoBlob` fail without the fix.
 
-**Cost.** In a depot with several stores, one request per round and sibling, with 32 bytes per blob. A rebuilt store is not ready while a sibling is down or still lacks its own blobs. A sibling of 0.3.0 has no inventory, and is trusted.
+**Cost.** In a depot with several stores, one request per round and sibling, with 32 bytes per blob. A rebuilt store is not ready while a sibling is down or still lacks its own blobs. That includes the first start after 0.3.0, whose directory cannot be told from a copy.
+
+**Its model tester** lost updates beside a full sibling of 0.3.0, which has no inventory and was trusted. Such a sibling now gets a `HEAD` per blob, unless the round is old and its status says that it is complete and has space
+(`TestRebuiltStoreFetchesTheBlobsThatAFullSiblingWithoutInventoriesLacks`). It also found that an intact store became unready if a store was added while its sibling was down (`TestIntactStoreStaysReadyIfAStoreIsAddedWhileItsSiblingIsDown`).

@@ -5,8 +5,8 @@
 **Cause.** Below 32 MiB a store verifies blocks but neither stores nor serves them. If the ballast is missing or too small for the pending blocks, and a handover frees nothing, it never serves the block that names its successor.
 Clients knew no other address.
 
-**Fix.** A store in that state which the roster no longer lists forwards the requests for heads, their proofs, summaries and objects to a store of its depot. Clients verify these as always, adopt the roster and leave.
-That also works for units of 0.3.0, which a hint in the status would not have reached.
+**Fix.** A store in that state whose key, name and address the roster no longer lists forwards the requests for heads, their proofs, summaries and objects to a store of its depot. Clients verify these as always, adopt the roster and leave.
+That also works for units of 0.3.0, which a hint in the status would not have reached. The first version compared only the name, and its model tester stranded the units with a successor of the same name.
 
 **Test.** `TestClientsFindTheSuccessorsOfStoresWithoutSpaceForTheLedger` fails without the fix.
 

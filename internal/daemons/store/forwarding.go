@@ -47,8 +47,15 @@ func (s *Store) findSuccessor(request *http.Request) (successor peers.Peer, isFo
 	if s.mirror.GetUnstoredLedger() == nil {
 		return successor, false
 	}
-	self, isMember := s.peers.GetSelf()
-	if key, hasKey := transport.GetPeerKey(request); !isMember || self.Address != "" || hasKey && s.peers.IsStoreKey(key) {
+	if key, hasKey := transport.GetPeerKey(request); hasKey && s.peers.IsStoreKey(key) {
+		return successor, false
+	}
+	self, _ := s.peers.GetSelf()
+	stored := peers.ConvertRoster(s.mirror.GetSnapshot().Roster)
+	if index := slices.IndexFunc(stored, s.peers.IsSelf); index >= 0 { // A successor may have this name, or another key.
+		self = stored[index]
+	}
+	if self.DepotIndex < 0 || slices.Contains(s.peers.ListStores(self.DepotIndex), self) {
 		return successor, false
 	}
 	stores := slices.DeleteFunc(s.peers.ListStores(self.DepotIndex), func(store peers.Peer) bool { return !s.peers.IsLive(store) })

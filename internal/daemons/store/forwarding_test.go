@@ -16,6 +16,12 @@ import (
 
 func TestClientsFindTheSuccessorsOfStoresWithoutSpaceForTheLedger(t *testing.T) {
 	t.Parallel()
+	for _, name := range []string{"store-1", "store-0"} { // The second is that of the former store.
+		t.Run(name, func(t *testing.T) { checkClientsFindSuccessors(t, name) })
+	}
+}
+
+func checkClientsFindSuccessors(t *testing.T, successorName string) {
 	synctest.Test(t, func(t *testing.T) {
 		c := teststores.NewCluster(t, teststores.Options{})
 		c.StartDepots(protocol.AllDepots)
@@ -34,6 +40,7 @@ func TestClientsFindTheSuccessorsOfStoresWithoutSpaceForTheLedger(t *testing.T) 
 		}
 		for depotIndex := range protocol.DepotCount {
 			endpoints := teststores.NewEndpoints(depotIndex, 1)
+			endpoints.Stores[0].Name = successorName
 			c.AddNode(depotIndex, endpoints.Stores[0])
 			c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
 		}

@@ -133,6 +133,7 @@ func (r *Repairer) loadProgress() {
 		r.progress.resumeChecks()
 	} else if err == nil {
 		r.progress = *state
+		r.progress.siblings = &siblingProgress{}
 		r.progress.requeueAllRounds()
 		r.progress.Incomplete = nil
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -194,7 +195,8 @@ func (p *progress) requeueAllRounds() {
 	if p.resumedBelow > 0 {
 		p.recheckBelow = 0
 	}
-	p.QueuedBelow, p.Unchecked, p.resumedBelow, p.siblings = 1, nil, 0, &siblingProgress{}
+	p.QueuedBelow, p.Unchecked, p.resumedBelow = 1, nil, 0
+	p.siblings = &siblingProgress{HasCaughtUp: p.siblings.HasCaughtUp, isResuming: true}
 }
 
 // removeUnchecked removes the rounds start to end-1 from Unchecked.

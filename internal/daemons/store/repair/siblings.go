@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,8 +32,8 @@ type siblingProgress struct {
 	ConfirmedBelow uint64
 	// HasCaughtUp is true once that included the open round. A later gap is the loss of a sibling, which reports it.
 	HasCaughtUp bool
-	// isResuming is true from a restart until the cursor has caught up again, or has met a sibling that is down. The
-	// disk may be a snapshot that lacks the later rounds.
+	// isResuming is true from a restart or a requeueing until the cursor has caught up again, or has met a sibling
+	// that is down. The disk may be a snapshot that lacks the later rounds.
 	isResuming bool
 	// confirmedHeight is that of the last successful comparison of the open round. It and isResuming are not saved.
 	confirmedHeight uint64
@@ -71,11 +72,40 @@ func (r *Repairer) fetchInventory(ctx context.Context, sibling peers.Peer, round
 	return r.config.Peers.Fetch(ctx, sibling, peers.Control, transport.Request{Path: fmt.Sprint(inventoryPrefix, round)}, maxInventorySize)
 }
 
-// listAbsentBlobs returns those of blobs that the depot must hold, and that none of its stores has.
-func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round uint64, blobs []committedBlob) ([]committedBlob, error) {
+// queryLegacySibling removes those of blobs that belong to a sibling without inventories and that it has. Such a
+// release states in its status alone that it is full. It is asked for each blob unless it states that it lacks none.
+func (r *Repairer) queryLegacySibling(ctx context.Context, layout *placement, sibling peers.Peer, blobs []committedBlob) (_ []committedBlob, isFull bool, _ error) {
+	statusContext, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	var status httpapi.Status
+	body, err := r.config.Peers.Fetch(statusContext, sibling, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	if err != nil {
+		return blobs, false, err
+	}
+	isComplete := !status.IsCatchingUp && !status.IsDiskFull && status.MissingBlobCount == 0 && blobs[0].key.Round+1 < status.Round.Number
+	blobs = slices.DeleteFunc(blobs, func(blob committedBlob) bool {
+		if err != nil || layout.getResponsibleStore(sibling.DepotIndex, blob.key).name != sibling.Name {
+			return false
+		} else if isComplete {
+			return true
+		}
+		answer := r.queryPresence(ctx, []peers.Peer{sibling}, contentID{blob: blob.key})
+		if answer == presenceUnknown {
+			err = errors.New("store did not answer for a blob")
+		}
+		return answer == presenceClaimed
+	})
+	return blobs, status.IsDiskFull, err
+}
+
+// listAbsentBlobs returns those of blobs that the depot must hold and that none of its stores has, and the names of the full siblings.
+func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round uint64, blobs []committedBlob) (_ []committedBlob, fullNames []string, _ error) {
 	inventory, err := r.BuildInventory(round) // It comes first, so a concurrent handover from this store hides no blob.
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	blobs = slices.DeleteFunc(removeListedBlobs(blobs, inventory), func(blob committedBlob) bool {
 		return !blob.holders.Contains(layout.self.depotIndex) && !layout.isSubstitute(blob.key, blob.holders)
@@ -85,21 +115,23 @@ func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round
 		if len(blobs) == 0 {
 			break
 		}
-		if inventory, err := r.fetchInventory(ctx, sibling, round); protocol.GetErrorCode(err) == protocol.CodeNotFound {
-			// A release without this path never states that it is full either.
-			blobs = slices.DeleteFunc(blobs, func(blob committedBlob) bool {
-				return layout.getResponsibleStore(sibling.DepotIndex, blob.key).name == sibling.Name
-			})
-		} else if err != nil {
-			queryErr = fmt.Errorf("list the blobs of sibling store %q: %w", sibling.Name, err)
-		} else {
+		inventory, err := r.fetchInventory(ctx, sibling, round)
+		isFull := r.config.Peers.IsDiskFull(sibling)
+		if protocol.GetErrorCode(err) == protocol.CodeNotFound {
+			blobs, isFull, err = r.queryLegacySibling(ctx, layout, sibling, blobs)
+		} else if err == nil {
 			blobs = removeListedBlobs(blobs, inventory)
+		}
+		if err != nil {
+			queryErr = fmt.Errorf("list the blobs of sibling store %q: %w", sibling.Name, err)
+		} else if isFull {
+			fullNames = append(fullNames, sibling.Name)
 		}
 	}
 	if len(blobs) > 0 && queryErr != nil {
-		return nil, queryErr
+		return nil, nil, queryErr
 	}
-	return blobs, nil
+	return blobs, fullNames, nil
 }
 
 // listFullSiblings returns the names of the siblings that last stated that they have no space for blobs.
@@ -119,11 +151,11 @@ func (r *Repairer) hasDownSibling(layout *placement) bool {
 // coverSiblings fetches the absent blobs of full siblings. Other stores repair their own. It fails unless each of
 // blobs that the depot attested is then at a store of the depot or is lost.
 func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round uint64, blobSize int, blobs []committedBlob) error {
-	absentBlobs, err := r.listAbsentBlobs(ctx, layout, round, blobs)
+	absentBlobs, fullNames, err := r.listAbsentBlobs(ctx, layout, round, blobs)
 	if err != nil || len(absentBlobs) == 0 {
 		return err
 	}
-	plan, fullNames := &repairPlan{round: round, blobSize: blobSize}, r.listFullSiblings(layout)
+	plan := &repairPlan{round: round, blobSize: blobSize}
 	var absentCount int
 	for _, blob := range absentBlobs {
 		isHolder := blob.holders.Contains(layout.self.depotIndex)

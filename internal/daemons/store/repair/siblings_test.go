@@ -13,6 +13,7 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -266,16 +267,51 @@ func TestStoreStaysReadyWhileItsSiblingIsDownOrRebuilt(t *testing.T) {
 	})
 }
 
+// hideInventories answers like release 0.3.0, which has no such route and no header for a full disk.
+func hideInventories(honest http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == peers.PathProbe {
+			_ = peers.ServeProbe(writer, request) // The prober notices a failure.
+			return
+		}
+		request.URL.Path = strings.Replace(request.URL.Path, "/inventories/", "/unknown/", 1)
+		honest.ServeHTTP(writer, request)
+	})
+}
+
+func TestRebuiltStoreFetchesTheBlobsThatAFullSiblingWithoutInventoriesLacks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		c.Nodes[0].WrapHandler = hideInventories
+		_, sibling, blobs := startWithFullStore(t, c)
+		rebuildStore(sibling)
+		waitForReadiness(t, c.Cluster, sibling)
+		requireHeldBlobs(t, sibling, blobs)
+	})
+}
+
+func TestIntactStoreStaysReadyIfAStoreIsAddedWhileItsSiblingIsDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		c.startStores()
+		c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
+		c.CloseRound()
+		waitForReadiness(t, c.Cluster, c.Nodes[0])
+		c.Nodes[1].Stop()
+		endpoints := teststores.NewEndpoints(0, 0, 1, 2)
+		c.AddNode(0, endpoints.Stores[2]).Start()
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		waitForReadiness(t, c.Cluster, c.Nodes[0])
+	})
+}
+
 func TestRebuiltStoreBecomesReadyBesideASiblingWithoutInventories(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newSiblingCluster(t, 0b11, 2, time.Hour)
-		c.Nodes[0].WrapHandler = func(honest http.Handler) http.Handler { // Release 0.3.0 has no such route.
-			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				request.URL.Path = strings.Replace(request.URL.Path, "/inventories/", "/unknown/", 1)
-				honest.ServeHTTP(writer, request)
-			})
-		}
+		c.Nodes[0].WrapHandler = hideInventories
 		c.startStores()
 		blobs := c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
 		c.CloseRound()
