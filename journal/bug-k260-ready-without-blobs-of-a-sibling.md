@@ -26,3 +26,6 @@ Copying everything that a sibling lacks would need no waiting, but two stores th
 
 **Its model tester** lost updates beside a full sibling of 0.3.0, which has no inventory and was trusted. Such a sibling now gets a `HEAD` per blob, unless the round is old and its status says that it is complete and has space
 (`TestRebuiltStoreFetchesTheBlobsThatAFullSiblingWithoutInventoriesLacks`). It also found that an intact store became unready if a store was added while its sibling was down (`TestIntactStoreStaysReadyIfAStoreIsAddedWhileItsSiblingIsDown`).
+
+It lost another update when two siblings moved under their names: each successor had confirmed its rounds with the other's predecessor. The cursor now starts again at any change of the depot's key, names or addresses
+(`TestSuccessorsThatKeepTheirNamesDoNotRelyOnEachOthersPredecessors`).

@@ -39,7 +39,7 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	ignoresMissingBlobs := hasSiblings && r.config.Blobs.CheckSpace(r.config.Mirror.GetSnapshot().Config.Schema.GetBlobSize()) != nil
 	var isChecked, isConfirmed, hasShortfall bool
 	r.accessProgress(func(state *progress) {
-		isConfirmed = !hasSiblings || max(state.siblings.ConfirmedBelow, r.getFirstRetainedRound()) > lastRound
+		isConfirmed = !hasSiblings || max(state.getSiblingProgress(layout).ConfirmedBelow, r.getFirstRetainedRound()) > lastRound
 		isChecked = state.Placement == layout.computeHash() && state.isCheckedThrough(lastRound) && isConfirmed
 		hasShortfall = state.hasShortfallThrough(lastRound, ignoresMissingBlobs && isConfirmed)
 	})

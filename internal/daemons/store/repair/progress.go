@@ -196,7 +196,6 @@ func (p *progress) requeueAllRounds() {
 		p.recheckBelow = 0
 	}
 	p.QueuedBelow, p.Unchecked, p.resumedBelow = 1, nil, 0
-	p.siblings = &siblingProgress{HasCaughtUp: p.siblings.HasCaughtUp, isResuming: true}
 }
 
 // removeUnchecked removes the rounds start to end-1 from Unchecked.

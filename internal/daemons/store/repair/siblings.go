@@ -28,11 +28,13 @@ const inventoryPrefix = httpapi.PathPeerPrefix + "inventories/"
 // down, so the ledger does not tell which blobs it has lost with its disk. It must find each at some store of the depot.
 type siblingProgress struct {
 	_ struct{} `cbor:",toarray"`
+	// Stores is the hash of the store key, names and addresses of the depot.
+	Stores protocol.Hash
 	// The depot had all its blobs of the rounds below ConfirmedBelow when they were compared.
 	ConfirmedBelow uint64
 	// HasCaughtUp is true once that included the open round. A later gap is the loss of a sibling, which reports it.
 	HasCaughtUp bool
-	// isResuming is true from a restart or a requeueing until the cursor has caught up again, or has met a sibling
+	// isResuming is true from a restart or a change of Stores until the cursor has caught up again, or has met a sibling
 	// that is down. The disk may be a snapshot that lacks the later rounds.
 	isResuming bool
 	// confirmedHeight is that of the last successful comparison of the open round. It and isResuming are not saved.
@@ -40,6 +42,15 @@ type siblingProgress struct {
 }
 
 func (p *siblingProgress) isAwaited() bool { return !p.HasCaughtUp || p.isResuming }
+
+// getSiblingProgress rewinds the cursor if the stores of the depot have changed, since it may rely on a former one.
+func (p *progress) getSiblingProgress(layout *placement) *siblingProgress {
+	depot := &layout.roster[layout.self.depotIndex]
+	if stores := protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores}); p.siblings.Stores != stores {
+		p.siblings = &siblingProgress{Stores: stores, HasCaughtUp: p.siblings.HasCaughtUp, isResuming: true}
+	}
+	return p.siblings
+}
 
 func hashKey(key blobfiles.Key) string {
 	hash := sha256.Sum256([]byte(key.FormatName()))
@@ -253,9 +264,9 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 	var position *siblingProgress
 	var next siblingProgress
 	r.accessProgress(func(state *progress) {
-		state.updateQueues(r.getFirstRetainedRound(), snapshot.State.Round.Number, layout.computeHash())
-		state.siblings.isResuming = state.siblings.isResuming && !hasDownSibling
-		position, next = state.siblings, *state.siblings
+		position = state.getSiblingProgress(layout)
+		position.isResuming = position.isResuming && !hasDownSibling
+		next = *position
 	})
 	if round := max(next.ConfirmedBelow, r.getFirstRetainedRound()); round < snapshot.State.Round.Number {
 		content, err := r.loadRound(round)
@@ -276,7 +287,7 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 			next.HasCaughtUp, next.isResuming = true, false
 		}
 	}
-	r.accessProgress(func(*progress) { *position = next }) // It has no effect if requeueAllRounds has replaced position.
+	r.accessProgress(func(*progress) { *position = next }) // It has no effect if the cursor has been rewound since.
 	return hasAdvanced, nil
 }
 

@@ -228,6 +228,35 @@ func TestHandoverBesideAFullStoreIsCompleteOnceTheDepotHasEachBlob(t *testing.T)
 	})
 }
 
+func TestSuccessorsThatKeepTheirNamesDoNotRelyOnEachOthersPredecessors(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 3, time.Hour)
+		full, _, blobs := startWithFullStore(t, c)
+		endpoints, remaining := teststores.NewEndpoints(0, 0, 1, 2), []*teststores.Node{full}
+		for _, blob := range blobs {
+			c.Nodes[1].PutBlob(blob)
+			c.Nodes[2].PutBlob(blob)
+		}
+		for index := 1; index < len(endpoints.Stores); index++ {
+			endpoints.Stores[index].Address = fmt.Sprintf("moved-%d.invalid:7443", index)
+			successor := c.AddNode(0, endpoints.Stores[index])
+			successor.Start()
+			waitForReadiness(t, c.Cluster, successor)
+			remaining = append(remaining, successor)
+		}
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		c.CloseRound()
+		for _, node := range remaining {
+			testutil.WaitUntil(t, "the handover is complete at "+node.Store.Name, func() bool {
+				handover := node.Daemon.GetStatus().Handover
+				return handover != nil && handover.IsComplete
+			})
+		}
+		testutil.RequireEqual(t, "blobs on no disk of the depot", c.countAbsentBlobs(0, blobs), 0)
+	})
+}
+
 func TestStoreReplacesACorruptBlobOfItsFullSibling(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -52,7 +52,7 @@ func (r *Repairer) GetStatus() Status {
 			status.UncheckedRoundCount += min(rounds.End, end) - min(rounds.Start, end)
 		}
 		if len(layout.listSiblings()) > 0 {
-			status.UncheckedRoundCount = max(status.UncheckedRoundCount, state.siblings.countUnconfirmedRounds(r.getFirstRetainedRound(), view, isCurrent))
+			status.UncheckedRoundCount = max(status.UncheckedRoundCount, state.getSiblingProgress(layout).countUnconfirmedRounds(r.getFirstRetainedRound(), view, isCurrent))
 		}
 		for _, entry := range state.Suspects {
 			if entry.IsLost {
