@@ -17,7 +17,8 @@ import (
 // busyStoreDelay exceeds the failover timeout.
 const busyStoreDelay = 7 * time.Second
 
-func TestSampledUnitKeepsItsPollsAtStoresWithSlowHandshakes(t *testing.T) {
+func TestSampledUnitKeepsItsPollsInTheBacklogOfFullListeners(t *testing.T) {
+	const shortPeriod, backlogDuration = 5 * time.Second, 2 * time.Second
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		var isBusy atomic.Bool
 		var dialCount atomic.Int64
@@ -27,18 +28,19 @@ func TestSampledUnitKeepsItsPollsAtStoresWithSlowHandshakes(t *testing.T) {
 			if err == nil && isBusy.Load() {
 				dialCount.Add(1)
 				ready := make(chan struct{})
-				time.AfterFunc(busyStoreDelay, func() { close(ready) })
+				time.AfterFunc(backlogDuration, func() { close(ready) })
 				connection = &delayedConnection{connection, ready}
 			}
 			return connection, err
 		}})
 		testutil.RequireEqual(t, "the unit is in the next sample", c.GetView().GetState().IsSampledNext(unitKey.GetPublicKey()), true)
-		time.Sleep(c.GetTimeLeft() - 2*busyStoreDelay)
+		c.SetRoundPeriod(shortPeriod)
+		time.Sleep(c.GetTimeLeft() - 2*backlogDuration)
 		c.CloseIdleConnections()
 		isBusy.Store(true)
-		time.AfterFunc(2*busyStoreDelay, func() { network.FinishRounds(1) })
+		time.AfterFunc(2*backlogDuration, func() { network.FinishRounds(1) })
 		testutil.RequireValue(c.WaitForRound(t.Context(), c.GetView().GetRound().Number))
-		time.Sleep(2 * busyStoreDelay)
+		time.Sleep(shortPeriod)
 		testutil.RequireEqual(t, "handshakes", dialCount.Load(), protocol.WeakQuorum)
 	})
 }
@@ -93,5 +95,23 @@ func TestFewIdleUnitsRepeatAFailedComparisonInTheNextPeriod(t *testing.T) {
 	}
 	if repeatCount > maxRepeatCount {
 		t.Errorf("%d of %d units repeated the comparison, expected at most %d", repeatCount, trialCount, maxRepeatCount)
+	}
+}
+
+func TestIdleUnitWhoseCheckInsStaySlowComparesDepots(t *testing.T) {
+	var pinnedCount atomic.Int64
+	for trialCount, skippedKeyCount := 0, 0; pinnedCount.Load() == 0; trialCount++ {
+		if trialCount > 100 {
+			t.Fatalf("none of %d units compared depots in its second period, expected a quarter", trialCount)
+		}
+		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
+			u.network.FinishRounds(2)
+			if state := u.network.GetHead().Last.State; state.Round.IsSampled(u.key) || state.IsSampledNext(u.key) {
+				skippedKeyCount++
+				return
+			}
+			setFaults(u.network.Stores[:], delayResponses(busyStoreDelay, &pinnedCount))
+			time.Sleep(period * 29 / 10)
+		})
 	}
 }

@@ -60,8 +60,9 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		}
 		startTime := time.Now()
 		head, err := c.fetchCheckInHead(ctx)
-		// Stores that answer this late are overloaded, and have made many other units miss a round too.
-		isAfterOutage := hasFailed || time.Since(startTime) > c.getFailoverTimeout()
+		// Stores that answer this late are overloaded, and have made many other units miss a round too. Only the
+		// first such answer counts, because the link of the unit may always be that slow.
+		isAfterOutage := hasFailed || spreadCount == 1 && time.Since(startTime) > c.getFailoverTimeout()
 		if hasFailed = err != nil; hasFailed {
 			return nil, err
 		}

@@ -200,7 +200,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 	if c.isSampledNext() && source.depotIndex >= 0 {
 		c.signAsSampledUnit(header, afterRound+1, source)
 		// One of its three polls goes to an honest depot. If that is busy, another would get a further handshake.
-		handshakeTimeout *= pollHandshakeFactor
+		handshakeTimeout = max(limits.stall, min(pollHandshakeFactor*limits.stall, maxExtendedPollHandshake))
 	}
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)
