@@ -4,6 +4,6 @@
 
 **Cause.** After the stores had accepted a proposal, the command looked only for its commit.
 
-**Fix.** It fails once the verified blocks lack the proposal and have ended its round, passed its expiry, or used its sequence number for another one. [K240](bug-k240-waiting-proposals-undo-each-other.md) covers changed endpoints.
+**Fix.** It fails once the verified blocks lack the proposal and have ended its round, passed its expiry, used its sequence number for another one, or retired a key that signed it. A second model tester found that last case. [K240](bug-k240-waiting-proposals-undo-each-other.md) covers changed endpoints.
 
 **Test.** `TestSubmitEndsOnceItsWaitingProposalCannotCommit`. **Cost.** None.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -241,6 +242,7 @@ func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testin
 
 func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
 	hold := protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}
+	endpoints := protocol.Endpoints{ValidatorAddress: "moved.invalid:1", Stores: []protocol.Store{{Name: "moved", Address: "moved.invalid:2"}}}
 	appendCutoff := func(ledger *testchain.Ledger) { ledger.AppendCutoff() }
 	for name, testCase := range map[string]struct {
 		proposal protocol.Proposal
@@ -253,6 +255,12 @@ func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
 		"same signers": {protocol.Proposal{ExpiryRound: 100, Action: hold}, func(ledger *testchain.Ledger) {
 			ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{}}))
 		}, "sequence number 1 is already used"},
+		"retired key": {protocol.Proposal{ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}}, func(ledger *testchain.Ledger) {
+			depot := ledger.Chain.GetSnapshot().Roster[0]
+			depot.OperatorKey = testchain.DeriveKey("new operator", 0).GetPublicKey()
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}}))
+			ledger.AppendCutoff()
+		}, "a replace-depot retired key"},
 		"other signer": {protocol.Proposal{ExpiryRound: 100, Action: hold}, func(ledger *testchain.Ledger) {
 			ledger.AppendNext(ledger.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: ledger.Chain.GetSnapshot().Roster[0].Endpoints}}))
 		}, "may still commit"},
@@ -267,7 +275,8 @@ func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
 				file.Proposal.ExpiryTime = ledger.view.GetRound().Deadline - 1
 			}
 			network.Modify(func(ledger *testchain.Ledger) {
-				for _, key := range ledger.OperatorKeys[:protocol.Quorum] {
+				_, threshold, _ := governance.GetAuthority(&ledger.Network.Genesis.Depots, &file.Proposal.Action)
+				for _, key := range ledger.OperatorKeys[:threshold] {
 					file.AddSignature(network.Network.ID, key)
 				}
 			})

@@ -240,7 +240,7 @@ func (l *governedLedger) waitForProposal(ctx context.Context, signed *protocol.S
 			}
 			continue
 		}
-		if err := checkStillTimely(&signed.Proposal, view); err != nil {
+		if err := checkStillValid(signed, view); err != nil {
 			return 0, fmt.Errorf("%w: %w", client.ErrRefused, err)
 		}
 		// Another change of endpoints may have invalidated the proposal, which the stores then refuse. They drop one
@@ -284,16 +284,22 @@ func haveSameSequence(first, second *protocol.Proposal) bool {
 	return first.Sequence == second.Sequence && getAuthority(&first.Action) == getAuthority(&second.Action)
 }
 
-// checkStillTimely returns an error if no block after view can hold proposal.
-func checkStillTimely(proposal *protocol.Proposal, view *client.View) error {
-	roundNumber := view.GetRound().Number
+// checkStillValid returns an error if the round, the time or the roster of view rules out a commit of signed.
+func checkStillValid(signed *protocol.SignedProposal, view *client.View) error {
+	proposal, roundNumber := &signed.Proposal, view.GetRound().Number
 	if action := proposal.Action.AbandonRound; action != nil && action.Round < roundNumber {
 		return protocol.Errorf(protocol.CodeProposalExpired, "round %d ended before the proposal could abandon it", action.Round)
 	}
 	if proposal.ExpiryRound < roundNumber || proposal.ExpiryTime != 0 && proposal.ExpiryTime <= view.Head.Last.Header.Time {
 		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired before it could commit")
 	}
-	return nil
+	keys, _, err := governance.GetAuthority(&view.Roster, &proposal.Action)
+	for _, signature := range signed.Signatures {
+		if err == nil && !slices.Contains(keys, signature.Key) {
+			err = protocol.Errorf(protocol.CodeForbidden, "a replace-depot retired key %s before the proposal could commit; submit it again if enough other keys have signed it", signature.Key)
+		}
+	}
+	return err
 }
 
 // waitForOpening returns once a round has opened at or after height.
