@@ -21,12 +21,13 @@ At first the check needed equal counts. After a change of `aggregation` it misse
 
 **Shifts of over 26 hours** first looked like a correction of the counts. Each lookup now compares the first and the last week of the entries with the rows at every shift. A shift counts if it fits as closely as a count fits its own row, and far better than every near shift and than a constant. It then becomes three more states of the alignment. So that a wrong decision gives no second noisy count, every hour without a count at the old or the new time of an entry is withheld, and the record keeps that. This costs as many hours as the shift has if the clock was ahead, and twice as many around a change of daylight saving time. The tests are `TestCorrectionOfTheSensorClockByDaysKeepsEachNoisyCountAtItsRows`, `TestSequencesOfLargeClockCorrectionsGiveNoSecondNoisyCount` and `TestCorrectionOfTheCountsIsNoCorrectionOfTheClock`.
 
-A second model tester found three corrections that this missed (`TestPartialAndFractionalCorrectionsGiveNoSecondNoisyCount`):
+A second model tester found corrections that this missed (`TestPartialAndFractionalCorrectionsGiveNoSecondNoisyCount`):
 
 - Rows in the middle of a file. The run of entries that fits its own rows worst is now compared too.
-- Rows whose old times are now empty. Those entries are compared with the hours that have no entry.
 - A shift of hours and minutes, which regroups the rows. Entries that refute their own rows are compared with weighted sums of two hours, up to two weeks away. If that fits much better, no count belongs to an hour any more, so all are withheld and the unit waits for a week of new readings.
 
 A shift does not count if the hours at its target fit their own entries, because corrected counts at a very regular stop also fit another week (`TestCorrectedDaysOfAVeryRegularStopKeepTheirNoisyCounts`). The searches about double the time to load a year.
+
+**Still open** (`TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount`, expected to fail). Entries whose times are now empty were compared with the hours that have no entry. That was undone: a third model tester showed that deleted rows of a regular stop then matched its new hours, which were withheld (`TestDeletedRowsOfARegularStopWithholdNoNewHours`). A shift by hours and minutes is found only if it covers most of the last two weeks, because a false one costs a week of training.
 
 **Limit.** Noisy counts cannot show a shift of only a few rows or of less than an hour: three moved rows equal three removed rows and three new ones (`TestCorrectionOfAFewRowsGivesNoSecondNoisyCount`, expected to fail). Nor can they if no recorded time still has a row, because that file equals a rotated one.

@@ -8,7 +8,9 @@
 
 **Fix.** The setting `row_type` states what a row counts. Without it, a file is refused if over a tenth of its hours depend on the answer and something suggests trips: a column of routes or vehicles, the uneven times of a timetable, or missing rows among varying delays without an interval label. A column of trips still decides without the setting.
 
-A second model tester found that the setting did not overrule the signs of a timetable, and that only eleven exact names counted as routes. `interval` now accepts any delays within the limit and finds late rows at 5 and 6 minutes, and a word in the name suffices (`TestRowTypeIntervalOverrulesTheSignsOfTrips`, `TestWordsOfAColumnSuggestRoutes`).
+A second model tester found that the setting did not overrule the signs of a timetable, and that only eleven exact names counted as routes. `interval` now accepts recurring delays and finds late rows at 5 minutes, and more names count (`TestRowTypeIntervalOverrulesTheSignsOfTrips`, `TestWordsOfAColumnSuggestRoutes`).
+
+A third model tester showed that wider rules misread exact labels of 1 to 4 minutes and took `bus_voltage` for a route, so they were undone. Late end labels of 5 or 6 minutes with varying delays and omitted zeros therefore still count as exact (`TestVaryingDelaysOfShortIntervalsThatOmitZerosKeepTheHours`, expected to fail).
 
 Evenly spaced end labels without a column of routes stay late labels: their header calls them the ends of intervals. Rows exactly on a grid without such a column stay a logger's, so a missing one gives a gap and no wrong count.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A copy had to equal its original in every column.
 
-**Fix.** In a file whose other columns have too many values to be doors, rows of one time, stop and trip are compared by their count alone, once with and once without their remaining columns. If at least twice as many are equal as differ, the hours with such rows are gaps, and the file is refused if they are most of it. Files of single passengers are exempt.
+**Fix.** In a file whose other columns have too many values to be doors, rows of one time, stop and trip are compared by their count alone, once with and once without their remaining columns. If at least twice as many are equal as differ, the hours with such rows are gaps, and the file is refused if they are most of it. Files whose counts above zero are mostly 1 are exempt. At first zeros counted too, so a model tester's file of passengers who mostly alight was refused (`TestPassengersWhoMostlyAlightAreNoCopies`).
 
 Ignoring such a column was rejected: a card or trip number is all that tells some true rows apart.
 

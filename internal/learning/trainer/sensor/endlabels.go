@@ -89,15 +89,15 @@ func (h *endLabelHistory) fitLongIntervals(category *categoryLabels, seconds int
 		case intervalCount == 0 || seconds%interval > maxLongEndDelaySeconds+maxJitterSeconds:
 			*score = min(*score+misfitPenalty, 2*misfitPenalty)
 		// Most times are that soon after a short interval, so they must omit none or keep their delay.
-		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && !isDelayConstant && !h.hasNoTrips:
+		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && !isDelayConstant:
 			*score = min(*score+omissionPenalty, 2*misfitPenalty)
 		default:
 			*score = max(*score-1, 0)
 		}
 		if category.usedIntervals[index] |= 1 << (seconds % secondsPerHour / interval); *score < misfitPenalty {
 			// Uneven times that recur in each hour are a timetable, and no varying delay.
-			isTimetable := !isDelayConstant && int64(bits.OnesCount64(category.usedMinutes)) <= 60/minutes
-			mayBeLong, isLong = true, isLong || h.hasNoTrips || category.usedIntervals[index] == 1<<(60/minutes)-1 && !isTimetable
+			isTimetable := !h.hasNoTrips && !isDelayConstant && int64(bits.OnesCount64(category.usedMinutes)) <= 60/minutes
+			mayBeLong, isLong = true, isLong || category.usedIntervals[index] == 1<<(60/minutes)-1 && !isTimetable
 		}
 	}
 	return mayBeLong, isLong

@@ -21,18 +21,9 @@ const maxMeanCost = 1.2
 
 // findFarShift returns the shift that some of entries fit as closely as their own rows would, if they refute every near one.
 func (a *alignment) findFarShift(entries []recordEntry) farShift {
-	isRecorded := map[int]bool{}
-	var emptiedEntries []recordEntry
 	entries = slices.DeleteFunc(slices.Clone(entries), func(entry recordEntry) bool {
-		start, hour := a.getEntryStart(&entry), a.findHour(&entry, unexplainedState)
-		if hour != nil {
-			isRecorded[hour.index] = true
-		}
-		isOutside := entry.count <= -1 || start+secondsPerHour <= a.hours[0].middleSeconds || start > a.hours[len(a.hours)-1].middleSeconds
-		if !isOutside && hour == nil {
-			emptiedEntries = append(emptiedEntries, entry)
-		}
-		return isOutside
+		start := a.getEntryStart(&entry)
+		return entry.count <= -1 || start+secondsPerHour <= a.hours[0].middleSeconds || start > a.hours[len(a.hours)-1].middleSeconds
 	})
 	// The last rows have moved unless the clock was right again. If they are now in the future, the first ones show it.
 	samples := listSamples(entries)
@@ -40,20 +31,14 @@ func (a *alignment) findFarShift(entries []recordEntry) farShift {
 		samples = append(samples, listSamples(misfits)...)
 	}
 	for _, sample := range samples {
-		if shift := a.newShiftSearch(sample, nil).findWholeShift(1); shift.seconds != 0 && !a.isTargetExplained(entries, sample, shift) {
-			return shift
-		}
-	}
-	// Rows that have left their times can only be in hours that had none.
-	for _, sample := range listSamples(emptiedEntries) {
-		if shift := a.newShiftSearch(sample, isRecorded).findWholeShift(maxEntryCost); shift.seconds != 0 {
+		if shift := a.newShiftSearch(sample).findWholeShift(); shift.seconds != 0 && !a.isTargetExplained(entries, sample, shift) {
 			return shift
 		}
 	}
 	// Such a shift withholds all hours, so it needs a long sample that refutes its own hours throughout.
 	sample := entries[max(0, len(entries)-2*HoursPerWeek):]
 	if len(sample) >= HoursPerWeek/2 && 4*len(a.findWorstRun(sample)) >= 3*len(sample) {
-		if shift := a.newShiftSearch(sample, nil).findFractionalShift(); shift.seconds != 0 && !a.isTargetExplained(entries, sample, shift) {
+		if shift := a.newShiftSearch(sample).findFractionalShift(); shift.seconds != 0 && !a.isTargetExplained(entries, sample, shift) {
 			return shift
 		}
 	}
@@ -71,7 +56,7 @@ func (a *alignment) isTargetExplained(entries, sample []recordEntry, shift farSh
 	if 2*len(targets) < len(sample) {
 		return false
 	}
-	search, maxCost := a.newShiftSearch(targets, nil), maxMeanCost*float64(len(targets))
+	search, maxCost := a.newShiftSearch(targets), maxMeanCost*float64(len(targets))
 	return search.computeCost(search.computeHourLogs(1, 0), 0, maxEntryCost, maxCost) < maxCost
 }
 
@@ -112,17 +97,14 @@ type shiftSearch struct {
 	constantCost float64
 }
 
-// newShiftSearch omits the hours whose indexes are in isExcluded.
-func (a *alignment) newShiftSearch(entries []recordEntry, isExcluded map[int]bool) *shiftSearch {
+func (a *alignment) newShiftSearch(entries []recordEntry) *shiftSearch {
 	lastStart := a.getEntryStart(&entries[len(entries)-1])
 	getHourIndex := func(seconds int64) int { return int(math.Floor(float64(seconds-lastStart) / secondsPerHour)) }
 	firstIndex := getHourIndex(a.hours[0].middleSeconds)
 	factor, _ := a.estimateFactor(entries)
 	s := &shiftSearch{factors: []float64{1, factor}, hourCounts: slices.Repeat([]float64{math.NaN()}, getHourIndex(a.hours[len(a.hours)-1].middleSeconds)+1-firstIndex)}
 	for _, hour := range a.hours {
-		if !isExcluded[hour.index] {
-			s.hourCounts[getHourIndex(hour.middleSeconds)-firstIndex] = float64(a.series.Counts[hour.index])
-		}
+		s.hourCounts[getHourIndex(hour.middleSeconds)-firstIndex] = float64(a.series.Counts[hour.index])
 	}
 	for index := range entries {
 		s.entryIndexes, s.entryLogs = append(s.entryIndexes, getHourIndex(a.getEntryStart(&entries[index]))-firstIndex), append(s.entryLogs, math.Log1p(float64(entries[index].count)))
@@ -158,15 +140,15 @@ func (s *shiftSearch) computeCost(hourLogs []float64, shiftHours int, missingCos
 	return cost
 }
 
-// findWholeShift returns a shift of over maxShiftHours. An entry without a row at its own time costs ownMissingCost.
-func (s *shiftSearch) findWholeShift(ownMissingCost float64) (best farShift) {
+// findWholeShift returns a shift of over maxShiftHours. An entry without a row at its own time refutes nothing.
+func (s *shiftSearch) findWholeShift() (best farShift) {
 	nearCost, bestCost, lastIndex := s.constantCost, maxMeanCost*float64(len(s.entryLogs)), s.entryIndexes[len(s.entryIndexes)-1]
 	for _, factor := range s.factors {
 		hourLogs := s.computeHourLogs(factor, 0)
-		nearCost = min(nearCost, s.computeCost(hourLogs, 0, ownMissingCost, nearCost))
+		nearCost = min(nearCost, s.computeCost(hourLogs, 0, 1, nearCost))
 		for shiftHours := min(-lastIndex, -maxShiftHours); shiftHours <= max(len(hourLogs)-lastIndex, maxShiftHours); shiftHours++ {
 			if max(shiftHours, -shiftHours) <= maxShiftHours {
-				nearCost = min(nearCost, s.computeCost(hourLogs, shiftHours, max(ownMissingCost, missingRowCost), nearCost))
+				nearCost = min(nearCost, s.computeCost(hourLogs, shiftHours, missingRowCost, nearCost))
 			} else if maxCost := min(bestCost, nearCost-shiftChangeCost); maxCost > 0 {
 				if cost := s.computeCost(hourLogs, shiftHours, missingRowCost, maxCost); cost < maxCost {
 					bestCost, best = cost, farShift{seconds: int64(shiftHours) * secondsPerHour, factor: factor}

@@ -13,8 +13,8 @@ var fixedIntervals = [...]int{1, 2, 3, 4, 5, 6, 10, 12, 15, 20, 30}
 const minJitterInterval = 10
 
 // delayedSteps holds the minutes by which the intervals with varying delays are divisible. shortDelayedSteps adds
-// those that irregular rows could fit by chance.
-var delayedSteps, shortDelayedSteps = []int{15, 12, 10}, []int{15, 12, 10, 6, 5}
+// one that irregular rows could fit by chance.
+var delayedSteps, shortDelayedSteps = []int{15, 12, 10}, []int{15, 12, 10, 5}
 
 // rowSpacing describes the times of the rows of consecutive hours.
 type rowSpacing struct {

@@ -28,3 +28,19 @@ func TestCorrectionOfAFewRowsGivesNoSecondNoisyCount(t *testing.T) {
 		return err
 	})
 }
+
+func TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount(t *testing.T) {
+	knownissue.ExpectFailure(t, "rows that all leave their recorded times get a second noisy count", func() error {
+		return checkPartialCorrection(t, 655, 700, 48*time.Hour)
+	})
+	knownissue.ExpectFailure(t, "a correction of a part of a file by hours and minutes gives second noisy counts", func() error {
+		return checkPartialCorrection(t, 500, 700, 9*time.Hour+15*time.Minute)
+	})
+}
+
+func TestVaryingDelaysOfShortIntervalsThatOmitZerosKeepTheHours(t *testing.T) {
+	file := newGeneratedFile(2*HoursPerWeek, 1, 0, 20)
+	file.options.RowType = rowTypeInterval
+	file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: 1, getInterval: getConstant(5), omitsZeros: true, getDelaySeconds: func(int) int { return file.random.IntN(260) }})
+	knownissue.ExpectFailure(t, "late end labels of 5 minutes with varying delays and omitted zeros count as exact", func() error { return file.compareCounts(0) })
+}

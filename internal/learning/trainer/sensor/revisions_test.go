@@ -166,40 +166,54 @@ func TestCorrectedDaysOfAVeryRegularStopKeepTheirNoisyCounts(t *testing.T) {
 	testutil.RequireEqual(t, "equality of the noisy counts", fmt.Sprint(actual) == fmt.Sprint(expected), true)
 }
 
-func TestPartialAndFractionalCorrectionsGiveNoSecondNoisyCount(t *testing.T) {
-	const hourCount = 700
-	for _, test := range []struct {
-		firstHour, endHour int
-		clockError         time.Duration
-	}{
-		{0, hourCount, 48*time.Hour + 15*time.Minute}, {0, hourCount, 48*time.Hour + 30*time.Minute}, {0, hourCount, 9*time.Hour + 15*time.Minute},
-		{300, 450, 48 * time.Hour}, {hourCount - 45, hourCount, 48 * time.Hour},
-	} {
-		for seed := range uint64(3) {
-			all, file := newSimulatedSensor(seed, 15*time.Minute, 0), newGeneratedFile(0, seed, 0, 0)
-			all.endTime = all.endTime.AddDate(0, 1, 0)
-			all.advanceHours(hourCount)
-			// The sensor was off for the time that its clock lost.
-			corrected, wrong := simulatedSensor{endTime: all.endTime}, simulatedSensor{}
-			for index, rowTime := range all.times {
-				if hour := index / 4; hour >= test.firstHour || hour < test.firstHour-int(test.clockError.Hours()) {
-					count := file.drawPoisson(0.5 + 7*math.Pow(math.Sin(math.Pi*float64(rowTime.Hour())/HoursPerDay), 4))
-					corrected.times, corrected.counts = append(corrected.times, rowTime), append(corrected.counts, count)
-					if hour >= test.firstHour && hour < test.endHour {
-						rowTime = rowTime.Add(-test.clockError)
-					}
-					wrong.times, wrong.counts = append(wrong.times, rowTime), corrected.counts
+// checkPartialCorrection corrects the hours from firstHour to endHour of 700, whose clock was behind by clockError.
+func checkPartialCorrection(t *testing.T, firstHour, endHour int, clockError time.Duration) error {
+	for seed := range uint64(3) {
+		all, file := newSimulatedSensor(seed, 15*time.Minute, 0), newGeneratedFile(0, seed, 0, 0)
+		all.endTime = all.endTime.AddDate(0, 1, 0)
+		all.advanceHours(700)
+		// The sensor was off for the time that its clock lost.
+		corrected, wrong := simulatedSensor{endTime: all.endTime}, simulatedSensor{}
+		for index, rowTime := range all.times {
+			if hour := index / 4; hour >= firstHour || hour < firstHour-int(clockError.Hours()) {
+				count := file.drawPoisson(0.5 + 7*math.Pow(math.Sin(math.Pi*float64(rowTime.Hour())/HoursPerDay), 4))
+				corrected.times, corrected.counts = append(corrected.times, rowTime), append(corrected.counts, count)
+				if hour >= firstHour && hour < endHour {
+					rowTime = rowTime.Add(-clockError)
 				}
-			}
-			source, checker := newTestSource(t, nil), disclosureChecker{map[float32][]int{}, map[int]bool{}}
-			for step, stop := range []*simulatedSensor{&wrong, &corrected, &corrected} {
-				writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
-				source = restartSource(source, Options{IntervalLabel: labelStart})
-				if _, err := checker.checkTraining(source, corrected.getClock("America/Chicago"), 0); err != nil && (step == 0 || !errors.Is(err, ErrWithheldHistory)) {
-					t.Errorf("%+v, seed %d, step %d: %v", test, seed, step, err)
-					break
-				}
+				wrong.times, wrong.counts = append(wrong.times, rowTime), corrected.counts
 			}
 		}
+		source, checker := newTestSource(t, nil), disclosureChecker{map[float32][]int{}, map[int]bool{}}
+		for step, stop := range []*simulatedSensor{&wrong, &corrected, &corrected} {
+			writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+			source = restartSource(source, Options{IntervalLabel: labelStart})
+			if _, err := checker.checkTraining(source, corrected.getClock("America/Chicago"), 0); step == 0 {
+				testutil.RequireNoError(t, err)
+			} else if err != nil && !errors.Is(err, ErrWithheldHistory) {
+				return fmt.Errorf("hours %d to %d by %v, seed %d, step %d: %w", firstHour, endHour, clockError, seed, step, err)
+			}
+		}
+	}
+	return nil
+}
+
+func TestPartialAndFractionalCorrectionsGiveNoSecondNoisyCount(t *testing.T) {
+	for _, clockError := range []time.Duration{48*time.Hour + 15*time.Minute, 48*time.Hour + 30*time.Minute, 9*time.Hour + 15*time.Minute} {
+		testutil.RequireNoError(t, checkPartialCorrection(t, 0, 700, clockError))
+	}
+	testutil.RequireNoError(t, checkPartialCorrection(t, 300, 450, 48*time.Hour))
+}
+
+func TestDeletedRowsOfARegularStopWithholdNoNewHours(t *testing.T) {
+	for _, deletedCount := range []int{48, 200} {
+		all := newProfileSensor(1, 40, 400)
+		stop := simulatedSensor{times: all.times[:900], counts: all.counts[:900], endTime: all.times[900]}
+		source := newTestSource(t, stop.formatFile(time.DateTime, 0))
+		loadNoisyCounts(t, source, stop.getClock("America/Chicago"))
+		all.times, all.counts = slices.Delete(all.times, 300, 300+deletedCount), slices.Delete(all.counts, 300, 300+deletedCount)
+		writeFile(t, source.Path, all.formatFile(time.DateTime, 0))
+		noisy := testutil.RequireValue(restartSource(source, Options{}).LoadTrainingSeries(all.getClock("America/Chicago")))
+		testutil.RequireEqual(t, "hours with a noisy count", noisy.CountReadings(), len(all.times))
 	}
 }

@@ -4,22 +4,19 @@ import (
 	"fmt"
 	"maps"
 	"math/bits"
+	"regexp"
 	"slices"
 	"strings"
 )
 
+var routeColumnPattern = regexp.MustCompile(`^(route|line|bus|vehicle)(?:short)?(?:id|no|nr|num|number|name|code)?$`)
+
 // hasRoutes reports whether the name of a column suggests rows per trip. A logger may also divide its intervals by route.
 func (r *rowReader) hasRoutes() bool {
 	for index, name := range r.table.ListHeaderFields() {
-		words := splitWords(name)
-		isNamed := func(prefixes ...string) bool {
-			return slices.ContainsFunc(words, func(word string) bool {
-				return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(word, prefix) })
-			})
-		}
 		// A line may also be that of the file.
-		if !strings.Contains(strings.ToLower(name), "stop") && name != r.table.GetHeaderField(countColumn) &&
-			(isNamed("route", "vehicle") || slices.Contains(words, "bus") || isNamed("line") && len(r.endLabels.columnValues[index]) <= maxCategoryCount) {
+		if match := routeColumnPattern.FindStringSubmatch(strings.Join(splitWords(name), "")); match != nil &&
+			(match[1] != "line" || len(r.endLabels.columnValues[index]) <= maxCategoryCount) {
 			return true
 		}
 	}

@@ -76,8 +76,11 @@ func TestRowTypeIntervalOverrulesTheSignsOfTrips(t *testing.T) {
 		"recurring delays": func(file *generatedFile) loggerLayout {
 			return loggerLayout{column: "interval_end", getInterval: getConstant(15), getDelaySeconds: func(int) int { return []int{10, 70, 5, 130}[(len(file.lines)-1)%4] }}
 		},
-		"omitted zeros": func(file *generatedFile) loggerLayout {
-			return loggerLayout{column: "interval_end", getInterval: getConstant(5), omitsZeros: true, getDelaySeconds: func(int) int { return file.random.IntN(260) }}
+		"exact labels of two minutes": func(*generatedFile) loggerLayout {
+			return loggerLayout{column: "interval_end", getInterval: getConstant(2), omitsZeros: true, getMean: func(int) float64 { return 0.15 }}
+		},
+		"lost rows of four minutes": func(file *generatedFile) loggerLayout {
+			return loggerLayout{column: "timestamp", getInterval: getConstant(4), isLost: func(int, int, int) bool { return file.drawDamage() }}
 		},
 		"lost rows": func(file *generatedFile) loggerLayout {
 			return loggerLayout{column: "timestamp", getInterval: getConstant(5), getDelaySeconds: func(int) int { return file.random.IntN(70) }, isLost: func(int, int, int) bool { return file.drawDamage() }}
@@ -94,7 +97,7 @@ func TestRowTypeIntervalOverrulesTheSignsOfTrips(t *testing.T) {
 }
 
 func TestWordsOfAColumnSuggestRoutes(t *testing.T) {
-	for column, isRefused := range map[string]bool{"route_no": true, "Route Number": true, "vehicleId": true, "line": true, "door": false, "bus_stop_door": false} {
+	for column, isRefused := range map[string]bool{"route_no": true, "Route Number": true, "vehicleId": true, "line": true, "door": false, "bus_voltage": false, "router_rssi": false, "bus_stop_door": false} {
 		file := newGeneratedFile(HoursPerWeek, 1, 0, 20)
 		file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: 2, getInterval: getConstant(30), getDelaySeconds: func(door int) int { return 60 + 120*door }})
 		file.lines[0] = "interval_end," + column + ",boardings"

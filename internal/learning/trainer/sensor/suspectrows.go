@@ -60,10 +60,11 @@ func (r *rowReader) hasRowNumbers() bool { return len(r.identities) > maxCategor
 // repeats another in all but a column such as a row number.
 func (r *rowReader) removeSuspectHours(f *hourFilter) {
 	const minRowsPerTornLine = 20
-	var rowCount, oneCount, shortCount int
+	var rowCount, zeroCount, oneCount, shortCount int
 	var balances [2]int // Each is positive if most repeats have an equal count.
 	for _, hour := range f.hours {
 		total := f.totals[hour]
+		zeroCount += int(total.zeroCount)
 		if rowCount, oneCount = rowCount+total.rowCount, oneCount+int(total.oneCount); total.suspects == nil {
 			continue
 		}
@@ -77,7 +78,7 @@ func (r *rowReader) removeSuspectHours(f *hourFilter) {
 	}
 	for index, balance := range balances {
 		// Rows of single passengers have equal counts by nature.
-		if r.aggregation == AggregationSum && r.hasRowNumbers() && 2*oneCount < rowCount && balance > 0 {
+		if r.aggregation == AggregationSum && r.hasRowNumbers() && 2*oneCount < rowCount-zeroCount && balance > 0 {
 			f.removeHours(causeRenumberedCopy, func(_ int64, total *hourTotal) bool {
 				return total.suspects != nil && total.suspects.equalCounts[index]+total.suspects.differentCounts[index] > 0
 			})

@@ -92,3 +92,14 @@ func TestOverlappingExportsOfDoorsWithRowNumbersGiveNoWrongCount(t *testing.T) {
 	}
 	testutil.RequireNoError(t, file.compareCounts(10.5/HoursPerWeek))
 }
+
+func TestPassengersWhoMostlyAlightAreNoCopies(t *testing.T) {
+	file := newGeneratedFile(HoursPerWeek, 1, 0, 0)
+	file.lines = []string{"timestamp,event_id,boardings,alightings"}
+	for index := range 10 * file.hourCount {
+		isBoarding := map[bool]int{true: 1}[index%10 < 3]
+		file.counts[index/10] += isBoarding
+		file.addLine(index/10, 20-10*isBoarding, index, isBoarding, 1-isBoarding)
+	}
+	testutil.RequireNoError(t, file.compareCounts(0))
+}
