@@ -17,11 +17,6 @@ const (
 	hedgesPerFailoverTimeout = 10
 	// idleTimeoutFactor times the failover timeout, 25 s, is below the idle timeouts of carriers.
 	idleTimeoutFactor = 5
-	// The poll of a sampled unit extends a short failover timeout for its handshake, by pollHandshakeFactor and up to
-	// maxExtendedPollHandshake. That covers the 2 s in the backlog of a full listener. With longer waits, a saturated
-	// store spends its processor on the handshakes of units that will miss the round.
-	pollHandshakeFactor      = 3
-	maxExtendedPollHandshake = 3 * time.Second
 	// slowBodyFactor times the failover timeout limits each segment's worth of a response.
 	slowBodyFactor = 6
 	// stagingTimeout is the time in which a store checks a staged model.

@@ -196,11 +196,8 @@ func (c *Client) estimateTimeUntilRound(afterRound uint64) time.Duration {
 // before the round is due, and the loss of the old one is no failure of source.
 func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
 	limits, header := c.newTimeouts(), http.Header{}
-	handshakeTimeout := limits.stall
 	if c.isSampledNext() && source.depotIndex >= 0 {
 		c.signAsSampledUnit(header, afterRound+1, source)
-		// One of its three polls goes to an honest depot. If that is busy, another would get a further handshake.
-		handshakeTimeout = max(limits.stall, min(pollHandshakeFactor*limits.stall, maxExtendedPollHandshake))
 	}
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)
@@ -209,7 +206,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
-			Header: header, StallTimeout: handshakeTimeout, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
+			Header: header, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
 		})
 		cancel()
 		if err == nil && head.head.Last.State.Round.Number > afterRound {
