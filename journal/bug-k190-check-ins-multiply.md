@@ -19,7 +19,7 @@ units then missed rounds, and needed comparisons.
 
 **Tests.** `TestBrieflyBusyStoreGetsNoFurtherCheckIn`.
 
-**Still open.** The scenario passed only in a diagnostic build. With later changes, among them [an earlier fallback to TLS](bug-k228-late-check-in-fallback.md), it collapsed again on ten and on eleven cores; the cause is unknown. The case `short-period` of `TestOpenBugOverload` shows that.
+**Still open.** The scenario passed only in a diagnostic build. That build also had the longer wait of polls. A healthy round takes about nine tenths of eleven cores, and [two further loops](bug-k320-comparisons-keep-stores-overloaded.md) turn a brief shortage into a collapse; one of them remains. The case `short-period` of `TestOpenBugOverload` shows that.
 
 **Cost.** Two silent depots delay a check-in by 6.3 s instead of 2.5 s. With periods below 16 s that is two fifths of a period, so a unit can see its round
 late. A firewall that drops plain HTTP delays one check-in in twelve by 19 s instead of 7.5 s, or by 1.2 such periods.

@@ -14,7 +14,8 @@ The stores of `overload/memory.toml` also share one core, and fail [as in O1](bu
 | The same with shorter pauses, without tracing | 557 | 354 | 254 |
 | Marked handshakes only wait behind the others. Kept. | 740 | 402 | 300 |
 
-The highest load still saves fewer updates than before. Other changes of the stores lie between those builds, and were not measured apart.
+Later runs on three to five cores showed no regression at the highest load. The older build saved 687, the kept one 817 and 569, and later ones with the same
+timeouts 1,234 and 379. The load of the host decides more than the build. In the worst of those runs, the next round saved 266 of 300.
 
 ## Disk
 

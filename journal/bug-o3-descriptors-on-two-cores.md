@@ -3,7 +3,7 @@
 **Found by** a model, in the [overload scenarios](overload-scenarios.md#saturated-cores).
 
 **Symptom.** If all 14 daemons and 2,000 units of `overload/descriptors.toml` share two cores, the rounds after the overload are void. On four cores the scenario
-passed, with 800, 686, 100 and 100 updates in its last rounds.
+passed once, with 800, 686, 100 and 100 updates in its last rounds. A later run saved 602 at the highest load, under 85% of its peak, and all updates after it.
 
 **Cause.** The simulated units take the cores too, so a handshake outlasts the 2 s after which a full listener may evict it. As in [O1](bug-o1-saturated-processor.md),
 all the units that missed a round are sampled.
@@ -17,4 +17,4 @@ all the units that missed a round are sampled.
 
 Units end their rounds sooner, but no more updates are saved. The systemd unit grants a million descriptors.
 
-**Test.** The case `descriptors` of `TestOpenBugOverload` runs on two cores, and is expected to fail.
+**Test.** The case `descriptors` of `TestOpenBugOverload` runs on two cores, and is expected to fail. On four, `TestOpenBugHighestLoadSavesLessThanThePeak` excuses only the highest load.

@@ -17,4 +17,4 @@ interrupted round asked for their outcome, and 4,000 checked in at once. Idle un
 The runs differ by a core, so they do not show what the changes gain. A healthy round needs 45 to 58 core-seconds of the depots alone, so four cores cannot reach 99%.
 The 17% and 10% after a real power loss were those of the round in which it happened.
 
-**Test.** The case `restart` of `TestOpenBugOverload` runs on four cores, and is expected to fail.
+**Test.** The case `restart` of `TestOpenBugOverload` runs on four cores, and is expected to fail. `TestScenariosAtTheirStatedLimitsUnderOverload` requires a pass on eight, which a second run confirmed.

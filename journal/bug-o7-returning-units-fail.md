@@ -34,6 +34,9 @@ run per row, on six cores of a busy machine. Each change is added to the row abo
 | [A share for marked handshakes](bug-k191-flood-excludes-restarted-units.md), and [shorter pauses](bug-k193-long-pauses-after-overload.md) | All, in 66 s | 100, 100, the last after 14.8 s |
 | Only a full listener refuses them, [not the queue of handshakes](bug-o2-memory-and-disk.md) | All, in 64 s | 100, 100, the last after 8.4 s |
 
+With 150 missed rounds and all processes on four cores, two runs failed [as in O3](bug-o3-descriptors-on-two-cores.md): the starved units lost their connections after the handshake, where a store cannot
+say that it is overloaded. In the better run, 245 of them gave up, and the second live round saved 31 of 100.
+
 **Tests.** `TestReturningUnitOutlastsOverloadedDepotsWithFewRequests`, `TestSyncEndsForAReaderOrIfOnlyTwoDepotsStayOverloaded`, `TestEvictedHandshakeFailsAsOverloaded`,
 `TestFullListenerRefusesOldDeferrableHandshakesBeyondTheirShare`, `TestDeferrableHandshakesDelayNoOtherAndAreAllServed`, and the case `catch-up` of
 `TestScenariosAtTheirStatedLimitsUnderOverload`. The 250,000 returning units of the original run do not fit on one machine, and were not repeated.

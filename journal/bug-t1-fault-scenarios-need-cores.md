@@ -19,4 +19,7 @@ A network needs half a core with only 30 updates per round. A pass would need ab
 
 **Attempt.** With `GOMAXPROCS=2`, the eight took 552 instead of 613 core-seconds, and four failed.
 
+Other slow tests fail likewise below their eight cores. With 1.5 cores per network, three of 14 behaviors of `TestEachBehaviorAlone` missed their 99%; with 2.7 or three, all 32 passed.
+On three cores, `soak.toml` passed once, and once had two void rounds of 500. Each came 3 or 4 s after the wipe of two depots, whose rebuild took the cores of the other five.
+
 **State.** CI gives the unchanged test a step of its own, on 32 cores. The case `stopped-pairs` of `TestOpenBugOverload` runs one network on one core, and is expected to fail.

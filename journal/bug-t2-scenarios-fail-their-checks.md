@@ -4,12 +4,12 @@
 
 | Scenario | State |
 | --- | --- |
-| `overload/link` | [Fixed](bug-o4-content-expires-before-readers.md); passes on eight cores |
+| `overload/link` | [Its audits pass](bug-o4-content-expires-before-readers.md); the highest load narrowly misses 85% of the peak |
 | `compact/short-period` | [Open](bug-k190-check-ins-multiply.md); collapses on eleven cores |
 | `overload/restart` | [Passes on eight](bug-o6-round-after-restart.md) |
-| `overload/descriptors` | [Passes on four, and fails on two](bug-o3-descriptors-on-two-cores.md) |
+| `overload/descriptors` | [Collapses on two cores; on four, the highest load can miss 85% of the peak](bug-o3-descriptors-on-two-cores.md) |
 | `overload/cpu-short` | [Fails](bug-o1-saturated-processor.md) |
 | `overload/memory`, `overload/disk` | [Fail](bug-o2-memory-and-disk.md) |
 | Both `machine-faults.toml` | Not run. Their faults come from outside, where the harness cannot see them, so it reports their void rounds. |
 
-`TestScenariosAtTheirStatedLimitsUnderOverload` runs the first two, and `TestOpenBugOverload` the next five.
+`make slow` runs all but the last, in the tests of `overload_test.go`.

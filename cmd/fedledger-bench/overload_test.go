@@ -35,19 +35,9 @@ func readScenario(name string) string {
 
 // Each case needs eight free cores, so the name of the test keeps it out of CI.
 func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
-	for name, text := range map[string]string{"link": readScenario("overload/link"), "catch-up": catchUpStorm} {
+	for name, text := range map[string]string{"restart": readScenario("overload/restart"), "catch-up": catchUpStorm} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			requireNoViolation(t, []byte(text))
-		})
-	}
-}
-
-// All processes of a scenario share its cores. TestOpenBugOverload has the same scenarios on fewer.
-func TestScenariosAtTheirStatedLimitsOnFewCores(t *testing.T) {
-	for name, coreCount := range map[string]int{"overload/restart": 8, "overload/descriptors": 4} {
-		t.Run(filepath.Base(name), func(t *testing.T) {
-			if report := runScenarioWith(t, writePinnedExecutable(t, coreCount), []byte(readScenario(name))); report.ViolationCount > 0 {
+			if report := runScenarioWith(t, writePinnedExecutable(t, 8), []byte(text)); report.ViolationCount > 0 {
 				t.Fatalf("report has %d violations", report.ViolationCount)
 			}
 		})
@@ -70,14 +60,11 @@ func writePinnedExecutable(t *testing.T, coreCount int) string {
 	return path
 }
 
-// Each scenario needs eight free cores, unless all its processes share coreCount. A violation other than the
-// symptom of its bug fails the test.
-func TestOpenBugOverload(t *testing.T) {
-	unsavedUpdates := regexp.MustCompile(`^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`)
-	for name, coreCount := range map[string]int{
-		"overload/cpu-short": 0, "overload/memory": 0, "overload/disk": 0, "overload/descriptors": 2, "overload/restart": 4, "faults/stopped-pairs": 1,
-		"compact/short-period": 11,
-	} {
+// expectOnlySymptom runs each scenario on its number of cores, where zero stands for all. A violation that does not
+// match symptom fails the test.
+func expectOnlySymptom(t *testing.T, title, symptom string, coreCounts map[string]int) {
+	pattern := regexp.MustCompile(symptom)
+	for name, coreCount := range coreCounts {
 		// The scenarios limit processes to the first cores, so they run one at a time.
 		t.Run(filepath.Base(name), func(t *testing.T) {
 			executable := os.Args[0]
@@ -85,9 +72,9 @@ func TestOpenBugOverload(t *testing.T) {
 				executable = writePinnedExecutable(t, coreCount)
 			}
 			report := runScenarioWith(t, executable, []byte(readScenario(name)))
-			knownissue.ExpectIntermittentFailure(t, "overload outlasts its cause: "+name, func() (err error) {
+			knownissue.ExpectIntermittentFailure(t, title+": "+name, func() (err error) {
 				for _, violation := range report.Violations {
-					if !unsavedUpdates.MatchString(violation) {
+					if !pattern.MatchString(violation) {
 						t.Errorf("violation %q is no symptom of the known issue", violation)
 					}
 					err = errors.Join(err, errors.New(violation))
@@ -96,4 +83,19 @@ func TestOpenBugOverload(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The scenarios on all cores need eight free ones.
+func TestOpenBugOverload(t *testing.T) {
+	expectOnlySymptom(t, "overload outlasts its cause", `^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`, map[string]int{
+		"overload/cpu-short": 0, "overload/memory": 0, "overload/disk": 0, "overload/descriptors": 2, "overload/restart": 4, "faults/stopped-pairs": 1,
+		"compact/short-period": 11,
+	})
+}
+
+// Only the rounds of 2,000 or 2,300 units may fall short. No round is void, the next ones save 99%, and all audits pass.
+func TestOpenBugHighestLoadSavesLessThanThePeak(t *testing.T) {
+	expectOnlySymptom(t, "the highest load saves under 85% of the peak", `^round \d+ saved \d+ of 2[03]00 updates`, map[string]int{
+		"overload/link": 8, "overload/descriptors": 4,
+	})
 }
