@@ -16,7 +16,7 @@ A rolling rebuild loses an update if this happens at each of its holders.
 
 **Fix.** The question no longer depends on anyone's space. One cursor passes each round, and moves on only if every blob that the depot attested is at this store, in the inventory of a sibling, or lost everywhere.
 The store fetches what a full sibling lacks, and reports the gap to any other, which then repairs it without its retry delay. After a new or copied disk, it is not ready until the cursor has passed the open round.
-A plain restart awaits it from its saved position, since the disk may be a snapshot, and a change of the depot's stores from the first round, both unless a sibling is down. Later, the cursor counts only for handovers, so the outage or rebuild of one store leaves its siblings ready. This replaced the requeueing, the cache of confirmed sets and the `HEAD` per blob.
+A plain restart may be from a snapshot, so it awaits the rounds since the store last ran, and copies those of a sibling that is down. Later, the cursor counts only for handovers, so the outage or rebuild of one store leaves its siblings ready. This replaced the requeueing, the cache of confirmed sets and the `HEAD` per blob.
 
 Copying everything that a sibling lacks would need no waiting, but two stores that are rebuilt together would each download the whole depot.
 
@@ -29,3 +29,12 @@ Copying everything that a sibling lacks would need no waiting, but two stores th
 
 It lost another update when two siblings moved under their names: each successor had confirmed its rounds with the other's predecessor. The cursor now starts again at any change of the depot's key, names or addresses
 (`TestSuccessorsThatKeepTheirNamesDoNotRelyOnEachOthersPredecessors`).
+
+**A second model tester** read the result and gave four leads. They were fixed with tests in one process, and not run on real daemons:
+
+| Lead | Fix | Test |
+| --- | --- | --- |
+| A restart waived its wait if a sibling missed one probe | It copies that sibling's blobs of the rounds since it last ran, and hands them back later | `TestRestartedStoreAwaitsTheLaterBlobsOfItsSibling` |
+| A round that had never been checked made a restarted store distrust its disk | Such a round contradicts nothing | `TestRoundThatWasNeverCheckedContradictsNoSavedResult` |
+| A full store never found its own blob lost, and so completed no handover | The cursor searches for it. The search also makes a sibling fetch what the full store has lost. | `TestFullStoreReportsItsLostBlobAndCompletesAHandover`, `TestStoreFetchesTheBlobsOfASiblingThatIsRebuiltOnAFullDisk` |
+| With over 4,096 incomplete rounds, a full store completed no handover | That limit does not apply beside a sibling with space | `TestOnlyAFullStoreBesideASiblingIgnoresTheOverflowOfIncompleteRounds`, for the rule only |

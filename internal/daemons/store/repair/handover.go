@@ -37,10 +37,12 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	hasSiblings := len(layout.listSiblings()) > 0
 	// A full store cannot fetch the blobs that a sibling holds for it.
 	ignoresMissingBlobs := hasSiblings && r.config.Blobs.CheckSpace(r.config.Mirror.GetSnapshot().Config.Schema.GetBlobSize()) != nil
+	// The rounds that Incomplete has no room for may lack model files, for which the verdict of a sibling with space stands.
+	ignoresOverflow := ignoresMissingBlobs && len(r.listFullSiblings(layout)) < len(layout.listSiblings())
 	var isChecked, isConfirmed, hasShortfall bool
 	r.accessProgress(func(state *progress) {
 		isConfirmed = !hasSiblings || max(state.getSiblingProgress(layout).ConfirmedBelow, r.getFirstRetainedRound()) > lastRound
-		isChecked = state.Placement == layout.computeHash() && state.isCheckedThrough(lastRound) && isConfirmed
+		isChecked = state.Placement == layout.computeHash() && state.isCheckedThrough(lastRound, ignoresOverflow) && isConfirmed
 		hasShortfall = state.hasShortfallThrough(lastRound, ignoresMissingBlobs && isConfirmed)
 	})
 	if isRosterStored && !hasShortfall && r.config.Mirror.GetSnapshot().Header.Time > stores[0].Time.Add(handoverReportDuration) {
@@ -54,8 +56,8 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 }
 
 // isCheckedThrough reports whether this process has checked every retained round up to lastRound.
-func (p *progress) isCheckedThrough(lastRound uint64) bool {
-	return p.QueuedBelow > lastRound && p.resumedBelow == 0 && len(p.Incomplete) < maxIncompleteRounds &&
+func (p *progress) isCheckedThrough(lastRound uint64, ignoresOverflow bool) bool {
+	return p.QueuedBelow > lastRound && p.resumedBelow == 0 && (ignoresOverflow || len(p.Incomplete) < maxIncompleteRounds) &&
 		!slices.ContainsFunc(p.Unchecked, func(rounds roundRange) bool { return rounds.Start <= lastRound })
 }
 

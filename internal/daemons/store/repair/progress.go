@@ -39,6 +39,8 @@ type progress struct {
 	// recheckBelow is the end of the checked rounds that get another check, which the status does not await.
 	// resumedBelow is that of the rounds whose result may stem from an earlier process. Neither is saved.
 	recheckBelow, resumedBelow uint64
+	// uncheckedAtStart holds the rounds below resumedBelow that have no such result.
+	uncheckedAtStart []roundRange
 	// siblings is saved beside the identifier of the progress file.
 	siblings *siblingProgress
 }
@@ -129,7 +131,7 @@ func (r *Repairer) loadProgress() {
 	}
 	if siblings, isOriginal := r.loadProgressID(); err == nil && isOriginal {
 		r.progress = *state
-		r.progress.siblings, siblings.isResuming = siblings, true
+		r.progress.siblings, siblings.isResuming = siblings, siblings.HasCaughtUp
 		r.progress.resumeChecks()
 	} else if err == nil {
 		r.progress = *state

@@ -129,3 +129,22 @@ func TestCountRoundsUntilFull(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundThatWasNeverCheckedContradictsNoSavedResult(t *testing.T) {
+	state := newProgress()
+	state.queueRounds(10)
+	state.removeUnchecked(1, 8)
+	state.resumeChecks()
+	missing := shortfall{ModelFiles: 3}
+	testutil.RequireEqual(t, "contradictions in rounds 7 and 8", []bool{state.contradictsSavedResult(7, missing), state.contradictsSavedResult(8, missing)}, []bool{true, false})
+}
+
+func TestOnlyAFullStoreBesideASiblingIgnoresTheOverflowOfIncompleteRounds(t *testing.T) {
+	state := newProgress()
+	state.QueuedBelow = 2 * maxIncompleteRounds
+	for round := range state.QueuedBelow {
+		state.scheduleCheck(round).Shortfall.HeldBlobs = 1
+	}
+	testutil.RequireEqual(t, "checked", []bool{state.isCheckedThrough(100, false), state.isCheckedThrough(100, true)}, []bool{false, true})
+	testutil.RequireEqual(t, "shortfall", []bool{state.hasShortfallThrough(100, false), state.hasShortfallThrough(100, true)}, []bool{true, false})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -13,6 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+var errBlobOfFullSibling = errors.New("blob belongs to a full sibling store, and is left to the check of its round")
 
 // ReportDamagedBlob asks for the repair of a blob that was missing or corrupt when it was
 // read. It does not block. key need not be trusted: the report is ignored unless the ledger
@@ -56,6 +59,8 @@ func (r *Repairer) repairReportedBlobs(ctx context.Context) {
 			switch err := r.restoreBlob(ctx, key, false); {
 			case protocol.GetErrorCode(err) == protocol.CodeDiskFull: // It has asked nobody, and a rebuilt sibling awaits it once there is space.
 				retryTimes.Add(key, time.Now().Add(maxSiblingRetryInterval))
+			case errors.Is(err, errBlobOfFullSibling):
+				retryTimes.Add(key, time.Now().Add(maxRetryInterval))
 			case err != nil && protocol.GetErrorCode(err) != protocol.CodeNotFound:
 				retryTimes.Add(key, time.Now().Add(maxRetryInterval))
 				r.logFailure(ctx, "damaged blob was not repaired yet", err, "round", key.Round, "unit", key.Unit)
@@ -76,7 +81,13 @@ func (r *Repairer) restoreBlob(ctx context.Context, key blobfiles.Key, isHandove
 	}
 	isAssigned := false
 	if layout := r.getPlacement(); layout != nil {
-		isAssigned = layout.isResponsible(key) && (isHandover || holders.Contains(layout.self.depotIndex))
+		isHolder := holders.Contains(layout.self.depotIndex)
+		isAssigned = layout.isResponsible(key) && (isHandover || isHolder)
+		if isHolder && !isHandover && !r.config.Blobs.Has(key) && key.Round < r.config.Mirror.GetSnapshot().State.Round.Number &&
+			slices.Contains(r.listFullSiblings(layout), layout.getResponsibleStore(layout.self.depotIndex, key).name) {
+			r.requestCheck(key.Round) // The full sibling may be searching for the blob.
+			return errBlobOfFullSibling
+		}
 	}
 	if !isAssigned && !r.config.Blobs.Has(key) {
 		return nil

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"slices"
+
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -48,7 +50,7 @@ func (r *Repairer) loadProgressID() (siblings *siblingProgress, isOriginal bool)
 // resumeChecks relies on the saved results of all but the newest and the incomplete rounds, until
 // they have been checked again in the background.
 func (p *progress) resumeChecks() {
-	p.resumedBelow, p.recheckBelow = p.QueuedBelow, p.QueuedBelow
+	p.resumedBelow, p.recheckBelow, p.uncheckedAtStart = p.QueuedBelow, p.QueuedBelow, slices.Clone(p.Unchecked)
 	start := max(p.QueuedBelow, startupRoundCount+1) - startupRoundCount
 	p.removeUnchecked(start, p.QueuedBelow)
 	p.QueuedBelow = start
@@ -59,5 +61,6 @@ func (p *progress) resumeChecks() {
 
 // contradictsSavedResult reports whether found shows that files were deleted while the store was stopped.
 func (p *progress) contradictsSavedResult(round uint64, found shortfall) bool {
-	return round < p.resumedBelow && found.HeldBlobs+found.ModelFiles > 0 && p.findIncomplete(round) < 0
+	return round < p.resumedBelow && found.HeldBlobs+found.ModelFiles > 0 && p.findIncomplete(round) < 0 &&
+		!slices.ContainsFunc(p.uncheckedAtStart, func(rounds roundRange) bool { return rounds.Start <= round && round < rounds.End })
 }

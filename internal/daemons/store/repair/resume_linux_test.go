@@ -86,8 +86,14 @@ func TestRestartAwaitsTheCheckOfOldRoundsOnlyIfTheDirectoryHasChanged(t *testing
 	})
 }
 
-func TestRestartedStoreAwaitsTheLaterBlobsOfItsSiblingUnlessThatIsDown(t *testing.T) {
+func TestRestartedStoreAwaitsTheLaterBlobsOfItsSibling(t *testing.T) {
 	t.Parallel()
+	for name, isSiblingDown := range map[string]bool{"full": false, "down": true} {
+		t.Run(name, func(t *testing.T) { checkRestartFromSnapshot(t, isSiblingDown) })
+	}
+}
+
+func checkRestartFromSnapshot(t *testing.T, isSiblingDown bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newSiblingCluster(t, 0b11, 2, time.Hour)
 		resumed := make(chan struct{})
@@ -103,6 +109,9 @@ func TestRestartedStoreAwaitsTheLaterBlobsOfItsSiblingUnlessThatIsDown(t *testin
 		time.Sleep(20 * time.Second) // The clock passes the time of the last block of the snapshot.
 		c.StopDepots(0b10)           // It is the only source.
 		sibling.Stop()
+		if isSiblingDown {
+			full.Stop()
+		}
 		sibling.FS = snapshot
 		sibling.Start()
 		time.Sleep(10 * time.Second)
@@ -111,6 +120,7 @@ func TestRestartedStoreAwaitsTheLaterBlobsOfItsSiblingUnlessThatIsDown(t *testin
 		waitForReadiness(t, c.Cluster, sibling)
 		requireHeldBlobs(t, sibling, blobs)
 
+		c.startStores()
 		c.isFull[full].Store(false)
 		c.commitUploads(c.NewBlobs(20, testchain.FirstQuorum))
 		c.StopDepots(0b1)

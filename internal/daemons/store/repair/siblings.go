@@ -34,20 +34,29 @@ type siblingProgress struct {
 	ConfirmedBelow uint64
 	// HasCaughtUp is true once that included the open round. A later gap is the loss of a sibling, which reports it.
 	HasCaughtUp bool
-	// isResuming is true from a restart or a change of Stores until the cursor has caught up again, or has met a sibling
-	// that is down. The disk may be a snapshot that lacks the later rounds.
-	isResuming bool
+	// IntactBelow is the open round while the store runs. After a restart, the disk may be a snapshot that lacks the
+	// rounds from there. isResuming is then true, and IntactBelow is the cursor until it has caught up again.
+	IntactBelow uint64
+	isResuming  bool
 	// confirmedHeight is that of the last successful comparison of the open round. It and isResuming are not saved.
 	confirmedHeight uint64
 }
 
 func (p *siblingProgress) isAwaited() bool { return !p.HasCaughtUp || p.isResuming }
 
+func (p *siblingProgress) getCursor() *uint64 {
+	if p.isResuming {
+		return &p.IntactBelow
+	}
+	return &p.ConfirmedBelow
+}
+
 // getSiblingProgress rewinds the cursor if the stores of the depot have changed, since it may rely on a former one.
 func (p *progress) getSiblingProgress(layout *placement) *siblingProgress {
 	depot := &layout.roster[layout.self.depotIndex]
 	if stores := protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores}); p.siblings.Stores != stores {
-		p.siblings = &siblingProgress{Stores: stores, HasCaughtUp: p.siblings.HasCaughtUp, isResuming: true}
+		p.siblings = new(*p.siblings)
+		p.siblings.Stores, p.siblings.ConfirmedBelow, p.siblings.confirmedHeight = stores, 0, 0
 	}
 	return p.siblings
 }
@@ -112,8 +121,10 @@ func (r *Repairer) queryLegacySibling(ctx context.Context, layout *placement, si
 	return blobs, status.IsDiskFull, err
 }
 
-// listAbsentBlobs returns those of blobs that the depot must hold and that none of its stores has, and the names of the full siblings.
-func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round uint64, blobs []committedBlob) (_ []committedBlob, fullNames []string, _ error) {
+// listAbsentBlobs returns those of blobs that the depot must hold and that none of its stores has, and the names of
+// the full siblings. With replacesDownSiblings, one that is down counts as full and empty.
+func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round uint64, blobs []committedBlob, replacesDownSiblings bool,
+) (_ []committedBlob, fullNames []string, _ error) {
 	inventory, err := r.BuildInventory(round) // It comes first, so a concurrent handover from this store hides no blob.
 	if err != nil {
 		return nil, nil, err
@@ -125,6 +136,10 @@ func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round
 	for _, sibling := range layout.listSiblings() {
 		if len(blobs) == 0 {
 			break
+		}
+		if replacesDownSiblings && !r.config.Peers.IsLive(sibling) {
+			fullNames = append(fullNames, sibling.Name)
+			continue
 		}
 		inventory, err := r.fetchInventory(ctx, sibling, round)
 		isFull := r.config.Peers.IsDiskFull(sibling)
@@ -161,19 +176,21 @@ func (r *Repairer) hasDownSibling(layout *placement) bool {
 
 // coverSiblings fetches the absent blobs of full siblings. Other stores repair their own. It fails unless each of
 // blobs that the depot attested is then at a store of the depot or is lost.
-func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round uint64, blobSize int, blobs []committedBlob) error {
-	absentBlobs, fullNames, err := r.listAbsentBlobs(ctx, layout, round, blobs)
+func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round uint64, blobSize int, blobs []committedBlob, replacesDownSiblings bool) error {
+	absentBlobs, fullNames, err := r.listAbsentBlobs(ctx, layout, round, blobs, replacesDownSiblings)
 	if err != nil || len(absentBlobs) == 0 {
 		return err
 	}
 	plan := &repairPlan{round: round, blobSize: blobSize}
-	var absentCount int
+	absentCount, isSelfFull := 0, r.config.Blobs.CheckSpace(blobSize) != nil
 	for _, blob := range absentBlobs {
 		isHolder := blob.holders.Contains(layout.self.depotIndex)
 		switch isFull := slices.Contains(fullNames, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name); {
 		case r.losses.contains(contentID{blob: blob.key}): // The checks of the round ask for it again.
 		case layout.isResponsible(blob.key):
-			if isHolder {
+			if isHolder && isSelfFull { // Its checks fetch nothing, and so find no loss. One search per attempt limits the requests.
+				plan.awaitedBlobs, isSelfFull = append(plan.awaitedBlobs, blob), false
+			} else if isHolder {
 				absentCount++
 			}
 		case isFull && isHolder:
@@ -213,11 +230,11 @@ func (r *Repairer) reportToSibling(ctx context.Context, layout *placement, key b
 }
 
 // coverFinishedRound is coverSiblings for the retained blobs of a finished round.
-func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, content *roundContent) error {
+func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, content *roundContent, replacesDownSiblings bool) error {
 	if !r.hasRetainedBlobs(content) {
 		return nil
 	}
-	return r.coverSiblings(ctx, layout, content.manifest.Round, content.schema.GetBlobSize(), content.listBlobs())
+	return r.coverSiblings(ctx, layout, content.manifest.Round, content.schema.GetBlobSize(), content.listBlobs(), replacesDownSiblings)
 }
 
 // coverFullSiblings restores what a full sibling has lost, or must copy for a lost depot, since the round was confirmed.
@@ -227,7 +244,7 @@ func (r *Repairer) coverFullSiblings(ctx context.Context, layout *placement, rou
 	}
 	content, err := r.loadRound(round)
 	if err == nil {
-		err = r.coverFinishedRound(ctx, layout, content)
+		err = r.coverFinishedRound(ctx, layout, content, false)
 	}
 	r.logFailure(ctx, "blobs of a full sibling were not restored", err, "round", round)
 }
@@ -260,31 +277,32 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 	if layout == nil || len(layout.listSiblings()) == 0 {
 		return false, nil
 	}
-	hasDownSibling := r.hasDownSibling(layout)
 	var position *siblingProgress
 	var next siblingProgress
 	r.accessProgress(func(state *progress) {
 		position = state.getSiblingProgress(layout)
-		position.isResuming = position.isResuming && !hasDownSibling
+		if !position.isAwaited() {
+			position.IntactBelow = snapshot.State.Round.Number
+		}
 		next = *position
 	})
-	if round := max(next.ConfirmedBelow, r.getFirstRetainedRound()); round < snapshot.State.Round.Number {
+	if round := max(*next.getCursor(), r.getFirstRetainedRound()); round < snapshot.State.Round.Number {
 		content, err := r.loadRound(round)
 		if err == nil {
-			err = r.coverFinishedRound(ctx, layout, content)
+			err = r.coverFinishedRound(ctx, layout, content, next.isResuming)
 		}
 		if err != nil {
 			return false, err
 		}
-		next.ConfirmedBelow, hasAdvanced = content.summary.Round+1, true
+		*next.getCursor(), hasAdvanced = content.summary.Round+1, true
 	} else if next.isAwaited() {
 		if next.confirmedHeight != snapshot.Header.Height {
-			if err := r.coverSiblings(ctx, layout, snapshot.State.Round.Number, snapshot.Config.Schema.GetBlobSize(), listOpenBlobs(view)); err != nil {
+			if err := r.coverSiblings(ctx, layout, snapshot.State.Round.Number, snapshot.Config.Schema.GetBlobSize(), listOpenBlobs(view), next.isResuming); err != nil {
 				return false, err
 			}
 		}
 		if next.confirmedHeight = snapshot.Header.Height; isCurrent {
-			next.HasCaughtUp, next.isResuming = true, false
+			next.HasCaughtUp, next.IntactBelow, next.isResuming = true, snapshot.State.Round.Number, false
 		}
 	}
 	r.accessProgress(func(*progress) { *position = next }) // It has no effect if the cursor has been rewound since.
@@ -301,5 +319,5 @@ func (p *siblingProgress) countUnconfirmedRounds(firstRound uint64, view *mirror
 		count++
 	}
 	end := view.Snapshot.State.Round.Number
-	return count + end - min(max(p.ConfirmedBelow, firstRound), end)
+	return count + end - min(max(*p.getCursor(), firstRound), end)
 }

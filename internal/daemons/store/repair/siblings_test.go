@@ -228,6 +228,45 @@ func TestHandoverBesideAFullStoreIsCompleteOnceTheDepotHasEachBlob(t *testing.T)
 	})
 }
 
+func TestFullStoreReportsItsLostBlobAndCompletesAHandover(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		full, _, blobs := startWithFullStore(t, c)
+		endpoints := teststores.NewEndpoints(0, 0, 2)
+		roster := *c.Chain.GetSnapshot().Roster
+		roster[0].Endpoints = endpoints
+		lost := blobs[slices.IndexFunc(blobs, func(blob teststores.Blob) bool {
+			return roster.RankStores(0, 1, blob.Key.Unit)[0].Name == full.Store.Name
+		})]
+		for _, node := range c.Nodes {
+			_ = node.FS.Remove(getBlobPath(lost)) // Most stores lack it.
+		}
+		c.AddNode(0, endpoints.Stores[1]).Start()
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		c.CloseRound()
+		time.Sleep(10 * time.Second)
+		status := full.Daemon.GetStatus()
+		testutil.RequireEqual(t, "lost blobs", status.LostBlobCount, 1)
+		testutil.RequireEqual(t, "completion of the handover", status.Handover.IsComplete, true)
+	})
+}
+
+func TestStoreFetchesTheBlobsOfASiblingThatIsRebuiltOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c.startStores()
+		blobs := c.commitUploads(c.NewBlobs(12, testchain.FirstQuorum))
+		c.CloseRound()
+		time.Sleep(2 * time.Second)
+		c.isFull[c.Nodes[0]].Store(true)
+		rebuildStore(c.Nodes[0])
+		time.Sleep(10 * time.Second) // Scrubbing starts after a minute.
+		requireHeldBlobs(t, c.Nodes[1], blobs)
+	})
+}
+
 func TestSuccessorsThatKeepTheirNamesDoNotRelyOnEachOthersPredecessors(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
