@@ -131,7 +131,8 @@ func (r *Repairer) loadProgress() {
 	}
 	if siblings, isOriginal := r.loadProgressID(); err == nil && isOriginal {
 		r.progress = *state
-		r.progress.siblings, siblings.isResuming = siblings, siblings.HasCaughtUp
+		r.progress.siblings = siblings
+		siblings.resumeAfterRestart()
 		r.progress.resumeChecks()
 	} else if err == nil {
 		r.progress = *state

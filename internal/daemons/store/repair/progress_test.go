@@ -148,3 +148,14 @@ func TestOnlyAFullStoreBesideASiblingIgnoresTheOverflowOfIncompleteRounds(t *tes
 	testutil.RequireEqual(t, "checked", []bool{state.isCheckedThrough(100, false), state.isCheckedThrough(100, true)}, []bool{false, true})
 	testutil.RequireEqual(t, "shortfall", []bool{state.hasShortfallThrough(100, false), state.hasShortfallThrough(100, true)}, []bool{true, false})
 }
+
+func TestRestartTrustsNoConfirmationAndNoSnapshotFromBeforeAChangeOfStores(t *testing.T) {
+	state, layout := newProgress(), &placement{roster: &protocol.Roster{}}
+	cursor := state.getSiblingProgress(layout)
+	cursor.ConfirmedBelow, cursor.IntactBelow, cursor.HasCaughtUp = 9, 9, true
+	cursor.resumeAfterRestart()
+	testutil.RequireEqual(t, "cursors of the handover and of readiness", []uint64{cursor.ConfirmedBelow, *cursor.getCursor()}, []uint64{0, 9})
+	layout.roster[0].Endpoints.Stores = []protocol.Store{{Name: "store-1"}}
+	cursor = state.getSiblingProgress(layout)
+	testutil.RequireEqual(t, "all rounds are awaited", cursor.isAwaited() && *cursor.getCursor() == 0, true)
+}

@@ -44,6 +44,9 @@ type siblingProgress struct {
 
 func (p *siblingProgress) isAwaited() bool { return !p.HasCaughtUp || p.isResuming }
 
+// resumeAfterRestart repeats the confirmation, because the losses that it has passed are not saved.
+func (p *siblingProgress) resumeAfterRestart() { p.ConfirmedBelow, p.isResuming = 0, p.HasCaughtUp }
+
 func (p *siblingProgress) getCursor() *uint64 {
 	if p.isResuming {
 		return &p.IntactBelow
@@ -57,6 +60,9 @@ func (p *progress) getSiblingProgress(layout *placement) *siblingProgress {
 	if stores := protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores}); p.siblings.Stores != stores {
 		p.siblings = new(*p.siblings)
 		p.siblings.Stores, p.siblings.ConfirmedBelow, p.siblings.confirmedHeight = stores, 0, 0
+		if p.siblings.isResuming { // A snapshot from before the change lacks what the handover has brought, of any round.
+			p.siblings.HasCaughtUp, p.siblings.isResuming = false, false
+		}
 	}
 	return p.siblings
 }
