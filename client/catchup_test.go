@@ -3,12 +3,14 @@ package client_test
 import (
 	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -209,7 +211,7 @@ func TestTwoDepotsCannotWithholdARound(t *testing.T) {
 
 func TestInterruptedCatchUpContinuesAtItsOldestSummary(t *testing.T) {
 	t.Parallel()
-	const missedCount = 3*httpapi.MaxSummariesPerRequest + 10
+	const missedCount = 4*httpapi.MaxSummariesPerRequest + 10
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		c := openSyncedClient(t, network, client.Options{})
 		network.FinishRounds(missedCount)
@@ -229,5 +231,33 @@ func TestInterruptedCatchUpContinuesAtItsOldestSummary(t *testing.T) {
 			pageCount.Store(0)
 		}
 		testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, missedCount+3)
+	})
+}
+
+func TestCatchUpAdvancesByOnePageInEachAttempt(t *testing.T) {
+	t.Parallel()
+	const pageSize = httpapi.MaxSummariesPerRequest
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		network.FinishRounds(3 * pageSize)
+		var fullPageCount atomic.Int32
+		setFaults(network.Stores[:], mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			response := httptest.NewRecorder()
+			if honest.ServeHTTP(response, request); response.Body.Len() > 100*pageSize && fullPageCount.Add(1) > 1 {
+				panic(http.ErrAbortHandler)
+			}
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/summaries/"))
+		for index, addedCount := range []int{3, 0} {
+			if _, err := c.Sync(t.Context()); err == nil {
+				t.Fatalf("sync %d needed only one page", index)
+			}
+			time.Sleep(time.Minute)
+			network.FinishRounds(addedCount)
+			fullPageCount.Store(0)
+		}
+		result := requireLatestHead(t, c, network)
+		testutil.RequireEqual(t, "summary count", result.SummaryCount, 3*pageSize+3)
+		testutil.RequireNoError(t, checkpoint.VerifySummaryChain(result.Summaries, pageSize, result.View.GetState().LastSummary))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
@@ -24,6 +25,16 @@ import (
 type summaryRange struct {
 	startCount, endCount uint64
 	startHash, endHash   protocol.Hash
+	// newest holds its last summaries, up to one page.
+	newest []protocol.Summary
+}
+
+// extend moves the start of r back. summaries holds the last of those that this adds.
+func (r *summaryRange) extend(startCount uint64, startHash protocol.Hash, summaries []protocol.Summary) {
+	r.startCount, r.startHash = startCount, startHash
+	if addedCount := min(len(summaries), httpapi.MaxSummariesPerRequest-len(r.newest)); addedCount > 0 {
+		r.newest = slices.Concat(summaries[len(summaries)-addedCount:], r.newest)
+	}
 }
 
 // visitSummaries passes the verified summaries from index start to the last one of state to visit,
@@ -32,9 +43,18 @@ type summaryRange struct {
 func (c *Client) visitSummaries(ctx context.Context, sources []source, state *protocol.State, start uint64,
 	knownSummaries []protocol.Summary, progress *summaryRange, visit func(page []protocol.Summary),
 ) error {
-	earlier := *progress
-	for end, lastHash := state.SummaryCount, state.LastSummary; end > start; {
+	earlier, current := *progress, summaryRange{state.SummaryCount, state.SummaryCount, state.LastSummary, state.LastSummary, nil}
+	for current.startCount > start {
+		end, lastHash := current.startCount, current.startHash
+		if end == earlier.endCount && lastHash == earlier.endHash {
+			current.extend(earlier.startCount, earlier.startHash, earlier.newest)
+			*progress = current
+			continue
+		}
 		count := min(end-start, httpapi.MaxSummariesPerRequest)
+		if end > earlier.endCount {
+			count = min(count, end-earlier.endCount)
+		}
 		verify := func(page *[]protocol.Summary) error {
 			return checkpoint.VerifySummaryChain(*page, int(count), lastHash)
 		}
@@ -48,21 +68,12 @@ func (c *Client) visitSummaries(ctx context.Context, sources []source, state *pr
 			return err
 		}
 		visit(*page)
-		pageEnd, pageHash := end, lastHash
-		end, lastHash = end-count, (*page)[0].Previous
-		if earlier.startCount < end && end <= earlier.endCount && earlier.endCount <= pageEnd {
-			if earlier.endCount < pageEnd {
-				pageHash = (*page)[earlier.endCount-end].Previous
-			}
-			if pageHash == earlier.endHash {
-				end, lastHash = earlier.startCount, earlier.startHash
-			}
-		}
-		// Until the chain has reached the earlier range, that one is worth more.
-		if end <= earlier.endCount || earlier.endCount == 0 || end == start {
-			*progress = summaryRange{end, state.SummaryCount, lastHash, state.LastSummary}
+		// Until the chain has passed the end of the earlier range, that one is worth more.
+		if current.extend(end-count, (*page)[0].Previous, *page); current.startCount < earlier.endCount || earlier.endCount == 0 {
+			*progress = current
 		}
 	}
+	*progress = current
 	return nil
 }
 
@@ -85,7 +96,7 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
-			return c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) error {
+			return c.streamCountedResponse(ctx, source, limits, request, int64(count)*httpapi.MaxSummarySize, func(response *http.Response, body io.Reader) error {
 				// A source becomes the active one only after minSummaryPrefixSize bytes, not after a header alone.
 				buffered := bufio.NewReaderSize(body, minSummaryPrefixSize)
 				if _, err := buffered.Peek(minSummaryPrefixSize); err != nil && !errors.Is(err, io.EOF) {

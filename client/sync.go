@@ -248,17 +248,12 @@ func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, known
 	if progress.startCount < start {
 		*progress = summaryRange{}
 	}
-	err := c.visitSummaries(ctx, sources, state, start, knownSummaries, progress, func(page []protocol.Summary) {
-		if result.Summaries == nil {
-			result.Summaries, result.View.LastSummary = page, new(page[len(page)-1])
-		}
-	})
-	if err != nil {
+	if err := c.visitSummaries(ctx, sources, state, start, knownSummaries, progress, func([]protocol.Summary) {}); err != nil {
 		return err
 	}
-	previousHash := state.LastSummary
-	if state.SummaryCount > start {
-		previousHash, result.SummaryCount = progress.startHash, state.SummaryCount-start
+	previousHash := progress.startHash
+	if newest := progress.newest; len(newest) > 0 {
+		result.Summaries, result.SummaryCount, result.View.LastSummary = newest, progress.endCount-progress.startCount, new(newest[len(newest)-1])
 	}
 	if *progress = (summaryRange{}); result.Previous == nil {
 		return nil

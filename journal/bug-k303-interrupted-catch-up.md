@@ -8,6 +8,8 @@
 
 **Fix.** The client remembers the hashes at both ends of that part, and the next sync skips it once its own chain reaches the upper one. The unit saves its count before it pauses between attempts.
 
-**Test.** `TestInterruptedCatchUpContinuesAtItsOldestSummary`.
+At first each attempt read the newest 1,024 summaries again, so a link that carried fewer than two such pages made no progress, as a second model tester found. The client now keeps that page too.
 
-**Cost.** Each attempt reads the newest 1,024 summaries again, and a restart loses the progress. At the limit, each further 4 MiB waits an hour.
+**Tests.** `TestInterruptedCatchUpContinuesAtItsOldestSummary`, `TestCatchUpAdvancesByOnePageInEachAttempt`.
+
+**Cost.** An incomplete page is read again, and a restart loses the progress. At the limit, each further 4 MiB waits an hour.
