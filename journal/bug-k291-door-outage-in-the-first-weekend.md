@@ -10,4 +10,4 @@
 
 **Test.** That test, with both lengths, and `TestOutagesAroundTheOnlyWeekendAreGaps` for the cases that a second model tester found.
 
-**Cost.** A route that ends early on Saturday gives gaps until the file has a second weekend.
+**Cost.** A route that starts late or ends early on weekends gives gaps until the file has a second weekend.

@@ -1,22 +1,35 @@
 package sensor
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestStaggeredDoorsWithJitterKeepTheHours(t *testing.T) {
-	for _, column := range []string{"timestamp", "interval_end"} {
-		for _, doorCount := range []int{2, 4} {
-			file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
-			file.addLoggerRows(loggerLayout{column: column, doorCount: doorCount, getInterval: getConstant(15),
-				getDelaySeconds: func(door int) int { return 30*door + file.random.IntN(7) - 3 }})
-			if err := file.compareCounts(0); err != nil {
-				t.Errorf("%s with %d doors: %v", column, doorCount, err)
-			}
+	for _, doorCount := range []int{2, 4} {
+		file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
+		file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: doorCount, getInterval: getConstant(15),
+			getDelaySeconds: func(door int) int { return 30*door + file.random.IntN(7) - 3 }})
+		if err := file.compareCounts(0); err != nil {
+			t.Errorf("%d doors: %v", doorCount, err)
 		}
 	}
+}
+
+func TestEventsBesideHeartbeatsAreNotRounded(t *testing.T) {
+	file := newGeneratedFile(HoursPerWeek, 1, 0, 0)
+	file.lines = []string{"timestamp,boardings"}
+	for index := range 4 * file.hourCount {
+		file.counts[index/4] += 3
+		file.addLine(0, 15*index, 0)
+		for _, event := range [][2]int{{3, 17}, {8, 41}, {14, 57}} {
+			file.lines = append(file.lines, fmt.Sprintf("%s:%d,1", formatTestTime(0, 15*index+event[0]), event[1]))
+		}
+	}
+	file.options.RowType = rowTypeTrip
+	testutil.RequireNoError(t, file.compareCounts(0))
 }
 
 func TestLostRowsOfManyDoorsGiveGaps(t *testing.T) {

@@ -136,15 +136,12 @@ func (r *rowReader) applyYearOrder(text string) string {
 	return text
 }
 
-// roundSeconds moves a time that is just before a minute to that minute, if over a quarter of the
-// other rows are on theirs. Spreadsheets save 07:00 as 06:59:59.995, and loggers wake early.
+// roundSeconds moves a time that is just before a minute to that minute, if most other rows are on
+// theirs. Spreadsheets save 07:00 as 06:59:59.995, and loggers wake early.
 func (r *rowReader) roundSeconds(line int, seconds int64) int64 {
 	switch rounding := &r.conventions.rounding; {
 	case seconds%60 < maxJitterSeconds:
-		// A few rows of events can be there by chance, so they need a majority.
-		if rounding.votes[1]++; rounding.votes[1] > minMisreadRows {
-			rounding.votes[1] += 2
-		}
+		rounding.votes[1]++
 	case seconds%60 < 60-maxJitterSeconds:
 		rounding.votes[0]++
 	default:
