@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -139,7 +140,17 @@ func (u *upgradeTest) restartSimulator(name, binaryPath, shard string) {
 	u.replaceProcess(name, binaryPath, "devnet", devnet.SimulatorCommandName, ".", "--shard", shard)
 }
 
+// removeAmbiguousFirstRow removes the first row of a unit's sensor file if it is for 01:00. Between 01:00 and 02:00, the
+// devnet of release 0.2.0 writes rows from 01:00 to midnight, which the units of that release refuse.
+func (u *upgradeTest) removeAmbiguousFirstRow(name string) {
+	path := filepath.Join(filepath.Dir(name), "sensor.csv")
+	firstRow := regexp.MustCompile(`^(.*\n)[0-9-]+[ T]01:00.*\n`)
+	testutil.RequireNoError(u.t, os.WriteFile(path, firstRow.ReplaceAll(testutil.RequireValue(os.ReadFile(path)), []byte("$1")), 0o600))
+}
+
 func (u *upgradeTest) runOldRelease() {
+	u.removeAmbiguousFirstRow(earlyUnit)
+	u.removeAmbiguousFirstRow(lateUnit)
 	u.startDepots(allDepots...)
 	u.restartSimulator(earlySimulator, u.oldExecutable, "0/2")
 	u.restartSimulator(lateSimulator, u.oldExecutable, "1/2")
