@@ -12,4 +12,4 @@ The lifetime of unreferenced model files also lost its correction for the step; 
 
 **Tests.** `TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt` and a row of `TestVerdictNamesStateAndCause` fail without the fix.
 
-**Cost.** A store reports a step at once, but is ready only from the first block after it, because a suspension looks the same until then. One that starts during the step takes the blocks for old.
+**Cost.** A store reports a step at once, but is ready only from the first block after it, because a suspension looks the same until then. One that starts during the step [learns it from its validator](bug-k400-restarted-store-misses-clock-step.md).

@@ -1,11 +1,31 @@
-# K242: clocks that were all ahead still extended the lifetime of a proposal
+# K242: clocks that are all ahead in a stall extend the lifetime of a proposal (fixed in part)
 
 **Found by** a model tester of the fix of [K109](bug-k109-wrong-clock-extends-lifetime.md). All clocks stepped 20 days ahead, and then the stores restarted or the ledger stalled. `--expires-after 5s` signed an expiry 20 days later.
 
-**Cause.** The stores then cannot tell that the validators ignore the step, so their median confirms the author's clock.
+**Cause.** The stores could not tell that the clocks were wrong, so their median confirmed the author's.
 
-**Fix.** `create` refuses if its clock is ahead of the last block by more than the lifetime and more than a day. It counts the rounds that full stores do not serve.
+**Fix.** Restarted stores [learn the step from their validators](bug-k400-restarted-store-misses-clock-step.md). For a stall, `create` refuses if its clock is ahead of the last block by more than the lifetime and more than a day. It counts the rounds that full stores do not serve.
 
-**Open below that.** Such clocks give the same evidence as a stall of that length. Counting from the last block would be safe, but after a real stall each short lifetime would end before the ledger resumes, also that of a proposal that repairs it. The command prints the date.
+**Open below that, in a stall.** No rule can end it. Take a stall of two hours, and a proposal with a lifetime of one:
 
-**Cost.** After a stall of over a week, `create` needs a longer `--expires-after`. **Test.** `TestLifetimeDoesNotStartLongAfterTheLastBlock`, whose first part is expected to fail.
+| History | Created | When blocks resume, it is |
+| --- | --- | --- |
+| 1 | At the end of the stall, with correct clocks | Valid, and perhaps the repair of the network |
+| 2 | At its start, while all clocks were two hours ahead | Expired |
+
+Every clock showed the same at the creation, and the blocks are the same, so the file and each verdict on it are too.
+
+**An attempt for shorter stalls.** [A prototype](alternatives/running-expiry.patch) added the total length of all stalls to the state, and signed a second expiry in the ledger time without them. Each case ran once on a test ledger, with a lifetime of one hour and clocks two hours after the last served block:
+
+| Case | Right verdict | Now | Prototype |
+| --- | --- | --- | --- |
+| History 1 | Valid | Valid | Valid |
+| Wrong clocks, a stall of 20 s, and a commit after 90 minutes | Expired | Valid | Expired |
+| History 2 | Expired | Valid | Valid |
+| Correct clocks; the author's stores lag behind running validators | Valid | Valid | Expired |
+
+It mends a case with two faults and breaks one with a single fault, in which operators may need the proposal. It was not adopted. Counting from the last block fails in history 1 too.
+
+**Cost.** After a stall of over a week, `create` needs a longer `--expires-after`.
+
+**Tests.** `TestLifetimeDoesNotStartLongAfterTheLastBlock`, whose first part is expected to fail, and `TestRoundsThatFullStoresDoNotServeCountTowardTheStartOfALifetime`. One of them fails without the check, without either of its two limits, and without the unstored rounds.

@@ -186,7 +186,7 @@ func TestLifetimeDoesNotStartLongAfterTheLastBlock(t *testing.T) {
 		lastBlockTime := fixture.Chain.GetSnapshot().Header.Time
 		time.Sleep(time.Until(lastBlockTime.ToTime()) + 20*time.Hour)
 		expiryTime := fixture.createProposal(t, "", "hold-release --expires-after 5s").Proposal.ExpiryTime
-		knownissue.ExpectFailure(t, "clocks that are all ahead extend a lifetime by up to its length or a day", func() error {
+		knownissue.ExpectFailure(t, "clocks that are all ahead in a stall extend a lifetime by up to its length or a day", func() error {
 			if lifetime := expiryTime.ToTime().Sub(lastBlockTime.ToTime()); lifetime > time.Minute {
 				return fmt.Errorf("a proposal with a lifetime of 5 s expires %s after the last block", lifetime)
 			}
@@ -196,6 +196,23 @@ func TestLifetimeDoesNotStartLongAfterTheLastBlock(t *testing.T) {
 		fixture.runReader(t, exitFailure, "pass --expires-after 482h", strings.Fields("proposal create hold-release --output refused.json")...)
 		fixture.createProposal(t, "", "hold-release --expires-after 482h")
 		fixture.createProposal(t, "", "hold-release --expires-after 0s")
+	})
+}
+
+func TestRoundsThatFullStoresDoNotServeCountTowardTheStartOfALifetime(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		const interval = 100 * time.Hour
+		proposal := &protocol.Proposal{}
+		proposal.ExpiryTime = ledger.view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval + time.Hour))
+		if ledger.checkLifetimeStart(proposal, time.Hour) == nil {
+			t.Errorf("a lifetime that starts %s after the last block is accepted", interval)
+		}
+		ledger.unstored.Round = ledger.view.GetRound().Number + uint64(interval/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
+		testutil.RequireNoError(t, ledger.checkLifetimeStart(proposal, time.Hour))
 	})
 }
 

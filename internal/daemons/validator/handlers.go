@@ -66,6 +66,7 @@ func (v *Validator) serveReadiness(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	writer.Header().Set("Cache-Control", transport.CacheNever)
+	writer.Header().Set(httpapi.HeaderIgnoredClockStep, strconv.FormatInt(int64(v.GetStatus().IgnoredClockStep), 10))
 	return v.CheckReadiness()
 }
 

@@ -16,6 +16,10 @@ const HeaderSoftware = "Fedledger-Software"
 // of PathFeed. The response ends when that number changes.
 const HeaderDamagedDatabases = "Fedledger-Damaged-Databases"
 
+// HeaderIgnoredClockStep holds the milliseconds of a clock step that a validator ignores, in a response of
+// PathValidatorReadiness.
+const HeaderIgnoredClockStep = "Fedledger-Ignored-Clock-Step"
+
 // FormatHeaderValue returns the canonical encoding of value in unpadded base64url.
 func FormatHeaderValue(value any) string {
 	return base64.RawURLEncoding.EncodeToString(protocol.Encode(value))

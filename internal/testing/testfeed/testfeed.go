@@ -44,6 +44,8 @@ type Network struct {
 	UnreadyDepots atomic.Uint32
 	// StartingDepots holds those that report that they have not caught up since their start.
 	StartingDepots atomic.Uint32
+	// IgnoredClockStep holds the milliseconds that all validators report in httpapi.HeaderIgnoredClockStep.
+	IgnoredClockStep atomic.Int64
 
 	test           testing.TB
 	publishedCount int
@@ -90,7 +92,8 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 		mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 			return n.acceptEntries(writer, request, depotIndex)
 		}))
-		mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(func(http.ResponseWriter, *http.Request) error {
+		mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) error {
+			writer.Header().Set(httpapi.HeaderIgnoredClockStep, strconv.FormatInt(n.IgnoredClockStep.Load(), 10))
 			if protocol.DepotSet(n.StartingDepots.Load()).Contains(depotIndex) {
 				return protocol.Errorf(protocol.CodeNotYetAvailable, httpapi.ValidatorModePrefix+"starting, height 0")
 			}

@@ -58,13 +58,12 @@ func (m *Mirror) readClock(snapshot *chain.Snapshot) (wallTime protocol.Timestam
 // measureClockStep is the step of readClock, also before a block has contradicted it. It then may be a suspension
 // of this machine, so it only keeps a verdict from taking a block of a few seconds ago for old.
 func (m *Mirror) measureClockStep() protocol.Milliseconds {
-	match := m.clockMatch.Load()
-	if match == nil {
-		return 0
+	wallTime := protocol.NewTimestamp(m.options.Now())
+	step := protocol.Milliseconds(m.validatorClockStep.Load()) // A mirror that started after the step has no earlier reading.
+	if match := m.clockMatch.Load(); match != nil {
+		step = protocol.Milliseconds(wallTime - match.origin.Add(protocol.NewMilliseconds(time.Since(m.startTime))))
 	}
-	heldTime := match.origin.Add(protocol.NewMilliseconds(time.Since(m.startTime)))
-	step := protocol.Milliseconds(protocol.NewTimestamp(m.options.Now()) - heldTime)
-	if step < minClockStep || computeClockError(m.GetLatestSnapshot(), heldTime) > maxBlockAge {
+	if step < minClockStep || computeClockError(m.GetLatestSnapshot(), wallTime.Add(-step)) > maxBlockAge {
 		return 0
 	}
 	return step

@@ -56,6 +56,38 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 	})
 }
 
+func TestMirrorThatStartsAfterAClockStepReportsThatOfItsValidator(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, startTime := startNetwork(t, protocol.AllDepots), time.Now()
+		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
+		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
+		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
+		follower := testutil.RequireValue(mirror.New(mirror.Options{
+			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
+			Now: func() time.Time { return getTrueTime().Add(time.Hour) },
+		}))
+		testutil.RunUntilCleanup(t, follower.Run)
+		for _, testCase := range []struct {
+			description                                    string
+			blockOffset, blockAge, validatorStep, expected time.Duration
+		}{
+			{"no step at the validator", 0, 2 * time.Second, 0, 0},
+			{"another step at the validator", 0, 2 * time.Second, 2 * time.Hour, 0},
+			{"the same step", 0, 2 * time.Second, time.Hour, time.Hour},
+			{"a stall", 0, 20 * time.Second, time.Hour, 0},
+			{"a small step at the validator alone", time.Hour, 2 * time.Second, 3 * time.Second, 0},
+		} {
+			network.IgnoredClockStep.Store(testCase.validatorStep.Milliseconds())
+			time.Sleep(time.Second)
+			network.Append(protocol.NewTimestamp(getTrueTime().Add(testCase.blockOffset)))
+			network.PublishTo(follower)
+			time.Sleep(testCase.blockAge)
+			testutil.RequireEqual(t, "ignored step with "+testCase.description, follower.GetStatus().IgnoredClockStep.ToDuration(), testCase.expected)
+		}
+	})
+}
+
 func TestBlockAheadOfTheClockIsCurrentOnlyIfFeedsConfirmIt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

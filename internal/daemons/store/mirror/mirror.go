@@ -67,6 +67,8 @@ type Mirror struct {
 	skips          notify.Signal
 	feeds          [feedCount]feedState
 	validatorFault atomic.Pointer[string]
+	// validatorClockStep holds the milliseconds of a clock step that the own validator ignores, or zero unless that is ready.
+	validatorClockStep atomic.Int64
 	// hasValidatorStarted is false until the own validator has caught up with four peers. Before that, its idle feed proves nothing.
 	hasValidatorStarted atomic.Bool
 	// These fields belong to the goroutine that applies deliveries. conflict is the first

@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -17,24 +18,31 @@ func (m *Mirror) pollValidatorReadiness(ctx context.Context) {
 	client := m.newClient()
 	defer client.Close()
 	for ; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, readinessInterval) {
-		fault, hasAnswered := m.fetchValidatorFault(ctx, client)
+		fault, clockStep, hasAnswered := m.fetchValidatorReadiness(ctx, client)
+		m.validatorClockStep.Store(clockStep)
 		m.validatorFault.Store(&fault)
 		m.hasValidatorStarted.Store(hasAnswered && !strings.HasPrefix(fault, httpapi.ValidatorModePrefix+"starting"))
 	}
 }
 
-// fetchValidatorFault returns the reason that the validator gives, or "". The feed shows whether it is
-// reachable, and release 0.3.0 lacks the path.
-func (m *Mirror) fetchValidatorFault(ctx context.Context, client *transport.Client) (fault string, hasAnswered bool) {
+// fetchValidatorReadiness returns the reason that the validator gives, or "" and the clock step that it ignores. The
+// feed shows whether it is reachable, and release 0.3.0 lacks the path.
+func (m *Mirror) fetchValidatorReadiness(ctx context.Context, client *transport.Client) (fault string, clockStep int64, hasAnswered bool) {
 	snapshot := m.GetSnapshot()
 	depotIndex, isMember := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
 	if !isMember {
-		return "", true
+		return "", 0, true
 	}
-	_, err := client.Fetch(ctx, getValidatorTarget(&snapshot.Roster[depotIndex]), transport.Request{Path: httpapi.PathValidatorReadiness}, 0)
+	response, err := client.Send(ctx, getValidatorTarget(&snapshot.Roster[depotIndex]), transport.Request{Path: httpapi.PathValidatorReadiness})
+	if err == nil {
+		defer response.Body.Close()
+		clockStep, _ = strconv.ParseInt(response.Header.Get(httpapi.HeaderIgnoredClockStep), 10, 64) // Zero if it is malformed.
+		_, err = transport.ReadLimited(response.Body, 0)
+		return "", clockStep, err == nil
+	}
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Code == protocol.CodeNotYetAvailable {
-		return refusal.Message, true
+		return refusal.Message, 0, true
 	}
 	_, isResponse := errors.AsType[*transport.ResponseError](err)
-	return "", err == nil || isResponse
+	return "", 0, isResponse
 }

@@ -304,6 +304,7 @@ func (e *Engine) GetStatus() Status {
 		LivePeerCount:     (e.listOtherValidators() &^ e.listStalePeers()).Len(),
 		PendingEntryCount: e.pool.getEntryCount(),
 		CheckpointSize:    e.checkpoints.getLatestSize(),
+		IgnoredClockStep:  e.GetIgnoredClockStep(),
 	}
 	// Peers dial to receive, so hearing one says nothing about the other direction.
 	for depotIndex := range (e.listOtherValidators() &^ e.listStalePeers()).All() {

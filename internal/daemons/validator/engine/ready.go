@@ -88,4 +88,6 @@ type Status struct {
 	CheckpointSize    uint64
 	// IsReady is true if this validator votes, and forms a quorum with the peers that it reaches.
 	IsReady bool
+	// IgnoredClockStep is the result of GetIgnoredClockStep.
+	IgnoredClockStep protocol.Milliseconds
 }
