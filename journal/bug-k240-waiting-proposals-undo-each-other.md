@@ -8,6 +8,6 @@
 
 **Fix.** `create` signs the hash of those endpoints, and the ledger applies the checks of the commands to it. A replacement with another operator key has no such hash, so a stolen key still cannot block it. The waiting `submit` of the second proposal reports the refusal instead of a timeout. [K245](bug-k245-postponed-proposal-reported-as-refused.md) has an exception.
 
-**Cost.** 35 bytes in those proposals. Which blocks versions 1 to 3 accept cannot change; there, the depot's operator repairs the endpoints alone.
+**Cost.** 35 bytes in those proposals. Which blocks versions 1 to 3 accept cannot change; there, the depot's operator repairs the endpoints alone. A proposal that was signed before the upgrade has no such hash, and stays valid without the check: refusing it would void every signed proposal of those kinds at the upgrade.
 
 **Tests.** `TestOnlyOneOfTwoWaitingChangesOfEndpointsCommits`, which is expected to fail in version 3, and `TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal`.

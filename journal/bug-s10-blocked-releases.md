@@ -18,6 +18,16 @@
 
 Both let the attackers release models that are worse than the untrained one.
 
-**A partial rule was not built.** If different honest units are online in each round, a tally that counts each unit once and waits for a third of the fleet would be safe and would end. It needs a record of the counted units in the state and in snapshots. At the defaults it helps only while 25% to 33% of a sample report, because rounds below that are void, and it does nothing against false losses.
+**A partial rule, for units that are online in different rounds.** [A prototype in the simulator](alternatives/fleet-tally.patch) replaces a tally without a quorum by one that counts each unit of the fleet once, over 40 further rounds. The settings are the same, and each cell is the releases / those over 5% worse / the loss, with the present rule and then with the prototype.
+
+| Honest units offline | No attack | `false-scores` | `ascent` | `busiest` |
+| --- | --- | --- | --- | --- |
+| 90%, drawn in each round | 0 / 0 / 8.17; the same | 0 / 0 / 8.17; 6 / 0 / 1.07 | 0 / 0 / 8.17; the same | 0 / 0 / 8.17; 6 / 0 / 1.22 |
+| 80%, drawn in each round | 0 / 0 / 8.17; 8 / 0 / 1.08 | 4 / 0 / 1.69; 6 / 0 / 1.52 | 3 / 3 / 15.7; 3 / 3 / **23.4** | 4 / 0 / 1.74; 5 / **1** / 1.73 |
+| Always the same 85% | 0 / 0 / 8.17; the same | 3 / 0 / 1.10; 6 / 0 / 1.05 | 3 / 3 / 40.4; 3 / 3 / **133** | 3 / 0 / 1.30; 4 / **1** / 1.40 |
+
+It does release good models for an intermittent fleet, and after 100 clean rounds it released nothing over 5% worse. But under attack in a new network it released worse models than the present rule, in the bold cells. Ending the extension at the quorum was worse still: with 90% offline, `ascent` got three harmful releases instead of none. Under a lasting outage it also decided up to two thirds fewer candidates.
+
+It was not adopted. It would add a record of the counted units to the state, to snapshots and to both auditors. At the defaults it helps only while 25% to 33% of a sample report, because rounds below that are void, and it does nothing against false losses at a full quorum.
 
 **Test.** `TestBetterModelIsReleasedWhileMostUnitsAreOffline` is expected to fail.

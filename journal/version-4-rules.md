@@ -48,4 +48,4 @@ therefore refuses the upgrade until every enrolled unit has reported support, or
 
 ## Left out
 
-[KX8](bug-kx8-replayed-blobs.md) and [S10](bug-s10-blocked-releases.md) have their reasons.
+[KX8](bug-kx8-replayed-blobs.md), [S10](bug-s10-blocked-releases.md) and the rest of [K242](bug-k242-wrong-clocks-in-a-stall-extend-lifetime.md) have their reasons.
