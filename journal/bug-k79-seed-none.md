@@ -10,4 +10,4 @@
 
 **Test.** `test_random_gets_the_seed_of_the_request_unless_the_script_has_seeded_it`.
 
-**Cost.** A script that also draws after `random.seed(None)`, before `run_trainer`, still counts as seeded.
+**Cost.** None. A script that also draws after `random.seed(None)` is [K163](bug-k163-numpy-seed-none.md).

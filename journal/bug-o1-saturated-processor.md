@@ -20,5 +20,3 @@ tell which 125 will upload. The profile is flat: handshakes take 7 to 18%, and n
 Telling every waiting unit of each round would keep it current. It was not built: by the same trace, 2,500 such units need most of the core in every round.
 
 **Test.** The case `cpu-short` of `TestOpenBugOverload` is expected to fail.
-
-O5, O9 and O11 are missed speed targets: no promise says that a timely update is saved, or how much time a slow depot costs.

@@ -23,7 +23,7 @@ The first six rounds average 0.81 and the later ones 0.70. An earlier decision n
 ## Design
 
 - **No zstd frames.** That was the plan, with a bounded window. But the sender also chooses the number of frames and tables: 2 MB in valid frames of 68 bytes took at least 37 ms to decode instead of 2.4, without any search for the worst case. With segments of a fixed decoded size, a holder builds at most 63 tables per blob and needs two buffers of 32 KiB.
-- **A sample decides.** The entropy of 32 ranges of 512 bytes was 0.027 below to 0.005 above the real ratio, and takes 34 µs without the reads. The default random updates have 7.26 bits per byte, or 0.91, and stay above the threshold of 0.9. `TestStoresCompressOnlyTheCompressibleWorkload` keeps it so, because the round-time targets assume incompressible updates.
+- **A sample decides.** The entropy of 32 ranges of 512 bytes was 0.027 below to 0.005 above the real ratio, and takes 34 µs without the reads. The default random updates have 7.26 bits per byte, or 0.91, and stay above the threshold of 0.9. A test kept it so until 8a483504 removed the compression, because the round-time targets assume incompressible updates.
 - **Transfers share one encoding through a weak pointer.** A job can wait until the cutoff, so a strong pointer would let a hostile unit pin 2 MB. The transfer limit now bounds the memory. One round at 200 Mbit/s had 312 encodings for 269 updates, which includes updates that entered at two stores.
 - **A replica that is streamed while its upload arrives is not compressed.** Streams start only on a link with spare capacity.
 

@@ -108,7 +108,7 @@ The review found that hedging could livelock. Cancelled transfers no longer rais
 | 6 s, but two never respond | 29.4 s | None in 126 s | 46.2 s |
 | 10 s, but two never respond | None in 130 s | None in 130 s | 50.2 s |
 
-`TestTransfersAdoptStreams` detected four of four seeded bugs, and its predecessor three. It tries up to five uploads, so an intermittent failure of streams can pass. `TestFailoverSendsNoBytesToAHolderAndIsRemembered` no longer counts status requests; both versions detected three of three seeded bugs.
+The test of adopted streams, which went with that mechanism in 8a483504, detected four of four seeded bugs, and its predecessor three. It tried up to five uploads, so an intermittent failure of streams could pass. `TestFailoverSendsNoBytesToAHolderAndIsRemembered` no longer counts status requests; both versions detected three of three seeded bugs.
 
 ## Failures that were not the product's
 
@@ -124,7 +124,7 @@ The review found that hedging could livelock. Cancelled transfers no longer rais
 - Two hostile depots still cost a unit one failover timeout each, for its download and for its upload, until it has penalized them.
 - A depot that serves a large file just within one failover timeout, or delays only its response headers, is not demoted.
 - `byzantine.toml` has little slack: its slowest round used 10.6 s of 12 s, so it needs a machine with free cores.
-- The full-disk scenario fills the disks to the stores' reserve. With no free byte at three depots, the ledger cannot commit the retention proposal either, and an operator must free space.
+- The full-disk scenario fills the disks to the stores' reserve. Disks without a free byte are [S5](bug-s5-exhausted-disk.md).
 
 ## On separate machines
 

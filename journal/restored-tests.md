@@ -63,7 +63,7 @@ These failed at d4258c2. 3f0f801 restores them, and the independent check found 
 | `TestFloodsLeaveNineTenthsToTheRoundAndStarveNobody` | 0.95 to 1.05 of each weight | 0.53 | `minSpareFraction` 0.06 |
 | `TestReadersYieldToARoundThatWaitsForTCP` | 1.2 | 1.26 | Only bytes of the round raise the capacity quickly. |
 | `TestRaceTellsASlowSourceFromASlowLink` | 1.05 | 1.25 | Three measured sources replace the prior rate. |
-| `TestTwoHostileGroupsCostOneTurnEach` | 1.6 s | 2.50 s | A shorter lead, a comparison of two segments, and a sufficient rate of 1 MB/s. Uploads keep 650 KB/s, which this test does not cover. |
+| `TestTwoHostileGroupsCostOneAttemptEach` | 1.6 s | 2.50 s | A shorter lead, a comparison of two segments, and a sufficient rate of 1 MB/s. Uploads keep 650 KB/s, which this test does not cover. |
 | `TestLateResponseIsDeclinedIfItWouldRepeatManySegments` beside five silent depots | 2 requests | 1 | An outdated response is requested again at once. |
 | `compact/short-period.toml` with retention 4 | Every audit passes | | Restored. It passed on seven separate machines at a period of 4 s: 30 rounds, two hostile depots, no violation, and every audit passed. On four cores, only a tenth of the fleet had passed. |
 
