@@ -12,8 +12,8 @@
 // A file is a CBOR sequence: the format version, then one [Event] map per event. Times of different
 // files are compared, so the recording machines need synchronized clocks.
 //
-// The checker does not verify VRF proofs or the authority of governance proposals. It takes the
-// seed, units, keys and parameters of a round from the state that five validators signed.
+// The checker verifies who signed a proposal, but not its effect: it takes the units, keys and
+// parameters of a round from the state that five validators signed.
 package history
 
 import (
@@ -47,7 +47,9 @@ const (
 	RuleDownload  Rule = "download"  // A client accepts only the committed model of a round.
 
 	// Promise 4: a client detects forgery. Rewrites fall under RuleSingleChain, replays under RuleExclusion.
-	RuleQuorum Rule = "quorum" // Every block and accepted checkpoint has five valid signatures.
+	RuleQuorum    Rule = "quorum"    // Every block and accepted checkpoint has five valid signatures.
+	RuleAuthority Rule = "authority" // A proposal is signed by its authority, commits once, and has not expired.
+	RuleSeed      Rule = "seed"      // The seed of each sample follows from the VRF proofs of the proposers.
 
 	// Promises 5 and 6: rounds stall rather than fork, and any five validators make progress.
 	RuleCutoff   Rule = "cutoff"   // The first block at or past a deadline on the grid closes the round.
@@ -98,6 +100,8 @@ type checker struct {
 	summaries           []*summary
 	replays             map[digest]uint64 // The latest closed round that committed each blob.
 	validatorSets       map[digest]*validatorSet
+	rosters             map[digest]*roster
+	authorities         authorities
 	unitRegistries      map[digest]*unitRegistry
 	heads               map[digest]*head
 	verifiedCheckpoints map[digest]bool
@@ -113,6 +117,8 @@ func Check(record *Record) Result {
 		rounds:              map[uint64]*roundHistory{},
 		replays:             map[digest]uint64{},
 		validatorSets:       map[digest]*validatorSet{},
+		rosters:             map[digest]*roster{},
+		authorities:         authorities{delegates: map[publicKey]*delegate{}},
 		unitRegistries:      map[digest]*unitRegistry{},
 		heads:               map[digest]*head{},
 		firstObservations:   map[uint64]time.Time{},

@@ -32,10 +32,14 @@ type roundHistory struct {
 // committed state. It returns false if the record lacks an object that it needs.
 func (c *checker) replayRounds() bool {
 	for height := 1; height < len(c.chain); height++ {
-		if !c.replayBlock(c.chain[height-1].state, c.chain[height]) {
+		before, current := c.chain[height-1].state, c.chain[height]
+		depots := decodeCachedBody(c, c.rosters, before.Roster)
+		if depots == nil || !c.replayBlock(before, current) {
 			return false
 		}
-		c.checkRetention(c.chain[height-1], c.chain[height])
+		c.checkSeeds(before, current, depots)
+		c.checkProposals(before, current, depots)
+		c.checkRetention(c.chain[height-1], current)
 	}
 	return true
 }

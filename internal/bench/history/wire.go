@@ -192,8 +192,14 @@ type proposal struct {
 type signedProposal struct {
 	_          struct{} `cbor:",toarray"`
 	Proposal   proposal
-	Signatures cbor.RawMessage
+	Signatures []keySignature
 	Extension  extension
+}
+
+type keySignature struct {
+	_         struct{} `cbor:",toarray"`
+	Key       publicKey
+	Signature [64]byte
 }
 
 type plainSignedProposal signedProposal
