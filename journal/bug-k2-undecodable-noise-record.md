@@ -6,7 +6,7 @@
 
 **Cause.** The writer limited the readings of the record, and not its hours, while the decoder limited the hours. The record of the device received the same hours.
 
-**Fix.** Version 2 of the record stores only hours with a value. Both kinds of record of version 1 are decoded with a limit of a century, so an affected unit recovers without a new draw.
+**Fix.** The new version of the record stores only hours with a value. Both kinds of record of version 1 are decoded with a limit of a century, so an affected unit recovers without a new draw.
 
 **Test.** `TestRecordWithYearsOfGapsOpens`, which fails without the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The record stored each gap, and was decoded with the array limit of the protocol.
 
-**Fix.** Version 2 stores only hours with a value, and has no array. Version 1 is decoded with a limit of a century of hours, so affected units and devices recover by themselves.
+**Fix.** The new version stores only hours with a value, and has no array. Version 1 is decoded with a limit of a century of hours, so affected units and devices recover by themselves.
 
 **Test.** `TestRecordWithYearsOfGapsOpens`.
 
