@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -50,7 +51,7 @@ func (s *Store) findSuccessor(request *http.Request) (successor peers.Peer, isFo
 	if key, hasKey := transport.GetPeerKey(request); hasKey && s.peers.IsStoreKey(key) {
 		return successor, false
 	}
-	self, _ := s.peers.GetSelf()
+	self, isMember := s.peers.GetSelf()
 	stored := peers.ConvertRoster(s.mirror.GetSnapshot().Roster)
 	if index := slices.IndexFunc(stored, s.peers.IsSelf); index >= 0 { // A successor may have this name, or another key.
 		self = stored[index]
@@ -58,7 +59,11 @@ func (s *Store) findSuccessor(request *http.Request) (successor peers.Peer, isFo
 	if self.DepotIndex < 0 || slices.Contains(s.peers.ListStores(self.DepotIndex), self) {
 		return successor, false
 	}
-	stores := slices.DeleteFunc(s.peers.ListStores(self.DepotIndex), func(store peers.Peer) bool { return !s.peers.IsLive(store) })
+	stores := s.peers.ListStores(self.DepotIndex)
+	if !isMember { // All stores refuse the probes of a retired key.
+		return stores[rand.IntN(len(stores))], true
+	}
+	stores = slices.DeleteFunc(stores, func(store peers.Peer) bool { return !s.peers.IsLive(store) })
 	if len(stores) == 0 {
 		return successor, false
 	}

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +11,9 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -55,5 +60,43 @@ func checkClientsFindSuccessors(t *testing.T, successorName string) {
 		result, err = openClient(nil).Sync(ctx)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "round of a new client", result.View.GetRound().Number, 3)
+	})
+}
+
+// The validators end the feed of a retired key before the block that retires it, and the other stores do not serve that block.
+func TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := teststores.NewCluster(t, teststores.Options{})
+		c.StartDepots(protocol.AllDepots)
+		c.WaitForModel(protocol.AllDepots)
+		for _, node := range c.Nodes {
+			node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 30})
+		}
+		depot, newKey := c.Chain.GetSnapshot().Roster[0], testchain.DeriveKey("successor", 0)
+		depot.StoreKey, depot.Endpoints = newKey.GetPublicKey(), teststores.NewEndpoints(0, 1)
+		c.StoreKeys[0] = newKey
+		successor, replacement := c.AddNode(0, depot.Endpoints.Stores[0]), c.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}})
+		successor.Start()
+		time.Sleep(5 * time.Second)
+		_, err := successor.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathProposals, Body: bytes.NewReader(protocol.Encode(replacement.Proposal))})
+		testchain.RequireCode(t, err, protocol.CodeNotYetAvailable) // It could not deliver the proposal.
+		c.CommitEntries(replacement)
+		time.Sleep(time.Second)
+		c.StopValidators(protocol.AllDepots)
+		c.CloseRound()
+		c.AcceptedStoreKeys.Store(c.Chain.GetSnapshot().StoreKeys)
+		c.StartValidators(protocol.AllDepots)
+		time.Sleep(15 * time.Second)
+		testutil.RequireEqual(t, "stored round of the replaced store", c.Nodes[0].Daemon.GetStatus().Round.Number, 1)
+
+		reader := testutil.RequireValue(client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial}))
+		defer func() { testutil.RequireNoError(t, reader.Close()) }()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		result, err := reader.SyncAll(ctx)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "round of the client", result.View.GetRound().Number, 2)
+		testutil.RequireEqual(t, "roster of the client", &result.View.Roster, c.Chain.GetSnapshot().Roster)
 	})
 }

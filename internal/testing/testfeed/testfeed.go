@@ -7,6 +7,7 @@
 package testfeed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -46,6 +47,8 @@ type Network struct {
 	StartingDepots atomic.Uint32
 	// IgnoredClockStep holds the milliseconds that all validators report in httpapi.HeaderIgnoredClockStep.
 	IgnoredClockStep atomic.Int64
+	// AcceptedStoreKeys, if set, replaces the store keys of the genesis as those that the validators serve.
+	AcceptedStoreKeys atomic.Pointer[protocol.DepotKeys]
 
 	test           testing.TB
 	publishedCount int
@@ -105,7 +108,7 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 		n.stopValidator[depotIndex] = n.StartServer(n.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress, transport.ServerOptions{
 			Handler: mux, Key: n.ValidatorKeys[depotIndex], IsPeerOnly: true,
 			IsPeerKey: func(key protocol.PublicKey) bool {
-				return slices.Contains(n.Network.Genesis.Depots.GetStoreKeys()[:], key)
+				return slices.Contains(cmp.Or(n.AcceptedStoreKeys.Load(), n.Network.Genesis.Depots.GetStoreKeys())[:], key)
 			},
 		})
 	}

@@ -80,7 +80,7 @@ func getValidatorTarget(depot *protocol.Depot) transport.Target {
 func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feedIndex int) {
 	for attempt := 0; ; attempt++ {
 		// A new store key is absent from the early rosters; any depot then serves as the first.
-		snapshot := m.GetSnapshot()
+		snapshot := m.GetLatestSnapshot()
 		ownDepotIndex, _ := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
 		target := getValidatorTarget(&snapshot.Roster[selectFeedDepot(max(ownDepotIndex, 0), feedIndex, attempt)])
 		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target)

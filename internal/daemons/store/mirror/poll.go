@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -48,7 +49,12 @@ func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
 	if sourceIndex < len(m.mirrorTargets) {
 		return m.mirrorTargets[sourceIndex]
 	}
-	stores := m.GetSnapshot().Roster[sourceIndex-len(m.mirrorTargets)].Endpoints.Stores
+	snapshot, depotIndex := m.GetLatestSnapshot(), sourceIndex-len(m.mirrorTargets)
+	stores := snapshot.Roster[depotIndex].Endpoints.Stores
+	// The validators do not send a key the block that retires it. If the listed stores are full, only their successors serve it.
+	if snapshot.IsDepotReplaced(depotIndex) {
+		stores = slices.Concat(stores, snapshot.GetNextSettings().Roster[depotIndex].Endpoints.Stores)
+	}
 	return transport.Target{URL: "https://" + stores[pollCount/sourceCount%len(stores)].Address}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,10 +86,13 @@ func computeEntryID(entry *protocol.Entry) protocol.Hash {
 
 // Submit queues an entry that the caller has verified, unless an equivalent one is pending.
 // It does not block. It fails with protocol.CodeOverloaded if the signers of a proposal
-// have too many pending.
+// have too many pending, and refuses a proposal while the roster lacks the key of the store.
 func (s *Submitter) Submit(entry protocol.Entry) error {
 	if err := entry.Validate(); err != nil {
 		return err
+	}
+	if key := s.mirror.options.Key.GetPublicKey(); entry.Proposal != nil && !slices.Contains(s.mirror.GetLatestSnapshot().StoreKeys[:], key) {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "validators accept no proposal from this store, because the roster lacks its key %s", key)
 	}
 	added := &pendingEntry{id: computeEntryID(&entry), entry: entry, encoded: protocol.Encode(&entry)}
 	s.mutex.Lock()
@@ -245,7 +249,7 @@ func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, dep
 		body := &submissionBody{submitter: s, depotIndex: depotIndex, ctx: bodyContext}
 		s.wakeSender(depotIndex)
 		request := transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: body}
-		_, err := client.Fetch(requestContext, getValidatorTarget(&s.mirror.GetSnapshot().Roster[depotIndex]), request, httpapi.MaxProofSize)
+		_, err := client.Fetch(requestContext, getValidatorTarget(&s.mirror.GetLatestSnapshot().Roster[depotIndex]), request, httpapi.MaxProofSize)
 		if err != nil || bodyContext.Err() == nil {
 			s.mirror.options.Logger.Debug("submission failed or ended early", "depot", depotIndex, "error", err)
 			s.takeBatch(depotIndex) // The queue of a dead validator would grow.
