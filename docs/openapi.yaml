@@ -478,6 +478,7 @@ components:
         lost_model_file_count: {type: integer, description: The same for model files}
         instance_id: {type: string, description: Random for each start of the store}
         listed_store_name: {type: string, description: Absent unless the roster lists this store under another name}
+        awaited_store_name: {type: string, description: Absent unless the store is catching up and needs another store of its depot that is unreachable}
         replication_delay_ms: {type: integer}
         saturated_resources: {type: array, items: {enum: [cpu, disk, link, memory, descriptors]}, description: Resources for which work waited during most of the last round period}
         disk_free_bytes: {type: integer}

@@ -30,13 +30,13 @@ Copying everything that a sibling lacks would need no waiting, but two stores th
 It lost another update when two siblings moved under their names: each successor had confirmed its rounds with the other's predecessor. The cursor now starts again at any change of the depot's key, names or addresses
 (`TestSuccessorsThatKeepTheirNamesDoNotRelyOnEachOthersPredecessors`).
 
-**A second model tester** read the result and gave six leads, the last two on the fixes of the others. They were fixed with tests in one process, and not run on real daemons:
+**A second model tester** read the result and gave six leads, the last two on the fixes of the others. Each test below was seen failing under a mutation that undoes its fix:
 
 | Lead | Fix | Test |
 | --- | --- | --- |
 | A restart waived its wait if a sibling missed one probe | It copies that sibling's blobs of the rounds since it last ran, and hands them back later | `TestRestartedStoreAwaitsTheLaterBlobsOfItsSibling` |
-| A round that had never been checked made a restarted store distrust its disk | Such a round contradicts nothing | `TestRoundThatWasNeverCheckedContradictsNoSavedResult` |
+| A round that had never been checked made a restarted store distrust its disk | Such a round contradicts nothing | `TestRoundThatWasNeverCheckedContradictsNoSavedResult`, `TestRestartDuringTheCheckOfMissedRoundsDoesNotAwaitAStoppedSibling` |
 | A full store never found its own blob lost, and so completed no handover | The cursor searches for it. The search also makes a sibling fetch what the full store has lost. | `TestFullStoreReportsItsLostBlobAndCompletesAHandover`, `TestStoreFetchesTheBlobsOfASiblingThatIsRebuiltOnAFullDisk` |
-| With over 4,096 incomplete rounds, a full store completed no handover | That limit does not apply beside a sibling with space | `TestOnlyAFullStoreBesideASiblingIgnoresTheOverflowOfIncompleteRounds`, for the rule only |
-| A snapshot from before a removal lacked what the handover had brought | A store that first sees such a change after a restart is treated as rebuilt | `TestRestartTrustsNoConfirmationAndNoSnapshotFromBeforeAChangeOfStores`, for the rule only |
-| A restart forgot a loss that a former store could still cure, and completed the handover | Each start confirms all rounds again in the background, and a handover awaits that | The same |
+| With over 4,096 incomplete rounds, a full store completed no handover | That limit does not apply beside a sibling with space | `TestOnlyAFullStoreBesideASiblingIgnoresTheOverflowOfIncompleteRounds`, `TestHandoverBesideAFullStoreIsCompleteWithThousandsOfIncompleteRounds` |
+| A snapshot from before a removal lacked what the handover had brought | A store that first sees a removal after a restart is treated as rebuilt. See also [K421](bug-k421-snapshot-during-a-handover.md). | `TestRestartTrustsNoConfirmationAndNoSnapshotFromBeforeAChangeOfStores`, `TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds` |
+| A restart forgot a loss that a former store could still cure, and completed the handover | Each start confirms all rounds again in the background, and a handover awaits that | The first of those, and `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore` |

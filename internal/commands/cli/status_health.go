@@ -75,6 +75,9 @@ func printStoreWarnings(writer io.Writer, stores []storeOutput) {
 			printLine(writer, "warning: the store at %s has the name %q, but the roster lists it as %q; correct name in its store.toml and restart it",
 				store.URL, status.StoreName, status.ListedStoreName)
 		}
+		if status != nil && status.AwaitedStoreName != "" {
+			printLine(writer, "warning: the store at %s awaits the store %q of its depot, which it cannot reach; start that or remove it from the roster", store.URL, status.AwaitedStoreName)
+		}
 		if status != nil && status.ValidatorFault != "" {
 			printLine(writer, "warning: the store at %s reports: %s", store.URL, status.ValidatorFault)
 		}

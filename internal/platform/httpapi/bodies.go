@@ -121,6 +121,8 @@ type Status struct {
 	InstanceID string `json:"instance_id"`
 	// ListedStoreName is absent unless the roster lists this store under another name than StoreName.
 	ListedStoreName string `json:"listed_store_name,omitempty"`
+	// AwaitedStoreName is absent unless this store is catching up and needs another store of its depot that is unreachable.
+	AwaitedStoreName string `json:"awaited_store_name,omitempty"`
 	// ValidatorFault is absent unless the depot's validator reports that it is not ready, and then has its reason.
 	ValidatorFault string `json:"validator_fault,omitempty"`
 	// LiveDepots holds the depots of which this store reaches a store.
@@ -159,6 +161,8 @@ func (s *Status) CheckReadiness() error {
 	switch {
 	case s.ListedStoreName != "":
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "store has the name %q, but the roster lists it as %q; correct name in store.toml", s.StoreName, s.ListedStoreName)
+	case s.AwaitedStoreName != "":
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up, and awaits the store %q of its depot, which is unreachable; start that or remove it from the roster", s.AwaitedStoreName)
 	case s.IsCatchingUp:
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up: height %d, %d missing blobs, %d missing model files, %d unchecked rounds",
 			s.Height, s.MissingBlobCount, s.MissingModelFileCount, s.UncheckedRoundCount)

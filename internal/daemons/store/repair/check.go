@@ -185,7 +185,8 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *rep
 		if failureCount.Load() < maxFailuresPerCheck && ctx.Err() == nil {
 			group.Go(func() error {
 				err := task()
-				if err != nil && id != nil && protocol.GetErrorCode(err) != protocol.CodeDiskFull && r.checkForLoss(ctx, layout, *id, plan.round) {
+				// A full disk has asked no store. It searches only for what it reports as lost.
+				if err != nil && id != nil && (protocol.GetErrorCode(err) != protocol.CodeDiskFull || r.losses.contains(*id)) && r.checkForLoss(ctx, layout, *id, plan.round) {
 					lossCount.Add(1)
 				} else if err != nil {
 					failureCount.Add(1)

@@ -175,7 +175,12 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 		former = r.queryPresence(ctx, stores, id)
 	}
 	if max(current, former) == presenceClaimed || r.hasContent(id) {
-		r.losses.removeLoss(id)
+		r.accessProgress(func(state *progress) {
+			if id.isBlob() && r.losses.contains(id) { // The confirmation has passed the blob, which no store of the depot may have yet.
+				state.rewindSiblingProgress(round)
+			}
+			r.losses.removeLoss(id)
+		})
 		return false
 	}
 	if current != presenceDenied || !r.losses.contains(id) && !r.isRetainedAfterDenials(ctx, layout, id) {

@@ -151,6 +151,7 @@ func TestOnlyAFullStoreBesideASiblingIgnoresTheOverflowOfIncompleteRounds(t *tes
 
 func TestRestartTrustsNoConfirmationAndNoSnapshotFromBeforeAChangeOfStores(t *testing.T) {
 	state, layout := newProgress(), &placement{roster: &protocol.Roster{}}
+	layout.roster[0].Endpoints.Stores = []protocol.Store{{Name: "store-0"}}
 	cursor := state.getSiblingProgress(layout)
 	cursor.ConfirmedBelow, cursor.IntactBelow, cursor.HasCaughtUp = 9, 9, true
 	cursor.resumeAfterRestart()

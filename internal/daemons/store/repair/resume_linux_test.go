@@ -1,7 +1,10 @@
 package repair_test
 
 import (
+	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -9,6 +12,7 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -126,5 +130,230 @@ func checkRestartFromSnapshot(t *testing.T, isSiblingDown bool) {
 		c.StopDepots(0b1)
 		sibling.Start()
 		waitForReadiness(t, c.Cluster, sibling)
+	})
+}
+
+// identifyFiles lets node tell a restart from a copy of its directory.
+func (c *siblingCluster) identifyFiles(node *teststores.Node) {
+	node.WrapFS = func(fs vfs.FS) vfs.FS {
+		return identifiedDisk{FS: fillableDisk{fs, c.isFull[node]}, inodeNumber: 1, resumed: newClosedChannel()}
+	}
+}
+
+// waitUntilLastBlockIsOld lets the clock pass the scripted block time. A restarted store takes a later block for current.
+func waitUntilLastBlockIsOld(node *teststores.Node) {
+	status := node.Daemon.GetStatus()
+	time.Sleep(status.BlockTime.ToTime().Sub(status.Time.ToTime()) + time.Second)
+}
+
+func (c *siblingCluster) commitStores(storeIndexes ...int) {
+	c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: teststores.NewEndpoints(0, storeIndexes...)}}))
+}
+
+func TestIntactStoreIsReadyIfAStoreWasAddedWhileItAndItsSiblingWereDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		node := c.Nodes[0]
+		c.identifyFiles(node)
+		c.startStores()
+		c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		waitUntilLastBlockIsOld(node)
+		c.StopDepots(0b1)
+		c.commitStores(0, 1, 2)
+		c.AddNode(0, teststores.NewEndpoints(0, 2).Stores[0]).Start()
+		node.Start()
+		time.Sleep(10 * time.Second)
+		testutil.RequireNoError(t, new(node.Daemon.GetStatus()).CheckReadiness())
+	})
+}
+
+// The handover brings the restored store old blobs of its full sibling, of which the ledger has no record.
+func TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds(t *testing.T) {
+	t.Parallel()
+	for name, isAfterRemoval := range map[string]bool{"before the removal": false, "after the removal": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { checkRestoreAfterHandover(t, isAfterRemoval) })
+		})
+	}
+}
+
+func checkRestoreAfterHandover(t *testing.T, isAfterRemoval bool) {
+	c := newSiblingCluster(t, 0b11, 3, time.Hour)
+	restored, former := c.Nodes[1], c.Nodes[2]
+	c.identifyFiles(restored)
+	c.startStores()
+	c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum)) // The first store has its part of these.
+	c.CloseRound()
+	full, _, blobs := startWithFullStore(t, c)
+	time.Sleep(3 * time.Second)
+	former.Stop()
+	c.StopDepots(0b10) // The handover has no source yet.
+	if isAfterRemoval {
+		c.commitStores(0, 1)
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+	}
+	waitUntilLastBlockIsOld(restored)
+	restored.Stop()
+	snapshot := crashfs.Crash(restored.FS)
+	restored.Start()
+	if !isAfterRemoval {
+		c.commitStores(0, 1)
+	}
+	c.CloseRound()
+	c.StartDepots(0b10)
+	testutil.WaitUntil(t, "the handover is complete", func() bool {
+		handover := restored.Daemon.GetStatus().Handover
+		return handover != nil && handover.IsComplete
+	})
+	time.Sleep(3 * time.Second)
+
+	full.Stop()
+	restored.Stop()
+	restored.Start()
+	time.Sleep(10 * time.Second)
+	testutil.RequireEqual(t, "readiness after a plain restart", isReady(restored), true)
+
+	restored.Stop()
+	restored.FS = snapshot
+	restored.Start()
+	time.Sleep(10 * time.Second)
+	if c.countAbsentBlobs(0, blobs) == 0 {
+		t.Fatal("snapshot lacks no blob")
+	}
+	if err := new(restored.Daemon.GetStatus()).CheckReadiness(); err == nil || !strings.Contains(err.Error(), `awaits the store "store-0"`) {
+		t.Fatalf("readiness of the snapshot is %v, expected an error that names store-0", err)
+	}
+	full.Start()
+	waitForReadiness(t, c.Cluster, restored)
+	testutil.RequireEqual(t, "blobs on no disk of the depot", c.countAbsentBlobs(0, blobs), 0)
+}
+
+// The full store and the successor record the blob as lost while the former store is down.
+func TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		successor := c.AddNode(0, teststores.NewEndpoints(0, 2).Stores[0])
+		c.isFull[successor] = &atomic.Bool{}
+		c.identifyFiles(c.Nodes[0])
+		c.identifyFiles(successor)
+		full, former, blobs := startWithFullStore(t, c)
+		former.Stop()
+		roster := *c.Chain.GetSnapshot().Roster
+		roster[0].Endpoints = teststores.NewEndpoints(0, 0, 2)
+		lastCopy := blobs[slices.IndexFunc(blobs, func(blob teststores.Blob) bool {
+			return roster.RankStores(0, 1, blob.Key.Unit)[0].Name == full.Store.Name
+		})]
+		for _, node := range c.ListNodes(protocol.AllDepots.Remove(0)) {
+			_ = node.FS.Remove(getBlobPath(lastCopy)) // Most stores lack it.
+		}
+		isComplete := func() bool {
+			return full.Daemon.GetStatus().Handover.IsComplete && successor.Daemon.GetStatus().Handover.IsComplete
+		}
+		c.commitStores(0, 2)
+		c.CloseRound()
+		time.Sleep(6 * time.Second)
+		for _, node := range []*teststores.Node{full, successor} { // The losses are not saved.
+			node.Stop()
+			node.Start()
+		}
+		time.Sleep(6 * time.Second)
+		testutil.RequireEqual(t, "completion while the former store is down", isComplete(), false)
+		testutil.RequireEqual(t, "lost blobs", full.Daemon.GetStatus().LostBlobCount, 1)
+
+		var isServing atomic.Bool
+		former.WrapHandler = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodGet && strings.HasPrefix(request.URL.Path, peers.PathBlobPrefix) && !isServing.Load() {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				honest.ServeHTTP(writer, request)
+			})
+		}
+		former.Start()
+		testutil.WaitUntil(t, "the blob is not lost", func() bool {
+			return full.Daemon.GetStatus().LostBlobCount+successor.Daemon.GetStatus().LostBlobCount == 0
+		})
+		time.Sleep(3 * time.Second)
+		testutil.RequireEqual(t, "completion while the download fails", isComplete(), false)
+		isServing.Store(true)
+		testutil.WaitUntil(t, "the handover is complete", isComplete)
+		requireHeldBlobs(t, successor, []teststores.Blob{lastCopy})
+	})
+}
+
+func TestStoreThatWasKilledBeforeSavingItsProgressIDCountsAsACopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		node, sibling := c.Nodes[0], c.Nodes[1]
+		c.identifyFiles(node)
+		c.startStores()
+		blobs := c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		c.StopDepots(0b1)
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return identifiedDisk{FS: fs, inodeNumber: 2, resumed: newClosedChannel()} } // The ID is that of the previous file.
+		node.Start()
+		time.Sleep(5 * time.Second)
+		testutil.RequireEqual(t, "awaited store", node.Daemon.GetStatus().AwaitedStoreName, sibling.Store.Name)
+		sibling.Start()
+		waitForReadiness(t, c.Cluster, node)
+		testutil.RequireEqual(t, "awaited store", node.Daemon.GetStatus().AwaitedStoreName, "")
+		waitForPlacement(t, c.Cluster, 0b1, blobs)
+	})
+}
+
+func newClosedChannel() chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return channel
+}
+
+func TestRestartDuringTheCheckOfMissedRoundsDoesNotAwaitAStoppedSibling(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		node := c.Nodes[0]
+		c.identifyFiles(node)
+		c.startStores()
+		c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		waitUntilLastBlockIsOld(node)
+		c.StopDepots(0b1)
+		for range 40 { // These exceed the rounds that a reader of the status checks at once.
+			blobs := c.NewBlobs(2, testchain.FirstQuorum)
+			c.StoreBlobs(0b10, blobs)
+			c.CommitBlobs(blobs)
+			c.CloseRound()
+		}
+		var isStalled atomic.Bool
+		c.StopDepots(0b10)
+		for _, source := range c.ListNodes(0b10) {
+			source.WrapHandler = func(honest http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if isStalled.Load() && strings.HasPrefix(request.URL.Path, peers.PathBlobPrefix) {
+						<-request.Context().Done()
+						return
+					}
+					honest.ServeHTTP(writer, request)
+				})
+			}
+		}
+		isStalled.Store(true)
+		c.StartDepots(0b10)
+		node.Start()
+		time.Sleep(3 * time.Second)
+		node.Stop()
+		isStalled.Store(false)
+		node.Start()
+		waitForReadiness(t, c.Cluster, node)
 	})
 }

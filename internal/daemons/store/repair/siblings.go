@@ -28,8 +28,10 @@ const inventoryPrefix = httpapi.PathPeerPrefix + "inventories/"
 // down, so the ledger does not tell which blobs it has lost with its disk. It must find each at some store of the depot.
 type siblingProgress struct {
 	_ struct{} `cbor:",toarray"`
-	// Stores is the hash of the store key, names and addresses of the depot.
-	Stores protocol.Hash
+	// Stores holds a hash of the key, name and address of each store of the depot, and then zeros.
+	Stores [protocol.MaxStoresPerDepot]protocol.Hash
+	// IsHandoverPending is true from the removal of a store until ConfirmedBelow has reached the open round again.
+	IsHandoverPending bool
 	// The depot had all its blobs of the rounds below ConfirmedBelow when they were compared.
 	ConfirmedBelow uint64
 	// HasCaughtUp is true once that included the open round. A later gap is the loss of a sibling, which reports it.
@@ -45,7 +47,23 @@ type siblingProgress struct {
 func (p *siblingProgress) isAwaited() bool { return !p.HasCaughtUp || p.isResuming }
 
 // resumeAfterRestart repeats the confirmation, because the losses that it has passed are not saved.
-func (p *siblingProgress) resumeAfterRestart() { p.ConfirmedBelow, p.isResuming = 0, p.HasCaughtUp }
+func (p *siblingProgress) resumeAfterRestart() {
+	p.ConfirmedBelow, p.isResuming = 0, p.HasCaughtUp
+	p.awaitPendingHandover()
+}
+
+// awaitPendingHandover treats a restarted store as rebuilt. A snapshot lacks what the handover has brought since, of any round.
+func (p *siblingProgress) awaitPendingHandover() {
+	if p.isResuming && p.IsHandoverPending {
+		p.HasCaughtUp, p.isResuming = false, false
+	}
+}
+
+// rewindSiblingProgress repeats the confirmation from round. The new pointer discards the result of a running confirmNextRound.
+func (p *progress) rewindSiblingProgress(round uint64) {
+	p.siblings = new(*p.siblings)
+	p.siblings.ConfirmedBelow, p.siblings.confirmedHeight = min(p.siblings.ConfirmedBelow, round), 0
+}
 
 func (p *siblingProgress) getCursor() *uint64 {
 	if p.isResuming {
@@ -57,12 +75,15 @@ func (p *siblingProgress) getCursor() *uint64 {
 // getSiblingProgress rewinds the cursor if the stores of the depot have changed, since it may rely on a former one.
 func (p *progress) getSiblingProgress(layout *placement) *siblingProgress {
 	depot := &layout.roster[layout.self.depotIndex]
-	if stores := protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores}); p.siblings.Stores != stores {
-		p.siblings = new(*p.siblings)
-		p.siblings.Stores, p.siblings.ConfirmedBelow, p.siblings.confirmedHeight = stores, 0, 0
-		if p.siblings.isResuming { // A snapshot from before the change lacks what the handover has brought, of any round.
-			p.siblings.HasCaughtUp, p.siblings.isResuming = false, false
-		}
+	var stores [protocol.MaxStoresPerDepot]protocol.Hash
+	for index, store := range depot.Endpoints.Stores {
+		stores[index] = protocol.HashValue([]any{depot.StoreKey, store})
+	}
+	if previous := p.siblings.Stores; previous != stores {
+		p.rewindSiblingProgress(0)
+		hasRemoval := slices.ContainsFunc(previous[:], func(store protocol.Hash) bool { return store != protocol.Hash{} && !slices.Contains(stores[:], store) })
+		p.siblings.Stores, p.siblings.IsHandoverPending = stores, p.siblings.IsHandoverPending || hasRemoval
+		p.siblings.awaitPendingHandover()
 	}
 	return p.siblings
 }
@@ -176,8 +197,14 @@ func (r *Repairer) listFullSiblings(layout *placement) (names []string) {
 	return names
 }
 
-func (r *Repairer) hasDownSibling(layout *placement) bool {
-	return slices.ContainsFunc(layout.listSiblings(), func(sibling peers.Peer) bool { return !r.config.Peers.IsLive(sibling) })
+// findDownSibling returns the name of a sibling that is unreachable, or "".
+func (r *Repairer) findDownSibling(layout *placement) string {
+	for _, sibling := range layout.listSiblings() {
+		if !r.config.Peers.IsLive(sibling) {
+			return sibling.Name
+		}
+	}
+	return ""
 }
 
 // coverSiblings fetches the absent blobs of full siblings. Other stores repair their own. It fails unless each of
@@ -245,7 +272,7 @@ func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, co
 
 // coverFullSiblings restores what a full sibling has lost, or must copy for a lost depot, since the round was confirmed.
 func (r *Repairer) coverFullSiblings(ctx context.Context, layout *placement, round uint64) {
-	if len(r.listFullSiblings(layout)) == 0 || r.hasDownSibling(layout) {
+	if len(r.listFullSiblings(layout)) == 0 || r.findDownSibling(layout) != "" {
 		return
 	}
 	content, err := r.loadRound(round)
@@ -310,6 +337,8 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 		if next.confirmedHeight = snapshot.Header.Height; isCurrent {
 			next.HasCaughtUp, next.IntactBelow, next.isResuming = true, snapshot.State.Round.Number, false
 		}
+	} else if isCurrent {
+		next.IsHandoverPending = false
 	}
 	r.accessProgress(func(*progress) { *position = next }) // It has no effect if the cursor has been rewound since.
 	return hasAdvanced, nil

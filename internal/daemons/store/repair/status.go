@@ -17,6 +17,8 @@ type Status struct {
 	LostStoreCount                    uint64
 	// ListedName is empty unless the roster lists this store under another name than its own.
 	ListedName string
+	// AwaitedName is empty unless IsCatchingUp lasts until the sibling with that name is reachable.
+	AwaitedName string
 	// IsCatchingUp is true while a round is unchecked, or content is missing that is not lost.
 	IsCatchingUp bool
 	// DiskDaysLeft is nil if the filesystem cannot report its usage.
@@ -40,6 +42,7 @@ func (r *Repairer) GetStatus() Status {
 	r.inspectNewRounds(layout, end, view.Snapshot.State.SummaryCount)
 	status.addShortfall(openRound)
 	isCurrent := !r.config.Mirror.GetStatus().IsCatchingUp
+	downName := r.findDownSibling(layout)
 	r.accessProgress(func(state *progress) {
 		state.updateQueues(r.getFirstRetainedRound(), end, layout.computeHash())
 		for _, entry := range state.Incomplete {
@@ -52,7 +55,12 @@ func (r *Repairer) GetStatus() Status {
 			status.UncheckedRoundCount += min(rounds.End, end) - min(rounds.Start, end)
 		}
 		if len(layout.listSiblings()) > 0 {
-			status.UncheckedRoundCount = max(status.UncheckedRoundCount, state.getSiblingProgress(layout).countUnconfirmedRounds(r.getFirstRetainedRound(), view, isCurrent))
+			position := state.getSiblingProgress(layout)
+			unconfirmedCount := position.countUnconfirmedRounds(r.getFirstRetainedRound(), view, isCurrent)
+			if unconfirmedCount > 0 && !position.HasCaughtUp {
+				status.AwaitedName = downName
+			}
+			status.UncheckedRoundCount = max(status.UncheckedRoundCount, unconfirmedCount)
 		}
 		for _, entry := range state.Suspects {
 			if entry.IsLost {
