@@ -9,4 +9,6 @@
 **Fix.** Each address has that budget, and all together four times it. Four addresses, or a client behind the units' own carrier NAT, can still
 spend it; the result is then a larger download, not a wrong one. A hostile depot can always send the whole file.
 
-**Test.** `TestOneAddressCannotSpendThePatchBudgetOfOthers`. **Cost.** Anonymous patches may take 0.4 cores instead of 0.1.
+Without a total, enough addresses would take the processors of the round instead.
+
+**Tests.** `TestOneAddressCannotSpendThePatchBudgetOfOthers`. `TestManyAddressesCannotSpendThePatchBudgetOfOthers` is expected to fail. **Cost.** Anonymous patches may take 0.4 cores instead of 0.1.

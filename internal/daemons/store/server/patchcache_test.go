@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -134,5 +136,32 @@ func TestOneAddressCannotSpendThePatchBudgetOfOthers(t *testing.T) {
 		if limit := publicAddressShareCount * 200 / (1 - publicAddressShareCount*publicPatchCoreShare); float64(encodingCount) > limit+1 {
 			t.Errorf("100 addresses caused %d encodings, expected at most %.0f", encodingCount, limit)
 		}
+	})
+}
+
+func TestManyAddressesCannotSpendThePatchBudgetOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache patchCache
+		requestCount := 0
+		requestNewPatch := func(addressIndex byte) bool {
+			requestCount++
+			address := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, 0, 0, addressIndex}), 32)
+			return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(requestCount)}}, address, false, func() (*encodedPatch, error) {
+				time.Sleep(10 * time.Millisecond)
+				return newHalfSizePatch(), nil
+			})
+		}
+		const addressCount = 100
+		testutil.RequireEqual(t, "the first request gets its patch", requestNewPatch(0), true)
+		for addressIndex := range byte(addressCount) {
+			for requestNewPatch(addressIndex) {
+			}
+		}
+		knownissue.ExpectFailure(t, "several addresses can spend the budget of all anonymous patches", func() error {
+			if !requestNewPatch(addressCount) {
+				return errors.New("a further address gets plain frames instead of its first patch")
+			}
+			return nil
+		})
 	})
 }
