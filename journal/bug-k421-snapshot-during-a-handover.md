@@ -1,6 +1,6 @@
 # K421: a snapshot from during a handover was trusted, and an intact store was not
 
-**Found by** a model developer, while following a model tester's lead on [K260](bug-k260-ready-without-blobs-of-a-sibling.md). Both parts were shown in virtual time.
+**Found by** a model developer, while following a model tester's lead on [K260](bug-k260-ready-without-blobs-of-a-sibling.md). A model tester of recent changes found both parts at the same time, and lost 4 of 96 saved updates on real daemons.
 
 1. A store was restored from a snapshot taken after a sibling's removal, but before the end of the handover. It was ready without the old blobs of its full sibling that the handover had brought. A rolling restore could lose updates.
 2. An intact store stayed unready beside a stopped sibling, if another store had been added while it was down. `/readyz` did not name the sibling.
@@ -10,6 +10,16 @@
 **Fix.** The store saves one hash per store, and a flag from each removal until it has confirmed all rounds again. It is treated as rebuilt only if it restarts with that flag, or first sees a removal after a restart.
 `/readyz` and `status` name a sibling that it awaits and cannot reach.
 
+**Invariant.** A store takes a blob of a sibling in three ways, and a restarted store must assume that it is a snapshot from before each.
+
+| Way | Rounds | After a restart |
+| --- | --- | --- |
+| An upload | The open one | It awaits the rounds since its last save. |
+| A handover | Any | It awaits all rounds, if a handover can have been unfinished at that save. |
+| A full sibling loses a blob, or must make a substitute copy | Any | The confirmation that every start repeats fetches it. Readiness does not await that, since neither the ledger nor the snapshot shows the event. |
+
+Awaiting all rounds at every start needs no saved state, but makes each restart depend on all siblings, which testers reported as a bug. An operator who restores a snapshot gets that rule by deleting `repair-progress`, as the manual says.
+
 **Tests.** `TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds` and `TestIntactStoreIsReadyIfAStoreWasAddedWhileItAndItsSiblingWereDown` fail without the fix.
 
-**Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. Such a restart cannot be told from a restored snapshot.
+**Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. The same holds if a sibling was removed or moved while the store was down, or if the store replays a lost ledger with such a change. None of these can be told from a restored snapshot.

@@ -1,6 +1,6 @@
 # K422: a full store never withdrew a loss, and a withdrawn loss completed a handover
 
-**Found by** a model developer, while writing a test for [K260](bug-k260-ready-without-blobs-of-a-sibling.md). A blob of a full store was only on a former store, which was down and then returned.
+**Found by** a model developer, while writing a test for [K260](bug-k260-ready-without-blobs-of-a-sibling.md). A model tester of recent changes showed the first part on real daemons. A blob of a full store was only on a former store, which was down and then returned.
 
 1. The full store went on reporting the blob as lost, and its handover never completed. Its fetches failed for lack of space before they asked anyone.
 2. With that repaired, the handover was complete as soon as the former store claimed the blob, although its download failed. The cursor had passed the blob as lost, and nothing else awaited it.

@@ -45,6 +45,8 @@ type Network struct {
 	UnreadyDepots atomic.Uint32
 	// StartingDepots holds those that report that they have not caught up since their start.
 	StartingDepots atomic.Uint32
+	// StartingMode is the mode that those report, or "" for "starting". Set it before they start.
+	StartingMode string
 	// IgnoredClockStep holds the milliseconds that all validators report in httpapi.HeaderIgnoredClockStep.
 	IgnoredClockStep atomic.Int64
 	// AcceptedStoreKeys, if set, replaces the store keys of the genesis as those that the validators serve.
@@ -98,7 +100,7 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 		mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) error {
 			writer.Header().Set(httpapi.HeaderIgnoredClockStep, strconv.FormatInt(n.IgnoredClockStep.Load(), 10))
 			if protocol.DepotSet(n.StartingDepots.Load()).Contains(depotIndex) {
-				return protocol.Errorf(protocol.CodeNotYetAvailable, httpapi.ValidatorModePrefix+"starting, height 0")
+				return protocol.Errorf(protocol.CodeNotYetAvailable, httpapi.ValidatorModePrefix+"%s, height 0", cmp.Or(n.StartingMode, "starting"))
 			}
 			if protocol.DepotSet(n.UnreadyDepots.Load()).Contains(depotIndex) {
 				return protocol.Errorf(protocol.CodeNotYetAvailable, "validator is not ready")

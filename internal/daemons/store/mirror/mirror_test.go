@@ -347,9 +347,16 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 
 func TestIdleFeedOfAStartingValidatorDoesNotConfirmAnOldBlock(t *testing.T) {
 	t.Parallel()
+	for _, mode := range []string{"starting", "recovering", "observing"} {
+		t.Run(mode, func(t *testing.T) { checkIdleFeedOfStartingValidator(t, mode) })
+	}
+}
+
+func checkIdleFeedOfStartingValidator(t *testing.T, mode string) {
 	synctest.Test(t, func(t *testing.T) {
 		network := testfeed.NewNetwork(t, testchain.Options{})
 		network.Append(testchain.StartTime - 3_600_000)
+		network.StartingMode = mode
 		network.StartingDepots.Store(0b1)
 		network.StartValidators(0b111) // The other two may be hostile.
 		follower := startMirror(t, network, crashfs.New())

@@ -3,9 +3,11 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -21,8 +23,15 @@ func (m *Mirror) pollValidatorReadiness(ctx context.Context) {
 		fault, clockStep, hasAnswered := m.fetchValidatorReadiness(ctx, client)
 		m.validatorClockStep.Store(clockStep)
 		m.validatorFault.Store(&fault)
-		m.hasValidatorStarted.Store(hasAnswered && !strings.HasPrefix(fault, httpapi.ValidatorModePrefix+"starting"))
+		m.hasValidatorStarted.Store(hasAnswered && !isBeforeCatchUp(fault))
 	}
+}
+
+// isBeforeCatchUp reports whether fault names a mode in which a validator has not caught up with four peers.
+func isBeforeCatchUp(fault string) bool {
+	return slices.ContainsFunc([]engine.Mode{engine.ModeStarting, engine.ModeRecovering, engine.ModeObserving}, func(mode engine.Mode) bool {
+		return strings.HasPrefix(fault, httpapi.ValidatorModePrefix+string(mode))
+	})
 }
 
 // fetchValidatorReadiness returns the reason that the validator gives, or "" and the clock step that it ignores. The
