@@ -39,6 +39,8 @@ type readerFlags struct {
 	network *protocol.Network
 	// unitStorage, unless nil, holds the checkpoint from which the client starts.
 	unitStorage client.Storage
+	// initialRoster is client.Options.InitialRoster.
+	initialRoster *protocol.Roster
 	// faults holds the failed sources of the client from openClient.
 	faults readerFaultLog
 }
@@ -89,7 +91,7 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 	lightClient, err := client.Open(network, client.Options{
 		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent, CheckView: f.checkView,
 		FailoverTimeout: max(readerFailoverTimeout, f.failoverTimeout), DialContext: dialContext, AcceptSingleHead: f.acceptsSingleHead,
-		Storage: f.unitStorage, ResetDamagedState: f.unitStorage != nil,
+		Storage: f.unitStorage, ResetDamagedState: f.unitStorage != nil, InitialRoster: f.initialRoster,
 	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}

@@ -63,28 +63,35 @@ well the L2 bounds fit, and what each store reports about itself.
 The command succeeds if it verifies a head, also if depots are down.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			lightClient, err := flags.openClient(command, "")
-			if err != nil {
-				return err
+			output, statusErr := waitUntilHealthy(command, &flags, waitTimeout)
+			if output == nil {
+				return statusErr
 			}
-			defer lightClient.Close()
-			output, statusErr := waitUntilHealthy(command, lightClient, waitTimeout)
 			return cmp.Or(statusErr, printResult(command, output, printStatus))
 		},
 	}
 	flags.register(command)
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every handover is complete, the network is not stalled and the last round is aggregated, else exit with code 3")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every handover is complete, the network is not stalled and the last round is aggregated, else exit with code 3; --store then only serves to find the depots")
 	return command
 }
 
 // waitUntilHealthy repeats collectStatus until checkHealth passes. Without a timeout, it returns
-// the first status.
-func waitUntilHealthy(command *cobra.Command, lightClient *client.Client, timeout time.Duration) (*statusOutput, error) {
+// the first status. The output is nil if no client opened.
+func waitUntilHealthy(command *cobra.Command, flags *readerFlags, timeout time.Duration) (*statusOutput, error) {
 	const pollInterval = time.Second
+	lightClient, err := flags.openClient(command, "")
+	if err != nil {
+		return nil, err
+	}
+	defer lightClient.Close()
 	ctx, lastReason := command.Context(), ""
 	var roster rosterObservation
 	for deadline := time.Now().Add(timeout); ; {
 		output, err := collectStatus(ctx, lightClient)
+		if err == nil && timeout > 0 && len(flags.storeURLs) > 0 { // Only the stores of the roster can report every handover.
+			flags.storeURLs, flags.initialRoster = nil, &lightClient.GetView().Roster
+			return waitUntilHealthy(command, flags, max(time.Until(deadline), time.Nanosecond))
+		}
 		if err == nil && timeout > 0 {
 			err = cmp.Or(output.checkHealth(), roster.checkStores(output))
 		}

@@ -81,3 +81,24 @@ func TestStatusWaitsForTheLastRoundThatOpened(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitAsksEveryStoreOfTheRosterBesideANamedOne(t *testing.T) {
+	for expected, editStatus := range map[string]func(*httpapi.Status){
+		"all 7 depots are up":    func(*httpapi.Status) {},
+		"handover at depot 3":    func(status *httpapi.Status) { status.Handover = &httpapi.Handover{} },
+		"is validator_not_ready": func(status *httpapi.Status) { status.ValidatorFault = "mode recovering" },
+	} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			network.Modify(func(ledger *testchain.Ledger) { ledger.AppendRound(3) })
+			serveStatuses(t, network, func(depotIndex int, status *httpapi.Status) {
+				if depotIndex == 3 {
+					editStatus(status)
+				}
+			})
+			result := runCommand(t, "status", "--wait", "3s", "--store", network.Stores[0].GetURL())
+			if isHealthy := strings.HasPrefix(expected, "all"); (result.exitCode == exitSuccess) != isHealthy || !strings.Contains(result.stdout+result.stderr, expected) {
+				t.Errorf("result is %+v, expected one with %q", result, expected)
+			}
+		})
+	}
+}
