@@ -234,8 +234,9 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.forecastRequests = make(chan struct{}, 1)
 	genesis := &d.config.Network.Genesis.Config.Parameters
 	d.forecastSettings.Store(new(cmp.Or(d.state.Trainer, trainerSettings{TimeZone: genesis.TimeZone, Config: genesis.TrainerConfig})))
+	couldPredict := d.state.CanPredict
 	var tasks sync.WaitGroup
-	tasks.Go(func() { d.writeForecasts(ctx) })
+	tasks.Go(func() { d.writeForecasts(ctx, couldPredict) })
 	tasks.Go(func() { d.checkOwnClock(ctx) })
 	tasks.Go(func() { d.watchUsage(ctx) })
 	tasks.Go(func() { d.watchModelFile(ctx) })

@@ -58,7 +58,7 @@ type forecastInputs struct {
 type forecastWriter struct {
 	daemon     *Daemon
 	forecaster sensor.Forecaster
-	// hasPredicted tells that the forecast before a restart used the forecaster. A trainer command
+	// hasPredicted tells that the forecaster could predict before a restart. A trainer command
 	// declares its tasks only when it runs.
 	hasPredicted bool
 	// lastRun has ended, and after a failure expires at retryTime. pendingRun has not. Both may be nil.
@@ -66,14 +66,14 @@ type forecastWriter struct {
 	retryTime           time.Time
 }
 
-// writeForecasts runs until ctx ends.
-func (d *Daemon) writeForecasts(ctx context.Context) {
+// writeForecasts runs until ctx ends. couldPredict is the stored state.CanPredict, which release 0.3.0 did not write.
+func (d *Daemon) writeForecasts(ctx context.Context, couldPredict bool) {
 	forecaster, isForecaster := d.config.Trainer.(sensor.Forecaster)
 	if !isForecaster || d.config.Source == nil {
 		return
 	}
-	writer := &forecastWriter{daemon: d, forecaster: forecaster}
-	if data, err := vfs.ReadFile(d.config.FS, d.config.ForecastPath); err == nil {
+	writer := &forecastWriter{daemon: d, forecaster: forecaster, hasPredicted: couldPredict}
+	if data, err := vfs.ReadFile(d.config.FS, d.config.ForecastPath); err == nil && !couldPredict {
 		var previous forecastFile
 		writer.hasPredicted = json.Unmarshal(data, &previous) == nil && previous.Reason == ""
 	}
@@ -137,7 +137,7 @@ func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 	series = series.Slice(omittedCount, len(series.Counts))
 	inputs := forecastInputs{
 		series:     protocol.HashValue([]any{series.FormatCSV(), request.Clock.TimeZone, request.Config}),
-		canPredict: w.hasPredicted || w.forecaster.CanPredict(), isClockUnverified: request.Clock.IsUnverified,
+		canPredict: w.hasPredicted && !w.daemon.hasDeclaredTasks() || w.forecaster.CanPredict(), isClockUnverified: request.Clock.IsUnverified,
 	}
 	inputs.firstIndex, inputs.endIndex = findForecastRange(series, request.Clock.Now)
 	for offset := range inputs.endIndex - inputs.firstIndex {

@@ -239,3 +239,41 @@ func TestTrainingNeitherDelaysNorDegradesTheForecast(t *testing.T) {
 		testutil.RequireEqual(t, "predictions after the training", predictor.predictionCount.Load(), predictionCount+1)
 	})
 }
+
+func TestNewStopHasNoCountOutsideItsService(t *testing.T) {
+	for _, dayCount := range []int{8, 13, 15} {
+		t.Run(fmt.Sprint(dayCount, " days"), func(t *testing.T) {
+			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+				time.Sleep(time.Until(testchain.StartTime.ToTime()))
+				u.startForecasts(newHourlySource(time.Now(), "UTC", dayCount*sensor.HoursPerDay, func(age int) bool { return age%sensor.HoursPerDay == 20 }))
+				for index, hour := range u.waitForForecast("^ok,").Hours {
+					testutil.RequireEqual(t, fmt.Sprint("absence of count ", index), hour.Count == nil, index == 4)
+				}
+			})
+		})
+	}
+}
+
+func TestTaskPredictIsKnownAfterARestartWithoutAForecast(t *testing.T) {
+	const script = `cd "$0"; row_count=$(($(wc -l < trainer-counts.csv) - 1))
+if grep -q predict trainer-request.json; then result="\"predictions\": [$(yes 5, | head -n $((row_count + 26))) 5]"; else result='"no_data": true'; fi
+echo "{$result, \"tasks\": [\"predict\"]}" > trainer-result.json`
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		source, directory := &laggingSource{}, t.TempDir()
+		startDaemon := func() {
+			u.config.Source = source
+			u.config.Trainer = testutil.RequireValue(command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory}))
+			u.startDaemon()
+		}
+		startDaemon()
+		u.waitForForecast("^ok,$")
+		source.isStale.Store(true)
+		u.network.FinishRounds(1)
+		u.waitForForecast("no_data")
+		u.cutPower()
+		source.isStale.Store(false)
+		u.config.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+		startDaemon()
+		testutil.RequireEqual(t, "reason", u.waitForForecast("^ok,").Reason, "")
+	})
+}

@@ -28,6 +28,8 @@ type state struct {
 	UnresolvedRounds []uint64        `json:"unresolved_rounds,omitzero"`
 	Frozen           frozenChanges   `json:"frozen_changes,omitzero"`
 	Trainer          trainerSettings `json:"trainer,omitzero"`
+	// CanPredict tells that the trainer declared that task last.
+	CanPredict bool `json:"can_predict,omitzero"`
 }
 
 // readState returns the content of the first intact state file, or else the state of a first boot.

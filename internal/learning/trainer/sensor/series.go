@@ -51,9 +51,8 @@ func (s *Series) GetLagIndex(index, lag int) int {
 	return min(index-lag+clockChange, index-1)
 }
 
-// IsOutsideService reports whether s covers the hour of the week of index at least twice, and has
-// no reading in it.
-// It looks at the last nine such weeks, which exclude those of an outage.
+// IsOutsideService reports whether s has no reading in the hour of the week of index.
+// It looks at the last nine weeks that cover that hour, which exclude those of an outage.
 func (s *Series) IsOutsideService(index int) bool {
 	const maxWeekCount = 9
 	weekCount := 0
@@ -64,7 +63,7 @@ func (s *Series) IsOutsideService(index int) bool {
 			}
 		}
 	}
-	return weekCount >= 2
+	return true
 }
 
 // isInOutage reports whether index is in a gap that no weekly schedule explains: one of a week or more.
