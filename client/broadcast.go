@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,8 +31,23 @@ type StoreStatus struct {
 // GetStatuses asks all stores or mirrors for their status, in parallel. The result is sorted by
 // depot index.
 func (c *Client) GetStatuses(ctx context.Context) []StoreStatus {
-	return c.broadcastRequest(ctx, maxFailoverTimeout, func() transport.Request { return transport.Request{Path: httpapi.PathStatus} })
+	return c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, newStatusRequest)
 }
+
+// GetDepotStatuses is GetStatuses that also asks the stores of the roster if the client reads from
+// mirrors, unless all of those are directories. Only such an answer can be attributed to a depot.
+func (c *Client) GetDepotStatuses(ctx context.Context) []StoreStatus {
+	sources := c.sources.listForRead()
+	if slices.ContainsFunc(c.sources.mirrors, func(mirror source) bool { return !strings.HasPrefix(mirror.target.URL, "file:") }) {
+		stores := c.sources.listStores(c.sources.depotOrder, 0, c.sources.readKey)
+		sources = append(slices.DeleteFunc(sources, func(mirror source) bool {
+			return slices.ContainsFunc(stores, func(store source) bool { return store.target.URL == mirror.target.URL })
+		}), stores...)
+	}
+	return c.broadcastRequest(ctx, sources, maxFailoverTimeout, newStatusRequest)
+}
+
+func newStatusRequest() transport.Request { return transport.Request{Path: httpapi.PathStatus} }
 
 // SubmitProposal sends proposal to all stores. It succeeds if three depots accept it, so that an
 // honest one forwards it to the validators; with fewer mirrors, all must accept it. The
@@ -71,7 +87,7 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 	var all, accepted []source
 	refused := map[protocol.ErrorCode][]source{}
 	var failures []error
-	for _, response := range c.broadcastRequest(ctx, stallTimeout, newRequest) {
+	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), stallTimeout, newRequest) {
 		responder := source{target: transport.Target{URL: response.URL}, depotIndex: response.DepotIndex}
 		all = append(all, responder)
 		if response.Err == nil {
@@ -94,15 +110,14 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 	return acceptedCount, summarizeFailures(fmt.Sprintf("%d of the required %d depots accepted", acceptedCount, quorum), failures)
 }
 
-// broadcastRequest returns the response of each store. Once five depots have accepted a request that is
+// broadcastRequest returns the response of each of sources. Once five depots have accepted a request that is
 // no GET, the others have half of the time until the deadline of ctx, so two slow depots cause no timeout.
 // They keep that time, and at least stallTimeout, because two of the five may have lied.
-func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duration, newRequest func() transport.Request) []StoreStatus {
+func (c *Client) broadcastRequest(ctx context.Context, sources []source, stallTimeout time.Duration, newRequest func() transport.Request) []StoreStatus {
 	roster := &c.network.Genesis.Depots
 	if view := c.GetView(); view != nil {
 		roster = &view.Roster
 	}
-	sources := c.sources.listForRead()
 	slices.SortStableFunc(sources, func(a, b source) int { return a.depotIndex - b.depotIndex })
 	responses := make([]StoreStatus, len(sources))
 	ctx, cancel := context.WithCancel(ctx)

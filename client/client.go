@@ -1,6 +1,6 @@
 // Package client is the light client of a fedledger network. It needs only the genesis
-// file, and verifies everything that it returns, except the depots' own claims from GetStatuses, their
-// median counts of ready units, and the raw bytes of OpenStream.
+// file, and verifies everything that it returns, except the depots' own claims from GetStatuses and
+// GetDepotStatuses, their median counts of ready units, and the raw bytes of OpenStream.
 //
 // Open a Client, call Sync, WaitForRound or WaitForCheckIn to obtain a View, and then read summaries,
 // manifests, blocks, blobs and models, or Submit an update. Every operation fails over

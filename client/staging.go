@@ -38,7 +38,7 @@ func (c *Client) attestProposal(ctx context.Context, proposal *protocol.SignedPr
 	var attestations protocol.MultiSignature
 	var failures []error
 	message := proposal.Proposal.BuildStagingMessage(c.network.ID)
-	for _, response := range c.broadcastRequest(ctx, maxFailoverTimeout, func() transport.Request { return newStagingRequest(proposal, nil) }) {
+	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() transport.Request { return newStagingRequest(proposal, nil) }) {
 		if response.Err != nil {
 			failures = append(failures, &SourceError{URL: response.URL, DepotIndex: response.DepotIndex, Err: response.Err})
 		} else if signature, err := protocol.Decode[protocol.Signature](response.Body); err == nil {

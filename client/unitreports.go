@@ -72,7 +72,7 @@ func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.F
 	var readyCounts, notReadyCounts []uint32
 	var failures []error
 	var countedDepots protocol.DepotSet
-	for _, response := range c.broadcastRequest(ctx, maxFailoverTimeout, func() transport.Request { return transport.Request{Path: path} }) {
+	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() transport.Request { return transport.Request{Path: path} }) {
 		var fleet httpapi.Fleet
 		err := response.Err
 		if err == nil && (json.Unmarshal(response.Body, &fleet) != nil || fleet.NextVersion != expected.NextVersion || fleet.Architecture != expected.Architecture || fleet.ReadyCount > fleet.SeenCount) {

@@ -136,7 +136,7 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	output := &statusOutput{NetworkID: lightClient.GetNetwork().ID, Bounds: []round.BoundReport{}}
 	result, err := lightClient.Sync(ctx)
 	syncTime := time.Now()
-	output.Stores = fetchStoreOutputs(ctx, lightClient)
+	output.Stores = fetchStoreOutputs(ctx, lightClient, lightClient.GetStatuses)
 	output.NetworkHealth = diagnosis.DescribeUnreachableNetwork(listStoreReports(output.Stores))
 	if err != nil {
 		return output, err

@@ -21,10 +21,10 @@ func listStoreReports(stores []storeOutput) (reports []diagnosis.StoreReport) {
 	return reports
 }
 
-func fetchStoreOutputs(ctx context.Context, lightClient *client.Client) (stores []storeOutput) {
+func fetchStoreOutputs(ctx context.Context, lightClient *client.Client, getStatuses func(context.Context) []client.StoreStatus) (stores []storeOutput) {
 	ctx, cancel := notify.WithActiveTimeout(ctx, statusTimeout)
 	defer cancel()
-	for _, response := range lightClient.GetStatuses(ctx) {
+	for _, response := range getStatuses(ctx) {
 		stores = append(stores, assessStore(response, lightClient.GetNetwork().ID, lightClient.GetView()))
 	}
 	return stores

@@ -102,3 +102,24 @@ func TestWaitAsksEveryStoreOfTheRosterBesideANamedOne(t *testing.T) {
 		})
 	}
 }
+
+func TestProposalsAskTheRosterBesideANamedStore(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()) + time.Hour)
+		depot := network.Network.Genesis.Depots[0]
+		depot.Endpoints.Stores = []protocol.Store{depot.Endpoints.Stores[0], {Name: "first", Address: "first.invalid:1"}}
+		serveStatuses(t, network, func(_ int, status *httpapi.Status) {
+			status.Time = status.Time.Add(-protocol.NewMilliseconds(30 * 24 * time.Hour))
+			status.Unstored = &httpapi.UnstoredLedger{Depots: [protocol.DepotCount]*httpapi.UnstoredDepot{{Sequence: 1, Endpoints: depot.Endpoints}}}
+		})
+		for expected, arguments := range map[string][]string{
+			"first.invalid:1":        {"endpoints", depot.Name, "--set-store", "second=second.invalid:1"},
+			"raises the time offset": {"time-offset"},
+		} {
+			result := runCommand(t, append([]string{"proposal", "create", "--store", network.Stores[0].GetURL(), "--output", arguments[0]}, arguments...)...)
+			if result.exitCode != exitSuccess || !strings.Contains(result.stdout, expected) {
+				t.Errorf("result is %+v, expected a proposal with %q", result, expected)
+			}
+		}
+	})
+}

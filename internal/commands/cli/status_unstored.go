@@ -9,6 +9,11 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// fetchStoreOutputs includes the stores of the roster also with --store, because proposals count depots.
+func (l *governedLedger) fetchStoreOutputs(ctx context.Context) []storeOutput {
+	return fetchStoreOutputs(ctx, l.client, l.client.GetDepotStatuses)
+}
+
 // loadStoreReports sets l.unstored and l.clockLead. Stores that are full serve no new block, and a clock that
 // is ahead makes every block look old, so it asks only if the verified one is old.
 func (l *governedLedger) loadStoreReports(ctx context.Context) {
@@ -16,7 +21,7 @@ func (l *governedLedger) loadStoreReports(ctx context.Context) {
 		return
 	}
 	now := protocol.NewTimestamp(time.Now())
-	reports := listStoreReports(fetchStoreOutputs(ctx, l.client))
+	reports := listStoreReports(l.fetchStoreOutputs(ctx))
 	l.unstored = *diagnosis.CombineUnstoredLedgers(reports)
 	if median, isKnown := diagnosis.ComputeMedianHeldTime(reports); isKnown {
 		l.clockLead = protocol.Milliseconds(max(0, now-median))

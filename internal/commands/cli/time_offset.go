@@ -19,7 +19,7 @@ func measureLedgerLead(view *client.View, stores []storeOutput) (lead protocol.M
 }
 
 func buildTimeOffset(command *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
-	lead, isKnown := measureLedgerLead(ledger.view, fetchStoreOutputs(command.Context(), ledger.client))
+	lead, isKnown := measureLedgerLead(ledger.view, ledger.fetchStoreOutputs(command.Context()))
 	state := ledger.view.GetState()
 	switch {
 	case !isKnown:

@@ -133,7 +133,7 @@ func (l *governedLedger) printOutdatedDepots(ctx context.Context, writer io.Writ
 	if upgrade == nil || upgrade.Version <= l.view.GetState().Version {
 		return
 	}
-	for _, store := range fetchStoreOutputs(ctx, l.client) {
+	for _, store := range l.fetchStoreOutputs(ctx) {
 		if status := store.Status; status != nil && (status.LatestVersion < upgrade.Version || status.Validator != nil && status.Validator.LatestVersion < upgrade.Version) {
 			printLine(writer, "warning: the store at %s or its validator does not support version %d, and stops at its activation", store.URL, upgrade.Version)
 		}
