@@ -7,7 +7,7 @@
 
 **Cause.** The rule asked whether the stores of the depot had changed since the last save. What matters is whether a handover can have brought old blobs since then.
 
-**Fix.** The store saves one hash per store, and a flag from each removal until it has confirmed all rounds again. It is treated as rebuilt only if it restarts with that flag, or first sees a removal after a restart.
+**Fix.** The store saves one hash per store, and a flag from each removal until it has confirmed all rounds again and no former store may have a lost blob. The first version lacked the last condition, and still lost an update in the tester's script. It is treated as rebuilt only if it restarts with that flag, or first sees a removal after a restart.
 `/readyz` and `status` name a sibling that it awaits and cannot reach.
 
 **Invariant.** A store takes a blob of a sibling in three ways, and a restarted store must assume that it is a snapshot from before each.
@@ -20,6 +20,9 @@
 
 Awaiting all rounds at every start needs no saved state, but makes each restart depend on all siblings, which testers reported as a bug. An operator who restores a snapshot gets that rule by deleting `repair-progress`, as the manual says.
 
-**Tests.** `TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds` and `TestIntactStoreIsReadyIfAStoreWasAddedWhileItAndItsSiblingWereDown` fail without the fix.
+**Open.** Without that step, the third way can leave a depot without those blobs while its full sibling is stopped (`TestUnmarkedSnapshotAwaitsTheBlobsOfAStoppedFullSibling`). An update is lost only if that happens at all its holders.
+No running process has any record of the event, so only awaiting or copying a stopped sibling at every restart would cover it.
+
+**Tests.** `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore`, `TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds` and `TestIntactStoreIsReadyIfAStoreWasAddedWhileItAndItsSiblingWereDown` fail without the fix.
 
 **Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. The same holds if a sibling was removed or moved while the store was down, or if the store replays a lost ledger with such a change. None of these can be told from a restored snapshot.

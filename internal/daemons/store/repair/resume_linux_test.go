@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -258,8 +260,10 @@ func TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore(t *testing.T)
 		c.commitStores(0, 2)
 		c.CloseRound()
 		time.Sleep(6 * time.Second)
+		var snapshot *crashfs.FS
 		for _, node := range []*teststores.Node{full, successor} { // The losses are not saved.
 			node.Stop()
+			snapshot = crashfs.Crash(node.FS)
 			node.Start()
 		}
 		time.Sleep(6 * time.Second)
@@ -285,6 +289,12 @@ func TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore(t *testing.T)
 		isServing.Store(true)
 		testutil.WaitUntil(t, "the handover is complete", isComplete)
 		requireHeldBlobs(t, successor, []teststores.Blob{lastCopy})
+
+		c.StopDepots(0b1)
+		successor.FS = snapshot
+		successor.Start()
+		time.Sleep(5 * time.Second)
+		testutil.RequireEqual(t, "readiness of the snapshot without the blob", isReady(successor), false)
 	})
 }
 
@@ -307,6 +317,49 @@ func TestStoreThatWasKilledBeforeSavingItsProgressIDCountsAsACopy(t *testing.T) 
 		waitForReadiness(t, c.Cluster, node)
 		testutil.RequireEqual(t, "awaited store", node.Daemon.GetStatus().AwaitedStoreName, "")
 		waitForPlacement(t, c.Cluster, 0b1, blobs)
+	})
+}
+
+// restoreFromBeforeASiblingLostItsBlobs reports whether the restored store is ready although its depot lacks blobs.
+func restoreFromBeforeASiblingLostItsBlobs(t *testing.T, deletesProgress bool) (isReadyWithoutBlobs bool) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		full, restored := c.Nodes[0], c.Nodes[1]
+		c.identifyFiles(restored)
+		c.startStores()
+		blobs := c.commitUploads(c.NewBlobs(12, testchain.FirstQuorum))
+		c.CloseRound()
+		time.Sleep(2 * time.Second)
+		restored.Stop()
+		snapshot := crashfs.Crash(restored.FS)
+		restored.Start()
+		c.isFull[full].Store(true)
+		rebuildStore(full)
+		testutil.WaitUntil(t, "the sibling has taken the blobs", func() bool { return c.countAbsentBlobs(0, blobs) == 0 })
+		c.StopDepots(0b1)
+		if restored.FS = snapshot; deletesProgress {
+			testutil.RequireNoError(t, snapshot.Remove(teststores.BlobDirectory+"/repair-progress"))
+		}
+		restored.Start()
+		time.Sleep(5 * time.Second)
+		isReadyWithoutBlobs = isReady(restored) && c.countAbsentBlobs(0, blobs) > 0
+	})
+	return isReadyWithoutBlobs
+}
+
+func TestRestoredStoreWithoutItsProgressFileAwaitsItsStoppedSibling(t *testing.T) {
+	t.Parallel()
+	testutil.RequireEqual(t, "readiness without the blobs", restoreFromBeforeASiblingLostItsBlobs(t, true), false)
+}
+
+func TestUnmarkedSnapshotAwaitsTheBlobsOfAStoppedFullSibling(t *testing.T) {
+	t.Parallel()
+	isReadyWithoutBlobs := restoreFromBeforeASiblingLostItsBlobs(t, false)
+	knownissue.ExpectFailure(t, "a snapshot looks like a restart", func() error {
+		if isReadyWithoutBlobs {
+			return errors.New("restored store is ready, but no disk of its depot has the blobs that it took for its full sibling")
+		}
+		return nil
 	})
 }
 

@@ -30,7 +30,8 @@ type siblingProgress struct {
 	_ struct{} `cbor:",toarray"`
 	// Stores holds a hash of the key, name and address of each store of the depot, and then zeros.
 	Stores [protocol.MaxStoresPerDepot]protocol.Hash
-	// IsHandoverPending is true from the removal of a store until ConfirmedBelow has reached the open round again.
+	// IsHandoverPending is true from the removal of a store until ConfirmedBelow has reached the open round again,
+	// and while a former store may have a blob that it has passed as lost.
 	IsHandoverPending bool
 	// The depot had all its blobs of the rounds below ConfirmedBelow when they were compared.
 	ConfirmedBelow uint64
@@ -337,8 +338,9 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 		if next.confirmedHeight = snapshot.Header.Height; isCurrent {
 			next.HasCaughtUp, next.IntactBelow, next.isResuming = true, snapshot.State.Round.Number, false
 		}
-	} else if isCurrent {
-		next.IsHandoverPending = false
+	}
+	if !hasAdvanced && isCurrent {
+		next.IsHandoverPending = r.losses.mayBeOnFormerStore(snapshot.State.Round.Number)
 	}
 	r.accessProgress(func(*progress) { *position = next }) // It has no effect if the cursor has been rewound since.
 	return hasAdvanced, nil
