@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -61,4 +62,31 @@ func TestKeptModelIsRestoredFromItsCopyWithoutALink(t *testing.T) {
 			u.requireInstalledRound(0, released.Round)
 		}
 	})
+}
+
+func TestReleaseIsComparedWithAModelWhosePinWasRemoved(t *testing.T) {
+	for _, isHelped := range []bool{false, true} {
+		t.Run(fmt.Sprint("helped ", isHelped), func(t *testing.T) {
+			runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+				unitTrainer := &commandLikeTrainer{}
+				unitTrainer.isHelped.Store(isHelped)
+				u.config.Trainer, u.config.PinnedRound = unitTrainer, new(uint64(0))
+				u.startDaemon()
+				u.runRounds(2)
+				released := u.releaseTrainingModel()
+				u.runRounds(2)
+				u.requireInstalledRound(0, 0)
+				u.stop()
+				u.config.PinnedRound = nil
+				u.startDaemon()
+				u.runRounds(3)
+				if isHelped {
+					u.requireInstalledRound(released.Round, 0)
+				} else {
+					u.requireInstalledRound(0, released.Round)
+				}
+				testutil.RequireEqual(t, "pin", u.readStatus().Model.IsPinned, false)
+			})
+		})
+	}
 }

@@ -49,6 +49,10 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 			d.recordModel(kept)
 		}
 	}
+	hasReleases := view.GetState().Version != protocol.Version1
+	if pinnedRound == nil && hasReleases { // The model of a removed pin is compared like any installed one.
+		d.state.Model.IsPinned = false
+	}
 	recordedHash := d.state.Model.FileHash
 	if err := d.followMissedOverride(ctx, view, fileHash == recordedHash); errors.Is(err, errInstallationNotDue) {
 		return nil
@@ -70,7 +74,6 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		isIntact = isIntact && d.hashFile(d.files.GetPath(pinnedModelFileName)) == fileHash
 	}
 	isSelected := isIntact && installed.IsPinned == (pinnedRound != nil) && (pinnedRound == nil || installed.Round == *pinnedRound)
-	hasReleases := view.GetState().Version != protocol.Version1
 	if isSelected && (installed.IsPinned || !hasReleases && view.Head.Last.Header.Time < installed.RefreshTime) {
 		return nil
 	}

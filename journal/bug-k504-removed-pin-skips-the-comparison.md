@@ -1,0 +1,16 @@
+# K504: removing `pinned_round` installed a release without a comparison
+
+**Found by** a model tester of the clients. A stop was pinned to round 0. After the pin was removed, it installed a release with 16 times the loss.
+
+**Cause.** `refreshModel` could decline a release only if the record of the installed model matched the configuration, and a record with `pinned` does not.
+
+**Fix.** Without a pin, the record loses that mark first, and all rules for an installed model apply. Protocol version 1 has no comparison, and is unchanged.
+
+**Test.** `TestReleaseIsComparedWithAModelWhosePinWasRemoved`
+
+**Cost.** A stop can keep the formerly pinned model. A hold overrides that.
+
+## Two leads of the same tester
+
+- A change of `exact_model` does not replace a model that the stop keeps in place of a release. The other form of that model may have expired, and the release was declined. The manual now says so; the code is unchanged.
+- A unit exits at its start if the program of `trainer_command` is missing. That is the intended error for a wrong configuration, and the service manager starts it again.
