@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"cmp"
+	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -60,4 +63,44 @@ func TestWithdrawnUploadKeepsItsConnection(t *testing.T) {
 		requireSaved(t, c, network.UnitKeys[0], update)
 		testutil.RequireEqual(t, "connections to the second depot", len(slices.Compact(remoteAddresses)), 1)
 	})
+}
+
+func TestFalseProgressReportsOfTwoDepotsLoseNoUpdate(t *testing.T) {
+	const maxDuration, maxExtraSize = 10 * time.Second, 16 * protocol.SegmentSize
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+				c := openSyncedClient(t, network, client.Options{FailoverTimeout: 2 * time.Second})
+				update, _ := newUpdate(network, network.UnitKeys[0], 1)
+				setFaults(network.Stores[:2], reportFalseProgress(network, update, seed).RestrictTo("/v1/uploads/"))
+				startTime, before := time.Now(), c.GetTraffic()
+				requireSaved(t, c, network.UnitKeys[0], update)
+				duration, extraSize := time.Since(startTime), int64(c.GetTraffic().Subtract(before).SentBytes)-update.Size
+				if duration > maxDuration || extraSize > maxExtraSize {
+					t.Errorf("Submit took %s and %d extra bytes, expected at most %s and %d", duration, extraSize, maxDuration, maxExtraSize)
+				}
+			})
+		})
+	}
+}
+
+// reportFalseProgress discards an upload, and reports random segment counts with the valid proofs of depots 0 and 1
+// and forged proofs of the others. seed selects the counts and the interval of the reports.
+func reportFalseProgress(network *mockstore.Network, update *client.Update, seed uint64) mockstore.Fault {
+	return func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		random, totalCount := rand.New(rand.NewPCG(seed, 0)), protocol.CountSegments(int(update.Size))
+		interval := time.Duration(1+random.IntN(200)) * time.Millisecond
+		go func() { _, _ = io.Copy(io.Discard, request.Body) }()
+		for reportIndex := 0; request.Context().Err() == nil; reportIndex++ {
+			counts := []int{0, reportIndex, random.IntN(totalCount), totalCount - 1, totalCount, math.MaxInt32}
+			progress := &httpapi.UploadProgress{SegmentCount: uint32(counts[random.IntN(len(counts))])}
+			for range protocol.DepotCount {
+				depotIndex := random.IntN(protocol.DepotCount + 2)
+				progress.Proofs = append(progress.Proofs, protocol.SignProgress(
+					network.Network.ID, network.StoreKeys[depotIndex%2], depotIndex, &update.Envelope.Envelope, counts[random.IntN(len(counts))]))
+			}
+			transport.WriteProgress(writer, progress)
+			time.Sleep(interval)
+		}
+	}
 }
