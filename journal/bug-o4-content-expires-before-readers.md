@@ -19,9 +19,9 @@ any flood would take it. This one does not apply to the default retention, nor t
 
 On four or five cores, which the scenario saturates, the audits passed too, but the two highest loads saved only 137 to 163.
 
-**Still open.** That pass was narrow. Two later runs on eight cores passed all audits, but their highest loads saved 198 to 213 against peaks of 245 and 252, which is 79 to 85%. The scenario requires 85%.
+That pass was narrow, and later runs failed, until [K481](bug-k481-downloads-outrun-uploads.md) was fixed.
 
-**Tests.** `TestReadersKeepUpWithSaturatedRoundsOnlyIfContentExpires`, and the case `link` of `TestOpenBugHighestLoadSavesLessThanThePeak`, which excuses only that.
+**Tests.** `TestReadersKeepUpWithSaturatedRoundsOnlyIfContentExpires`, and the case `link` of `TestScenariosAtTheirStatedLimitsUnderOverload`.
 
 **Cost.** A tenth fewer updates in that scenario. With a finite retention, a flood of readers can take a fifth of a link that rounds fill for over
 half a period. Readers share it by address.

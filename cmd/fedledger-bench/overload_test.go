@@ -35,7 +35,7 @@ func readScenario(name string) string {
 
 // Each case needs eight free cores, so the name of the test keeps it out of CI.
 func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
-	for name, text := range map[string]string{"restart": readScenario("overload/restart"), "catch-up": catchUpStorm} {
+	for name, text := range map[string]string{"link": readScenario("overload/link"), "restart": readScenario("overload/restart"), "catch-up": catchUpStorm} {
 		t.Run(name, func(t *testing.T) {
 			if report := runScenarioWith(t, writePinnedExecutable(t, 8), []byte(text)); report.ViolationCount > 0 {
 				t.Fatalf("report has %d violations", report.ViolationCount)
@@ -93,9 +93,9 @@ func TestOpenBugOverload(t *testing.T) {
 	})
 }
 
-// Only the rounds of 2,000 or 2,300 units may fall short. No round is void, the next ones save 99%, and all audits pass.
+// Only the rounds of 2,000 units may fall short. No round is void, the next ones save 99%, and all audits pass.
 func TestOpenBugHighestLoadSavesLessThanThePeak(t *testing.T) {
-	expectOnlySymptom(t, "the highest load saves under 85% of the peak", `^round \d+ saved \d+ of 2[03]00 updates`, map[string]int{
-		"overload/link": 8, "overload/descriptors": 4,
+	expectOnlySymptom(t, "the highest load saves under 85% of the peak", `^round \d+ saved \d+ of 2000 updates`, map[string]int{
+		"overload/descriptors": 4,
 	})
 }

@@ -86,6 +86,8 @@ const (
 	maxBusyFraction      = 0.5
 	starvedReaderWeight  = 28
 	starvedSpareFraction = 0.25
+	// No excess download then starts while an upload has waited for over maxUploadDelayFraction of a period.
+	maxUploadDelayFraction = 0.1
 )
 
 // Allowances of a Link, per round.

@@ -38,6 +38,8 @@ type Link struct {
 	// Beyond maxBusyDuration, unless that is zero, they get a larger share.
 	busyDurations   [2]time.Duration
 	maxBusyDuration time.Duration
+	// maxUploadDelay is maxUploadDelayFraction of the period.
+	maxUploadDelay time.Duration
 	// downloadRate, in bytes per second, is that at which the latest download was admitted.
 	downloadRate float64
 	// spareTime is when the next write outside the open round may go, at spareFraction of the link.
@@ -108,6 +110,7 @@ type RoundParameters struct {
 // SetRoundParameters applies the parameters of the open round.
 func (l *Link) SetRoundParameters(round RoundParameters) {
 	l.unitDuration = time.Duration(float64(round.Period) * unitDownloadFraction * float64(round.StoreCount) / float64(max(1, round.SampleSize)))
+	l.maxUploadDelay = time.Duration(float64(round.Period) * maxUploadDelayFraction)
 	if l.maxBusyDuration = 0; round.HasExpiry {
 		l.maxBusyDuration = time.Duration(float64(round.Period) * maxBusyFraction)
 	}
@@ -116,6 +119,12 @@ func (l *Link) SetRoundParameters(round RoundParameters) {
 // areReadersStarved reports whether the rounds leave too little idle time to read their content before it expires.
 func (l *Link) areReadersStarved() bool {
 	return l.maxBusyDuration > 0 && max(l.busyDurations[0], l.busyDurations[1]) > l.maxBusyDuration
+}
+
+// HasUploadBacklog reports whether excess downloads must wait, because the oldest waiting upload has waited for
+// uploadDelay. Beside starved readers, they would take the link from the replicas of the units that are ready.
+func (l *Link) HasUploadBacklog(uploadDelay time.Duration) bool {
+	return l.areReadersStarved() && uploadDelay > l.maxUploadDelay
 }
 
 // IsExcessDownload reports whether a download exceeds the share of its unit. See TransferSpec.UnitSize.

@@ -81,8 +81,9 @@ type Admission struct {
 }
 
 type waiter struct {
-	tryStart func() bool
-	started  chan struct{}
+	tryStart    func() bool
+	started     chan struct{}
+	arrivalTime time.Time
 	// element is in the queue of priority.
 	priority Priority
 	element  *list.Element
@@ -112,7 +113,7 @@ func (a *Admission) Wait(ctx context.Context, priority Priority, tryStart func()
 }
 
 func (a *Admission) waitForStart(ctx context.Context, added *waiter) error {
-	added.started = make(chan struct{})
+	added.started, added.arrivalTime = make(chan struct{}), time.Now()
 	a.mutex.Lock()
 	added.element = a.queues[added.priority].PushBack(added)
 	if added.priority == PriorityResumedDownload {
@@ -142,7 +143,11 @@ func (a *Admission) CloseRound() { a.roundClosed.Broadcast() }
 func (a *Admission) WaitForDownload(ctx context.Context, priority Priority, pacer *Pacer, spec flow.TransferSpec) error {
 	added := &waiter{priority: priority, pacer: pacer, unitSize: spec.UnitSize, roundClosed: a.roundClosed.Watch()}
 	added.tryStart = func() bool {
-		return pacer.tryStartDownload(spec, added.priority == priorityExcessDownload, a.queues[PriorityUpload].Len() > 0)
+		var uploadArrivalTime time.Time
+		if oldest := a.queues[PriorityUpload].Front(); oldest != nil {
+			uploadArrivalTime = oldest.Value.(*waiter).arrivalTime
+		}
+		return pacer.tryStartDownload(spec, added.priority == priorityExcessDownload, uploadArrivalTime)
 	}
 	return a.waitForStart(ctx, added)
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -112,4 +113,42 @@ func TestBatchesGrowSlowlyUntilTheProcessorIsIdle(t *testing.T) {
 	admission.batchSize = 1
 	admission.resizeBatch(2 * maxIdleDelay)
 	testutil.RequireEqual(t, "batch size", admission.batchSize, 1.1)
+}
+
+func TestOnlyExcessDownloadsBesideStarvedReadersWaitForAnUploadBacklog(t *testing.T) {
+	const period, admissionTime, excessSize = 20 * time.Second, 6 * time.Second, 2 << 20
+	for name, test := range map[string]struct {
+		hasExpiry   bool
+		size        int
+		uploadDelay time.Duration
+		mustWait    bool
+	}{
+		"backlog":          {true, excessSize, 3 * time.Second, true},
+		"short delay":      {true, excessSize, time.Second, false},
+		"within the share": {true, 1000, 3 * time.Second, false},
+		"no expiry":        {false, excessSize, 3 * time.Second, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			admission, pacer := NewAdmission(nil), NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)
+			pacer.SetRoundParameters(flow.RoundParameters{Period: period, SampleSize: 2300, StoreCount: 7, HasExpiry: test.hasExpiry})
+			replica := pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica})
+			for startTime := time.Now(); time.Since(startTime) < period; {
+				testutil.RequireNoError(t, replica.WaitForWrite(t.Context(), flow.MaxWriteSize))
+			}
+			startTime := time.Now()
+			var requests sync.WaitGroup
+			defer requests.Wait()
+			requests.Go(func() {
+				_ = admission.Wait(t.Context(), PriorityUpload, func() bool { return time.Since(startTime) >= admissionTime })
+			})
+			time.Sleep(test.uploadDelay)
+			spec := flow.TransferSpec{Class: flow.ClassDownload, Size: test.size, UnitSize: test.size}
+			testutil.RequireNoError(t, admission.WaitForDownload(t.Context(), PriorityDownload, pacer, spec))
+			expected := test.uploadDelay
+			if test.mustWait {
+				expected = admissionTime
+			}
+			testutil.RequireEqual(t, name+": start of the download", time.Since(startTime), expected)
+		})
+	}
 }

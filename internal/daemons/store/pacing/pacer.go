@@ -91,13 +91,16 @@ func (p *Pacer) isExcessDownload(unitSize int) bool {
 	return p.link.IsExcessDownload(unitSize)
 }
 
-func (p *Pacer) tryStartDownload(spec flow.TransferSpec, isExcess, hasWaitingUploads bool) bool {
+// tryStartDownload takes the arrival time of the oldest waiting upload, or zero without one.
+func (p *Pacer) tryStartDownload(spec flow.TransferSpec, isExcess bool, uploadArrivalTime time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isExcess {
-		return p.link.TryStartExcessDownload(time.Now(), spec, hasWaitingUploads)
+	now, hasWaitingUploads := time.Now(), !uploadArrivalTime.IsZero()
+	if !isExcess {
+		return p.link.TryStartDownload(now, spec.Size, hasWaitingUploads)
 	}
-	return p.link.TryStartDownload(time.Now(), spec.Size, hasWaitingUploads)
+	hasUploadBacklog := hasWaitingUploads && p.link.HasUploadBacklog(now.Sub(uploadArrivalTime))
+	return !hasUploadBacklog && p.link.TryStartExcessDownload(now, spec, hasWaitingUploads)
 }
 
 // Transfer is an open transfer of a Pacer.
