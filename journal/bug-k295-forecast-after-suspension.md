@@ -13,3 +13,5 @@ The first fix took any advance of the wall clock for a suspension. A second mode
 **Tests.** `TestSuspensionDoesNotMakeACorrectClockWrong`, `TestSuspensionAtTheMonthlyLimitDoesNotProlongThePause`, `TestForwardStepOfTheWallClockIsNoSuspension`. They change the recorded duration; no test suspends a machine.
 
 **Cost.** None. A pause of a virtual machine that its kernel does not see equals a wrong step until the next block.
+
+**A loosened test.** With the kernel's figure, the bounds stayed precise after a suspension, so the unit took their lower one, which lags by the margin for drift: 54 s after 30 hours. The first test was changed to tolerate that. It requires an error of zero again: a clock within that margin is now used, and one outside it is still overruled (`TestSuspensionDoesNotMakeAWrongClockCorrect`).

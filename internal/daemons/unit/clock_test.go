@@ -126,7 +126,7 @@ func TestStoredBlockCorrectsAClockThatIsBehindWithoutALink(t *testing.T) {
 func simulateSuspension(l *ledgerTime, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.suspendedDuration, l.bounds = l.suspendedDuration-duration, timeBounds{l.bounds.earliest.Add(-duration), l.bounds.latest.Add(-duration)}
+	l.suspendedDuration, l.bounds = l.suspendedDuration-duration, timeBounds{earliest: l.bounds.earliest.Add(-duration), latest: l.bounds.latest.Add(-duration)}
 }
 
 func observeTwoHeads(l *ledgerTime) {
@@ -141,7 +141,19 @@ func TestSuspensionDoesNotMakeACorrectClockWrong(t *testing.T) {
 		var clock ledgerTime
 		observeTwoHeads(&clock)
 		simulateSuspension(&clock, 30*time.Hour)
-		testutil.RequireEqual(t, "error of the time", time.Since(clock.getCurrentTime()).Truncate(time.Minute), 0)
+		testutil.RequireEqual(t, "error of the time", time.Since(clock.getCurrentTime()), 0)
+	})
+}
+
+func TestSuspensionDoesNotMakeAWrongClockCorrect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, lead := range []time.Duration{-time.Hour, -5 * time.Minute, 5 * time.Minute, time.Hour} {
+			var clock ledgerTime
+			observeTwoHeads(&clock)
+			simulateSuspension(&clock, 30*time.Hour)
+			bounds := clock.getBounds()
+			testutil.RequireEqual(t, "time for a clock that is ahead by "+lead.String(), bounds.selectTime(time.Now().Add(lead)), bounds.earliest)
+		}
 	})
 }
 
@@ -165,7 +177,7 @@ func TestForwardStepOfTheWallClockIsNoSuspension(t *testing.T) {
 		const step = 30 * time.Hour
 		var clock ledgerTime
 		observeTwoHeads(&clock)
-		clock.bounds = timeBounds{clock.bounds.earliest.Add(-step), clock.bounds.latest.Add(-step)}
+		clock.bounds = timeBounds{earliest: clock.bounds.earliest.Add(-step), latest: clock.bounds.latest.Add(-step)}
 		testutil.RequireEqual(t, "correction of the wall clock", time.Since(clock.getCurrentTime()).Round(time.Minute), step)
 	})
 }

@@ -26,21 +26,28 @@ type ledgerTime struct {
 }
 
 // timeBounds has a zero time for an unknown bound.
-type timeBounds struct{ earliest, latest time.Time }
+type timeBounds struct {
+	earliest, latest time.Time
+	// drift is the margin by which addElapsed has moved each bound outward.
+	drift time.Duration
+}
 
 func (b timeBounds) addElapsed(elapsed time.Duration) timeBounds {
+	b.drift = elapsed / maxDriftRatio
 	if !b.earliest.IsZero() {
-		b.earliest = b.earliest.Add(elapsed - elapsed/maxDriftRatio)
+		b.earliest = b.earliest.Add(elapsed - b.drift)
 	}
 	if !b.latest.IsZero() {
-		b.latest = b.latest.Add(elapsed + elapsed/maxDriftRatio)
+		b.latest = b.latest.Add(elapsed + b.drift)
 	}
 	return b
 }
 
-// selectTime returns localTime, unless the bounds are precise or show that the unit's clock is wrong.
+// selectTime returns localTime, unless the bounds show that the unit's clock is wrong, or are precise and
+// localTime is further ahead than drift explains.
 func (b timeBounds) selectTime(localTime time.Time) time.Time {
-	if localTime.Before(b.earliest) || !b.latest.IsZero() && (localTime.After(b.latest) || b.latest.Sub(b.earliest) < maxPreciseTimeRange) {
+	isOverruled := b.latest.Sub(b.earliest) < maxPreciseTimeRange && localTime.Sub(b.earliest) > 2*b.drift
+	if localTime.Before(b.earliest) || !b.latest.IsZero() && (localTime.After(b.latest) || isOverruled) {
 		return b.earliest
 	}
 	return localTime
