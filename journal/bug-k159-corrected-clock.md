@@ -28,6 +28,23 @@ A second model tester found corrections that this missed (`TestPartialAndFractio
 
 A shift does not count if the hours at its target fit their own entries, because corrected counts at a very regular stop also fit another week (`TestCorrectedDaysOfAVeryRegularStopKeepTheirNoisyCounts`). The searches about double the time to load a year.
 
-**Still open** (`TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount`, expected to fail). Entries whose times are now empty were compared with the hours that have no entry. That was undone: a third model tester showed that deleted rows of a regular stop then matched its new hours, which were withheld (`TestDeletedRowsOfARegularStopWithholdNoNewHours`). A shift by hours and minutes is found only if it covers most of the last two weeks, because a false one costs a week of training.
+A search for entries whose times are now empty among the hours without an entry was undone: a third model tester showed that deleted rows of a regular stop then matched its new hours, which were withheld (`TestDeletedRowsOfARegularStopWithholdNoNewHours`).
 
-**Limit.** Noisy counts cannot show a shift of only a few rows or of less than an hour: three moved rows equal three removed rows and three new ones (`TestCorrectionOfAFewRowsGivesNoSecondNoisyCount`, expected to fail). Nor can they if no recorded time still has a row, because that file equals a rotated one.
+## Moves that the noisy counts cannot show
+
+A few moved rows, the last days, and most shifts by hours and minutes still got a second noisy count. The device now also keeps, in `rows.bin`, the exact number and sum of the rows of each written hour at the last training. If rows have left an hour, other than by a rotation, every changed hour without a noisy count is withheld. Unless the last four hours with passengers are unchanged, so are the next hours, until they have as many rows as are missing. If the file has the same sequence of rows in other hours for a day or more, and the entries refute their own hours, it also gets a new revision.
+
+The tests are `TestCorrectionOfAFewRowsGivesNoSecondNoisyCount` and `TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount`, which had been expected failures, `TestRowsThatMoveToHoursWithoutANoisyCountGetNoSecondOne`, `TestShiftOfAWholeFileByHoursAndMinutesGivesNoSecondNoisyCount` and `TestEditsThatMoveNoRowsWithholdNoHours`.
+
+| Generated sequences, before and after | Result |
+| --- | --- |
+| 300 corrections of the last 1 to 400 hours, by 15 minutes to 400 hours in both directions | Second noisy counts in 188 before, and in none after. Nine of the others withhold one to three more hours. |
+| 200 with appended or backfilled rows, rotation, revised counts, another notation, merged or deleted old rows | No difference |
+| 40 with a late or deleted row among the last four hours | A row that is deleted after its hour was recorded withholds the next hour, because a shift by one interval looks the same. |
+
+**Cost.** That hour, and two more files of up to 160 KB per sensor file.
+
+**Still open**, each with a test that is expected to fail:
+
+- In 51 of those corrections, rows at the former times of moved rows got their noisy counts, as after any rewrite. That discloses nothing new, but training uses a count of another hour (`TestRowsAtTheFormerTimesOfMovedRowsGetNoOtherRowsCount`). Entries never change, because the records of several units are merged by key, and a new revision needs about a day of counts to find the shift.
+- Rows that move past all later ones equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. The same limit applies to a move that comes with another path, notation or device, or before the first training with this release, because no snapshot is comparable then.

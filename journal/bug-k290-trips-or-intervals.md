@@ -10,7 +10,7 @@
 
 A second model tester found that the setting did not overrule the signs of a timetable, and that only eleven exact names counted as routes. `interval` now accepts recurring delays and finds late rows at 5 minutes, and more names count (`TestRowTypeIntervalOverrulesTheSignsOfTrips`, `TestWordsOfAColumnSuggestRoutes`).
 
-A third model tester showed that wider rules misread exact labels of 1 to 4 minutes and took `bus_voltage` for a route, so they were undone. Late end labels of 5 or 6 minutes with varying delays and omitted zeros therefore still count as exact (`TestVaryingDelaysOfShortIntervalsThatOmitZerosKeepTheHours`, expected to fail).
+A third model tester showed that wider rules misread exact labels of 1 to 4 minutes and took `bus_voltage` for a route, so they were undone. With `interval`, end labels of 5 or 6 minutes that omit zeros now count as late if their seconds show delays that no shorter interval may have, and under 1% of them contradict that interval (`TestVaryingDelaysOfShortIntervalsThatOmitZerosKeepTheHours`). In 200 generated files with long intervals, wrong hours fell from 607 to 105; 400 with intervals of 20 s to 4 minutes read as before. Without the setting, such labels can be the exact times of trips, and still count as exact (`TestVaryingDelaysOfShortIntervalsKeepTheHoursWithoutARowType`, expected to fail). So do labels without seconds, which equal those of 1-minute intervals.
 
 Evenly spaced end labels without a column of routes stay late labels: their header calls them the ends of intervals. Rows exactly on a grid without such a column stay a logger's, so a missing one gives a gap and no wrong count.
 

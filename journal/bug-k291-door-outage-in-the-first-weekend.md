@@ -10,4 +10,6 @@
 
 **Test.** That test, with both lengths, and `TestOutagesAroundTheOnlyWeekendAreGaps` for the cases that a second model tester found.
 
-**Cost.** A route that starts late or ends early on weekends gives gaps until the file has a second weekend.
+**A regression of that fix**, found by a third model tester: a route that starts late or ends early on weekends gave gaps until the file had a second weekend. Rows that lack the same runs of two hours or more on Saturday and Sunday, in a file without other missing doors, are now a schedule (`TestRouteWithShorterServiceOnTheOnlyWeekendGivesCompleteSums`). Of 300 generated files with weekend schedules, outages and lost rows, 16 got their hours back and none got worse.
+
+**Still open.** A route with other times on Saturday than on Sunday has the same rows as a door with two outages, so those hours are gaps until the second weekend (`TestRouteThatStartsAtDifferentTimesOnTheOnlyWeekendGivesCompleteSums`, expected to fail). Undoing the fix would give low sums instead.

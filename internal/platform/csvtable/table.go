@@ -29,6 +29,8 @@ type Row struct {
 	// Fields holds one field for each of Format.Columns, without surrounding white space. It
 	// is empty for a column that the header or the record lacks.
 	Fields []string
+	// LaterHeaderCount is the number of repeated headers above the record.
+	LaterHeaderCount int
 
 	header *header
 	// record is valid until the next row is read.
@@ -68,8 +70,9 @@ type Table struct {
 	// ColumnNames holds, for each of Format.Columns, the accepted name that the header has, or "".
 	ColumnNames []string
 
-	lines  *lineReader
-	format Format
+	laterHeaderCount int
+	lines            *lineReader
+	format           Format
 	// header is the latest one, and nil for an empty file.
 	header, firstHeader *header
 	headerFields        []string
@@ -153,6 +156,7 @@ func (t *Table) ReadRow() (Row, error) {
 		if isHeader, headerErr := t.readLaterHeader(line, record); headerErr != nil {
 			return Row{}, headerErr
 		} else if isHeader {
+			t.laterHeaderCount++
 			continue
 		} else if err != nil {
 			return Row{}, err
@@ -162,7 +166,7 @@ func (t *Table) ReadRow() (Row, error) {
 		}
 		if fields := t.header.selectFields(record); hasText(fields) {
 			t.hasRows = true
-			return Row{Line: line.number, Fields: fields, header: t.header, record: record}, nil
+			return Row{Line: line.number, Fields: fields, LaterHeaderCount: t.laterHeaderCount, header: t.header, record: record}, nil
 		}
 	}
 	return Row{}, io.EOF

@@ -87,21 +87,23 @@ type conventions struct {
 	endDelay convention
 	// unixTimeOrDate is the meaning of a number that may be YYYYMMDDhh, which is not accepted.
 	unixTimeOrDate convention
+	// midnight tells whether an end label of 00:00 is at the start or at the end of its date.
+	midnight convention
 }
 
 func newConventions() conventions {
 	presumed := convention{choice: firstInterpretation, fallback: firstInterpretation}
-	return conventions{timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation}, yearOrder: presumed, rounding: presumed, endDelay: presumed}
+	return conventions{timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation}, yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed}
 }
 
 func (c *conventions) isOutvoted() bool {
 	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted() ||
 		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted() ||
-		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted()
+		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted() || c.midnight.ambiguousCount > 0 && c.midnight.isOutvoted()
 }
 
-func (c *conventions) listAll() [8]*convention {
-	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate}
+func (c *conventions) listAll() [9]*convention {
+	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight}
 }
 
 // adoptWinners sets the choices with which to read a file again.

@@ -16,12 +16,18 @@ func (d *hourlyData) buildTotalsRecord() (record noiseRecord) {
 	// Rows in the future would displace the others from the record.
 	lastSeconds := d.totals[d.hours[len(d.hours)-1]].written.lastSeconds
 	for hour, total := range d.writtenTotals {
-		if start := hour * secondsPerHour; start <= lastSeconds {
-			entries = append(entries, recordEntry{hourIdentity{hourKey{notationWrittenTotal, start, bothOccurrences}, start, start}, float32(total), false})
+		if hour*secondsPerHour <= lastSeconds {
+			entries = append(entries, newWrittenEntry(notationWrittenTotal, hour, float32(total)))
 		}
 	}
 	record.addEntries(entries)
 	return record
+}
+
+// newWrittenEntry returns the entry of a value that describes the rows whose written times are in hour.
+func newWrittenEntry(kind notation, hour int64, value float32) recordEntry {
+	start := hour * secondsPerHour
+	return recordEntry{hourIdentity{hourKey{kind, start, bothOccurrences}, start, start}, value, false}
 }
 
 // listTotals returns the totals of each alignmentGroup by local hour and by UTC hour, and the written totals. A

@@ -82,8 +82,8 @@ func (s *FileSource) writeVersion1Totals(directory string, data *hourlyData, get
 }
 
 // shareRecord calls update with the noisy counts in own that any unit of the device has drawn for
-// the same readings, and then makes own durable for all of them.
-func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update func() error) error {
+// the same readings, and then makes own durable for all of them. update also gets the stored rowSnapshot of the file.
+func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update func(snapshot *noiseRecord) error) error {
 	lock, err := s.lockDeviceDirectory()
 	if err != nil {
 		return err
@@ -99,7 +99,8 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	directory := s.FS.PathJoin(s.DeviceDirectory, protocol.HashValue([][]byte{[]byte(path), []byte(data.countField), []byte(data.stop)}).String())
 	device, deviceErr := openRecord(s.FS, directory, noiseRecordFileNames)
 	totals, totalsErr := s.openTotals(directory)
-	if err := errors.Join(deviceErr, totalsErr); err != nil {
+	snapshot, snapshotErr := openRecord(s.FS, directory, snapshotFileNames)
+	if err := errors.Join(deviceErr, totalsErr, snapshotErr); err != nil {
 		return err
 	}
 	// The earlier totals stay, so that a copy is recognized after the original was rotated.
@@ -111,7 +112,7 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	if err := s.addCountsOfCopies(&own.noiseRecord, &ownTotals, data); err != nil {
 		return err
 	}
-	updateErr := update()
+	updateErr := update(&snapshot.noiseRecord)
 	device.addEntries(own.entries)
 	if s.IsReadOnly {
 		return updateErr
@@ -124,7 +125,7 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 		return err
 	}
 	// In this order, a crash leaves no used count that another unit would draw again.
-	for _, record := range []*storedRecord{totals, device, own} {
+	for _, record := range []*storedRecord{totals, device, own, snapshot} {
 		if err := record.saveChanges(); err != nil {
 			return err
 		}

@@ -43,9 +43,11 @@ func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
 			}
 		}
 	}
-	// In a file of one weekend, only a door that is missing for whole service days counts as a route that pauses.
+	// In a file of one weekend, only a door that is missing for whole service days or for the same hours of both days,
+	// counts as a route that pauses.
 	isMissing := func(localHour int64) bool { return counts[localHour] > 0 && lacksDoor[hours[localHour]] }
-	if !slices.ContainsFunc(weekendHours, func(localHour int64) bool { return counts.breaksServiceDay(localHour, isMissing) }) {
+	if !slices.ContainsFunc(weekendHours, func(localHour int64) bool { return counts.breaksServiceDay(localHour, isMissing) }) ||
+		len(weekendHours) == len(lacksDoor) && counts.isWeekendSchedule(weekendHours) {
 		for _, localHour := range weekendHours {
 			recurringHours = append(recurringHours, hours[localHour])
 		}
@@ -71,6 +73,14 @@ func (c doorCounts) breaksServiceDay(localHour int64, isMissing func(localHour i
 	returnsDuringDay := endHour%HoursPerDay > maxDayStartHour && (returns || !IsWeekend(endHour-1))
 	return stops && (hourOfDay > maxDayStartHour || returns && endHour-localHour <= maxDayStartHour) || returnsDuringDay ||
 		!IsWeekend(localHour-1) && isMissing(localHour-1) && isMissing(localHour-2)
+}
+
+// isWeekendSchedule reports whether localHours are runs of two hours or more, which lack the same rows on Saturday and Sunday.
+func (c doorCounts) isWeekendSchedule(localHours []int64) bool {
+	return !slices.ContainsFunc(localHours, func(localHour int64) bool {
+		isEqual := func(other int64) bool { return c[other] == c[localHour] && slices.Contains(localHours, other) }
+		return c[localHour]%60 != 0 || !isEqual(localHour-1) && !isEqual(localHour+1) || !isEqual(localHour-HoursPerDay) && !isEqual(localHour+HoursPerDay)
+	}) && len(localHours) <= HoursPerDay
 }
 
 // findFullCount returns the count of an hour with all doors, if only a few scattered rows are lost, and otherwise zero.

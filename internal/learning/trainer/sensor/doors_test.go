@@ -51,3 +51,32 @@ func TestOutagesAroundTheOnlyWeekendAreGaps(t *testing.T) {
 		}
 	}
 }
+
+// newWeekendRouteFile returns 11 days of two routes. One runs from 05:00 on weekdays, and from startHours to endHour on the weekend.
+func newWeekendRouteFile(interval int, startHours [2]int, endHour int) *generatedFile {
+	file := newGeneratedFile(11*HoursPerDay, 1, 0, 50)
+	file.lines = []string{"timestamp,route,boardings"}
+	for hour := range file.hourCount {
+		isRunning := hour%HoursPerDay >= 5
+		if day := hour / HoursPerDay; day == 5 || day == 6 {
+			isRunning = hour%HoursPerDay >= startHours[day-5] && hour%HoursPerDay < endHour
+		}
+		for row := range 2 * 60 / interval {
+			if count := file.drawCount(hour); row%2 == 0 || isRunning {
+				file.counts[hour] += count
+				file.addLine(hour, row/2*interval, row%2, count)
+			}
+		}
+	}
+	return file
+}
+
+func TestRouteWithShorterServiceOnTheOnlyWeekendGivesCompleteSums(t *testing.T) {
+	for _, interval := range []int{15, 60} {
+		for _, endHour := range []int{20, HoursPerDay} {
+			if err := newWeekendRouteFile(interval, [2]int{8, 8}, endHour).compareCounts(0); err != nil {
+				t.Errorf("%d minutes, until %d:00: %v", interval, endHour, err)
+			}
+		}
+	}
+}

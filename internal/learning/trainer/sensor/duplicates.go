@@ -19,8 +19,10 @@ type repeatedRows struct {
 	// firstTotal and adjacentTotal are the sums of the first rows and of their adjacent repeats, in which a
 	// distant repeat replaces the row at its position.
 	firstTotal, adjacentTotal float64
-	firstLine                 int
-	duplicateCount            int32
+	// exportChange is the sum of the changes by adjacent repeats that are each the first below a header.
+	exportChange   float64
+	firstLine      int
+	duplicateCount int32
 	// positionCount is the number of rows with a count, without distant repeats.
 	positionCount int32
 	// missingCount is the number of rows without a count that no distant repeat has replaced.
@@ -28,6 +30,8 @@ type repeatedRows struct {
 	// distantEqualCount omits zeros, which are equal by chance.
 	distantEqualCount, distantDifferentCount int32
 	hasEqualAdjacent, hasDifferentAdjacent   bool
+	// hasOtherAdjacent tells that an adjacent repeat is in the same export as the row before it.
+	hasOtherAdjacent bool
 }
 
 // rowHistory remembers recent rows by hashes of their fields.
@@ -38,6 +42,8 @@ type rowHistory struct {
 	// runTime is the timestamp of the current run, and runPositions counts its rows by their hash.
 	runTime      zonedTime
 	runPositions map[uint64]uint64
+	// runHeaderCount is the LaterHeaderCount of the first row of the run.
+	runHeaderCount int
 }
 
 func (h *rowHistory) findCount(key uint64) (count float64, isFound bool) {
@@ -48,13 +54,13 @@ func (h *rowHistory) findCount(key uint64) (count float64, isFound bool) {
 }
 
 // advanceRun returns the number of earlier rows with rowHash in the run of rowTime.
-func (h *rowHistory) advanceRun(rowTime zonedTime, rowHash uint64) (position uint64) {
+func (h *rowHistory) advanceRun(rowTime zonedTime, rowHash uint64, headerCount int) (position uint64) {
 	if h.rowCount%duplicateWindowRows == 0 {
 		h.generations = [2]map[uint64]float64{{}, h.generations[0]}
 		h.runPositions = map[uint64]uint64{}
 	}
 	if h.rowCount++; rowTime != h.runTime {
-		h.runTime = rowTime
+		h.runTime, h.runHeaderCount = rowTime, headerCount
 		clear(h.runPositions)
 	}
 	h.runPositions[rowHash]++
@@ -71,7 +77,7 @@ func (r *rowReader) recordRow(row *csvtable.Row, rowTime zonedTime, identity uin
 		}
 	}
 	history := &r.history
-	position := history.advanceRun(rowTime, identity)
+	position := history.advanceRun(rowTime, identity, row.LaterHeaderCount)
 	previous, isDistant := history.findCount(identity + position)
 	if math.IsNaN(count) {
 		if !isDistant {
@@ -88,6 +94,11 @@ func (r *rowReader) recordRow(row *csvtable.Row, rowTime zonedTime, identity uin
 		}
 		if position > 0 {
 			repeats.hasEqualAdjacent, repeats.hasDifferentAdjacent = repeats.hasEqualAdjacent || first == count, repeats.hasDifferentAdjacent || first != count
+			if replaced, isFound := history.findCount(identity + position - 1); isFound && !isDistant && position == uint64(row.LaterHeaderCount-history.runHeaderCount) {
+				repeats.exportChange += count - replaced
+			} else {
+				repeats.hasOtherAdjacent = true
+			}
 		}
 	}
 	history.generations[0][identity+position] = count
@@ -149,6 +160,9 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 	})
 	busyHourCount := filter.countHours(func(total *hourTotal) bool { return total.total > 0 })
 	hasTrips, isSumSet := filter.isFrequent(tripHourCount) && tripHourCount >= copyHourCount, r.options.Aggregation != ""
+	// An export may start with the last interval of the previous one, which was still open.
+	hasOnlyOverlaps := tripHourCount > 1 && !r.hasTrips() && r.lastHour >= r.firstHour && filter.countHours(func(total *hourTotal) bool { return total.repeats.hasOtherAdjacent }) == 0
+	hasTrips = hasTrips && !hasOnlyOverlaps
 	switch revisitedHourCount := filter.countHours(func(total *hourTotal) bool { return total.repeats.distantDifferentCount > 0 }); {
 	case equalCount >= minRepeatMajority*differentCount:
 		// Of exports that are not appended, the position of a row does not tell its age.
@@ -163,6 +177,8 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 		rule.distant = copiesOrReadings
 	}
 	switch {
+	case hasOnlyOverlaps:
+		rule.adjacent = copiesAndCorrections
 	case hasTrips || copyHourCount == 0 && tripHourCount > 0:
 	// Other trips would often have another count, unless each row is one passenger.
 	case !filter.isFrequent(tripHourCount) && 2*duplicateCount < rowCount && 2*oneCount < rowCount:
@@ -192,10 +208,12 @@ func (r repeatRule) computeSum(total *hourTotal) float64 {
 		repeats.distantDifferentCount > 0 && total.isAtRepeatedTime,
 		repeats.distantEqualCount > 0 && r.distant == unknownRepeats,
 		repeats.hasEqualAdjacent && r.adjacent == unknownRepeats,
-		repeats.hasDifferentAdjacent && r.adjacent != furtherReadings:
+		repeats.hasDifferentAdjacent && r.adjacent != furtherReadings && r.adjacent != copiesAndCorrections:
 		return math.NaN()
 	case r.adjacent == furtherReadings:
 		return max(0, repeats.firstTotal+repeats.adjacentTotal)
+	case r.adjacent == copiesAndCorrections:
+		return max(0, repeats.firstTotal+repeats.exportChange)
 	default:
 		return max(0, repeats.firstTotal)
 	}

@@ -32,6 +32,10 @@ type endLabelHistory struct {
 	hasNoTrips bool
 	// latestSeconds is the latest label of any category.
 	latestSeconds int64
+	// Of labelCount labels, irregularCount are at a second that no label of a shorter interval than five minutes has.
+	labelCount, irregularCount int
+	// misfitCounts holds those that end no interval of each of longIntervalMinutes.
+	misfitCounts [len(longIntervalMinutes)]int
 	// shortDistanceScore is positive while the latest labels are under five minutes apart.
 	shortDistanceScore int
 }
@@ -77,8 +81,9 @@ func (h *endLabelHistory) getCategory(identity uint64) *categoryLabels {
 // fitLongIntervals takes the next label of category. mayBeLong tells that the latest labels of all
 // categories end one of longIntervalMinutes, and isLong also that category has had one in each part of the hour, unlike a route.
 func (h *endLabelHistory) fitLongIntervals(category *categoryLabels, seconds int64) (mayBeLong, isLong bool) {
-	const misfitPenalty, omissionPenalty = 8, 2
+	const misfitPenalty, omissionPenalty, minLabelsPerMisfit = 8, 2, 100
 	category.usedMinutes |= 1 << (seconds % secondsPerHour / 60)
+	hasLongDelays := h.recordSecond(seconds, category.latestSeconds) && h.hasNoTrips
 	// A label may also be slightly early.
 	seconds, previousSeconds := seconds+maxJitterSeconds, category.latestSeconds+maxJitterSeconds
 	for index, minutes := range longIntervalMinutes {
@@ -88,8 +93,10 @@ func (h *endLabelHistory) fitLongIntervals(category *categoryLabels, seconds int
 		switch {
 		case intervalCount == 0 || seconds%interval > maxLongEndDelaySeconds+maxJitterSeconds:
 			*score = min(*score+misfitPenalty, 2*misfitPenalty)
-		// Most times are that soon after a short interval, so they must omit none or keep their delay.
-		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && !isDelayConstant:
+			h.misfitCounts[index]++
+		// Most times are that soon after a short interval, so they must omit none, keep their delay or show a long one.
+		case interval < 2*maxLongEndDelaySeconds && max(intervalCount, -intervalCount) > 1 && !isDelayConstant &&
+			(!hasLongDelays || minLabelsPerMisfit*h.misfitCounts[index] > h.labelCount):
 			*score = min(*score+omissionPenalty, 2*misfitPenalty)
 		default:
 			*score = max(*score-1, 0)
@@ -101,6 +108,17 @@ func (h *endLabelHistory) fitLongIntervals(category *categoryLabels, seconds int
 		}
 	}
 	return mayBeLong, isLong
+}
+
+// recordSecond takes two consecutive labels of a category, and reports whether the delays so far vary by more than
+// maxEndDelaySeconds. Intervals of seconds, and those of minutes with another phase, do not count as such delays.
+func (h *endLabelHistory) recordSecond(seconds, previousSeconds int64) bool {
+	const minIrregularCount, maxLabelsPerIrregular = 2, 20
+	second, change := seconds%60, (seconds%60-previousSeconds%60+60)%60
+	if h.labelCount++; second > maxEndDelaySeconds+maxJitterSeconds && second < 60-maxJitterSeconds && second%5 != 0 && min(change, 60-change) > 2*maxJitterSeconds {
+		h.irregularCount++
+	}
+	return h.irregularCount >= minIrregularCount && maxLabelsPerIrregular*h.irregularCount >= h.labelCount
 }
 
 // addLabel reports whether the label at seconds ends an interval of five minutes or more. It is no

@@ -85,7 +85,7 @@ func (s *FileSource) shareExistingRecord(data *hourlyData) error {
 		return err
 	}
 	if len(record.entries) > 0 {
-		return s.shareRecord(record, data, func() error { return nil })
+		return s.shareRecord(record, data, func(*noiseRecord) error { return nil })
 	}
 	lock, err := s.lockDeviceDirectory()
 	if err != nil {
@@ -117,8 +117,11 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 		}
 	}
 	var noisy *Series
-	err = s.shareRecord(record, data, func() (err error) {
-		noisy, err = s.applyNoise(&record.noiseRecord, data, clock)
+	err = s.shareRecord(record, data, func(snapshot *noiseRecord) (err error) {
+		data.move = data.findMove(snapshot)
+		if noisy, err = s.applyNoise(&record.noiseRecord, data, clock); err == nil {
+			data.updateSnapshot(snapshot)
+		}
 		return err
 	})
 	if err != nil {

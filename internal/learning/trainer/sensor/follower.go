@@ -73,6 +73,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 		opened, err := newRowReader(f, options, true)
 		if err == nil {
 			opened.minHour, opened.writtenTotals, opened.endTotals = minHour, map[int64]float64{}, map[int64]float64{}
+			opened.writtenRowCounts = map[int64]int{}
 		}
 		return opened, err
 	})
@@ -89,6 +90,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 	deleteHoursBefore(rows.damagedHours, minHour)
 	deleteHoursBefore(rows.writtenTotals, minHour)
 	deleteHoursBefore(rows.endTotals, minHour)
+	deleteHoursBefore(rows.writtenRowCounts, minHour)
 	return rows.buildHourlyData(maxHour)
 }
 

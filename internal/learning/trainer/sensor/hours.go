@@ -16,10 +16,13 @@ import (
 type hourlyData struct {
 	series *Series
 	report Report
-	// hours holds the UTC hours with a count. totals, writtenTotals and endTotals are those of the rowReader.
+	// hours holds the UTC hours with a count. The maps are those of the rowReader.
 	hours                    []int64
 	totals                   map[int64]*hourTotal
 	writtenTotals, endTotals map[int64]float64
+	writtenRowCounts         map[int64]int
+	// move compares the rows with those of the last training. It is zero outside a training.
+	move rowMove
 	// uncertainty is the largest distance of the times of series from UTC.
 	uncertainty time.Duration
 	// countField and stop tell this series from others in the file. stop is empty if all rows count.
@@ -66,6 +69,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 		data.series = r.buildSeries(&filter, getCount)
 	}
 	data.hours, data.totals, data.writtenTotals, data.endTotals = filter.hours, totals, r.writtenTotals, r.endTotals
+	data.writtenRowCounts = r.writtenRowCounts
 	if last := len(filter.hours) - 1; last > 0 {
 		data.isLastHourPartial = totals[filter.hours[last]].rowCount < totals[filter.hours[last-1]].rowCount
 		data.hasOneRowPerHour = !slices.ContainsFunc(filter.hours[max(0, last-HoursPerDay):], func(hour int64) bool {

@@ -12,6 +12,8 @@ const (
 	notationLegacyInstant
 	// notationWrittenTotal marks the total of the rows whose written times are in one hour, in any notation.
 	notationWrittenTotal
+	// notationWrittenRowCount marks the number of those rows.
+	notationWrittenRowCount
 	// The first letter of an abbreviation, the offset in seconds, or a checksum of the header's zone is added to these.
 	notationAbbreviation notation = 1 << 8
 	notationOffset       notation = 1 << 20

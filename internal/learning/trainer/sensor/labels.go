@@ -28,6 +28,8 @@ type intervalLabel struct {
 	writtenHours uint32
 	// previousSeconds is the local time of the latest row that is not at midnight.
 	previousSeconds int64
+	// midnightSeconds is the written time of a row of 00:00 that follows it, or zero.
+	midnightSeconds int64
 }
 
 // chooseIntervalLabel returns the label that the header names, or "".
@@ -43,12 +45,16 @@ func chooseIntervalLabel(table *csvtable.Table) string {
 }
 
 // addTimestamp records the time of day of written. With labelEnd, it moves a 00:00 that follows the
-// last hour of its own date to the next date.
-func (l *intervalLabel) addTimestamp(written *timestamp) {
+// last hour of its own date to the next date, and any other 00:00 too if that is the convention of the file.
+func (l *intervalLabel) addTimestamp(written *timestamp, midnight *convention) {
 	if written.isRangeStart && l.name == labelEnd {
 		return
 	}
 	second := written.localSeconds % secondsPerDay
+	isMidnight := second == 0 && !written.isAfterMidnight
+	if l.name == labelEnd {
+		l.voteOnMidnight(written.localSeconds, isMidnight, midnight)
+	}
 	if l.writtenHours |= 1 << (second / secondsPerHour); second != 0 {
 		l.previousSeconds = written.localSeconds
 	}
@@ -62,9 +68,42 @@ func (l *intervalLabel) addTimestamp(written *timestamp) {
 	case written.isAfterMidnight:
 		l.hasServiceDayTime = true
 	case second == 0:
-		l.hasDayStart = true
+		// The previous row must be nearer to the end of this date than to another midnight, or later in this date.
+		distance := l.previousSeconds - written.localSeconds
+		if l.hasDayStart = true; l.name == labelEnd && (l.previousSeconds == 0 || distance > secondsPerHour && 2*distance <= 3*secondsPerDay) {
+			if midnight.ambiguousCount++; midnight.choice == secondInterpretation {
+				written.localSeconds += secondsPerDay
+			}
+		}
 	case second <= secondsPerHour:
 		l.hasFirstHour = true
+	}
+}
+
+func isWithinAnHour(seconds, otherSeconds int64) bool {
+	return max(seconds-otherSeconds, otherSeconds-seconds) <= secondsPerHour
+}
+
+// voteOnMidnight lets the rows before and after each run of 00:00 vote for the end of the date that they are beside.
+func (l *intervalLabel) voteOnMidnight(seconds int64, isMidnight bool, midnight *convention) {
+	var dayStart, neighborSeconds int64
+	switch {
+	case isMidnight && l.midnightSeconds == 0:
+		dayStart, neighborSeconds, l.midnightSeconds = seconds, l.previousSeconds, seconds
+	case !isMidnight && l.midnightSeconds != 0:
+		dayStart, neighborSeconds, l.midnightSeconds = l.midnightSeconds, seconds, 0
+	default:
+		return
+	}
+	// In a file that is sorted by date and door, each door but the first also follows the end of its date.
+	const startWeight, endWeight = 32, 2
+	switch {
+	case isWithinAnHour(neighborSeconds, dayStart):
+		midnight.votes[0] += startWeight
+	case isWithinAnHour(neighborSeconds, dayStart+secondsPerDay):
+		midnight.votes[1] += endWeight
+	default:
+		midnight.votes[0]++
 	}
 }
 

@@ -69,6 +69,8 @@ const (
 	// maxShiftHours is the largest distance at which a noisy count is looked for after the notation of the timestamps changed.
 	// It is the largest difference of two time zones.
 	maxShiftHours = 26
+	// minUnchangedHours is the number of hours with passengers whose equal totals show that their rows have not moved.
+	minUnchangedHours = 4
 	// maxRevisionCount limits the corrections of a sensor's clock in one record, each of which adds an alias for every hour.
 	maxRevisionCount = 16
 	// maxHistoryHours limits the series of a unit, and with it the work of a round.

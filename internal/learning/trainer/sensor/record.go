@@ -117,6 +117,7 @@ func (r *noiseRecord) lookUpCounts(data *hourlyData) *recordLookup {
 			lookup.counts[index] = withheld
 		}
 	}
+	lookup.withholdTargets(&data.move)
 	return lookup
 }
 

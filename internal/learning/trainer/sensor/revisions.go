@@ -29,7 +29,9 @@ func (r *noiseRecord) selectRevision(data *hourlyData) notation {
 		groups := r.groupEntries(func(index int) bool {
 			return r.entries[index].notation.getRevision() == revision && forms[getForm(r.entries[index].hourKey)]
 		})
-		if isMoved = slices.ContainsFunc(groups, newRecordLookup(data, revision).hasMovedRows); !isMoved {
+		lookup := newRecordLookup(data, revision)
+		isMoved = slices.ContainsFunc(groups, lookup.hasMovedRows) || data.move.isRegrouped && slices.ContainsFunc(groups, lookup.hasMisfits)
+		if !isMoved {
 			return revision
 		}
 	}
@@ -37,6 +39,12 @@ func (r *noiseRecord) selectRevision(data *hourlyData) notation {
 		return latest + notationRevision
 	}
 	return latest
+}
+
+// hasMisfits reports whether some of entries, which have the form of the rows, clearly refute their own hours.
+func (l *recordLookup) hasMisfits(entries []recordEntry) bool {
+	a := l.newAlignment(entries)
+	return len(a.findWorstRun(slices.DeleteFunc(slices.Clone(entries), func(entry recordEntry) bool { return entry.count <= -1 }))) > 0
 }
 
 // hasMovedRows reports whether some of entries, which have the form of the rows, clearly fit other hours than their own.

@@ -85,6 +85,8 @@ type rowReader struct {
 	// writtenTotals holds the sum of the rows by the hour of their timestamps as written, and endTotals by the hour
 	// that they would count in as end labels. Both are nil except in a follower.
 	writtenTotals, endTotals map[int64]float64
+	// writtenRowCounts holds the number of rows in each of writtenTotals.
+	writtenRowCounts map[int64]int
 	// rowCount omits the otherStopCount rows that Options.Stop does not select.
 	rowCount, otherStopCount     int
 	instantCount, localTimeCount int
@@ -153,6 +155,8 @@ func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
 			r.readHeaderZone(func(column int) string { return row.Fields[column] })
 		}
 		return nil
+	case isTotalRow(row):
+		return nil
 	case row.HasField(countColumn):
 		reason = r.addRow(row)
 	case getTimeLength(row) == r.timeLength:
@@ -187,14 +191,22 @@ func getTimeLength(row *csvtable.Row) int {
 	return len(row.Fields[timestampColumn]) + len(row.Fields[dateColumn]) + len(row.Fields[timeColumn])
 }
 
-// isLabel reports whether row holds the units below a spreadsheet's header, or a total.
+// isLabel reports whether row holds the units below a spreadsheet's header.
 func (r *rowReader) isLabel(row *csvtable.Row) bool {
 	const digits = "0123456789"
 	text := cmp.Or(row.Fields[timestampColumn], row.Fields[dateColumn], row.Fields[timeColumn])
-	if r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) && (!strings.ContainsAny(text, digits) || headerOffsetPattern.MatchString(strings.ToLower(text))) {
-		return true
+	return r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) && (!strings.ContainsAny(text, digits) || headerOffsetPattern.MatchString(strings.ToLower(text)))
+}
+
+// isTotalRow reports whether a time field of row names a total, as in "Grand Total" or "2026-04-06 Total".
+func isTotalRow(row *csvtable.Row) bool {
+	for _, column := range [...]int{timestampColumn, dateColumn, timeColumn} {
+		// The first test spares most timestamps a copy.
+		if field := row.Fields[column]; strings.ContainsAny(field, "lL") && strings.Contains(strings.ToLower(field), "total") {
+			return true
+		}
 	}
-	return !strings.ContainsAny(text, digits) && strings.Contains(strings.ToLower(text), "total")
+	return false
 }
 
 func isSubtotalLabel(field string) bool {
@@ -265,6 +277,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 	}
 	if r.writtenTotals != nil {
 		r.writtenTotals[rowTime.writtenSeconds/secondsPerHour] += count
+		r.writtenRowCounts[rowTime.writtenSeconds/secondsPerHour]++
 		r.endTotals[(rowTime.writtenSeconds-maxEndDelaySeconds)/secondsPerHour] += count
 	}
 	if r.aggregation == AggregationIncrease {

@@ -104,3 +104,16 @@ func TestWordsOfAColumnSuggestRoutes(t *testing.T) {
 		testutil.RequireEqual(t, "refusal with the column "+column, file.compareCounts(0) != nil, isRefused)
 	}
 }
+
+// newSparseFileWithDelays returns end labels of 5 minutes that are late by up to 260 s, without zeros.
+func newSparseFileWithDelays(seed uint64) *generatedFile {
+	file := newGeneratedFile(2*HoursPerWeek, seed, 0, 20)
+	file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: 1, getInterval: getConstant(5), omitsZeros: true, getDelaySeconds: func(int) int { return file.random.IntN(260) }})
+	return file
+}
+
+func TestVaryingDelaysOfShortIntervalsThatOmitZerosKeepTheHours(t *testing.T) {
+	file := newSparseFileWithDelays(1)
+	file.options.RowType = rowTypeInterval
+	testutil.RequireNoError(t, file.compareCounts(0))
+}

@@ -1,0 +1,166 @@
+package sensor
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// snapshotFileNames hold the result of rowSnapshot.toRecord for the last training on a file. Its floor is the last hour of that.
+var snapshotFileNames = [2]string{"rows.bin", "rows.backup.bin"}
+
+// rowSnapshot describes the rows of a file by the hour of their timestamps as written, whatever the settings. Two
+// snapshots show exactly where rows have left, also if they are too few for their noisy counts to show it.
+type rowSnapshot map[int64]rowSum
+
+type rowSum struct{ rowCount, total float32 }
+
+// takeSnapshot returns the rows of d up to lastHour.
+func (d *hourlyData) takeSnapshot(lastHour int64) rowSnapshot {
+	snapshot := rowSnapshot{}
+	for hour, total := range d.writtenTotals {
+		if hour <= lastHour {
+			snapshot[hour] = rowSum{float32(d.writtenRowCounts[hour]), float32(total)}
+		}
+	}
+	return snapshot
+}
+
+func (s rowSnapshot) listHours() []int64 { return slices.Sorted(maps.Keys(s)) }
+
+func (s rowSnapshot) toRecord() (record noiseRecord) {
+	var entries []recordEntry
+	for hour, sum := range s {
+		entries = append(entries, newWrittenEntry(notationWrittenRowCount, hour, sum.rowCount), newWrittenEntry(notationWrittenTotal, hour, sum.total))
+	}
+	record.addEntries(entries)
+	return record
+}
+
+func (r *noiseRecord) toSnapshot() rowSnapshot {
+	snapshot := rowSnapshot{}
+	for _, entry := range r.entries {
+		hour := entry.writtenStart / secondsPerHour
+		if entry.notation == notationWrittenRowCount {
+			snapshot[hour] = rowSum{entry.count, snapshot[hour].total}
+		} else {
+			snapshot[hour] = rowSum{snapshot[hour].rowCount, entry.count}
+		}
+	}
+	return snapshot
+}
+
+// rowMove describes where the rows of an earlier snapshot may be now.
+type rowMove struct {
+	// isTarget tells the written hours that may have received some.
+	isTarget map[int64]bool
+	// lastTarget is the written hour by which as many rows have followed the snapshot as have left it, or zero.
+	lastTarget int64
+	// isRegrouped tells that the file has the same sequence of rows, and at least minComparedHours of them in other hours.
+	isRegrouped bool
+}
+
+// findMove compares the snapshot in stored with the later rows of d.
+func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
+	// The written times of another notation are not comparable.
+	if len(stored.entries) == 0 || !slices.ContainsFunc(d.hours, func(hour int64) bool { return d.totals[hour].written.notation == stored.floor.notation }) {
+		return move
+	}
+	earlier, later := stored.toSnapshot(), d.takeSnapshot(math.MaxInt64)
+	lastHour := slices.Max(earlier.listHours())
+	// A rotation removes the rows up to some time in the first hour of the file, so only later changes count.
+	firstHour, allChangedHours := d.totals[d.hours[0]].written.firstSeconds/secondsPerHour, earlier.listChangedHours(later, lastHour)
+	changedHours := slices.DeleteFunc(slices.Clone(allChangedHours), func(hour int64) bool { return hour <= firstHour })
+	isSameSequence := len(changedHours) > 0 && earlier.isPrefixOf(later, changedHours[0])
+	if (len(changedHours) >= minComparedHours || lastHour <= firstHour) && earlier.isPrefixOf(later, math.MinInt64) {
+		changedHours, isSameSequence = allChangedHours, true
+	}
+	// Only the sequence tells a move from rows that were merged into longer intervals, or from corrected counts.
+	if !slices.ContainsFunc(changedHours, func(hour int64) bool {
+		before, after := earlier[hour], later[hour]
+		return after.rowCount < before.rowCount && (after.rowCount == 0 || after.total != before.total) || after.rowCount <= before.rowCount && isSameSequence
+	}) {
+		return move
+	}
+	move.isTarget, move.isRegrouped = map[int64]bool{}, isSameSequence && len(changedHours) >= minComparedHours
+	for _, hour := range allChangedHours {
+		move.isTarget[hour] = true
+	}
+	// A correction of a clock keeps the order of the rows, so none has passed the last hours if those are unchanged.
+	if slices.Max(changedHours) < earlier.findFirstOfLastBusyHours() {
+		return move
+	}
+	missingCount := earlier[lastHour].rowCount
+	for _, hour := range changedHours {
+		if hour < lastHour {
+			missingCount += earlier[hour].rowCount - later[hour].rowCount
+		}
+	}
+	for _, hour := range later.listHours() {
+		if hour >= lastHour && missingCount > 0 {
+			if move.isTarget[hour], missingCount = true, missingCount-later[hour].rowCount; missingCount <= 0 {
+				move.lastTarget = hour
+			}
+		}
+	}
+	return move
+}
+
+// listChangedHours returns the hours up to lastHour that differ in later, without lastHour if that has grown.
+func (s rowSnapshot) listChangedHours(later rowSnapshot, lastHour int64) []int64 {
+	all := maps.Clone(s)
+	maps.Copy(all, later)
+	return slices.DeleteFunc(all.listHours(), func(hour int64) bool {
+		return hour > lastHour || s[hour] == later[hour] || hour == lastHour && later[hour].rowCount > s[hour].rowCount
+	})
+}
+
+// findFirstOfLastBusyHours returns the first of the last minUnchangedHours hours with passengers.
+func (s rowSnapshot) findFirstOfLastBusyHours() int64 {
+	hours := slices.DeleteFunc(s.listHours(), func(hour int64) bool { return s[hour].total == 0 })
+	if len(hours) < minUnchangedHours {
+		return math.MinInt64
+	}
+	return hours[len(hours)-minUnchangedHours]
+}
+
+// isPrefixOf reports whether the rows of s from firstHour can be the first such rows of later: at the end of each
+// hour, the sum of all rows so far must be one that as many rows of later can have.
+func (s rowSnapshot) isPrefixOf(later rowSnapshot, firstHour int64) bool {
+	const tolerance = 1e-6 // A total has the precision of a float32.
+	isEarlier := func(hour int64) bool { return hour < firstHour }
+	laterHours := slices.DeleteFunc(later.listHours(), isEarlier)
+	var rowCount, total, laterRowCount, minTotal, maxTotal float64
+	for _, hour := range slices.DeleteFunc(s.listHours(), isEarlier) {
+		rowCount, total = rowCount+float64(s[hour].rowCount), total+float64(s[hour].total)
+		for ; laterRowCount < rowCount && len(laterHours) > 0; laterHours = laterHours[1:] {
+			sum := later[laterHours[0]]
+			laterRowCount, minTotal, maxTotal = laterRowCount+float64(sum.rowCount), maxTotal, maxTotal+float64(sum.total)
+		}
+		if laterRowCount == rowCount {
+			minTotal = maxTotal
+		}
+		if laterRowCount < rowCount || total < minTotal*(1-tolerance) || total > maxTotal*(1+tolerance) {
+			return false
+		}
+	}
+	return true
+}
+
+// withholdTargets withholds the hours without a noisy count that may have received rows with one.
+func (l *recordLookup) withholdTargets(move *rowMove) {
+	for index, rows := range l.rows {
+		if rows != nil && IsGap(l.counts[index]) && (move.isTarget[rows.firstSeconds/secondsPerHour] || move.isTarget[rows.lastSeconds/secondsPerHour]) {
+			l.counts[index], l.newEntries = withheld, append(l.newEntries, recordEntry{rows.hourIdentity, withheld, false})
+		}
+	}
+}
+
+// updateSnapshot sets stored to the rows of the complete hours of data, unless an incomplete one may have received rows.
+func (d *hourlyData) updateSnapshot(stored *noiseRecord) {
+	last := &d.totals[d.series.StartHour+int64(len(d.series.Counts))-1].written
+	if lastHour := last.lastSeconds / secondsPerHour; d.move.lastTarget < lastHour {
+		*stored = d.takeSnapshot(lastHour).toRecord()
+		stored.floor = last.hourIdentity
+	}
+}

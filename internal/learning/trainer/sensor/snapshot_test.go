@@ -1,0 +1,143 @@
+package sensor
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// newQuarterHourSensor returns hourCount hours of a stop with a daily profile, without a change of the clock.
+func newQuarterHourSensor(seed uint64, hourCount int, peakCount float64) *simulatedSensor {
+	stop, file := newSimulatedSensor(seed, 15*time.Minute, 0), newGeneratedFile(0, seed, 0, 0)
+	stop.endTime = stop.endTime.AddDate(0, 1, 0)
+	stop.advanceHours(hourCount)
+	for index, rowTime := range stop.times {
+		stop.counts[index] = file.drawPoisson(peakCount / 4 * (0.05 + math.Pow(math.Sin(math.Pi*float64(rowTime.Hour())/HoursPerDay), 4)))
+	}
+	return stop
+}
+
+// checkMovedRows trains on a file of 400 hours whose rows from firstRow are early by clockError. It then trains on the
+// corrected file while that grows, and returns the share of its hours that have a noisy count.
+func checkMovedRows(t *testing.T, check trainingCheck, seed uint64, peakCount float64, firstRow int, clockError time.Duration) (usedFraction float64, err error) {
+	const recordedRowCount = 4 * 400
+	all := newQuarterHourSensor(seed, 460, peakCount)
+	source, wrongTimes := newTestSource(t, nil), slices.Clone(all.times)
+	// The file has a gap before those rows, either at their wrong or at their correct times.
+	for index := firstRow; index < len(all.times); index++ {
+		all.times[index], wrongTimes[index] = all.times[index].Add(max(0, clockError)), wrongTimes[index].Add(max(0, -clockError))
+	}
+	for step, rowCount := range []int{recordedRowCount, recordedRowCount + []int{0, 4, 120}[seed%3], recordedRowCount + 140, len(all.times)} {
+		stop := simulatedSensor{times: all.times[:rowCount], counts: all.counts[:rowCount]}
+		if step == 0 {
+			stop.times = wrongTimes[:rowCount]
+		}
+		stop.endTime = stop.times[rowCount-1]
+		writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+		source = restartSource(source, Options{IntervalLabel: labelStart})
+		if usedFraction, err = check(source, stop.getClock("America/Chicago"), 0); err != nil && !errors.Is(err, ErrWithheldHistory) {
+			return 0, fmt.Errorf("step %d: %w", step, err)
+		}
+	}
+	return usedFraction, nil
+}
+
+type trainingCheck = func(source *FileSource, clock trainer.Clock, firstRow int) (usedFraction float64, err error)
+
+// newDrawCheck returns a check that fails only if a row enters a second new noisy count.
+func newDrawCheck() trainingCheck {
+	isUsed, isDisclosed := map[float32]bool{}, map[int]bool{}
+	return func(source *FileSource, clock trainer.Clock, firstRow int) (float64, error) {
+		noisy, err := source.LoadTrainingSeries(clock)
+		if err != nil {
+			return 0, err
+		}
+		for index, count := range noisy.Counts {
+			if IsGap(count) || isUsed[count] {
+				continue
+			}
+			isUsed[count] = true
+			for _, row := range listRowsOfHour(source.follower.rows.hours, noisy.StartHour+int64(index), firstRow) {
+				if isDisclosed[row] {
+					return 0, fmt.Errorf("row %d has a second noisy count at %v", row, noisy.GetTime(index))
+				}
+				isDisclosed[row] = true
+			}
+		}
+		return float64(noisy.CountReadings()) / float64(testutil.RequireValue(source.LoadExactSeries(clock)).CountReadings()), nil
+	}
+}
+
+func newDisclosureCheck() trainingCheck {
+	return (&disclosureChecker{map[float32][]int{}, map[int]bool{}}).checkTraining
+}
+
+func TestRowsThatMoveToHoursWithoutANoisyCountGetNoSecondOne(t *testing.T) {
+	seed := uint64(0)
+	for _, hourCount := range []int{1, 3, 20, 400} {
+		for _, clockError := range []time.Duration{21 * time.Hour, -21 * time.Hour, 30*time.Hour + 15*time.Minute, 400*time.Hour + 30*time.Minute, -75 * time.Minute} {
+			seed++
+			if usedFraction, err := checkMovedRows(t, newDrawCheck(), seed, 30, 4*(400-hourCount), clockError); err != nil || hourCount < 400 && usedFraction < 0.85 {
+				t.Errorf("%d hours by %v: error is %v, and %.2f of the hours have a noisy count", hourCount, clockError, err, usedFraction)
+			}
+		}
+	}
+}
+
+func TestShiftOfAWholeFileByHoursAndMinutesGivesNoSecondNoisyCount(t *testing.T) {
+	for seed := range uint64(3) {
+		if _, err := checkMovedRows(t, newDisclosureCheck(), seed, 4, 0, 3*time.Hour+15*time.Minute); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestEditsThatMoveNoRowsWithholdNoHours(t *testing.T) {
+	for name, edit := range map[string]func(stop *simulatedSensor, lastRow int){
+		"rotation": func(stop *simulatedSensor, lastRow int) {
+			stop.times, stop.counts = stop.times[lastRow-999:], stop.counts[lastRow-999:]
+		},
+		"revised counts": func(stop *simulatedSensor, lastRow int) {
+			for index := lastRow - 150; index <= lastRow; index++ {
+				stop.counts[index] += stop.random.IntN(3)
+			}
+		},
+		"deleted old rows": func(stop *simulatedSensor, lastRow int) {
+			stop.times, stop.counts = slices.Delete(stop.times, 400, lastRow-701), slices.Delete(stop.counts, 400, lastRow-701)
+		},
+	} {
+		all, source := newQuarterHourSensor(1, 400, 30), newTestSource(t, nil)
+		for rowCount := 4 * 300; rowCount < len(all.times); rowCount += 4 * 13 {
+			stop := simulatedSensor{random: all.random, times: slices.Clone(all.times[:rowCount]), counts: slices.Clone(all.counts[:rowCount]), endTime: all.times[rowCount]}
+			edit(&stop, rowCount-1)
+			writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+			source = restartSource(source, Options{IntervalLabel: labelStart})
+			clock := stop.getClock("America/Chicago")
+			testutil.RequireEqual(t, "hours with a noisy count after "+name, testutil.RequireValue(source.LoadTrainingSeries(clock)).CountReadings(),
+				testutil.RequireValue(source.LoadExactSeries(clock)).CountReadings())
+		}
+	}
+}
+
+func TestCorrectionOfAFewRowsGivesNoSecondNoisyCount(t *testing.T) {
+	stop, checker := newProfileSensor(1, 12, 30), disclosureChecker{map[float32][]int{}, map[int]bool{}}
+	source := newTestSource(t, stop.formatFile(time.DateTime, 0))
+	testutil.RequireValue(checker.checkTraining(source, stop.getClock("America/Chicago"), 0))
+	for index := len(stop.times) - 3; index < len(stop.times); index++ {
+		stop.times[index] = stop.times[index].Add(5 * time.Hour)
+	}
+	writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+	source = restartSource(source, Options{})
+	testutil.RequireValue(checker.checkTraining(source, stop.getClock("America/Chicago"), 0))
+}
+
+func TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount(t *testing.T) {
+	testutil.RequireNoError(t, checkPartialCorrection(t, 655, 700, 48*time.Hour))
+	testutil.RequireNoError(t, checkPartialCorrection(t, 500, 700, 9*time.Hour+15*time.Minute))
+}
