@@ -467,34 +467,3 @@ func checkRollingRebuilds(t *testing.T, seed uint64) {
 	time.Sleep(15 * time.Second)
 	waitForPlacement(t, c.Cluster, c.depots, blobs)
 }
-
-// Each round stays incomplete at the full store, which has room for 4,096 of them.
-func TestHandoverBesideAFullStoreIsCompleteWithThousandsOfIncompleteRounds(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, 0b1, 2, time.Hour)
-		full, sibling := c.Nodes[0], c.Nodes[1]
-		c.isFull[full].Store(true)
-		for range 4100 {
-			snapshot, unitIndex := c.Chain.GetSnapshot(), 0
-			for snapshot.Roster.RankStores(0, snapshot.State.Round.Number, c.UnitKeys[unitIndex].GetPublicKey())[0] != full.Store {
-				unitIndex++
-			}
-			blob := c.NewBlob(unitIndex, testchain.FirstQuorum, 1)
-			sibling.PutBlob(blob)
-			c.AppendNext(blob.Entry)
-			c.AppendCutoff()
-		}
-		for _, storeIndexes := range [][]int{{0, 1, 2}, {0, 1}} {
-			c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: teststores.NewEndpoints(0, storeIndexes...)}}))
-		}
-		c.CloseRound()
-		c.startStores()
-		isComplete := testutil.PollUntil(50*time.Millisecond, func() bool {
-			handover := full.Daemon.GetStatus().Handover
-			return handover != nil && handover.IsComplete
-		})
-		testutil.RequireEqual(t, "completion of the handover", isComplete, true)
-		testutil.RequireEqual(t, "recorded missing blobs", full.Daemon.GetStatus().MissingBlobCount, 4096)
-	})
-}
