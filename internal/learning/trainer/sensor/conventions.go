@@ -89,21 +89,27 @@ type conventions struct {
 	unixTimeOrDate convention
 	// midnight tells whether an end label of 00:00 is at the start or at the end of its date.
 	midnight convention
+	// wrapping tells whether the first hours of a service date are those of that date or of the next.
+	wrapping convention
 }
 
 func newConventions() conventions {
 	presumed := convention{choice: firstInterpretation, fallback: firstInterpretation}
-	return conventions{timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation}, yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed}
+	return conventions{
+		timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation},
+		yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed, wrapping: presumed,
+	}
 }
 
 func (c *conventions) isOutvoted() bool {
 	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted() ||
 		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted() ||
-		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted() || c.midnight.ambiguousCount > 0 && c.midnight.isOutvoted()
+		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted() || c.midnight.ambiguousCount > 0 && c.midnight.isOutvoted() ||
+		c.wrapping.isOutvoted()
 }
 
-func (c *conventions) listAll() [9]*convention {
-	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight}
+func (c *conventions) listAll() [10]*convention {
+	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight, &c.wrapping}
 }
 
 // adoptWinners sets the choices with which to read a file again.

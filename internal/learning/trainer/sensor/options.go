@@ -92,7 +92,7 @@ func (o *Options) buildFormat() csvtable.Format {
 			IsRequired:    true,
 		},
 		timestampColumn: {Names: []string{"timestamp", "datetime"}, FallbackNames: []string{"transit_timestamp", "unix_time", "epoch"}},
-		dateColumn:      {Names: []string{"date"}, FallbackNames: []string{"service_date", "service_day", "operating_date"}},
+		dateColumn:      {Names: []string{"date"}, FallbackNames: serviceDateNames},
 		timeColumn: {Names: []string{"time"}, FallbackNames: []string{
 			"hour", "hour_of_day", "departure_time", "service_departure_time", "arrival_time", "service_arrival_time", "start_time",
 			"interval_start", "period_start", "hour_beginning", "interval_end", "period_end", "hour_ending", "end_time",

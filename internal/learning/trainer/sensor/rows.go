@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,6 +52,8 @@ type rowReader struct {
 	table   *csvtable.Table
 	zones   statedZones
 	label   intervalLabel
+	// serviceDay is nil unless the file has a column of service dates.
+	serviceDay *serviceDayRun
 	// aggregation is that of options, or the one that the count column implies, or empty.
 	aggregation string
 	conventions conventions
@@ -119,6 +122,9 @@ func newTableReader(table *csvtable.Table, options Options, location *time.Locat
 	if table.Delimiter == ',' && r.aggregation != AggregationIncrease {
 		// A decimal comma would need quotes. Only running totals are all in the thousands.
 		r.conventions.decimalSeparator.fallback = firstInterpretation
+	}
+	if slices.Contains(serviceDateNames, table.ColumnNames[dateColumn]) && table.ColumnNames[timestampColumn] == "" {
+		r.serviceDay = &serviceDayRun{}
 	}
 	r.resolver.location, r.zones = location, newStatedZones(location)
 	r.readHeaderZone(table.GetHeaderField)

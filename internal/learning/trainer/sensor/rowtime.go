@@ -31,6 +31,9 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 	if written.localSeconds != exactSeconds && !written.isInstant && written.abbreviation == "" && r.zones.headerNotation == 0 && r.label.name != labelEnd {
 		written.localSeconds = r.resolver.applyClockChange(written.localSeconds)
 	}
+	if r.serviceDay != nil {
+		r.serviceDay.addTimestamp(&written, &r.conventions.wrapping)
+	}
 	r.label.addTimestamp(&written, &r.conventions.midnight)
 	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, row)}
 	if r.earliestSeconds = min(cmp.Or(r.earliestSeconds, written.localSeconds), written.localSeconds); written.isCoarse {

@@ -1,0 +1,41 @@
+package sensor
+
+// serviceDateNames are the names of a date column whose day may end after midnight.
+var serviceDateNames = []string{"service_date", "service_day", "operating_date"}
+
+// serviceDayRun holds the local seconds of the latest consecutive rows that ascend within one written date.
+type serviceDayRun struct {
+	dayStart, firstSecond, previousSecond int64
+	// hasWrapped tells that the rows have continued from the evening to the first hours of the same date.
+	hasWrapped bool
+}
+
+// addTimestamp reads a time that wraps at midnight as one from 24:00, if that is the convention of the file. Each
+// wrap votes for it. A date that starts with its first hours, and any other descent within a date, votes against it.
+func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping *convention) {
+	if written.isAfterMidnight || written.isInstant {
+		wrapping.votes[0]++
+		return
+	}
+	second := written.localSeconds % secondsPerDay
+	dayStart := written.localSeconds - second
+	mayWrap := second < min(s.firstSecond, maxWrappedHour*secondsPerHour)
+	switch {
+	case dayStart != s.dayStart || s.hasWrapped && !mayWrap:
+		if *s = (serviceDayRun{dayStart: dayStart, firstSecond: second}); second < minServiceStartHour*secondsPerHour {
+			wrapping.votes[0]++
+		}
+	case s.hasWrapped:
+	case mayWrap && s.previousSecond >= minWrappingHour*secondsPerHour:
+		s.hasWrapped = true
+		if wrapping.votes[1]++; wrapping.votes[1] == 1 { // A single wrap may be an export that repeats its first day.
+			wrapping.votes[0]++
+		}
+	case second < s.previousSecond-secondsPerHour:
+		s.firstSecond = second
+		wrapping.votes[0]++
+	}
+	if s.previousSecond = second; s.hasWrapped && wrapping.choice == secondInterpretation {
+		written.localSeconds, written.isAfterMidnight = written.localSeconds+secondsPerDay, true
+	}
+}

@@ -1,0 +1,67 @@
+package sensor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// addServiceDays writes days that start at startHour, with times from 00:00 after midnight. isServed selects the hours of the day.
+func (f *generatedFile) addServiceDays(header string, startHour, stepMinutes int, isServed func(hourOfDay int) bool) {
+	for hour := startHour; hour < f.hourCount; hour++ {
+		for minute := 0; minute < 60 && isServed(hour%HoursPerDay); minute += stepMinutes {
+			rowTime, count := testStartTime.Add(time.Duration(60*hour+minute)*time.Minute), f.drawCount(hour)
+			if f.counts[hour] += count; f.drawDamage() {
+				f.mayBeGap[hour] = true
+				continue
+			}
+			f.lines = append(f.lines, fmt.Sprintf("%s,%s,%d", rowTime.Add(-time.Duration(startHour)*time.Hour).Format(time.DateOnly), rowTime.Format("15:04"), count))
+		}
+	}
+	f.lines = slices.Insert(f.lines, 0, header)
+}
+
+var servedHours = map[string]func(int) bool{
+	"all day":         func(int) bool { return true },
+	"from 5 to 2":     func(hour int) bool { return hour >= 5 || hour < 2 },
+	"from 4 to 23:59": func(hour int) bool { return hour >= 4 },
+}
+
+func TestTimesThatWrapWithinAServiceDateBelongToTheNextDay(t *testing.T) {
+	for name, isServed := range servedHours {
+		for _, startHour := range []int{3, 4} {
+			for _, stepMinutes := range []int{15, 60} {
+				t.Run(fmt.Sprint(name, ", start ", startHour, ", step ", stepMinutes), func(t *testing.T) {
+					checkGeneratedFiles(t, []float64{0, 0.01}, 0, func(file *generatedFile) {
+						file.addServiceDays("service_date,time,boardings", startHour, stepMinutes, isServed)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestCalendarDatesInAServiceDateColumnAreReadAsWritten(t *testing.T) {
+	for orderName, reorderRows := range map[string]func(*generatedFile, []string) []string{
+		"ascending":    func(_ *generatedFile, rows []string) []string { return rows },
+		"newest first": func(_ *generatedFile, rows []string) []string { slices.Reverse(rows); return rows },
+		"shuffled": func(file *generatedFile, rows []string) []string {
+			file.random.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
+			return rows
+		},
+		"first day exported twice": func(_ *generatedFile, rows []string) []string {
+			dayLength := slices.IndexFunc(rows, func(row string) bool { return row[:len(time.DateOnly)] != rows[0][:len(time.DateOnly)] })
+			return slices.Concat(rows[dayLength/2:dayLength], rows)
+		},
+	} {
+		for name, isServed := range servedHours {
+			t.Run(orderName+", "+name, func(t *testing.T) {
+				checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+					file.addServiceDays("service_date,time,boardings", 0, 60, isServed)
+					file.lines = append(file.lines[:1:1], reorderRows(file, file.lines[1:])...)
+				})
+			})
+		}
+	}
+}

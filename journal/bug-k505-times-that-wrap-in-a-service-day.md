@@ -1,0 +1,11 @@
+# K505: times after midnight of a service date counted a day early
+
+**Found by** a model tester of the clients. In a file `service_date,time,boardings` whose days run from 03:00 to 02:45, 72 of 672 hours had the counts of the next night, without a warning.
+
+**Cause.** Only times from `24:00` belonged to the next day. The reader ignored that `00:00` followed `23:45` of the same date.
+
+**Fix.** In a column of service dates, the rows vote on that meaning (`serviceDayRun`). Each wrap from the evening to the first hours of the same date counts for it. A date that starts before 03:00, and any other descent, counts against it.
+
+**Tests.** `TestTimesThatWrapWithinAServiceDateBelongToTheNextDay`, and `TestCalendarDatesInAServiceDateColumnAreReadAsWritten` for files that must not change.
+
+**Limit.** A file that is sorted by date and time has no such sign, and is read as written.
