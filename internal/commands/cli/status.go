@@ -93,7 +93,9 @@ func waitUntilHealthy(command *cobra.Command, flags *readerFlags, timeout time.D
 			return waitUntilHealthy(command, flags, max(time.Until(deadline), time.Nanosecond))
 		}
 		if err == nil && timeout > 0 {
-			err = cmp.Or(output.checkHealth(), roster.checkStores(output))
+			if err = cmp.Or(output.checkHealth(), roster.checkStores(output)); err == nil {
+				err = checkPendingReplacements(ctx, lightClient, output.rosterHash)
+			}
 		}
 		if !errors.Is(err, client.ErrUnavailable) || !time.Now().Before(deadline) {
 			return output, err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -44,6 +45,28 @@ func checkHandovers(handovers []handoverOutput) error {
 	for _, handover := range handovers {
 		if !handover.IsComplete {
 			return fmt.Errorf("%w: handover at depot %d %s is not complete", client.ErrUnavailable, handover.DepotIndex, handover.DepotName)
+		}
+	}
+	return nil
+}
+
+// checkPendingReplacements fails if a committed proposal replaces a depot of the roster with rosterHash, whose
+// handover no store reports before the next round.
+func checkPendingReplacements(ctx context.Context, lightClient *client.Client, rosterHash protocol.Hash) error {
+	view := lightClient.GetView()
+	opening, err := lightClient.GetHeader(ctx, view.GetRound().OpenHeight)
+	if err != nil || opening.State.Governance == view.GetState().Governance {
+		return err
+	}
+	ledger := &governedLedger{network: lightClient.GetNetwork(), client: lightClient}
+	if err := ledger.loadState(ctx); err != nil {
+		return err
+	} else if ledger.view.GetState().Roster != rosterHash {
+		return fmt.Errorf("%w: the roster has just changed", client.ErrUnavailable)
+	}
+	for depotIndex := range protocol.DepotCount {
+		if ledger.state.IsDepotReplaced(depotIndex) {
+			return fmt.Errorf("%w: depot %d is replaced when round %d ends", client.ErrUnavailable, depotIndex, ledger.view.GetRound().Number)
 		}
 	}
 	return nil

@@ -123,3 +123,24 @@ func TestProposalsAskTheRosterBesideANamedStore(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitAwaitsAReplacementThatTheOpenRoundHasCommitted(t *testing.T) {
+	for expected, isReplacement := range map[string]bool{"all 7 depots are up": false, "is replaced when round 2 ends": true} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			depot := testchain.NewDepot("successor", testchain.DeriveKey("successor", 0), testchain.DeriveKey("successor", 1), testchain.DeriveKey("successor", 2))
+			action := protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{network.Network.Genesis.Units[0].Key}}}
+			if isReplacement {
+				action = protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: 3, Depot: depot}}
+			}
+			network.Modify(func(ledger *testchain.Ledger) {
+				ledger.AppendRound(3)
+				ledger.AppendNext(ledger.SignProposal(action))
+			})
+			serveStatuses(t, network, func(int, *httpapi.Status) {})
+			result := runCommand(t, "status", "--wait", "3s")
+			if (result.exitCode == exitSuccess) == isReplacement || !strings.Contains(result.stdout+result.stderr, expected) {
+				t.Errorf("result is %+v, expected one with %q", result, expected)
+			}
+		})
+	}
+}
