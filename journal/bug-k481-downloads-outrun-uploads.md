@@ -3,7 +3,7 @@
 **Found by** a model, in `overload/link.toml`. The fix of [O4](bug-o4-content-expires-before-readers.md) caused it.
 
 **Cause.** Readers got a fifth of the link, so fewer replicas fitted. Downloads still started at a fixed fraction of the estimated capacity, which assumes 30% dropout, and that estimate was
-up to a fifth too high at the highest load. In a trace of the bytes per class, the queue of uploads grew throughout each round, and nearly half of the downloaded bytes ended in no update.
+up to a fifth too high at the highest load. In a trace of the bytes per class, the queue of uploads grew throughout each round, and two fifths or more of the downloaded bytes ended in no update.
 
 **Fix.** While readers have that share, no [excess download](bug-g9-whole-downloads-on-thin-links.md) starts at a store whose oldest waiting upload has waited for a tenth of a period.
 Other downloads, and networks whose content never expires, are unaffected. If a fleet's downloads are excess ones, its whole sample does not fit into a round.
@@ -17,10 +17,12 @@ Each row is one run on eight cores, one at a time. *Ended* runs stopped after th
 | Before | 246 | 227 | 201 | 201 | 82% | 8 |
 | All downloads slow down with the wait | 239 | 227 | 226 | 242 | 93% | Ended |
 | Excess downloads pause after a twentieth of a period | 236 | 233 | 214 | 228 | 91% | Ended |
+| The same | 240 | 227 | 222 | 228 | 93% | Ended |
 | After a tenth. Kept. | 243 | 240 | 217 | 231 | 89% | Ended |
 | The same | 242 | 235 | 226 | 224 | 93% | 8 |
+| The same | 240 | 234 | 207 | 227 | 86% | 8 |
 
-The first variant lost because it also delays patches, and the rounds that fit into their period.
+The first variant was not kept, because it would also delay patches, and rounds that fit into their period.
 
 **Tests.** `TestOnlyExcessDownloadsBesideStarvedReadersWaitForAnUploadBacklog` fails without the fix. The case `link` of `TestScenariosAtTheirStatedLimitsUnderOverload` requires a pass again.
 

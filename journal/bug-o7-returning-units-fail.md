@@ -36,6 +36,7 @@ run per row, on six cores of a busy machine. Each change is added to the row abo
 
 With 150 missed rounds and all processes on four cores, two runs failed [as in O3](bug-o3-descriptors-on-two-cores.md): the starved units lost their connections after the handshake, where a store cannot
 say that it is overloaded. In the better run, 245 of them gave up, and the second live round saved 31 of 100.
+On eight cores, all caught up within 36 s, and both live rounds saved every update.
 
 **Tests.** `TestReturningUnitOutlastsOverloadedDepotsWithFewRequests`, `TestSyncEndsForAReaderOrIfOnlyTwoDepotsStayOverloaded`, `TestEvictedHandshakeFailsAsOverloaded`,
 `TestFullListenerRefusesOldDeferrableHandshakesBeyondTheirShare`, `TestDeferrableHandshakesDelayNoOtherAndAreAllServed`, and the case `catch-up` of

@@ -4,7 +4,7 @@
 
 | Scenario | State |
 | --- | --- |
-| `overload/link` | [Its audits pass](bug-o4-content-expires-before-readers.md); the highest load narrowly misses 85% of the peak |
+| `overload/link` | [Passes on eight cores](bug-k481-downloads-outrun-uploads.md), with [all audits](bug-o4-content-expires-before-readers.md) |
 | `compact/short-period` | [Open](bug-k190-check-ins-multiply.md); collapses on eleven cores |
 | `overload/restart` | [Passes on eight](bug-o6-round-after-restart.md) |
 | `overload/descriptors` | [Collapses on two cores; on four, the highest load can miss 85% of the peak](bug-o3-descriptors-on-two-cores.md) |
