@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -160,5 +161,18 @@ func TestStallThatEndsDuringTheWaitForASilentStoreLeavesNoOldView(t *testing.T) 
 		network.Stores[6].SetFault(mockstore.NeverRespond())
 		time.AfterFunc(2*time.Second, func() { network.FinishRounds(1) })
 		openSyncedClient(t, network, client.Options{PreferredDepots: []int{0, 1, 2}})
+	})
+}
+
+func TestInvalidHeadBesideTooFewValidOnesIsNoVerificationFailure(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		for _, store := range network.Stores[:4] {
+			store.Stop()
+		}
+		network.Stores[4].SetFault(mockstore.CorruptBody())
+		_, err := openClient(t, network, client.Options{}).Sync(newContext(t))
+		requireClass(t, err, client.ErrUnavailable)
+		testutil.RequireEqual(t, "verification failure", errors.Is(err, client.ErrVerification), false)
+		testutil.RequireEqual(t, "mention of the invalid head", strings.Contains(err.Error(), network.Stores[4].GetURL()), true)
 	})
 }

@@ -112,6 +112,16 @@ func summarizeFailures(description string, failures []error) error {
 	return fmt.Errorf("%s: %w: %s", description, class, strings.Join(messages, "; "))
 }
 
+// summarizeMissingHeads is summarizeFailures for a sync with too few valid heads. Invalid ones of faulty depots
+// do not make that an ErrVerification, because they are not the only copies.
+func summarizeMissingHeads(description string, failures []error) error {
+	err := summarizeFailures(description, failures)
+	if _, isMarked := errors.AsType[outageError](err); isMarked {
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+	return err
+}
+
 // outageError is an ErrVerification that faulty depots can cause while the honest ones are down.
 type outageError struct{ error }
 
