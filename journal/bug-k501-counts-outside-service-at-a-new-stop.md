@@ -4,7 +4,7 @@
 
 **Cause.** `Series.IsOutsideService` required two weeks without a reading in that hour of the week.
 
-**Fix.** An hour of the week without any reading is `null`, however short the file is.
+**Fix.** An hour of the week without any reading is `null` from the first week that covers it. Before that, the same hour of the other days decides. The first version of this fix made all such hours `null`, which a model tester of the fix found.
 
 **Test.** `TestNewStopHasNoCountOutsideItsService`
 

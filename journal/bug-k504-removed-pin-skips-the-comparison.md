@@ -6,7 +6,9 @@
 
 **Fix.** Without a pin, the record loses that mark first, and all rules for an installed model apply. Protocol version 1 has no comparison, and is unchanged.
 
-**Test.** `TestReleaseIsComparedWithAModelWhosePinWasRemoved`
+A model tester of that fix found that the model then had no usable copy until the release was declined. The unit now makes one with the change of the record.
+
+**Tests.** `TestReleaseIsComparedWithAModelWhosePinWasRemoved`, `TestModelWhosePinWasRemovedIsRestoredFromItsCopy`
 
 **Cost.** A stop can keep the formerly pinned model. A hold overrides that.
 

@@ -90,3 +90,22 @@ func TestReleaseIsComparedWithAModelWhosePinWasRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestModelWhosePinWasRemovedIsRestoredFromItsCopy(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer, u.config.PinnedRound = &commandLikeTrainer{}, new(uint64(0))
+		u.startDaemon()
+		u.runRounds(2)
+		expected := u.readModel()
+		u.stop()
+		u.network.FinishRounds(2)
+		u.releaseTrainingModel()
+		u.setFaults(mockstore.RefuseWith(protocol.CodeNotFound).RestrictTo("/v1/models/"))
+		u.config.PinnedRound = nil
+		u.startDaemon()
+		time.Sleep(3 * mockstore.RoundPeriod)
+		testutil.RequireNoError(t, u.fs.Remove("/unit/"+modelFileName))
+		time.Sleep(2 * modelCheckInterval)
+		u.requireModel(expected)
+	})
+}

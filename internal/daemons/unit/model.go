@@ -50,8 +50,11 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		}
 	}
 	hasReleases := view.GetState().Version != protocol.Version1
-	if pinnedRound == nil && hasReleases { // The model of a removed pin is compared like any installed one.
-		d.state.Model.IsPinned = false
+	if pinnedRound == nil && hasReleases && d.state.Model.IsPinned { // The model of a removed pin is compared like any installed one.
+		d.restoreModelFromCopy()
+		d.state.Model.IsPinned, fileHash = false, d.hashFile(d.config.ModelPath)
+		d.backUpKeptModel()
+		d.saveState()
 	}
 	recordedHash := d.state.Model.FileHash
 	if err := d.followMissedOverride(ctx, view, fileHash == recordedHash); errors.Is(err, errInstallationNotDue) {

@@ -51,19 +51,24 @@ func (s *Series) GetLagIndex(index, lag int) int {
 	return min(index-lag+clockChange, index-1)
 }
 
-// IsOutsideService reports whether s has no reading in the hour of the week of index.
-// It looks at the last nine weeks that cover that hour, which exclude those of an outage.
+// IsOutsideService reports whether s has no reading in the hour of the week of index. It looks at the last nine
+// weeks that cover that hour, which exclude those of an outage. Without any, it looks at the same hour of nine days.
 func (s *Series) IsOutsideService(index int) bool {
-	const maxWeekCount = 9
-	weekCount := 0
-	for ; index >= 0 && weekCount < maxWeekCount; index = s.GetLagIndex(index, HoursPerWeek) {
-		if index < len(s.Counts) && !s.isInOutage(index) {
-			if weekCount++; !IsGap(s.Counts[index]) {
-				return false
+	const maxPeriodCount = 9
+	for _, lag := range []int{HoursPerWeek, HoursPerDay} {
+		periodCount := 0
+		for earlierIndex := index; earlierIndex >= 0 && periodCount < maxPeriodCount; earlierIndex = s.GetLagIndex(earlierIndex, lag) {
+			if earlierIndex < len(s.Counts) && !s.isInOutage(earlierIndex) {
+				if periodCount++; !IsGap(s.Counts[earlierIndex]) {
+					return false
+				}
 			}
 		}
+		if periodCount > 0 {
+			return true
+		}
 	}
-	return true
+	return false
 }
 
 // isInOutage reports whether index is in a gap that no weekly schedule explains: one of a week or more.
