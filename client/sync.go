@@ -132,7 +132,8 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			return summarizeMissingHeads(fmt.Sprintf("sync has %d of %d heads, which may be stale; to read from one store regardless, name it as a mirror or with --store",
 				len(m.heads), quorum), m.failures)
 		case len(m.heads) > 0:
-			return summarizeMissingHeads(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads", len(m.heads), quorum), m.failures)
+			return summarizeMissingHeads(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads; if the other depots have moved, name mirrors or --store",
+				len(m.heads), quorum), m.failures)
 		default:
 			return summarizeSyncFailures(c.network, m.failures)
 		}

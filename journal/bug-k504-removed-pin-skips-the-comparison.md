@@ -6,9 +6,9 @@
 
 **Fix.** Without a pin, the record loses that mark first, and all rules for an installed model apply. Protocol version 1 has no comparison, and is unchanged.
 
-A model tester of that fix found that the model then had no usable copy until the release was declined. The unit now makes one with the change of the record.
+A model tester of that fix found that the model then had no usable copy until the release was declined. The unit now makes one with the change of the record. That tester also found that a pin which was set during a hold made the stop decline the held release. A release that operators chose now replaces the model at once, as before.
 
-**Tests.** `TestReleaseIsComparedWithAModelWhosePinWasRemoved`, `TestModelWhosePinWasRemovedIsRestoredFromItsCopy`
+**Tests.** `TestReleaseIsComparedWithAModelWhosePinWasRemoved`, `TestModelWhosePinWasRemovedIsRestoredFromItsCopy`, `TestHeldReleaseReplacesAModelThatWasPinnedDuringTheHold`
 
 **Cost.** A stop can keep the formerly pinned model. A hold overrides that.
 

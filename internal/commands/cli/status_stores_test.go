@@ -144,3 +144,13 @@ func TestWaitAwaitsAReplacementThatTheOpenRoundHasCommitted(t *testing.T) {
 		})
 	}
 }
+
+func TestStallBehindNamedStoresIsNotBlamedOnTheLink(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime()) + time.Hour)
+		serveStatuses(t, network, func(int, *httpapi.Status) {})
+		if result := runCommand(t, "status", "--store", network.Stores[0].GetURL()); !strings.Contains(result.stdout, "no depot was asked") || strings.Contains(result.stdout, "link of this machine") {
+			t.Errorf("result is %+v, expected a verdict that no depot was asked", result)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -107,5 +108,22 @@ func TestModelWhosePinWasRemovedIsRestoredFromItsCopy(t *testing.T) {
 		testutil.RequireNoError(t, u.fs.Remove("/unit/"+modelFileName))
 		time.Sleep(2 * modelCheckInterval)
 		u.requireModel(expected)
+	})
+}
+
+func TestHeldReleaseReplacesAModelThatWasPinnedDuringTheHold(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer = &commandLikeTrainer{}
+		u.startDaemon()
+		u.runUntil(2)
+		released := u.releaseTrainingModel()
+		u.commitAction(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}})
+		for _, pinnedRound := range []*uint64{nil, new(uint64(0)), nil} {
+			u.stop()
+			u.config.PinnedRound = pinnedRound
+			u.startDaemon()
+			u.runRounds(3)
+			u.requireInstalledRound(*cmp.Or(pinnedRound, &released.Round), 0)
+		}
 	})
 }

@@ -50,7 +50,9 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		}
 	}
 	hasReleases := view.GetState().Version != protocol.Version1
-	if pinnedRound == nil && hasReleases && d.state.Model.IsPinned { // The model of a removed pin is compared like any installed one.
+	// The model of a removed pin is compared like any installed one, unless operators chose the release.
+	release := &view.GetState().Release
+	if pinnedRound == nil && hasReleases && d.state.Model.IsPinned && !release.IsHeld && release.Released.Round >= release.OverrideRound {
 		d.restoreModelFromCopy()
 		d.state.Model.IsPinned, fileHash = false, d.hashFile(d.config.ModelPath)
 		d.backUpKeptModel()
@@ -85,7 +87,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		return err
 	}
 	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
-	release, isDue := &view.GetState().Release, d.installRetry.isDue(view, file)
+	isDue := d.installRetry.isDue(view, file)
 	isComparable := release.Released.Round > installed.Round && release.OverrideRound == installed.OverrideRound
 	if isDamaged && pinnedRound == nil && !installed.IsPinned && file.Hash != installed.Source && (isComparable || file.Config != installed.Config) {
 		if isSelected, err = d.restoreKeptModel(ctx, isComparable); err != nil {

@@ -151,6 +151,10 @@ func DescribeUnreachableNetwork(reports []StoreReport) NetworkHealth {
 	sets := collectDepotSets(reports)
 	health := newHealth(NetworkUnknown, CauseDepotsUnreachable, "Check the link of this machine. If it works, training has stopped: start the other depots.",
 		"no recent block is known, and %d of %d depots answer", sets.answering.Len(), protocol.DepotCount)
+	if sets.answering == 0 && slices.ContainsFunc(reports, func(report StoreReport) bool { return report.Status != nil }) { // Only mirrors were asked.
+		health = newHealth(NetworkUnknown, CauseDepotsUnreachable, "Omit --store, or add --wait, to ask the depots.",
+			"no recent block is known, and no depot was asked for its condition")
+	}
 	health.ValidatorCount, health.StoreCount = sets.validators.Len(), sets.stores.Len()
 	return *health
 }
