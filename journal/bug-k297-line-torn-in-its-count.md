@@ -10,4 +10,6 @@
 
 **Test.** `TestLineThatIsTornInsideItsCountGivesNoWrongCount`.
 
-**Cost.** A last column that is rarely empty, and is then omitted with its delimiter, gives gaps. A tear in a count that is the last column leaves no sign.
+**Cost.** A last column that is rarely empty, and is then omitted with its delimiter, gives gaps.
+
+**No fix is possible** for a tear in a count that is the last column, once a line ending follows: `08:15,3` is also what an undamaged logger writes (`TestLineThatIsTornInsideItsLastColumnGivesNoWrongCount`, expected to fail).

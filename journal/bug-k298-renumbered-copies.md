@@ -12,4 +12,6 @@ Ignoring such a column was rejected: a card or trip number is all that tells som
 
 **Test.** `TestCopiesWithAnotherRowNumberGiveNoWrongCount`.
 
-**Cost.** Those hours are gaps, not their counts. Beside several doors, copies of the first 64 rows still add up, because the row number is not known as one yet.
+**Cost.** Those hours are gaps, not their counts.
+
+**Still open.** Beside several doors, copies of the first 64 rows add up, because the row number is not known as one yet (`TestRenumberedCopiesOfTheFirstRowsOfSeveralDoorsGiveNoWrongCount`, expected to fail). A second reading of every file with such a column would find them. That was not tried.

@@ -8,6 +8,6 @@
 
 **Fix.** An end label may be 5 seconds early.
 
-**Start labels** of 06:59:58 stay in the hour of their time unless most rows are on the minute, as documented. Rounding from a quarter of the rows was undone: a second model tester showed that it moved exact events beside heartbeats.
+**Start labels** of 06:59:58 stay in the hour of their time unless most rows are on the minute, as documented. Rounding from a quarter of the rows was undone: a second model tester showed that it moved exact events beside heartbeats. `TestStartLabelsOfStaggeredDoorsWithJitterKeepTheHours` keeps that case as an expected failure.
 
 **Tests.** `TestStaggeredDoorsWithJitterKeepTheHours`, `TestEventsBesideHeartbeatsAreNotRounded`. No cost.

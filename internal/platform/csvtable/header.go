@@ -43,6 +43,16 @@ type header struct {
 	fieldIndexes []int
 	// firstIndexes holds the index of each of names in the first header of the file, or is nil for that one.
 	firstIndexes []int
+	// titles holds the results of removeDigits for the lines with a letter above the first header.
+	titles []string
+}
+
+func removeDigits(text string) string {
+	return strings.Join(strings.FieldsFunc(strings.TrimPrefix(text, "\ufeff"), unicode.IsDigit), "")
+}
+
+func (h *header) hasTitle(text string) bool {
+	return len(h.titles) > 0 && slices.Contains(h.titles, removeDigits(text))
 }
 
 // adoptOrder sets firstIndexes, and reports whether h has the columns of first.
@@ -105,7 +115,7 @@ var ErrNoHeader = errors.New("no header row")
 
 // findHeader reads lines up to and including the header.
 func (f Format) findHeader(lines *lineReader) (*header, error) {
-	isEmpty := true
+	isEmpty, titles := true, []string(nil)
 	for range maxHeaderLine {
 		line, err := lines.readLine()
 		if errors.Is(err, io.EOF) && isEmpty {
@@ -117,7 +127,10 @@ func (f Format) findHeader(lines *lineReader) (*header, error) {
 		}
 		isEmpty = isEmpty && !line.isTooLong && strings.TrimSpace(line.text) == ""
 		if found := f.matchLine(line.number, line.text); found != nil && !strings.HasPrefix(line.text, commentPrefix) {
+			found.titles = titles
 			return found, f.checkRepeatedColumns(found)
+		} else if strings.ContainsFunc(line.text, unicode.IsLetter) {
+			titles = append(titles, removeDigits(line.text))
 		}
 	}
 	var descriptions []string

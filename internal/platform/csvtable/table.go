@@ -35,6 +35,8 @@ type Row struct {
 	header *header
 	// record is valid until the next row is read.
 	record []string
+	// text is the first line of the record.
+	text string
 }
 
 // HasField reports whether the record reaches the column, which the header names.
@@ -123,6 +125,9 @@ func (t *Table) ListHeaderFields() []string {
 	return t.firstHeader.names
 }
 
+// IsTitle reports whether row repeats a line above the first header, apart from its digits.
+func (t *Table) IsTitle(row *Row) bool { return t.firstHeader.hasTitle(row.text) }
+
 // VisitRows calls visit for each row below the header, until either fails.
 func (t *Table) VisitRows(visit func(Row) error) error {
 	for rowCount := 1; ; rowCount++ {
@@ -162,11 +167,14 @@ func (t *Table) ReadRow() (Row, error) {
 			return Row{}, err
 		}
 		if names := t.header.names; len(record) > len(names) && hasText(record[len(names):]) {
+			if t.firstHeader.hasTitle(line.text) {
+				continue
+			}
 			return Row{}, NewLineError(line.number, "row has %d fields, but the header has %d; quote fields that contain %q", len(record), len(names), t.Delimiter)
 		}
 		if fields := t.header.selectFields(record); hasText(fields) {
 			t.hasRows = true
-			return Row{Line: line.number, Fields: fields, LaterHeaderCount: t.laterHeaderCount, header: t.header, record: record}, nil
+			return Row{Line: line.number, Fields: fields, LaterHeaderCount: t.laterHeaderCount, header: t.header, record: record, text: line.text}, nil
 		}
 	}
 	return Row{}, io.EOF

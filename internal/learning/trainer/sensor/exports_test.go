@@ -2,11 +2,14 @@ package sensor
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -82,6 +85,116 @@ func TestMidnightAtTheEndOfItsDateStaysThereAfterALostRowAndInReverseOrder(t *te
 			}
 			file.lines = slices.Insert(file.lines, 0, "date,interval_end,boardings")
 			t.Run(fmt.Sprint("date offset ", dateOffsetHours, " reversed ", isReversed), func(t *testing.T) { testutil.RequireNoError(t, file.compareCounts(0)) })
+		}
+	}
+}
+
+// addDailyTrips appends the rows of the buses of each day, between the lines that wrapDay returns for their total.
+func (f *generatedFile) addDailyTrips(firstHour int, wrapDay func(date string, total int) (above, below []string)) {
+	for day := range f.hourCount / HoursPerDay {
+		startIndex, total := len(f.lines), 0
+		for minute := 60 * firstHour; minute < 22*60; minute += 6 + f.random.IntN(19) {
+			count := f.drawCount(minute / 60)
+			f.counts[day*HoursPerDay+minute/60], total = f.counts[day*HoursPerDay+minute/60]+count, total+count
+			f.addLine(day*HoursPerDay, minute, count)
+		}
+		above, below := wrapDay(testStartTime.AddDate(0, 0, day).Format(time.DateOnly), total)
+		f.lines = append(slices.Insert(f.lines, startIndex, above...), below...)
+	}
+}
+
+func TestTitlesAndUnitsOfAppendedExportsAreNoDamage(t *testing.T) {
+	for _, text := range []string{"Passenger report\nMain Street, DATE\ntimestamp,boardings", "sep=,\ntimestamp,boardings", "timestamp,boardings\nlocal time,persons"} {
+		file := newGeneratedFile(2*HoursPerWeek, 1, 0, 20)
+		file.addDailyTrips(6, func(date string, _ int) (above, below []string) {
+			return []string{strings.Replace(text, "DATE", date, 1)}, nil
+		})
+		if err := file.compareCounts(0); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestTornLineAboveTheTitlesOfAnExportIsDamage(t *testing.T) {
+	file := newGeneratedFile(2*HoursPerWeek, 1, 0, 20)
+	file.addDailyTrips(6, func(date string, _ int) (above, below []string) {
+		return []string{"Passenger report", "timestamp,boardings"}, []string{date + " 2"}
+	})
+	_, report, err := Read(strings.NewReader(strings.Join(file.lines, "\n")), Options{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "malformed lines", report.skipped[causeMalformedLine].count, 14)
+}
+
+func TestTotalUnderABareDateIsNoReadingOfMidnight(t *testing.T) {
+	for _, firstHour := range []int{0, 6} {
+		for _, isAbove := range []bool{false, true} {
+			file := newGeneratedFile(2*HoursPerWeek, 1, 0, 20)
+			file.lines = []string{"timestamp,boardings"}
+			file.addDailyTrips(firstHour, func(date string, total int) (above, below []string) {
+				if below = []string{fmt.Sprint(date, ",", total)}; isAbove {
+					return below, nil
+				}
+				return nil, below
+			})
+			if err := file.compareCounts(0); err != nil {
+				t.Errorf("service from %d:00, total above %t: %v", firstHour, isAbove, err)
+			}
+		}
+	}
+}
+
+func TestBareDateInPlaceOfMidnightIsAReading(t *testing.T) {
+	checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+		file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(60)})
+		file.lines = []string{strings.ReplaceAll(strings.Join(file.lines, "\n"), " 00:00:00", "")}
+	})
+}
+
+// newFileWithSubtotals returns the rows of two doors, and their sums under label. The second door has secondName.
+func newFileWithSubtotals(secondName, label string) *generatedFile {
+	file := newGeneratedFile(HoursPerWeek, 1, 0, 50)
+	file.lines = []string{"timestamp,door,boardings"}
+	for hour := range file.hourCount {
+		first, second := file.drawCount(hour), file.drawCount(hour)
+		file.counts[hour] = first + second
+		file.addLine(hour, 0, "front", first)
+		file.addLine(hour, 0, secondName, second)
+		file.addLine(hour, 0, label, first+second)
+	}
+	return file
+}
+
+func TestFormsOfTheWordTotalMarkSubtotals(t *testing.T) {
+	for _, label := range []string{"Totals", "Total:", "Sub-total", "Total doors", "Door Total", "GRAND TOTAL"} {
+		if err := newFileWithSubtotals("Total Wine side", label).compareCounts(0); err != nil {
+			t.Errorf("%s: %v", label, err)
+		}
+	}
+}
+
+func TestHourThatAnExportWroteBeforeItsEndWaitsForTheNextExport(t *testing.T) {
+	for _, testCase := range []struct {
+		// writeTime is from the end of the last hour. The file ends with zeroCount zeros.
+		writeTime                time.Duration
+		zeroCount, openHourCount int
+	}{
+		{-55 * time.Minute, 0, 1}, {-175 * time.Minute, 2, 3}, {-5 * time.Second, 0, 0}, {time.Minute, 0, 0},
+		// These modification times are wrong.
+		{-5 * time.Hour, 0, 0}, {-100 * time.Hour, 110, 0},
+	} {
+		stop := newProfileSensor(1, 12, 400)
+		clear(stop.counts[len(stop.counts)-testCase.zeroCount:])
+		for _, isClockRight := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				source, clock := newTestSource(t, stop.formatFile(time.DateTime, 0)), trainer.Clock{Now: stop.endTime.Add(time.Minute), TimeZone: "America/Chicago"}
+				if isClockRight { // The virtual clock starts in 2000.
+					time.Sleep(time.Until(clock.Now))
+				}
+				modificationTime := time.Now().Add(testCase.writeTime - time.Minute)
+				testutil.RequireNoError(t, os.Chtimes(source.Path, modificationTime, modificationTime))
+				series := testutil.RequireValue(source.LoadTrainingSeries(clock))
+				testutil.RequireEqual(t, fmt.Sprint("hours after a write at ", testCase.writeTime), series.CountReadings(), len(stop.times)-testCase.openHourCount)
+			})
 		}
 	}
 }

@@ -182,7 +182,7 @@ func (s *FileSource) loadCompleteHours(clock trainer.Clock) (*hourlyData, error)
 		return nil, fmt.Errorf("%s: %w", s.Path, err)
 	}
 	s.logReport(&data.report)
-	data.removeOpenHours(clock.Now)
+	data.removeOpenHours(clock.Now, estimateWriteTime(s.follower.info.ModTime(), clock.Now))
 	if cause := findSensorFault(data.series, clock.Now); cause != "" {
 		return nil, fmt.Errorf("%w: %s (%s: %s)", trainer.ErrNoData, cause, s.Path, &data.report)
 	}
@@ -200,13 +200,30 @@ func (s *FileSource) logReport(report *Report) {
 	}
 }
 
-// removeOpenHours removes the hours at the end to which the sensor may still add rows.
-func (d *hourlyData) removeOpenHours(now time.Time) {
+// estimateWriteTime returns the time, up to now, for which a file with modificationTime can have readings. The clock
+// that set modificationTime may be wrong, so this takes the later of that time and of the one that its age gives.
+func estimateWriteTime(modificationTime, now time.Time) time.Time {
+	age := min(time.Since(modificationTime), now.Sub(modificationTime)) - maxEarlyWriteDuration
+	if age > maxExportAge {
+		return now
+	}
+	return now.Add(-max(0, age))
+}
+
+// removeOpenHours removes the hours at the end to which the sensor may still add rows, and those that had not ended at
+// writeTime. An export may have a partial count or a zero for them.
+func (d *hourlyData) removeOpenHours(now, writeTime time.Time) {
 	endIndex, uncertainty := len(d.series.Counts), d.uncertainty
+	for index := endIndex - 1; index >= 0 && d.series.GetTime(index).After(writeTime.Add(uncertainty)); index-- {
+		if d.series.Counts[index] > 0 { // Passengers after writeTime refute it.
+			writeTime = now
+			break
+		}
+	}
 	if endIndex > 0 && !d.hasOneRowPerHour && (d.isLastHourPartial || d.series.GetTime(endIndex).After(now.Add(-uncertainty))) {
 		endIndex--
 	}
-	for endIndex > 0 && d.series.GetTime(endIndex).After(now.Add(uncertainty)) {
+	for endIndex > 0 && d.series.GetTime(endIndex).After(writeTime.Add(uncertainty)) {
 		endIndex--
 	}
 	d.series = d.series.Slice(0, endIndex).trimGaps()

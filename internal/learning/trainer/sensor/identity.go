@@ -104,6 +104,7 @@ type rowTime struct {
 	notation                   notation
 	writtenSeconds, labelDelay int64
 	occurrences                occurrenceSet
+	hasTimeOfDay               bool
 }
 
 // writtenRows describes timestamps that one hourKey covers. It is zero if there are none.

@@ -1,6 +1,7 @@
 package sensor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -47,4 +48,49 @@ func TestOpenIntervalThatRecursWithoutAHeaderIsNoFurtherTrip(t *testing.T) {
 func TestRouteThatStartsAtDifferentTimesOnTheOnlyWeekendGivesCompleteSums(t *testing.T) {
 	file := newWeekendRouteFile(15, [2]int{8, 9}, HoursPerDay)
 	knownissue.ExpectFailure(t, "a route that starts at different times on Saturday and Sunday counts as a door that fails", func() error { return file.compareCounts(0) })
+}
+
+func TestSubtotalWithoutTheWordTotalIsIgnored(t *testing.T) {
+	file := newFileWithSubtotals("rear", "All")
+	knownissue.ExpectFailure(t, "a subtotal with the label All counts as another door", func() error { return file.compareCounts(0) })
+}
+
+func TestStartLabelsOfStaggeredDoorsWithJitterKeepTheHours(t *testing.T) {
+	for _, doorCount := range []int{2, 4} {
+		file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
+		file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: doorCount, getInterval: getConstant(15),
+			getDelaySeconds: func(door int) int { return 30*door + file.random.IntN(7) - 3 }})
+		knownissue.ExpectFailure(t, "an early start label is not rounded unless most rows are on the minute", func() error { return file.compareCounts(0) })
+	}
+}
+
+func TestLineThatIsTornInsideItsLastColumnGivesNoWrongCount(t *testing.T) {
+	file := newGeneratedFile(HoursPerWeek, 1, 0, 400)
+	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 1, getInterval: getConstant(60)})
+	const hour = 12
+	file.lines[1+hour], file.mayBeGap[hour] = file.lines[1+hour][:len(file.lines[1+hour])-1], true
+	knownissue.ExpectFailure(t, "a count that has lost its last digits is a valid count", func() error { return file.compareCounts(0) })
+}
+
+func TestRenumberedCopiesOfTheFirstRowsOfSeveralDoorsGiveNoWrongCount(t *testing.T) {
+	file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
+	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(60)})
+	file.lines = append(file.lines, file.lines[1:11]...)
+	for index := range file.lines {
+		file.lines[index] += fmt.Sprint(",n", index)
+	}
+	knownissue.ExpectFailure(t, "copies of the first 64 rows with other row numbers add up", func() error { return file.compareCounts(0.1) })
+}
+
+func TestRunningTotalThatWrapsGivesNoWrongCount(t *testing.T) {
+	file, total := newGeneratedFile(3*HoursPerWeek, 1, 0, 0), 200
+	file.options, file.lines = Options{Aggregation: AggregationIncrease, IntervalLabel: labelStart}, []string{"timestamp,entries"}
+	for hour := range file.hourCount {
+		if file.counts[hour] = 8; hour%HoursPerDay == 8 {
+			file.counts[hour] = 72
+		}
+		total += file.counts[hour]
+		file.addLine(hour, 0, total%256)
+	}
+	knownissue.ExpectFailure(t, "a counter that wraps at one time on most days counts as one that is reset", func() error { return file.compareCounts(0.1) })
 }

@@ -83,6 +83,9 @@ const (
 	// maxSilentHours is the age of the latest reading at which a sensor is stale. It allows for a
 	// weekend without service, or for daily exports of which one fails.
 	maxSilentHours = 3 * HoursPerDay
+	// An hour waits for a write of the file from maxEarlyWriteDuration before its end. After maxExportAge without
+	// one, the modification time counts as wrong. That is below maxSilentHours, so that the wait makes no sensor stale.
+	maxEarlyWriteDuration, maxExportAge = time.Minute, 2 * HoursPerDay * time.Hour
 	// minStuckHours is the number of equal consecutive readings at which a sensor is stuck.
 	minStuckHours = HoursPerDay
 	// minStuckQuietHours replaces it for counts of up to maxQuietCount, which a quiet stop repeats

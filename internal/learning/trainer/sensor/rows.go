@@ -81,6 +81,9 @@ type rowReader struct {
 	earliestSeconds int64
 	endLabels       endLabelHistory
 	coarseTimeCount int
+	// units holds the fields of the row of units below the first header.
+	units []string
+	day   dayRows
 
 	// hours holds the UTC hours from minHour, and subtotalHours their rows with a category such as "Total".
 	hours, subtotalHours map[int64]*hourTotal
@@ -157,11 +160,12 @@ func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
 		r.otherStopCount++
 		return nil
 	case r.isLabel(row):
-		if r.rowCount == 0 {
-			r.readHeaderZone(func(column int) string { return row.Fields[column] })
+		r.readHeaderZone(func(column int) string { return row.Fields[column] })
+		if row.Fields[countColumn] != "" { // Otherwise it may be a torn row.
+			r.units = row.Fields
 		}
 		return nil
-	case isTotalRow(row):
+	case isTotalRow(row) || r.isRepeatedText(row):
 		return nil
 	case row.HasField(countColumn):
 		reason = r.addRow(row)
@@ -197,29 +201,6 @@ func getTimeLength(row *csvtable.Row) int {
 	return len(row.Fields[timestampColumn]) + len(row.Fields[dateColumn]) + len(row.Fields[timeColumn])
 }
 
-// isLabel reports whether row holds the units below a spreadsheet's header.
-func (r *rowReader) isLabel(row *csvtable.Row) bool {
-	const digits = "0123456789"
-	text := cmp.Or(row.Fields[timestampColumn], row.Fields[dateColumn], row.Fields[timeColumn])
-	return r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) && (!strings.ContainsAny(text, digits) || headerOffsetPattern.MatchString(strings.ToLower(text)))
-}
-
-// isTotalRow reports whether a time field of row names a total, as in "Grand Total" or "2026-04-06 Total".
-func isTotalRow(row *csvtable.Row) bool {
-	for _, column := range [...]int{timestampColumn, dateColumn, timeColumn} {
-		// The first test spares most timestamps a copy.
-		if field := row.Fields[column]; strings.ContainsAny(field, "lL") && strings.Contains(strings.ToLower(field), "total") {
-			return true
-		}
-	}
-	return false
-}
-
-func isSubtotalLabel(field string) bool {
-	field = strings.TrimSpace(field)
-	return strings.EqualFold(field, "total") || strings.EqualFold(field, "subtotal") || strings.EqualFold(field, "grand total")
-}
-
 // normalizeField returns text in lower case and in narrow characters, with single spaces.
 func normalizeField(text string) string {
 	if strings.Contains(text, "  ") || strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
@@ -243,6 +224,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 	if countText := normalizeField(row.Fields[countColumn]); !isGapMarker(countText) {
 		count, reason = r.parseRowCount(row.Line, countText)
 	}
+	isSubtotal = isSubtotal || r.isDayTotal(&rowTime, count)
 	hours := r.subtotalHours
 	if !isSubtotal {
 		hours, r.timeLength = r.hours, getTimeLength(row)

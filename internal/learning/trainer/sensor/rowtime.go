@@ -35,7 +35,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 		r.serviceDay.addTimestamp(&written, &r.conventions.wrapping)
 	}
 	r.label.addTimestamp(&written, &r.conventions.midnight)
-	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, row)}
+	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, row), hasTimeOfDay: written.hasTimeOfDay}
 	if r.earliestSeconds = min(cmp.Or(r.earliestSeconds, written.localSeconds), written.localSeconds); written.isCoarse {
 		r.coarseTimeCount++
 	}

@@ -1,0 +1,15 @@
+# K455: two more kinds of totals were added to the counts
+
+**Found by** a model tester of the clients, as two finds. Release 0.3.0 has both.
+
+**Symptom.** The total of a day under its bare date was added to midnight. Subtotals with a label such as `Totals` or `Sub-total` doubled every hour.
+
+**Cause.** Some programs write midnight as a bare date. Only three exact labels marked a subtotal.
+
+**Fix.** A bare date is a total if most such days also have a row of 00:00, or other rows that nearly add up to it. The labels may have a plural, punctuation, and the words door or route. Together with the two fixes for totals with a date and for titles, 1,500 generated reports had under 10 wrong hours instead of 3,336.
+
+**Tests.** `TestTotalUnderABareDateIsNoReadingOfMidnight`, `TestBareDateInPlaceOfMidnightIsAReading`, `TestFormsOfTheWordTotalMarkSubtotals`.
+
+**Cost.** A file with such totals is read twice at a start.
+
+**Still open.** A subtotal with another label, such as `All`, counts as a door (`TestSubtotalWithoutTheWordTotalIsIgnored`, expected to fail). That word is also an ordinary value of columns such as the direction. Comparing the sums was not tried.
