@@ -11,28 +11,90 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
-// initialWindowSize is the number of bytes that a TCP sender may send before any acknowledgement (RFC 6928).
-const initialWindowSize = 14_600
+const (
+	// tcpSegmentSize is the usual largest payload of a packet.
+	tcpSegmentSize = 1460
+	// initialWindowSize is the number of bytes that a TCP sender may send before any acknowledgement (RFC 6928).
+	initialWindowSize = 10 * tcpSegmentSize
+	// maxStalledSize is Linux's initial receive window. A response that stalls behind other traffic has not outgrown it.
+	maxStalledSize = 64 << 10
+	// A store's side of a handshake has up to handshakeSize bytes, and its end of a TLS connection closeAlertSize.
+	handshakeSize, closeAlertSize = 640, 24
+	// framingDivisor gives the share that TLS records add to a body at most.
+	framingDivisor = 50
+)
 
-// streamCountedResponse is streamResponse for a body of up to maxSize bytes. If the client abandons the response, it
-// counts what the source may have sent ahead: at most as much again as has arrived, because a window doubles per round trip.
-func (c *Client) streamCountedResponse(ctx context.Context, current source, limits *timeouts, request transport.Request, maxSize int64,
-	consume func(*http.Response, io.Reader) error,
-) error {
-	var isSent atomic.Bool
-	var receivedSize byteCounter
-	isAnswered := false
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { isSent.Store(true) }})
-	err := c.streamResponse(ctx, current, limits, request, func(response *http.Response, body io.Reader) error {
-		if isAnswered = true; response.ContentLength >= 0 {
-			maxSize = min(maxSize, response.ContentLength)
+type maxBodySizeKey struct{}
+
+// withMaxBodySize marks the requests of ctx as those of a body that may exceed one packet.
+func withMaxBodySize(ctx context.Context, maxSize int64) context.Context {
+	return context.WithValue(ctx, maxBodySizeKey{}, maxSize)
+}
+
+// trackedResponse is a response body that counts what its source may have sent ahead, if the client abandons it.
+type trackedResponse struct {
+	io.ReadCloser
+	ctx        context.Context
+	connection atomic.Pointer[countingConnection]
+	// startSize is the number of bytes that connection had received before the request.
+	startSize atomic.Int64
+	// maxSize is the Content-Length, or else the value of withMaxBodySize.
+	maxSize int64
+	// isEnded tells that the source sends nothing more, or that the rest has been counted.
+	isEnded atomic.Bool
+}
+
+// sendTrackedRequest is next.RoundTrip with a trackedResponse.
+func sendTrackedRequest(next http.RoundTripper, request *http.Request) (*http.Response, error) {
+	tracked := &trackedResponse{ctx: request.Context()}
+	tracked.maxSize, _ = tracked.ctx.Value(maxBodySizeKey{}).(int64)
+	response, err := next.RoundTrip(request.WithContext(httptrace.WithClientTrace(tracked.ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) {
+			if connection, isCounting := transport.FindDialedConnection(info.Conn).(*countingConnection); isCounting {
+				tracked.startSize.Store(connection.receivedSize.Load())
+				tracked.connection.Store(connection)
+			}
+		},
+	})))
+	if err != nil {
+		if tracked.ctx.Err() != nil {
+			tracked.countRest()
 		}
-		return consume(response, io.TeeReader(body, &receivedSize))
-	})
-	// A source that has failed sends nothing more.
-	isAbandoned := ctx.Err() != nil || isAnswered && !errors.Is(err, errInterrupted)
-	if err != nil && isSent.Load() && isAbandoned {
-		c.traffic.abandonedBytes.Add(uint64(max(0, min(maxSize-receivedSize.Load(), initialWindowSize+receivedSize.Load()))))
+		return nil, err
 	}
-	return err
+	if response.ContentLength > 0 {
+		tracked.maxSize = response.ContentLength
+	}
+	if response.Body != http.NoBody {
+		tracked.ReadCloser, response.Body = response.Body, tracked
+	}
+	return response, nil
+}
+
+func (t *trackedResponse) Read(buffer []byte) (int, error) {
+	size, err := t.ReadCloser.Read(buffer)
+	if errors.Is(err, io.EOF) || err != nil && t.ctx.Err() == nil {
+		t.isEnded.Store(true)
+	}
+	return size, err
+}
+
+func (t *trackedResponse) Close() error {
+	t.countRest()
+	return t.ReadCloser.Close()
+}
+
+// countRest counts the rest of the response, up to the largest congestion window that its sender can have.
+func (t *trackedResponse) countRest() {
+	connection := t.connection.Load()
+	if connection == nil || t.isEnded.Swap(true) {
+		return
+	}
+	windowSize, arrivedSize := initialWindowSize+connection.windowGrowth.Load(), connection.receivedSize.Load()-t.startSize.Load()
+	if errors.Is(context.Cause(t.ctx), transport.ErrStalled) {
+		windowSize = min(windowSize, maxStalledSize)
+	}
+	// The header takes up to one packet. The limit on bodySize keeps a false Content-Length from overflowing.
+	bodySize := min(t.maxSize, arrivedSize+windowSize)
+	connection.counter.abandonedBytes.Add(uint64(max(0, min(windowSize, tcpSegmentSize+bodySize+bodySize/framingDivisor-arrivedSize))))
 }

@@ -13,6 +13,9 @@ type EventKind string
 const (
 	// EventHead reports a Head that was verified and stored.
 	EventHead EventKind = "head"
+	// EventCatchUp reports a signed Head that extends the stored one, before the client verifies more than one
+	// page of summaries in between. It proves the time, and is not stored yet.
+	EventCatchUp EventKind = "catch_up"
 	// EventSubmit reports the start of the submission of Envelope. It has no source.
 	EventSubmit EventKind = "submit"
 	// EventLastByte reports that the last byte of an upload for Round was sent.

@@ -61,6 +61,8 @@ func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, m
 	race, isSmall := flow.NewRace(c.getDelayedRaceConfig()), maxSize <= httpapi.MaxProofSize
 	if isSmall {
 		race = flow.NewRace(c.getRaceConfig(0))
+	} else {
+		ctx = withMaxBodySize(ctx, maxSize)
 	}
 	err := c.trySources(ctx, sources, "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(response *http.Response, reader io.Reader) error {

@@ -44,15 +44,16 @@ func convertBase(base PatchBase, variant protocol.CopyVariant) PatchBase {
 func (d *download) streamFrom(ctx context.Context, current source, limits *timeouts, request transport.Request, segmentIndex int,
 	consume func(*http.Response, io.Reader) error,
 ) error {
+	ctx = withMaxBodySize(ctx, d.maxSize)
 	if d.base != nil && d.hasSegments && current.depotIndex < 0 {
 		pathRequest := request
 		pathRequest.Path = httpapi.FormatPatchPath(d.expectedHash, d.base.GetHash(), segmentIndex)
-		err := d.client.streamCountedResponse(ctx, current, limits, pathRequest, d.maxSize, consume)
+		err := d.client.streamResponse(ctx, current, limits, pathRequest, consume)
 		if code := getResponseCode(err); code != protocol.CodeNotFound && code != protocol.CodeForbidden {
 			return err
 		}
 	}
-	return d.client.streamCountedResponse(ctx, current, limits, request, d.maxSize, consume)
+	return d.client.streamResponse(ctx, current, limits, request, consume)
 }
 
 // limitToContentLength returns body, whose N reaches zero only at the Content-Length of response.

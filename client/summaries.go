@@ -96,7 +96,7 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
-			return c.streamCountedResponse(ctx, source, limits, request, int64(count)*httpapi.MaxSummarySize, func(response *http.Response, body io.Reader) error {
+			return c.streamResponse(withMaxBodySize(ctx, int64(count)*httpapi.MaxSummarySize), source, limits, request, func(response *http.Response, body io.Reader) error {
 				// A source becomes the active one only after minSummaryPrefixSize bytes, not after a header alone.
 				buffered := bufio.NewReaderSize(body, minSummaryPrefixSize)
 				if _, err := buffered.Peek(minSummaryPrefixSize); err != nil && !errors.Is(err, io.EOF) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -192,6 +193,9 @@ func (c *Client) adoptHead(ctx context.Context, base *View, heads []*candidate) 
 		sources := c.listSourcesForHeads(heads)
 		view := &View{Head: *head.head, Checkpoint: head.head.Checkpoint, Transitions: head.transitions}
 		result.View = view
+		if base != nil && view.GetState().SummaryCount > base.GetState().SummaryCount+httpapi.MaxSummariesPerRequest {
+			c.emitEvent(head.source, Event{Kind: EventCatchUp, Round: view.GetRound().Number, Head: &view.Head})
+		}
 		if err := c.verifyNewSummaries(ctx, sources, head.extension.Summaries, result); err != nil {
 			return nil, err
 		}

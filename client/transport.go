@@ -27,8 +27,8 @@ func (c *Client) GetTraffic() Traffic {
 	return Traffic{c.traffic.sentBytes.Load(), c.traffic.receivedBytes.Load(), c.traffic.requestCount.Load()}
 }
 
-// GetAbandonedBytes returns an upper estimate of the bytes since Open that were on their way when a download
-// changed its source or was canceled. They reach the device, but are in no Traffic, because nothing reads them.
+// GetAbandonedBytes returns an upper estimate of the bytes since Open that were on their way when a request
+// changed its source, timed out or was canceled. They reach the device, but are in no Traffic, because nothing reads them.
 func (c *Client) GetAbandonedBytes() uint64 { return c.traffic.abandonedBytes.Load() }
 
 // CloseIdleConnections closes the connections that no request is using.
@@ -83,12 +83,25 @@ func isProxied(target transport.Target) bool {
 type countingConnection struct {
 	net.Conn
 	counter *trafficCounter
+	// windowGrowth is the most that the acknowledgements of receivedSize add to the sender's window, which grows by packets.
+	receivedSize, windowGrowth atomic.Int64
+	isClosed                   atomic.Bool
 }
 
 func (c *countingConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	c.counter.receivedBytes.Add(uint64(size))
+	c.receivedSize.Add(int64(size))
+	c.windowGrowth.Add(int64(max(size, min(size, 1)*tcpSegmentSize)))
 	return size, err
+}
+
+// Close counts the rest of an abandoned handshake, or the peer's alert.
+func (c *countingConnection) Close() error {
+	if !c.isClosed.Swap(true) {
+		c.counter.abandonedBytes.Add(uint64(max(closeAlertSize, handshakeSize-c.receivedSize.Load())))
+	}
+	return c.Conn.Close()
 }
 
 func (c *countingConnection) Write(data []byte) (int, error) {
@@ -107,5 +120,5 @@ func (t *mirrorRoundTripper) RoundTrip(request *http.Request) (*http.Response, e
 	if request.URL.Scheme == "file" {
 		return http.NewFileTransport(http.Dir("/")).RoundTrip(request)
 	}
-	return t.next.RoundTrip(request)
+	return sendTrackedRequest(t.next, request)
 }

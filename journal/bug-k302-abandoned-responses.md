@@ -4,8 +4,10 @@
 
 **Cause.** Only bytes that the process read were counted. When a download changed its depot or was canceled, what that depot had sent ahead still arrived.
 
-**Fix.** For each abandoned response of a model download or a catch-up, the limit also counts what TCP allows to be on its way: the initial window plus as much again as had arrived, and at most the rest of the body.
+**Fix.** For each abandoned response, the limit also counts what TCP allows to be on its way: the initial window plus what the connection has received, and at most the rest of the response. A transfer starts only if it fits beside the most that such responses have cost in one round.
 
-**Test.** `TestAbandonedDownloadCountsWhatIsOnItsWay`. In the tester's case with a limit of 2 MB, four links delivered 1.83 to 1.99 MB, where they had delivered 2.01 to 2.55 MB (one run).
+The first fix was up to 12% low, and one link delivered 2.07 MB at a limit of 2 MB. It took the bytes that the caller had consumed, which are none for a hedge that loses at once, although a whole window had arrived. It also omitted small responses, handshakes and timeouts.
 
-**Cost.** It is an estimate. It can count a download that a sampled round preempts twice, and it omits abandoned handshakes and small responses: the count was 0.2 to 12% below the delivered payload in that run. A second model tester measured a catch-up at 28% below, before its responses were included; that was not measured again. A response that ends by a timeout adds nothing.
+**Tests.** `TestAbandonedBytesCoverWhatEachSourceCanHaveSentAhead`, `TestAbandonedDownloadCountsWhatIsOnItsWay`, `TestTransferMustFitBesideTheAbandonedBytesOfAnEarlierStep`.
+
+**Cost.** The count errs high on slow links, so a unit near its limit stops training earlier.

@@ -10,6 +10,8 @@
 
 At first each attempt read the newest 1,024 summaries again, so a link that carried fewer than two such pages made no progress, as a second model tester found. The client now keeps that page too.
 
-**Tests.** `TestInterruptedCatchUpContinuesAtItsOldestSummary`, `TestCatchUpAdvancesByOnePageInEachAttempt`.
+That did not suffice at the limit: in the tester's original case, three of three units still did not know the month after 330 s, because each further 4 MiB waited an hour. The signed head already proves the time, so the client now reports it before a catch-up of more than one page. That also charges the catch-up to the month in which it happens; before, the old month paid for it.
 
-**Cost.** An incomplete page is read again, and a restart loses the progress. At the limit, each further 4 MiB waits an hour.
+**Tests.** `TestUnitAtItsLimitLearnsTheMonthBeforeItsCatchUpEnds`, `TestInterruptedCatchUpContinuesAtItsOldestSummary`, `TestCatchUpAdvancesByOnePageInEachAttempt`.
+
+**Cost.** An incomplete page is read again, and a restart loses the progress.

@@ -203,7 +203,7 @@ func (d *Daemon) observeEvent(event client.Event) {
 		return
 	}
 	d.outages.observeEvent(d.logger, event)
-	if event.Kind == client.EventHead {
+	if event.Kind == client.EventHead || event.Kind == client.EventCatchUp {
 		d.ledgerTime.observeHead(&event.Head.Last)
 	}
 	d.quota.observeTime(d.ledgerTime.getBounds().earliest)

@@ -38,6 +38,8 @@ const (
 	// protocolOverheadBytes is reserved from the monthly limit for the proofs and handshakes of
 	// one step.
 	protocolOverheadBytes = 64 << 10
+	// maxHedgeBytes covers the first two round trips of a download from each other depot.
+	maxHedgeBytes = 256 << 10
 	// maxCatchUpBytes limits the sync after a pause at the monthly limit: the summaries of a month.
 	maxCatchUpBytes = 4 << 20
 	// After maxUnpacedProbeBytes of syncs at the monthly limit without a new block, further ones get

@@ -41,6 +41,8 @@ type quota struct {
 	// reservedBytes is the expected traffic of the running transfers. It is saved as used
 	// beforehand, so that a power loss does not forget it.
 	reservedBytes uint64
+	// hedgeBytes is the most that the abandoned responses of one step have cost, up to maxHedgeBytes.
+	hedgeBytes uint64
 	// cancelStep stops the running step once it has passed stepLimit.
 	cancelStep context.CancelCauseFunc
 	stepLimit  uint64
@@ -106,9 +108,12 @@ func (q *quota) hasCapacityFor(payloadBytes int) bool {
 	return q.limit == 0 || q.getUsage().Bytes+uint64(payloadBytes)+protocolOverheadBytes <= q.limit
 }
 
-// reserveBytes counts payloadBytes as used until the step ends, if they fit.
+// reserveBytes counts payloadBytes as used until the step ends, if they fit beside hedgeBytes.
 func (q *quota) reserveBytes(payloadBytes int) error {
-	if !q.hasCapacityFor(payloadBytes) {
+	q.mutex.Lock()
+	hedgeBytes := q.hedgeBytes
+	q.mutex.Unlock()
+	if !q.hasCapacityFor(payloadBytes + int(hedgeBytes)) {
 		return errMonthlyLimit
 	}
 	q.mutex.Lock()
@@ -126,11 +131,12 @@ func (q *quota) startStep(ctx context.Context) (context.Context, func()) {
 	if q.cancelStep, q.stepLimit = cancel, q.limit; q.usage.Bytes+protocolOverheadBytes > q.limit {
 		q.stepLimit = q.usage.Bytes + maxCatchUpBytes
 	}
+	earlierBytes := q.client.GetAbandonedBytes()
 	return ctx, func() {
 		cancel(nil)
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.reservedBytes = 0
+		q.reservedBytes, q.hedgeBytes = 0, max(q.hedgeBytes, min(q.client.GetAbandonedBytes()-earlierBytes, maxHedgeBytes))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -165,5 +166,41 @@ func TestCorrectedTimeJumpRestoresTheUsageOfTheMonth(t *testing.T) {
 		if actual := u.readStatus().Usage.Bytes; actual <= usedBytes {
 			t.Fatalf("usage is %d bytes after the correction, expected more than the %d before the jump", actual, usedBytes)
 		}
+	})
+}
+
+func TestUnitAtItsLimitLearnsTheMonthBeforeItsCatchUpEnds(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.reachMonthlyLimit()
+		u.stop()
+		earlier := u.readStatus().Usage
+		u.network.FinishRounds(httpapi.MaxSummariesPerRequest + 1)
+		u.advanceTime(u.getTimeUntilNextMonth() + time.Hour)
+		u.setFaults(mockstore.NeverRespond().RestrictTo("/v1/summaries/"))
+		u.startDaemon()
+		time.Sleep(time.Second)
+		u.stop()
+		if usage := u.readStatus().Usage; !usage.getNextMonthStart().After(earlier.getNextMonthStart()) || usage.Bytes >= earlier.Bytes {
+			t.Errorf("usage is %+v, expected a lower one in the month after that of %+v", usage, earlier)
+		}
+	})
+}
+
+func TestTransferMustFitBesideTheAbandonedBytesOfAnEarlierStep(t *testing.T) {
+	options := onlyUnitOptions
+	options.Model = mockstore.NewModel(500_000)
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		const limit = 100 << 20
+		u.config.MonthlyByteLimit = limit
+		u.setFaults(sendAtRate(100_000).RestrictTo("/v1/models/"))
+		u.config.FS = u.fs
+		daemon := testutil.RequireValue(New(u.config))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		testutil.RequireNoError(t, daemon.Run(ctx))
+		q := &daemon.quota
+		freeBytes := limit - int(q.getUsage().Bytes) - protocolOverheadBytes
+		testutil.RequireEqual(t, "error for all free bytes", q.reserveBytes(freeBytes-50_000), errMonthlyLimit)
+		testutil.RequireNoError(t, q.reserveBytes(freeBytes-maxHedgeBytes))
 	})
 }
