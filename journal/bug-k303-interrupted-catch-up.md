@@ -10,7 +10,7 @@
 
 At first each attempt read the newest 1,024 summaries again, so a link that carried fewer than two such pages made no progress, as a second model tester found. The client now keeps that page too.
 
-That did not suffice at the limit: in the tester's original case, three of three units still did not know the month after 330 s, because each further 4 MiB waited an hour. The signed head already proves the time, so the client now reports it before a catch-up of more than one page. That also charges the catch-up to the month in which it happens; before, the old month paid for it.
+That did not suffice at the limit: in the tester's original case, three of three units still did not know the month after 330 s, because each further 4 MiB waited an hour. The signed head already proves the time, so the client now reports it before a catch-up of more than one page. That also charges the catch-up to the month in which it happens; before, the old month paid for it. Restarted with this change on links of 200 and 500 kbit/s, all three knew the month in that time. The two with a limit of 50 MB also caught up; the one with 2 MB stopped at that limit.
 
 **Tests.** `TestUnitAtItsLimitLearnsTheMonthBeforeItsCatchUpEnds`, `TestInterruptedCatchUpContinuesAtItsOldestSummary`, `TestCatchUpAdvancesByOnePageInEachAttempt`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Root also tests the access as the owner of the data directory, with that user's groups.
 
-**Test.** `TestRootChecksThatTheUserOfAUnitCanReadItsSensorFile`.
+**Tests.** `TestRootChecksThatTheUserOfAUnitCanReadItsSensorFile` fails if the access is tested as root. It does not notice if the command ignores the result; `TestUnitCheckOfRootFailsIfTheUserOfTheUnitCannotReadItsSensorFile` does. Both mutations were run.
 
 **Cost.** Groups that only the service manager grants are unknown, so such a unit must be checked as its own user.
