@@ -7,8 +7,11 @@
 
 **Cause.** The rule asked whether the stores of the depot had changed since the last save. What matters is whether a handover can have brought old blobs since then.
 
-**Fix.** The store saves one hash per store, and a flag from each removal until it has confirmed all rounds again and no former store may have a lost blob. The first version lacked the last condition, and still lost an update in the tester's script. It is treated as rebuilt only if it restarts with that flag, or first sees a removal after a restart.
+**Fix.** The store saves the height of the last removal at its depot, and a flag from each removal until it has confirmed all rounds again and no former store may have a lost blob. The first version lacked the last condition, and still lost an update in the tester's script. It is treated as rebuilt only if it restarts with that flag, or first sees a removal after a restart.
 `/readyz` and `status` name a sibling that it awaits and cannot reach.
+
+The first version also derived removals from the list of stores, and its model tester showed that this missed a store that was added and removed since the snapshot
+(`TestSnapshotFromBeforeAStoreWasRemovedAndListedAgainAwaitsAllRounds`).
 
 **Invariant.** A store takes a blob of a sibling in three ways, and a restarted store must assume that it is a snapshot from before each.
 
@@ -25,4 +28,4 @@ No running process has any record of the event, so only awaiting or copying a st
 
 **Tests.** `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore`, `TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds` and `TestIntactStoreIsReadyIfAStoreWasAddedWhileItAndItsSiblingWereDown` fail without the fix.
 
-**Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. The same holds if a sibling was removed or moved while the store was down, or if the store replays a lost ledger with such a change. None of these can be told from a restored snapshot.
+**Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. The same holds if a sibling was removed or moved while the store was down. Neither can be told from a restored snapshot.

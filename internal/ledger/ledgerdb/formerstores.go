@@ -38,6 +38,16 @@ func (db *DB) ListFormerStores() []FormerStore {
 	return slices.DeleteFunc(slices.Clone(current.formerStores), func(former FormerStore) bool { return former.isListed(current.roster) })
 }
 
+// GetRemovalHeight returns the height of the last block that removed a store of the depot, also one that is listed again, or zero.
+func (db *DB) GetRemovalHeight(depotIndex int) uint64 {
+	for _, former := range db.index.Load().formerStores {
+		if former.DepotIndex == depotIndex {
+			return former.Height
+		}
+	}
+	return 0
+}
+
 // indexFormerStores records the stores that previous, which may be nil, lists and snapshot does not.
 func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Snapshot) {
 	if previous == nil || previous == snapshot.Roster {

@@ -197,6 +197,16 @@ func (i *roundIndex) findBlob(key Key) (found location, isFound bool) {
 	return found, isFound
 }
 
+// copyPackOf returns the current fields of the pack that holds key, or the zero value.
+func (i *roundIndex) copyPackOf(key Key) pack {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if found, isFound := i.locations[key]; isFound {
+		return *found.pack
+	}
+	return pack{}
+}
+
 // forgetBlob marks the record of key as unused.
 func (i *roundIndex) forgetBlob(key Key) {
 	i.mutex.Lock()

@@ -144,6 +144,28 @@ func (s *Store) PutBlob(key Key, content []byte) error {
 	return s.removeFile(s.getSeparatePath(key))
 }
 
+// SyncBlob makes the stored blob of key durable, which one from before a restart may not be.
+func (s *Store) SyncBlob(key Key) error {
+	return s.accessIndex(key.Round, func(index *roundIndex) error {
+		if index.copyPackOf(key).isScanned {
+			unlock := s.lockWrites()
+			err := index.syncScannedPacks()
+			if unlock(); err != nil {
+				return err
+			}
+		}
+		holder := index.copyPackOf(key)
+		if !holder.hasError {
+			return nil
+		}
+		content := make([]byte, holder.blobSize)
+		if err := s.ReadBlob(key, content); err != nil {
+			return err
+		}
+		return s.PutBlob(key, content)
+	})
+}
+
 func (s *Store) lockWrites() (unlock func()) {
 	s.writeLock <- struct{}{}
 	return func() { <-s.writeLock }

@@ -242,6 +242,27 @@ func TestPutMakesBlobOfKilledProcessDurable(t *testing.T) {
 	}
 }
 
+func TestSyncBlobMakesBlobOfKilledProcessDurable(t *testing.T) {
+	for _, failsSync := range []bool{false, true} {
+		memory := crashfs.New()
+		key, data := newBlob(0, 0)
+		testutil.RequireNoError(t, vfs.MakeDirectory(memory, testDirectory))
+		file := testutil.RequireValue(memory.Create(testDirectory+"blobs-6000-1.pack", vfs.Category))
+		testutil.RequireValue(file.Write(append(encodeHeader(key), data...)))
+		store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if failsSync && operation.Kind == errorfs.OpFileSync && operation.Path == testDirectory+"blobs-6000-1.pack" {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		for range 2 {
+			testutil.RequireNoError(t, store.SyncBlob(key))
+			requireBlobs(t, openStore(t, crashfs.Crash(memory)), key)
+			testutil.RequireEqual(t, "the record was copied", countStoredRecords(t, memory) == 2, failsSync)
+		}
+	}
+}
+
 func TestUnsyncedCopyOfKilledProcessDoesNotReplaceADurableOne(t *testing.T) {
 	memory := crashfs.New()
 	keys := putBlobs(t, openStore(t, memory), 1)

@@ -88,6 +88,32 @@ func TestMirrorThatStartsAfterAClockStepReportsThatOfItsValidator(t *testing.T) 
 	})
 }
 
+func TestMirrorThatStartsAfterAClockStepIsCurrentWhileBlocksArrive(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, startTime := startNetwork(t, protocol.AllDepots), time.Now()
+		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
+		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
+		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
+		follower := testutil.RequireValue(mirror.New(mirror.Options{
+			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
+			Now: func() time.Time { return getTrueTime().Add(time.Hour) },
+		}))
+		network.IgnoredClockStep.Store(time.Hour.Milliseconds())
+		testutil.RunUntilCleanup(t, follower.Run)
+		time.Sleep(2 * time.Second)
+		for range 30 {
+			network.Append(protocol.NewTimestamp(getTrueTime()))
+			network.PublishTo(follower)
+			testutil.RequireEqual(t, "catching up", follower.GetStatus().IsCatchingUp, false)
+			time.Sleep(700 * time.Millisecond)
+		}
+		network.StopValidators(protocol.AllDepots)
+		time.Sleep(20 * time.Second)
+		testutil.RequireEqual(t, "catching up without a feed", follower.GetStatus().IsCatchingUp, true)
+	})
+}
+
 func TestBlockAheadOfTheClockIsCurrentOnlyIfFeedsConfirmIt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

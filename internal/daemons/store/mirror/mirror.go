@@ -206,6 +206,9 @@ func (m *Mirror) isCurrent() bool {
 	if header.Time > wallTime.Add(latest.State.TimeOffset-step+protocol.NewMilliseconds(maxBlockAge)) {
 		return endCount >= feedCount-1 // The clock is behind, so it tells nothing about the block's age.
 	}
+	if m.clockMatch.Load() == nil && m.measureClockStep() > 0 && endCount >= feedCount-1 {
+		return true // The mirror started after a clock step, and only its validator tells that the block is recent.
+	}
 	return idleCount == feedCount && m.hasValidatorStarted.Load() || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
 }
 

@@ -31,6 +31,8 @@ type placement struct {
 	rosterHash protocol.Hash
 	self       storeID
 	lostStores map[storeID]bool
+	// removalHeight is that of the last stored block that removed a store of this depot.
+	removalHeight uint64
 }
 
 // getPlacement returns nil while the roster lacks this store's key.
@@ -42,7 +44,7 @@ func (r *Repairer) getPlacement() *placement {
 	}
 	p := &placement{
 		roster: snapshot.Roster, rosterHash: snapshot.State.Roster,
-		self: storeID{self.DepotIndex, self.Name}, lostStores: map[storeID]bool{},
+		self: storeID{self.DepotIndex, self.Name}, lostStores: map[storeID]bool{}, removalHeight: r.config.Mirror.GetDB().GetRemovalHeight(self.DepotIndex),
 	}
 	lostDepots := protocol.DepotSet(0).Add(self.DepotIndex)
 	r.accessProgress(func(state *progress) {
@@ -143,6 +145,9 @@ func (r *Repairer) handOverBlob(ctx context.Context, layout *placement, key blob
 // ConfirmHandover answers PatternHandover. It fetches the blob first if it lacks it.
 func (r *Repairer) ConfirmHandover(ctx context.Context, rosterHash protocol.Hash, key blobfiles.Key) error {
 	if err := r.restoreBlob(ctx, key, true); err != nil {
+		return err
+	}
+	if err := r.config.Blobs.SyncBlob(key); err != nil { // The caller deletes its copy.
 		return err
 	}
 	r.handoverMutex.Lock()

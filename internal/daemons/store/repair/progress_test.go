@@ -151,12 +151,11 @@ func TestOnlyAFullStoreBesideASiblingIgnoresTheOverflowOfIncompleteRounds(t *tes
 
 func TestRestartTrustsNoConfirmationAndNoSnapshotFromBeforeAChangeOfStores(t *testing.T) {
 	state, layout := newProgress(), &placement{roster: &protocol.Roster{}}
-	layout.roster[0].Endpoints.Stores = []protocol.Store{{Name: "store-0"}}
 	cursor := state.getSiblingProgress(layout)
 	cursor.ConfirmedBelow, cursor.IntactBelow, cursor.HasCaughtUp = 9, 9, true
 	cursor.resumeAfterRestart()
 	testutil.RequireEqual(t, "cursors of the handover and of readiness", []uint64{cursor.ConfirmedBelow, *cursor.getCursor()}, []uint64{0, 9})
-	layout.roster[0].Endpoints.Stores = []protocol.Store{{Name: "store-1"}}
+	layout.roster[0].Endpoints.Stores, layout.removalHeight = []protocol.Store{{Name: "store-1"}}, 20
 	cursor = state.getSiblingProgress(layout)
 	testutil.RequireEqual(t, "all rounds are awaited", cursor.isAwaited() && *cursor.getCursor() == 0, true)
 }

@@ -235,6 +235,34 @@ func checkRestoreAfterHandover(t *testing.T, isAfterRemoval bool) {
 	testutil.RequireEqual(t, "blobs on no disk of the depot", c.countAbsentBlobs(0, blobs), 0)
 }
 
+// The restored store finds the stores of its snapshot in the roster, but has missed a handover.
+func TestSnapshotFromBeforeAStoreWasRemovedAndListedAgainAwaitsAllRounds(t *testing.T) {
+	t.Parallel()
+	for name, storeLists := range map[string][][]int{"temporary store": {{0, 1, 2, 3}, {0, 1, 2}}, "store that returns": {{0, 1}, {0, 1, 2}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := newSiblingCluster(t, 0b11, 3, time.Hour)
+				node := c.Nodes[1]
+				c.identifyFiles(node)
+				c.startStores()
+				c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
+				c.CloseRound()
+				time.Sleep(3 * time.Second)
+				waitUntilLastBlockIsOld(node)
+				c.StopDepots(0b1)
+				for _, storeIndexes := range storeLists {
+					c.AppendNext(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: teststores.NewEndpoints(0, storeIndexes...)}}))
+				}
+				c.Publish()
+				node.Start()
+				time.Sleep(10 * time.Second)
+				testutil.RequireEqual(t, "awaited store", node.Daemon.GetStatus().AwaitedStoreName, "store-0")
+			})
+		})
+	}
+}
+
 // The full store and the successor record the blob as lost while the former store is down.
 func TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore(t *testing.T) {
 	t.Parallel()

@@ -28,8 +28,10 @@ const inventoryPrefix = httpapi.PathPeerPrefix + "inventories/"
 // down, so the ledger does not tell which blobs it has lost with its disk. It must find each at some store of the depot.
 type siblingProgress struct {
 	_ struct{} `cbor:",toarray"`
-	// Stores holds a hash of the key, name and address of each store of the depot, and then zeros.
-	Stores [protocol.MaxStoresPerDepot]protocol.Hash
+	// Stores is the hash of the store key, names and addresses of the depot.
+	Stores protocol.Hash
+	// RemovalHeight is the greatest placement.removalHeight so far.
+	RemovalHeight uint64
 	// IsHandoverPending is true from the removal of a store until ConfirmedBelow has reached the open round again,
 	// and while a former store may have a blob that it has passed as lost.
 	IsHandoverPending bool
@@ -76,14 +78,13 @@ func (p *siblingProgress) getCursor() *uint64 {
 // getSiblingProgress rewinds the cursor if the stores of the depot have changed, since it may rely on a former one.
 func (p *progress) getSiblingProgress(layout *placement) *siblingProgress {
 	depot := &layout.roster[layout.self.depotIndex]
-	var stores [protocol.MaxStoresPerDepot]protocol.Hash
-	for index, store := range depot.Endpoints.Stores {
-		stores[index] = protocol.HashValue([]any{depot.StoreKey, store})
-	}
-	if previous := p.siblings.Stores; previous != stores {
+	if stores := protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores}); p.siblings.Stores != stores {
 		p.rewindSiblingProgress(0)
-		hasRemoval := slices.ContainsFunc(previous[:], func(store protocol.Hash) bool { return store != protocol.Hash{} && !slices.Contains(stores[:], store) })
-		p.siblings.Stores, p.siblings.IsHandoverPending = stores, p.siblings.IsHandoverPending || hasRemoval
+		p.siblings.Stores = stores
+	}
+	if layout.removalHeight > p.siblings.RemovalHeight {
+		p.rewindSiblingProgress(0)
+		p.siblings.RemovalHeight, p.siblings.IsHandoverPending = layout.removalHeight, true
 		p.siblings.awaitPendingHandover()
 	}
 	return p.siblings

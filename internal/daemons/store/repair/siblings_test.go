@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -466,4 +467,26 @@ func checkRollingRebuilds(t *testing.T, seed uint64) {
 	c.CloseRound()
 	time.Sleep(15 * time.Second)
 	waitForPlacement(t, c.Cluster, c.depots, blobs)
+}
+
+func TestStoreSyncsTheRecordOfAKilledProcessBeforeItsSiblingDeletesTheBlob(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b1, 2, time.Hour)
+		c.startStores()
+		blob := c.commitUploads(c.NewBlobs(1, testchain.FirstQuorum))[0]
+		c.CloseRound()
+		time.Sleep(time.Second)
+		c.StopDepots(c.depots)
+		nodes := c.RankNodes(0, blob)
+		testutil.RequireNoError(t, nodes[0].FS.Remove(getBlobPath(blob)))
+		testutil.RequireNoError(t, vfs.SyncDirectory(nodes[0].FS, teststores.BlobDirectory+"/1"))
+		pack := testutil.RequireValue(nodes[0].FS.Create(fmt.Sprintf("%s/1/blobs-%d-1.pack", teststores.BlobDirectory, len(blob.Data)), vfs.Category))
+		testutil.RequireValue(pack.Write(slices.Concat(blob.Key.Unit[:], binary.BigEndian.AppendUint32(nil, uint32(blob.Key.Loss)), blob.Key.Blob[:], blob.Data)))
+		nodes[1].PutBlob(blob)
+		c.startStores()
+		testutil.WaitUntil(t, "the sibling has handed the blob over", func() bool { return !nodes[1].HasBlob(blob) })
+		nodes[0].Crash()
+		testutil.RequireEqual(t, "blob after a power loss", nodes[0].HasBlob(blob), true)
+	})
 }
