@@ -17,7 +17,7 @@
 | Units of an unreleased commit cannot decode the heads of a new network | Protocol version 4 changed before its release. The upgrade tests run the units of each release. |
 | `unit check` as root fails if the daemon runs as root in a data directory of another user, who cannot read the sensor file | The check cannot know the daemon's user. Its error names the user that it assumed, and the daemon is not affected. |
 | A unit whose `trainer_command` is missing exits, and writes no forecast | That is an error in its configuration, which it names at the start. The service manager restarts it. |
-| `exact_model` has no effect while the stop declines the current release | The stop keeps the file that won its comparison, until it accepts a release. |
+| `exact_model` has no effect while the stop declines the current release | The stop keeps the file that won its comparison, as the manual says for that setting. |
 | Rows that start with a route such as `#7` vanish | They equal rows that were commented out, and the manual says that such lines are ignored. Quote the field. |
 | `14-Sept-2026` is refused, and `11-12 AM` starts at 23:00 | The first is no accepted form, and the error names its line. The second ends at 12 AM, which is midnight. |
 | A `noisy-hours.bin` that is moved in with the wrong owner is replaced by the unit's backup copy | That is the repair of an unreadable copy. The unit's own record withholds all earlier hours, so it draws no second value, but it waits for its week. |
