@@ -4,8 +4,10 @@
 
 **Cause.** `Series.IsOutsideService` required two weeks without a reading in that hour of the week.
 
-**Fix.** An hour of the week without any reading is `null` from the first week that covers it. Before that, the same hour of the other days decides. The first version of this fix made all such hours `null`, which a model tester of the fix found.
+**Fix.** Until two weeks cover an hour, the same hour of the other weekdays or weekend days decides, or else that of all days. An hour is `null` only after two gaps and no reading.
 
-**Test.** `TestNewStopHasNoCountOutsideItsService`
+Model testers of the fix found that its first two versions were too eager: one made a stop's whole first week `null`, and the other a day that followed one outage by a week.
 
-**Cost.** A gap in a stop's first week gives `null` for the same hour of its second week.
+**Tests.** `TestNewStopHasNoCountOutsideItsService`, `TestOneOutageInTheFirstWeeksIsNotOutsideService`
+
+**Limit.** A stop that closes on only one day of the week has counts for it until the second week shows that. An outage of a whole first weekend looks like a closure.

@@ -4,8 +4,10 @@
 
 **Cause.** Only times from `24:00` belonged to the next day. The reader ignored that `00:00` followed `23:45` of the same date.
 
-**Fix.** In a column of service dates, the rows vote on that meaning (`serviceDayRun`). Each wrap from the evening to the first hours of the same date counts for it. A date that starts before 03:00, and any other descent, counts against it.
+**Fix.** In a column of service dates, the rows vote on that meaning (`serviceDayRun`). Each wrap from the evening to the first hours of the same date counts for it. A date that starts before 03:00 or continues after a wrap, and any other descent, counts against it. A wrap must land before 03:00.
+
+A model tester of the fix found that its first version lacked the last two conditions, and moved the first trips of a second direction to the next day.
 
 **Tests.** `TestTimesThatWrapWithinAServiceDateBelongToTheNextDay`, and `TestCalendarDatesInAServiceDateColumnAreReadAsWritten` for files that must not change.
 
-**Limit.** A file that is sorted by date and time has no such sign, and is read as written.
+**Limit.** A file that is sorted by date and time, or whose routes follow each other within a date, may have no such sign, and is read as written.

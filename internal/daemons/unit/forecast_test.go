@@ -241,7 +241,7 @@ func TestTrainingNeitherDelaysNorDegradesTheForecast(t *testing.T) {
 }
 
 func TestNewStopHasNoCountOutsideItsService(t *testing.T) {
-	for _, dayCount := range []int{1, 3, 6, 8, 13, 15} {
+	for _, dayCount := range []int{2, 3, 6, 8, 13, 15} {
 		t.Run(fmt.Sprint(dayCount, " days"), func(t *testing.T) {
 			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 				time.Sleep(time.Until(testchain.StartTime.ToTime()))

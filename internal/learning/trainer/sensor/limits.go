@@ -8,7 +8,8 @@ const (
 	minYear, maxYear = 2000, 2099
 	// maxServiceDayHours limits a time of day. Timetables count past 24:00 until service ends.
 	maxServiceDayHours = 2 * HoursPerDay
-	// A service day whose times wrap at midnight starts from minServiceStartHour, has a row from minWrappingHour, and ends before maxWrappedHour.
+	// A service day whose times wrap at midnight starts from minServiceStartHour, has a row from minWrappingHour and
+	// then one before minServiceStartHour, and ends before maxWrappedHour.
 	minServiceStartHour, minWrappingHour, maxWrappedHour = 3, 18, 5
 	// maxCount limits a reading. A larger one is a sensor's error code or a wrong column.
 	maxCount = 1e6

@@ -341,3 +341,19 @@ func TestMemoryDoesNotGrowWithTheRowsOfALargeFile(t *testing.T) {
 		t.Fatalf("live heap grew from %d to %d bytes, limit is %d", initialHeapSize, sampler.maxHeapSize, limit)
 	}
 }
+
+func TestOneOutageInTheFirstWeeksIsNotOutsideService(t *testing.T) {
+	const wednesday, saturday = 6 * HoursPerDay, 2 * HoursPerDay // Hour 0 is on a Thursday.
+	for _, example := range []struct {
+		hourCount, gapStart, gapLength int
+		isClosed                       bool
+	}{{13 * HoursPerDay, wednesday, HoursPerDay, false}, {30, 10, 6, false}, {9 * HoursPerDay, saturday, 2 * HoursPerDay, true}} {
+		series := &Series{Counts: make([]float32, example.hourCount)}
+		for offset := range example.gapLength {
+			series.Counts[example.gapStart+offset] = gap
+		}
+		for index := example.hourCount; index < example.hourCount+HoursPerDay; index++ {
+			testutil.RequireEqual(t, fmt.Sprintf("hour %d of %+v", index, example), series.IsOutsideService(index), example.isClosed)
+		}
+	}
+}

@@ -51,20 +51,25 @@ func (s *Series) GetLagIndex(index, lag int) int {
 	return min(index-lag+clockChange, index-1)
 }
 
-// IsOutsideService reports whether s has no reading in the hour of the week of index. It looks at the last nine
-// weeks that cover that hour, which exclude those of an outage. Without any, it looks at the same hour of nine days.
+// IsOutsideService reports whether s has no reading in the hour of the week of index, in the last nine weeks that
+// cover it, which exclude those of an outage. One gap may be a fault. Without two, the same hour of the other
+// weekdays or weekend days decides, and without two of those, that of all days.
 func (s *Series) IsOutsideService(index int) bool {
 	const maxPeriodCount = 9
-	for _, lag := range []int{HoursPerWeek, HoursPerDay} {
-		periodCount := 0
-		for earlierIndex := index; earlierIndex >= 0 && periodCount < maxPeriodCount; earlierIndex = s.GetLagIndex(earlierIndex, lag) {
-			if earlierIndex < len(s.Counts) && !s.isInOutage(earlierIndex) {
-				if periodCount++; !IsGap(s.Counts[earlierIndex]) {
+	for _, step := range []struct {
+		lag      int
+		isAnyDay bool
+	}{{HoursPerWeek, true}, {HoursPerDay, false}, {HoursPerDay, true}} {
+		gapCount := 0
+		for earlierIndex := index; earlierIndex >= 0 && gapCount < maxPeriodCount; earlierIndex = s.GetLagIndex(earlierIndex, step.lag) {
+			isComparable := step.isAnyDay || IsWeekend(s.GetLocalHour(earlierIndex)) == IsWeekend(s.GetLocalHour(index))
+			if earlierIndex < len(s.Counts) && isComparable && !s.isInOutage(earlierIndex) {
+				if gapCount++; !IsGap(s.Counts[earlierIndex]) {
 					return false
 				}
 			}
 		}
-		if periodCount > 0 {
+		if gapCount >= 2 {
 			return true
 		}
 	}

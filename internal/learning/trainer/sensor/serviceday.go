@@ -11,7 +11,7 @@ type serviceDayRun struct {
 }
 
 // addTimestamp reads a time that wraps at midnight as one from 24:00, if that is the convention of the file. Each
-// wrap votes for it. A date that starts with its first hours, and any other descent within a date, votes against it.
+// wrap votes for it. A date that starts with its first hours or continues after a wrap, and any other descent, votes against it.
 func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping *convention) {
 	if written.isAfterMidnight || written.isInstant {
 		wrapping.votes[0]++
@@ -21,12 +21,15 @@ func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping *convention) {
 	dayStart := written.localSeconds - second
 	mayWrap := second < min(s.firstSecond, maxWrappedHour*secondsPerHour)
 	switch {
-	case dayStart != s.dayStart || s.hasWrapped && !mayWrap:
+	case dayStart != s.dayStart:
 		if *s = (serviceDayRun{dayStart: dayStart, firstSecond: second}); second < minServiceStartHour*secondsPerHour {
 			wrapping.votes[0]++
 		}
+	case s.hasWrapped && !mayWrap: // The date continues, so its rows are in another order.
+		*s = serviceDayRun{dayStart: dayStart, firstSecond: second}
+		wrapping.votes[0]++
 	case s.hasWrapped:
-	case mayWrap && s.previousSecond >= minWrappingHour*secondsPerHour:
+	case mayWrap && second < minServiceStartHour*secondsPerHour && s.previousSecond >= minWrappingHour*secondsPerHour:
 		s.hasWrapped = true
 		if wrapping.votes[1]++; wrapping.votes[1] == 1 { // A single wrap may be an export that repeats its first day.
 			wrapping.votes[0]++

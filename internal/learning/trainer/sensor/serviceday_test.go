@@ -3,6 +3,7 @@ package sensor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -50,6 +51,12 @@ func TestCalendarDatesInAServiceDateColumnAreReadAsWritten(t *testing.T) {
 			file.random.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
 			return rows
 		},
+		"first trips last": func(_ *generatedFile, rows []string) []string {
+			return sortRowsOfEachDate(rows, func(hour string) bool { return hour == "04" })
+		},
+		"two directions": func(_ *generatedFile, rows []string) []string {
+			return sortRowsOfEachDate(rows, func(hour string) bool { return hour < "05" || hour == "12" })
+		},
 		"first day exported twice": func(_ *generatedFile, rows []string) []string {
 			dayLength := slices.IndexFunc(rows, func(row string) bool { return row[:len(time.DateOnly)] != rows[0][:len(time.DateOnly)] })
 			return slices.Concat(rows[dayLength/2:dayLength], rows)
@@ -58,10 +65,17 @@ func TestCalendarDatesInAServiceDateColumnAreReadAsWritten(t *testing.T) {
 		for name, isServed := range servedHours {
 			t.Run(orderName+", "+name, func(t *testing.T) {
 				checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
-					file.addServiceDays("service_date,time,boardings", 0, 60, isServed)
+					file.addServiceDays("service_date,interval_start,boardings", 0, 60, isServed)
 					file.lines = append(file.lines[:1:1], reorderRows(file, file.lines[1:])...)
 				})
 			})
 		}
 	}
+}
+
+// sortRowsOfEachDate moves the rows whose hour isLast behind the others of their date.
+func sortRowsOfEachDate(rows []string, isLast func(hour string) bool) []string {
+	getKey := func(row string) string { return fmt.Sprint(row[:len(time.DateOnly)], isLast(row[len(time.DateOnly)+1:][:2])) }
+	slices.SortStableFunc(rows, func(a, b string) int { return strings.Compare(getKey(a), getKey(b)) })
+	return rows
 }
