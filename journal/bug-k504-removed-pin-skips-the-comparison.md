@@ -6,9 +6,9 @@
 
 **Fix.** Without a pin, the record loses that mark first, and all rules for an installed model apply. Protocol version 1 has no comparison, and is unchanged.
 
-A model tester of that fix found that the model then had no usable copy until the release was declined. The unit now makes one with the change of the record. That tester also found that a pin which was set during a hold made the stop decline the held release. A release that operators chose now replaces the model at once, as before.
+A model tester of that fix found that the model then had no usable copy until the release was declined. The unit now makes one with the change of the record. That tester also found that a pin which was set during a hold made the stop decline the held release. A held release now replaces the model at once, as before. Extending that to all releases from before the last override brought the first bug back, and was undone.
 
-**Tests.** `TestReleaseIsComparedWithAModelWhosePinWasRemoved`, `TestModelWhosePinWasRemovedIsRestoredFromItsCopy`, `TestHeldReleaseReplacesAModelThatWasPinnedDuringTheHold`
+**Tests.** `TestReleaseIsComparedWithAModelWhosePinWasRemoved`, `TestModelWhosePinWasRemovedIsRestoredFromItsCopy`, `TestHeldReleaseReplacesAModelThatWasPinnedDuringTheHold`, `TestReleaseAfterAnEndedHoldIsComparedWithAModelWhosePinWasRemoved`
 
 **Cost.** A stop can keep the formerly pinned model. A hold overrides that.
 

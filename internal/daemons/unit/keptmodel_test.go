@@ -127,3 +127,22 @@ func TestHeldReleaseReplacesAModelThatWasPinnedDuringTheHold(t *testing.T) {
 		}
 	})
 }
+
+func TestReleaseAfterAnEndedHoldIsComparedWithAModelWhosePinWasRemoved(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer, u.config.PinnedRound = &commandLikeTrainer{}, new(uint64(0))
+		u.startDaemon()
+		u.runRounds(2)
+		state := u.network.GetHead().Last.State
+		released := protocol.RoundModel{Round: state.Round.Number - 1, Model: state.Round.BaseModel, Config: state.Config}
+		for _, action := range []protocol.Action{{HoldRelease: &protocol.HoldRelease{IsHeld: true}}, {HoldRelease: &protocol.HoldRelease{}}, {ForceRelease: &released}} {
+			u.commitAction(action)
+			u.runRounds(1)
+		}
+		u.stop()
+		u.config.PinnedRound = nil
+		u.startDaemon()
+		u.runRounds(3)
+		u.requireInstalledRound(0, released.Round)
+	})
+}

@@ -50,9 +50,9 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		}
 	}
 	hasReleases := view.GetState().Version != protocol.Version1
-	// The model of a removed pin is compared like any installed one, unless operators chose the release.
+	// The model of a removed pin is compared like any installed one, unless operators hold the release.
 	release := &view.GetState().Release
-	if pinnedRound == nil && hasReleases && d.state.Model.IsPinned && !release.IsHeld && release.Released.Round >= release.OverrideRound {
+	if pinnedRound == nil && hasReleases && d.state.Model.IsPinned && !release.IsHeld {
 		d.restoreModelFromCopy()
 		d.state.Model.IsPinned, fileHash = false, d.hashFile(d.config.ModelPath)
 		d.backUpKeptModel()

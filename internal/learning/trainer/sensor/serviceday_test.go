@@ -75,7 +75,9 @@ func TestCalendarDatesInAServiceDateColumnAreReadAsWritten(t *testing.T) {
 
 // sortRowsOfEachDate moves the rows whose hour isLast behind the others of their date.
 func sortRowsOfEachDate(rows []string, isLast func(hour string) bool) []string {
-	getKey := func(row string) string { return fmt.Sprint(row[:len(time.DateOnly)], isLast(row[len(time.DateOnly)+1:][:2])) }
+	getKey := func(row string) string {
+		return fmt.Sprint(row[:len(time.DateOnly)], isLast(row[len(time.DateOnly)+1:][:2]))
+	}
 	slices.SortStableFunc(rows, func(a, b string) int { return strings.Compare(getKey(a), getKey(b)) })
 	return rows
 }
