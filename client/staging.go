@@ -50,7 +50,11 @@ func (c *Client) attestProposal(ctx context.Context, proposal *protocol.SignedPr
 		}
 	}
 	if count := attestations.Signers.Len(); count < protocol.Quorum {
-		return nil, summarizeFailures(fmt.Sprintf("%d of the required %d depots hold the model", count, protocol.Quorum), failures)
+		description := fmt.Sprintf("%d of the required %d depots hold the model", count, protocol.Quorum)
+		if len(failures) == 0 && len(c.sources.mirrors) > 0 {
+			return nil, fmt.Errorf("%s: %w: only the named stores are asked; name stores of %d depots as mirrors or with --store", description, ErrUnavailable, protocol.Quorum)
+		}
+		return nil, summarizeFailures(description, failures)
 	}
 	attested := *proposal
 	if result.View.GetState().Version > protocol.Version1 {

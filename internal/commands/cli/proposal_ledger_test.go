@@ -103,6 +103,26 @@ func TestCommittedReplacementIsStagedAgain(t *testing.T) {
 	})
 }
 
+func TestRollbackThroughTooFewNamedStoresNamesTheRemedy(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		var mirrors []string
+		for _, store := range network.Stores[:protocol.WeakQuorum] {
+			mirrors = append(mirrors, store.GetURL())
+		}
+		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext, Mirrors: mirrors}))
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		testutil.RequireNoError(t, ledger.loadState(t.Context()))
+		action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.findRollbackTarget(t.Context(), 0))}
+		var entry protocol.Entry
+		network.Modify(func(ledger *testchain.Ledger) { entry = ledger.SignProposal(action) })
+		_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
+		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "name stores of 5 depots") {
+			t.Errorf("error is %v, expected an unavailability that names the remedy", err)
+		}
+	})
+}
+
 func TestFailedSubmissionStatesWhetherTheProposalCanCommit(t *testing.T) {
 	for path, isSubmitted := range map[string]bool{"/v1/models/": false, httpapi.PathProposals: true} {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
