@@ -12,7 +12,10 @@
 
 **Fix.** The mirror also polls the stores of a pending replacement, and takes all addresses from the latest verified roster. A replaced store forwards without regard to probes. A store outside the roster refuses proposals, with that reason.
 
-**Test.** `TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger` fails without each of the fixes 1, 2 and 4. On real daemons, seven replacements in turn then succeeded, and paused units saved updates again.
+Its model tester then restarted the replaced stores, which had the replacement only in memory, and stranded the units again. Such a store now saves the addresses of its successors in the small file `successors-1`, and polls them after a restart.
+On a disk without a free byte that fails, and `mirror_urls` has the same effect.
+
+**Test.** `TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger` fails without each of the fixes 1, 2 and 4, and without that file. On real daemons, seven replacements in turn then succeeded, and paused units saved updates again.
 
 **Not changed.** A replacement takes effect when the round ends. If all disks fill at once during a round with enough updates, no depot can store its model, and the round needs another remedy first. The runbook says so.
 

@@ -7,6 +7,9 @@
 
 **Fix.** A full store asks again for what it reports as lost. Withdrawing the loss of a blob moves the cursor back to its round.
 
-**Test.** `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore` fails without either part.
+Its model tester showed the first part again with 140 updates per round: 16 failures for lack of space ended the check before it reached the lost blobs. That also kept a full store from handing over the blobs of such a round.
+These failures now end only the tasks that need space.
+
+**Tests.** `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore` fails without either part, and `TestFullStoreWithdrawsALossAndHandsBlobsOverInALargeRound` without the last change.
 
 **Cost.** A full store with losses sends the `HEAD` requests that a store with space sends.

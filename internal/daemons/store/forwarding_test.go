@@ -66,6 +66,12 @@ func checkClientsFindSuccessors(t *testing.T, successorName string) {
 // The validators end the feed of a retired key before the block that retires it, and the other stores do not serve that block.
 func TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger(t *testing.T) {
 	t.Parallel()
+	for name, restartsReplacedStore := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) { checkClientsFindReplacement(t, restartsReplacedStore) })
+	}
+}
+
+func checkClientsFindReplacement(t *testing.T, restartsReplacedStore bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := teststores.NewCluster(t, teststores.Options{})
 		c.StartDepots(protocol.AllDepots)
@@ -75,6 +81,7 @@ func TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger(t *testing.T)
 		}
 		depot, newKey := c.Chain.GetSnapshot().Roster[0], testchain.DeriveKey("successor", 0)
 		depot.StoreKey, depot.Endpoints = newKey.GetPublicKey(), teststores.NewEndpoints(0, 1)
+		retiredKey := c.StoreKeys[0]
 		c.StoreKeys[0] = newKey
 		successor, replacement := c.AddNode(0, depot.Endpoints.Stores[0]), c.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}})
 		successor.Start()
@@ -88,6 +95,13 @@ func TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger(t *testing.T)
 		c.AcceptedStoreKeys.Store(c.Chain.GetSnapshot().StoreKeys)
 		c.StartValidators(protocol.AllDepots)
 		time.Sleep(15 * time.Second)
+		if restartsReplacedStore {
+			c.Nodes[0].Crash()
+			c.Nodes[0].FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 30})
+			c.StoreKeys[0] = retiredKey
+			c.Nodes[0].Start()
+			time.Sleep(15 * time.Second)
+		}
 		testutil.RequireEqual(t, "stored round of the replaced store", c.Nodes[0].Daemon.GetStatus().Round.Number, 1)
 
 		reader := testutil.RequireValue(client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial}))

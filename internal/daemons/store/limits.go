@@ -12,6 +12,9 @@ const (
 	maxForwardedSize  = 1 << 20
 )
 
+// successorCheckInterval also separates the attempts to save the successors on a disk without a free byte.
+const successorCheckInterval = time.Second
+
 // ledgerFloorRatio divides the disk reserve to give the free space below which the mirror stores
 // no block. The default of 32 MiB covers the logs and flushes of the memtables, also at a restart.
 const ledgerFloorRatio = 16

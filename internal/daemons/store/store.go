@@ -8,6 +8,7 @@
 //	models/   model files, by hash
 //	ballast   disk space for leaving an exhausted disk
 //	unit-reports.json
+//	successors-1   only if the depot was replaced while the disk had no space for the ledger
 //
 // All disk and network access passes through Config.FS and Config.Stack, so a test can
 // crash a store or make it misbehave. GetStatus is safe for concurrent use during Run.
@@ -120,9 +121,9 @@ func (s *Store) openLedger() error {
 	s.closers = append(s.closers, db)
 	s.mirror, err = mirror.New(mirror.Options{
 		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs, IsDiskFull: s.isLedgerDiskFull,
-		OnValidProposal: s.releaseBallastForProposal,
-		WriteEvidence:   func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
-		Now:             c.Now, Logger: c.Logger, Registerer: c.Registerer,
+		OnValidProposal: s.releaseBallastForProposal, SuccessorTargets: s.loadSuccessorTargets(),
+		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
+		Now:           c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err == nil {
 		s.submitter = mirror.NewSubmitter(s.mirror)
@@ -260,7 +261,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
 		s.queries.Service.Run, s.saturation.Run, s.modelHandlers.Run,
-		s.renewAllowances, s.ballast.maintain,
+		s.renewAllowances, s.ballast.maintain, s.saveSuccessors,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}

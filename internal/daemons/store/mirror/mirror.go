@@ -43,6 +43,8 @@ type Options struct {
 	// MirrorURLs are further sources of blocks. A new store needs one if no address of the
 	// genesis file is still in use.
 	MirrorURLs []string
+	// SuccessorTargets are stores that only the blocks beyond DB name. They are polled like MirrorURLs.
+	SuccessorTargets []transport.Target
 	// WriteEvidence durably stores an evidence file under name. It may be nil.
 	WriteEvidence func(name string, data []byte) error
 	// IsDiskFull reports whether DB must not grow. It may be nil.

@@ -44,12 +44,13 @@ func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 // selectPollTarget selects mirrors and depots round-robin, however many stores a depot has. It pins
 // no key: the content is verified, and a mirror that is behind knows only retired keys.
 func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
-	sourceCount := len(m.mirrorTargets) + protocol.DepotCount
+	targets := slices.Concat(m.options.SuccessorTargets, m.mirrorTargets)
+	sourceCount := len(targets) + protocol.DepotCount
 	sourceIndex := pollCount % sourceCount
-	if sourceIndex < len(m.mirrorTargets) {
-		return m.mirrorTargets[sourceIndex]
+	if sourceIndex < len(targets) {
+		return targets[sourceIndex]
 	}
-	snapshot, depotIndex := m.GetLatestSnapshot(), sourceIndex-len(m.mirrorTargets)
+	snapshot, depotIndex := m.GetLatestSnapshot(), sourceIndex-len(targets)
 	stores := snapshot.Roster[depotIndex].Endpoints.Stores
 	// The validators do not send a key the block that retires it. If the listed stores are full, only their successors serve it.
 	if snapshot.IsDepotReplaced(depotIndex) {

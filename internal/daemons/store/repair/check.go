@@ -175,20 +175,25 @@ func (r *Repairer) compactAfterHandover(ctx context.Context, round uint64) error
 }
 
 // executePlan returns the first error. It stops after maxFailuresPerCheck failures, among which a newly
-// found loss does not count.
+// found loss does not count. Failures for lack of space end only the tasks that need space.
 func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *repairPlan) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentFetches)
-	var failureCount, lossCount atomic.Int32
+	var failureCount, diskFullCount, lossCount atomic.Int32
 	// id is nil for a task that fetches nothing.
 	startTask := func(id *contentID, task func() error) {
-		if failureCount.Load() < maxFailuresPerCheck && ctx.Err() == nil {
+		// A full disk asks no store for a file. It searches only for what it reports as lost.
+		needsSpace := id != nil && !r.losses.contains(*id)
+		if failureCount.Load() < maxFailuresPerCheck && (!needsSpace || diskFullCount.Load() < maxFailuresPerCheck) && ctx.Err() == nil {
 			group.Go(func() error {
 				err := task()
-				// A full disk has asked no store. It searches only for what it reports as lost.
-				if err != nil && id != nil && (protocol.GetErrorCode(err) != protocol.CodeDiskFull || r.losses.contains(*id)) && r.checkForLoss(ctx, layout, *id, plan.round) {
+				switch {
+				case err == nil:
+				case needsSpace && protocol.GetErrorCode(err) == protocol.CodeDiskFull:
+					diskFullCount.Add(1)
+				case id != nil && r.checkForLoss(ctx, layout, *id, plan.round):
 					lossCount.Add(1)
-				} else if err != nil {
+				default:
 					failureCount.Add(1)
 				}
 				return err

@@ -490,3 +490,30 @@ func TestStoreSyncsTheRecordOfAKilledProcessBeforeItsSiblingDeletesTheBlob(t *te
 		testutil.RequireEqual(t, "blob after a power loss", nodes[0].HasBlob(blob), true)
 	})
 }
+
+// The full store also lacks more blobs of the round than the failures after which a check ends.
+func TestFullStoreWithdrawsALossAndHandsBlobsOverInALargeRound(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		full, sibling := c.Nodes[0], c.Nodes[1]
+		c.isFull[full].Store(true)
+		blobs := c.NewBlobs(59, testchain.FirstQuorum)
+		lost := blobs[slices.IndexFunc(blobs, func(blob teststores.Blob) bool { return c.RankNodes(0, blob)[0] == full })]
+		misplaced := blobs[slices.IndexFunc(blobs, func(blob teststores.Blob) bool { return c.RankNodes(0, blob)[0] == sibling })]
+		for _, blob := range blobs {
+			if blob.Key != lost.Key {
+				sibling.PutBlob(blob)
+				c.StoreBlobs(protocol.AllDepots.Remove(0), []teststores.Blob{blob})
+			}
+		}
+		full.PutBlob(misplaced)
+		c.CommitBlobs(blobs)
+		c.CloseRound()
+		c.startStores()
+		testutil.WaitUntil(t, "the full store has handed the blob of its sibling over", func() bool { return !full.HasBlob(misplaced) })
+		testutil.WaitUntil(t, "the blob is lost", func() bool { return full.Daemon.GetStatus().LostBlobCount == 1 })
+		c.RankNodes(1, lost)[0].PutBlob(lost)
+		testutil.WaitUntil(t, "the restored blob is not lost", func() bool { return full.Daemon.GetStatus().LostBlobCount == 0 })
+	})
+}
