@@ -32,7 +32,9 @@ A search for entries whose times are now empty among the hours without an entry 
 
 ## Moves that the noisy counts cannot show
 
-A few moved rows, the last days, and most shifts by hours and minutes still got a second noisy count. The device now also keeps, in `rows.bin`, the exact number and sum of the rows of each written hour at the last training. If rows have left an hour, other than by a rotation, every changed hour without a noisy count is withheld. Unless the last four hours with passengers are unchanged, so are the next hours, until they have as many rows as are missing. If the file has the same sequence of rows in other hours for a day or more, and the entries refute their own hours, it also gets a new revision.
+A few moved rows, the last days, and most shifts by hours and minutes still got a second noisy count. The device now also keeps, in `rows.bin`, the exact number and sum of the rows of each written hour at the last training. If the file has the same sequence of rows in other hours, as far as those sums show, every changed hour without a noisy count is withheld. Unless the last four hours with passengers are unchanged, so are the next hours, until they have as many rows as are missing. If a day of rows has moved by an hour or more, and the entries refute their own hours, the file also gets a new revision.
+
+At first any hour with fewer rows counted as a move. A model tester showed that a file whose older rows are regularly merged then lost most new hours, and that late taps beside one voided tap started a revision.
 
 The tests are `TestCorrectionOfAFewRowsGivesNoSecondNoisyCount` and `TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount`, which had been expected failures, `TestRowsThatMoveToHoursWithoutANoisyCountGetNoSecondOne`, `TestShiftOfAWholeFileByHoursAndMinutesGivesNoSecondNoisyCount` and `TestEditsThatMoveNoRowsWithholdNoHours`.
 
@@ -46,5 +48,5 @@ The tests are `TestCorrectionOfAFewRowsGivesNoSecondNoisyCount` and `TestCorrect
 
 **Still open**, each with a test that is expected to fail:
 
-- In 51 of those corrections, rows at the former times of moved rows got their noisy counts, as after any rewrite. That discloses nothing new, but training uses a count of another hour (`TestRowsAtTheFormerTimesOfMovedRowsGetNoOtherRowsCount`). Entries never change, because the records of several units are merged by key, and a new revision needs about a day of counts to find the shift.
-- Rows that move past all later ones equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. The same limit applies to a move that comes with another path, notation or device, or before the first training with this release, because no snapshot is comparable then.
+- In 52 of those corrections, rows at the former times of moved rows got their noisy counts, as after any rewrite. That discloses nothing new, but training uses a count of another hour (`TestRowsAtTheFormerTimesOfMovedRowsGetNoOtherRowsCount`). Entries never change, because the records of several units are merged by key, and a new revision needs about a day of counts to find the shift.
+- Rows that move past all later ones equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. The same limit applies to a move that comes with other counts, path, notation or device, or before the first training with this release, because no snapshot is comparable then.

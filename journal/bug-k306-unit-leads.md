@@ -21,3 +21,4 @@
 | Rows that start with a route such as `#7` vanish | They equal rows that were commented out, and the manual says that such lines are ignored. Quote the field. |
 | `14-Sept-2026` is refused, and `11-12 AM` starts at 23:00 | The first is no accepted form, and the error names its line. The second ends at 12 AM, which is midnight. |
 | A `noisy-hours.bin` that is moved in with the wrong owner is replaced by the unit's backup copy | That is the repair of an unreadable copy. The unit's own record withholds all earlier hours, so it draws no second value, but it waits for its week. |
+| The fixes for midnight and for service dates give the last recorded night a second noisy value after an upgrade from an unreleased build | The tester saw none after an upgrade from 0.3.0. |

@@ -6,8 +6,12 @@
 
 **Cause.** No other timestamp lies between the two rows, so the second counted as another trip.
 
-**Fix.** If each such repeat of a file is the first below a repeated header, it replaces its row. Of 800 generated files with exports, trips, retries and page headers, 195 improved and none got worse.
+**Fix.** If each such repeat of a file is the first below a repeated header, and none has a lower count, its hour is a gap. The file is refused if those are most hours. `aggregation = "sum"` adds them up.
 
-**Tests.** `TestExportThatRepeatsTheOpenIntervalReplacesItsCount`, `TestHeaderOfAPageBetweenTwoTripsKeepsBoth`. No cost.
+At first the repeat replaced its row. A second model tester showed that an export may also start with the rest of the interval, whose first part was then lost. If the rest is never the smaller part, the two kinds have the same rows.
 
-**Still open** without repeated headers (`TestOpenIntervalThatRecursWithoutAHeaderIsNoFurtherTrip`, expected to fail). A rule that gave gaps if all repeats rise was tried. It repaired 42 of 60 such files, but 10 of 120 undamaged files of trips lost hours, because a fuller second bus gives the same rows.
+**Tests.** `TestExportThatRepeatsTheOpenIntervalGivesNoWrongCount`, `TestExportsThatDivideAnIntervalAddUp`, `TestHeaderOfAPageBetweenTwoTripsKeepsBoth`.
+
+**Cost.** Those hours are gaps, not their counts. Exports that divide an interval near its start need the setting.
+
+**Still open** without repeated headers (`TestOpenIntervalThatRecursWithoutAHeaderIsNoFurtherTrip`, expected to fail). The same rule was tried there. It repaired 42 of 60 such files, but 10 of 120 undamaged files of trips lost hours, because a fuller second bus gives the same rows.

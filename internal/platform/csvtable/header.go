@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -43,16 +44,18 @@ type header struct {
 	fieldIndexes []int
 	// firstIndexes holds the index of each of names in the first header of the file, or is nil for that one.
 	firstIndexes []int
-	// titles holds the results of removeDigits for the lines with a letter above the first header.
+	// titles holds the results of maskDigits for the lines with a letter above the first header.
 	titles []string
 }
 
-func removeDigits(text string) string {
-	return strings.Join(strings.FieldsFunc(strings.TrimPrefix(text, "\ufeff"), unicode.IsDigit), "")
+var digitsPattern = regexp.MustCompile(`\d+`)
+
+func maskDigits(text string) string {
+	return digitsPattern.ReplaceAllLiteralString(strings.TrimPrefix(text, "\ufeff"), "0")
 }
 
 func (h *header) hasTitle(text string) bool {
-	return len(h.titles) > 0 && slices.Contains(h.titles, removeDigits(text))
+	return len(h.titles) > 0 && slices.Contains(h.titles, maskDigits(text))
 }
 
 // adoptOrder sets firstIndexes, and reports whether h has the columns of first.
@@ -130,7 +133,7 @@ func (f Format) findHeader(lines *lineReader) (*header, error) {
 			found.titles = titles
 			return found, f.checkRepeatedColumns(found)
 		} else if strings.ContainsFunc(line.text, unicode.IsLetter) {
-			titles = append(titles, removeDigits(line.text))
+			titles = append(titles, maskDigits(line.text))
 		}
 	}
 	var descriptions []string

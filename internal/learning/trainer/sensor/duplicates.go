@@ -19,10 +19,8 @@ type repeatedRows struct {
 	// firstTotal and adjacentTotal are the sums of the first rows and of their adjacent repeats, in which a
 	// distant repeat replaces the row at its position.
 	firstTotal, adjacentTotal float64
-	// exportChange is the sum of the changes by adjacent repeats that are each the first below a header.
-	exportChange   float64
-	firstLine      int
-	duplicateCount int32
+	firstLine                 int
+	duplicateCount            int32
 	// positionCount is the number of rows with a count, without distant repeats.
 	positionCount int32
 	// missingCount is the number of rows without a count that no distant repeat has replaced.
@@ -30,7 +28,7 @@ type repeatedRows struct {
 	// distantEqualCount omits zeros, which are equal by chance.
 	distantEqualCount, distantDifferentCount int32
 	hasEqualAdjacent, hasDifferentAdjacent   bool
-	// hasOtherAdjacent tells that an adjacent repeat is in the same export as the row before it.
+	// hasOtherAdjacent tells that an adjacent repeat is in the same export as the row before it, or has a lower count.
 	hasOtherAdjacent bool
 }
 
@@ -94,11 +92,7 @@ func (r *rowReader) recordRow(row *csvtable.Row, rowTime zonedTime, identity uin
 		}
 		if position > 0 {
 			repeats.hasEqualAdjacent, repeats.hasDifferentAdjacent = repeats.hasEqualAdjacent || first == count, repeats.hasDifferentAdjacent || first != count
-			if replaced, isFound := history.findCount(identity + position - 1); isFound && !isDistant && position == uint64(row.LaterHeaderCount-history.runHeaderCount) {
-				repeats.exportChange += count - replaced
-			} else {
-				repeats.hasOtherAdjacent = true
-			}
+			repeats.hasOtherAdjacent = repeats.hasOtherAdjacent || count < first || position != uint64(row.LaterHeaderCount-history.runHeaderCount)
 		}
 	}
 	history.generations[0][identity+position] = count
@@ -160,8 +154,8 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 	})
 	busyHourCount := filter.countHours(func(total *hourTotal) bool { return total.total > 0 })
 	hasTrips, isSumSet := filter.isFrequent(tripHourCount) && tripHourCount >= copyHourCount, r.options.Aggregation != ""
-	// An export may start with the last interval of the previous one, which was still open.
-	hasOnlyOverlaps := tripHourCount > 1 && !r.hasTrips() && r.lastHour >= r.firstHour && filter.countHours(func(total *hourTotal) bool { return total.repeats.hasOtherAdjacent }) == 0
+	// An export may start with the final count of the interval that was open in the previous one, or with its rest.
+	hasOnlyOverlaps := tripHourCount > 1 && !isSumSet && !r.hasTrips() && r.lastHour >= r.firstHour && filter.countHours(func(total *hourTotal) bool { return total.repeats.hasOtherAdjacent }) == 0
 	hasTrips = hasTrips && !hasOnlyOverlaps
 	switch revisitedHourCount := filter.countHours(func(total *hourTotal) bool { return total.repeats.distantDifferentCount > 0 }); {
 	case equalCount >= minRepeatMajority*differentCount:
@@ -177,8 +171,10 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 		rule.distant = copiesOrReadings
 	}
 	switch {
+	case hasOnlyOverlaps && 2*tripHourCount > busyHourCount:
+		err = errors.New("most hours have an interval that the next export repeats with a higher count, which may be its final count or its rest; remove the earlier rows, or add them up with " + formatSetting("aggregation"))
 	case hasOnlyOverlaps:
-		rule.adjacent = copiesAndCorrections
+		rule.adjacent = copiesOrReadings
 	case hasTrips || copyHourCount == 0 && tripHourCount > 0:
 	// Other trips would often have another count, unless each row is one passenger.
 	case !filter.isFrequent(tripHourCount) && 2*duplicateCount < rowCount && 2*oneCount < rowCount:
@@ -208,12 +204,10 @@ func (r repeatRule) computeSum(total *hourTotal) float64 {
 		repeats.distantDifferentCount > 0 && total.isAtRepeatedTime,
 		repeats.distantEqualCount > 0 && r.distant == unknownRepeats,
 		repeats.hasEqualAdjacent && r.adjacent == unknownRepeats,
-		repeats.hasDifferentAdjacent && r.adjacent != furtherReadings && r.adjacent != copiesAndCorrections:
+		repeats.hasDifferentAdjacent && r.adjacent != furtherReadings:
 		return math.NaN()
 	case r.adjacent == furtherReadings:
 		return max(0, repeats.firstTotal+repeats.adjacentTotal)
-	case r.adjacent == copiesAndCorrections:
-		return max(0, repeats.firstTotal+repeats.exportChange)
 	default:
 		return max(0, repeats.firstTotal)
 	}

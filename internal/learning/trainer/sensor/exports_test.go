@@ -29,13 +29,32 @@ func newIncrementalFile(interval, periodHours int, repeatsHeader bool) *generate
 	return file
 }
 
-func TestExportThatRepeatsTheOpenIntervalReplacesItsCount(t *testing.T) {
+func TestExportThatRepeatsTheOpenIntervalGivesNoWrongCount(t *testing.T) {
 	for _, interval := range []int{15, 60} {
-		for _, periodHours := range []int{1, 7, HoursPerDay} {
-			if err := newIncrementalFile(interval, periodHours, true).compareCounts(0); err != nil {
+		for _, periodHours := range []int{7, HoursPerDay} {
+			if err := newIncrementalFile(interval, periodHours, true).compareCounts(1.05 / float64(periodHours)); err != nil {
 				t.Errorf("%d minutes, an export each %d hours: %v", interval, periodHours, err)
 			}
 		}
+		if err := newIncrementalFile(interval, 1, true).compareCounts(0); err == nil || !strings.Contains(err.Error(), "final count or its rest") {
+			t.Errorf("%d minutes, an export each hour: error is %v, expected a refusal", interval, err)
+		}
+	}
+}
+
+func TestExportsThatDivideAnIntervalAddUp(t *testing.T) {
+	// A rest that is never the smaller part needs the setting.
+	for firstPercent, aggregation := range map[int]string{67: "", 20: AggregationSum} {
+		file := newGeneratedFile(2*HoursPerWeek, 1, 0, 50)
+		file.options.Aggregation, file.lines = aggregation, []string{"timestamp,boardings"}
+		for hour := range file.hourCount {
+			file.counts[hour] = file.drawCount(hour)
+			first := file.counts[hour] * firstPercent / 100
+			file.addLine(hour, 0, first)
+			file.lines = append(file.lines, file.lines[0])
+			file.addLine(hour, 0, file.counts[hour]-first)
+		}
+		testutil.RequireNoError(t, file.compareCounts(0))
 	}
 }
 
@@ -197,4 +216,27 @@ func TestHourThatAnExportWroteBeforeItsEndWaitsForTheNextExport(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRowsAboveTheFirstHeaderAreNoTitles(t *testing.T) {
+	file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
+	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(60)})
+	file.options.RowType, file.lines[25], file.mayBeGap[12] = rowTypeTrip, file.lines[25][:strings.LastIndex(file.lines[25], ",")+1], true
+	file.lines = slices.Insert(file.lines, 0, file.lines[1], file.lines[25])
+	testutil.RequireNoError(t, file.compareCounts(0))
+}
+
+func TestWriteThatTheUnitObservesEndsAnHourDespiteASlowModificationTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stop, source := newProfileSensor(1, 12, 400), newTestSource(t, nil)
+		time.Sleep(time.Until(stop.endTime.Add(-20 * time.Second)))
+		for _, rowCount := range []int{len(stop.times) - 1, len(stop.times)} {
+			writeFile(t, source.Path, (&simulatedSensor{times: stop.times[:rowCount], counts: stop.counts}).formatFile(time.DateTime, 0))
+			modificationTime := time.Now().Add(-10 * time.Minute)
+			testutil.RequireNoError(t, os.Chtimes(source.Path, modificationTime, modificationTime))
+			series := testutil.RequireValue(source.LoadExactSeries(trainer.Clock{Now: time.Now(), TimeZone: "America/Chicago"}))
+			testutil.RequireEqual(t, "hours", series.CountReadings(), rowCount)
+			time.Sleep(30 * time.Second)
+		}
+	})
 }

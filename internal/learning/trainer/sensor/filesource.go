@@ -51,6 +51,8 @@ type FileSource struct {
 	follower   follower
 	report     Report
 	firstShare sync.Once
+	// The file had modificationTime at readTime, and an earlier one at minWriteTime.
+	modificationTime, readTime, minWriteTime time.Time
 }
 
 // GetReport tells how the file was last read.
@@ -182,7 +184,7 @@ func (s *FileSource) loadCompleteHours(clock trainer.Clock) (*hourlyData, error)
 		return nil, fmt.Errorf("%s: %w", s.Path, err)
 	}
 	s.logReport(&data.report)
-	data.removeOpenHours(clock.Now, estimateWriteTime(s.follower.info.ModTime(), clock.Now))
+	data.removeOpenHours(clock.Now, s.estimateWriteTime(clock.Now))
 	if cause := findSensorFault(data.series, clock.Now); cause != "" {
 		return nil, fmt.Errorf("%w: %s (%s: %s)", trainer.ErrNoData, cause, s.Path, &data.report)
 	}
@@ -200,10 +202,14 @@ func (s *FileSource) logReport(report *Report) {
 	}
 }
 
-// estimateWriteTime returns the time, up to now, for which a file with modificationTime can have readings. The clock
-// that set modificationTime may be wrong, so this takes the later of that time and of the one that its age gives.
-func estimateWriteTime(modificationTime, now time.Time) time.Time {
-	age := min(time.Since(modificationTime), now.Sub(modificationTime)) - maxEarlyWriteDuration
+// estimateWriteTime returns the time, up to now, for which the file can have readings. The clock that set its modification
+// time may be wrong, so this takes the latest of that time, the one that its age gives, and the last read before the change.
+func (s *FileSource) estimateWriteTime(now time.Time) time.Time {
+	if modificationTime := s.follower.info.ModTime(); !modificationTime.Equal(s.modificationTime) {
+		s.modificationTime, s.minWriteTime = modificationTime, s.readTime
+	}
+	s.readTime = now
+	age := min(time.Since(s.modificationTime), now.Sub(s.modificationTime), now.Sub(s.minWriteTime)) - maxEarlyWriteDuration
 	if age > maxExportAge {
 		return now
 	}

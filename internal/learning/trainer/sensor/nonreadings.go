@@ -44,7 +44,13 @@ func isSubtotalLabel(field string) bool {
 // isRepeatedText reports whether row is a title or the units of an appended export.
 func (r *rowReader) isRepeatedText(row *csvtable.Row) bool {
 	mayBeReading := strings.ContainsAny(row.Fields[countColumn], digits) && strings.ContainsAny(getTimeText(row), digits)
-	return !mayBeReading && (r.table.IsTitle(row) || slices.Equal(row.Fields, r.units))
+	if mayBeReading || !r.table.IsTitle(row) && !slices.Equal(row.Fields, r.units) {
+		return false
+	}
+	// The lines above the first header may be rows of an earlier export.
+	getField := func(column int) string { return normalizeField(row.Fields[column]) }
+	times := r.parser.parseFields(getField(timestampColumn), getField(dateColumn), getField(timeColumn), r.table.ColumnNames[timeColumn] != "")
+	return !times[0].value.hasTimeOfDay && !times[1].value.hasTimeOfDay
 }
 
 // dayRows describes the latest run of rows with one written date.

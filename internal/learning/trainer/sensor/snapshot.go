@@ -56,7 +56,7 @@ type rowMove struct {
 	isTarget map[int64]bool
 	// lastTarget is the written hour by which as many rows have followed the snapshot as have left it, or zero.
 	lastTarget int64
-	// isRegrouped tells that the file has the same sequence of rows, and at least minComparedHours of them in other hours.
+	// isRegrouped tells that most recorded counts from some hour on may now have other rows.
 	isRegrouped bool
 }
 
@@ -71,19 +71,21 @@ func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 	// A rotation removes the rows up to some time in the first hour of the file, so only later changes count.
 	firstHour, allChangedHours := d.totals[d.hours[0]].written.firstSeconds/secondsPerHour, earlier.listChangedHours(later, lastHour)
 	changedHours := slices.DeleteFunc(slices.Clone(allChangedHours), func(hour int64) bool { return hour <= firstHour })
-	isSameSequence := len(changedHours) > 0 && earlier.isPrefixOf(later, changedHours[0])
-	if (len(changedHours) >= minComparedHours || lastHour <= firstHour) && earlier.isPrefixOf(later, math.MinInt64) {
-		changedHours, isSameSequence = allChangedHours, true
-	}
-	// Only the sequence tells a move from rows that were merged into longer intervals, or from corrected counts.
-	if !slices.ContainsFunc(changedHours, func(hour int64) bool {
-		before, after := earlier[hour], later[hour]
-		return after.rowCount < before.rowCount && (after.rowCount == 0 || after.total != before.total) || after.rowCount <= before.rowCount && isSameSequence
-	}) {
+	// Other hours may have been edited before the first one that has lost all rows.
+	firstEmptyIndex := max(0, slices.IndexFunc(changedHours, func(hour int64) bool { return later[hour].rowCount == 0 }))
+	switch {
+	case (len(changedHours) >= minComparedHours || lastHour <= firstHour) && earlier.hasMovedTo(later, allChangedHours, math.MinInt64):
+		changedHours = allChangedHours
+	case len(changedHours) == 0:
+		return move
+	case earlier.hasMovedTo(later, changedHours, changedHours[0]):
+	case earlier.hasMovedTo(later, changedHours[firstEmptyIndex:], changedHours[firstEmptyIndex]):
+		changedHours = changedHours[firstEmptyIndex:]
+	default:
 		return move
 	}
-	move.isTarget, move.isRegrouped = map[int64]bool{}, isSameSequence && len(changedHours) >= minComparedHours
-	for _, hour := range allChangedHours {
+	move.isTarget, move.isRegrouped = map[int64]bool{}, earlier.isRegroupedIn(later, changedHours)
+	for _, hour := range changedHours {
 		move.isTarget[hour] = true
 	}
 	// A correction of a clock keeps the order of the rows, so none has passed the last hours if those are unchanged.
@@ -104,6 +106,39 @@ func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 		}
 	}
 	return move
+}
+
+// hasMovedTo reports whether later has the rows of s from firstHour in the same sequence, but in other hours. Late
+// rows can keep the sums of that sequence too, but then most of changedHours have only grown.
+func (s rowSnapshot) hasMovedTo(later rowSnapshot, changedHours []int64, firstHour int64) bool {
+	const maxGrownPerOther = 2
+	var grownCount, otherCount int
+	for _, hour := range changedHours {
+		if before := s[hour].rowCount; later[hour].rowCount <= before {
+			otherCount++
+		} else if before > 0 {
+			grownCount++
+		}
+	}
+	return otherCount > 0 && grownCount <= maxGrownPerOther*otherCount && s.isPrefixOf(later, firstHour)
+}
+
+// isRegroupedIn reports whether a day of rows has moved by an hour or more. Rows of single passengers cannot show
+// that, because any sequence of them has the same sums.
+func (s rowSnapshot) isRegroupedIn(later rowSnapshot, changedHours []int64) bool {
+	const minMovedFraction = 0.75
+	// maxMovedCount is the most rows that an hour has lost or gained while it became or was empty.
+	var informativeCount, rowCount, maxMovedCount float32
+	for _, hour := range changedHours {
+		before, after := s[hour], later[hour]
+		if before.total != before.rowCount {
+			informativeCount, rowCount = informativeCount+1, rowCount+before.rowCount
+		}
+		if before.rowCount == 0 || after.rowCount == 0 {
+			maxMovedCount = max(maxMovedCount, before.rowCount, after.rowCount)
+		}
+	}
+	return informativeCount >= minComparedHours && maxMovedCount >= minMovedFraction*rowCount/informativeCount
 }
 
 // listChangedHours returns the hours up to lastHour that differ in later, without lastHour if that has grown.

@@ -108,6 +108,26 @@ func TestEditsThatMoveNoRowsWithholdNoHours(t *testing.T) {
 				stop.counts[index] += stop.random.IntN(3)
 			}
 		},
+		"hourly means before the last 12 hours": func(stop *simulatedSensor, lastRow int) {
+			for index := lastRow + 1 - 4*13; index >= 0; index -= 4 {
+				stop.counts[index] = (stop.counts[index] + stop.counts[index+1] + stop.counts[index+2] + stop.counts[index+3]) / 4
+				stop.times, stop.counts = slices.Delete(stop.times, index+1, index+4), slices.Delete(stop.counts, index+1, index+4)
+			}
+		},
+		"late taps and a voided one": func(stop *simulatedSensor, lastRow int) {
+			var times []time.Time
+			for index, count := range stop.counts {
+				if index > lastRow-4*48 {
+					count /= 2
+				} else if index == lastRow-4*100 {
+					count--
+				}
+				for tap := range count + 2 {
+					times = append(times, stop.times[index].Add(time.Duration(31*tap+7)*time.Second))
+				}
+			}
+			stop.times, stop.counts = times, slices.Repeat([]int{1}, len(times))
+		},
 		"deleted old rows": func(stop *simulatedSensor, lastRow int) {
 			stop.times, stop.counts = slices.Delete(stop.times, 400, lastRow-701), slices.Delete(stop.counts, 400, lastRow-701)
 		},
@@ -117,7 +137,7 @@ func TestEditsThatMoveNoRowsWithholdNoHours(t *testing.T) {
 			stop := simulatedSensor{random: all.random, times: slices.Clone(all.times[:rowCount]), counts: slices.Clone(all.counts[:rowCount]), endTime: all.times[rowCount]}
 			edit(&stop, rowCount-1)
 			writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
-			source = restartSource(source, Options{IntervalLabel: labelStart})
+			source = restartSource(source, Options{IntervalLabel: labelStart, RowType: rowTypeTrip})
 			clock := stop.getClock("America/Chicago")
 			testutil.RequireEqual(t, "hours with a noisy count after "+name, testutil.RequireValue(source.LoadTrainingSeries(clock)).CountReadings(),
 				testutil.RequireValue(source.LoadExactSeries(clock)).CountReadings())
