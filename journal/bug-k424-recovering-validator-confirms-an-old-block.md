@@ -4,7 +4,7 @@
 
 **Cause.** [K268](bug-k268-starting-validator-confirms-an-old-block.md) distrusts the idle feed of the own validator in the mode `starting`. A validator without a vote log is `recovering` instead, and one that has not reached its key is `observing`.
 
-**Fix.** The feed counts in neither mode. In the other two, the validator has caught up with at least four peers.
+**Fix.** The feed counts only in the modes `voting` and `abstaining`, in which the validator has caught up with at least four peers. A validator whose disk hangs names no mode. One of 0.3.0 has no such answer, and still counts.
 
 **Test.** `TestIdleFeedOfAStartingValidatorDoesNotConfirmAnOldBlock` fails for both modes without the fix.
 

@@ -347,7 +347,7 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 
 func TestIdleFeedOfAStartingValidatorDoesNotConfirmAnOldBlock(t *testing.T) {
 	t.Parallel()
-	for _, mode := range []string{"starting", "recovering", "observing"} {
+	for _, mode := range []string{"starting", "recovering", "observing", "unknown"} {
 		t.Run(mode, func(t *testing.T) { checkIdleFeedOfStartingValidator(t, mode) })
 	}
 }

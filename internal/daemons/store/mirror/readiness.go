@@ -23,13 +23,13 @@ func (m *Mirror) pollValidatorReadiness(ctx context.Context) {
 		fault, clockStep, hasAnswered := m.fetchValidatorReadiness(ctx, client)
 		m.validatorClockStep.Store(clockStep)
 		m.validatorFault.Store(&fault)
-		m.hasValidatorStarted.Store(hasAnswered && !isBeforeCatchUp(fault))
+		m.hasValidatorStarted.Store(hasAnswered && hasCaughtUp(fault))
 	}
 }
 
-// isBeforeCatchUp reports whether fault names a mode in which a validator has not caught up with four peers.
-func isBeforeCatchUp(fault string) bool {
-	return slices.ContainsFunc([]engine.Mode{engine.ModeStarting, engine.ModeRecovering, engine.ModeObserving}, func(mode engine.Mode) bool {
+// hasCaughtUp reports whether fault is empty, or names a mode that a validator reaches by catching up with four peers.
+func hasCaughtUp(fault string) bool {
+	return fault == "" || slices.ContainsFunc([]engine.Mode{engine.ModeVoting, engine.ModeAbstaining}, func(mode engine.Mode) bool {
 		return strings.HasPrefix(fault, httpapi.ValidatorModePrefix+string(mode))
 	})
 }
