@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -16,6 +17,8 @@ const (
 	tcpSegmentSize = 1460
 	// initialWindowSize is the number of bytes that a TCP sender may send before any acknowledgement (RFC 6928).
 	initialWindowSize = 10 * tcpSegmentSize
+	// maxShortPacketGrowth covers the short packets of a handshake and a few responses. A hostile source can send any number.
+	maxShortPacketGrowth = 8 * tcpSegmentSize
 	// maxStalledSize is Linux's initial receive window. A response that stalls behind other traffic has not outgrown it.
 	maxStalledSize = 64 << 10
 	// A store's side of a handshake has up to handshakeSize bytes, and its end of a TLS connection closeAlertSize.
@@ -38,7 +41,7 @@ type trackedResponse struct {
 	connection atomic.Pointer[countingConnection]
 	// startSize is the number of bytes that connection had received before the request.
 	startSize atomic.Int64
-	// maxSize is the Content-Length, or else the value of withMaxBodySize.
+	// maxSize is the value of withMaxBodySize, until a Content-Length that the request accepts replaces it.
 	maxSize int64
 	// isEnded tells that the source sends nothing more, or that the rest has been counted.
 	isEnded atomic.Bool
@@ -63,7 +66,7 @@ func sendTrackedRequest(next http.RoundTripper, request *http.Request) (*http.Re
 		return nil, err
 	}
 	if response.ContentLength > 0 {
-		tracked.maxSize = response.ContentLength
+		tracked.maxSize = min(response.ContentLength, max(tracked.maxSize, httpapi.MaxProofSize))
 	}
 	if response.Body != http.NoBody {
 		tracked.ReadCloser, response.Body = response.Body, tracked
@@ -90,11 +93,12 @@ func (t *trackedResponse) countRest() {
 	if connection == nil || t.isEnded.Swap(true) {
 		return
 	}
-	windowSize, arrivedSize := initialWindowSize+connection.windowGrowth.Load(), connection.receivedSize.Load()-t.startSize.Load()
+	receivedSize := connection.receivedSize.Load()
+	windowSize, arrivedSize := initialWindowSize+min(connection.windowGrowth.Load(), receivedSize+maxShortPacketGrowth), receivedSize-t.startSize.Load()
 	if errors.Is(context.Cause(t.ctx), transport.ErrStalled) {
 		windowSize = min(windowSize, maxStalledSize)
 	}
-	// The header takes up to one packet. The limit on bodySize keeps a false Content-Length from overflowing.
+	// The header takes up to one packet. The limit on bodySize prevents an overflow.
 	bodySize := min(t.maxSize, arrivedSize+windowSize)
 	connection.counter.abandonedBytes.Add(uint64(max(0, min(windowSize, tcpSegmentSize+bodySize+bodySize/framingDivisor-arrivedSize))))
 }

@@ -50,3 +50,28 @@ func TestAbandonedBytesCoverWhatEachSourceCanHaveSentAhead(t *testing.T) {
 		})
 	}
 }
+
+func TestShortPacketsAndAFalseLengthDoNotInflateTheAbandonedBytes(t *testing.T) {
+	t.Parallel()
+	for acceptedSize, maxSize := range map[int64]uint64{1000: 20_000, 1 << 30: 50_000} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			c := openSyncedClient(t, network, client.Options{})
+			setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+				for range 300 { // Each of these headers takes a packet.
+					writer.WriteHeader(http.StatusEarlyHints)
+					time.Sleep(time.Microsecond)
+				}
+				writer.Header().Set("Content-Length", "1000000000")
+				_ = http.NewResponseController(writer).Flush()
+				<-request.Context().Done()
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second/10)
+			defer cancel()
+			earlierTraffic, earlierBytes := c.GetTraffic(), c.GetAbandonedBytes()
+			_, _ = c.Fetch(ctx, "/file", acceptedSize, func([]byte) error { return nil })
+			if size := (c.GetAbandonedBytes() - earlierBytes) / c.GetTraffic().Subtract(earlierTraffic).RequestCount; size > maxSize {
+				t.Errorf("each request for %d bytes abandoned %d, expected at most %d", acceptedSize, size, maxSize)
+			}
+		})
+	}
+}

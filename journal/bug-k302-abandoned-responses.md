@@ -8,7 +8,9 @@
 
 The first fix was up to 12% low, and one link delivered 2.07 MB at a limit of 2 MB. It took the bytes that the caller had consumed, which are none for a hedge that loses at once, although a whole window had arrived. It also omitted small responses, handshakes and timeouts.
 
-**Tests.** `TestAbandonedBytesCoverWhatEachSourceCanHaveSentAhead`, `TestAbandonedDownloadCountsWhatIsOnItsWay`, `TestTransferMustFitBesideTheAbandonedBytesOfAnEarlierStep`.
+The second fix let each short packet add a whole one to the window, and took any Content-Length. A third model tester showed that a hostile depot could then spend a unit's month with a header in single bytes. Short packets now add at most 12 KB per connection, and a response counts no more than its request accepts.
+
+**Tests.** `TestShortPacketsAndAFalseLengthDoNotInflateTheAbandonedBytes`, `TestAbandonedBytesCoverWhatEachSourceCanHaveSentAhead`, `TestAbandonedDownloadCountsWhatIsOnItsWay`, `TestTransferMustFitBesideTheAbandonedBytesOfAnEarlierStep`.
 
 | Measured with the tester's link emulator | Count above the delivered payload |
 | --- | --- |

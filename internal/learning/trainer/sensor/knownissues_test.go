@@ -2,6 +2,7 @@ package sensor
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,4 +94,26 @@ func TestRunningTotalThatWrapsGivesNoWrongCount(t *testing.T) {
 		file.addLine(hour, 0, total%256)
 	}
 	knownissue.ExpectFailure(t, "a counter that wraps at one time on most days counts as one that is reset", func() error { return file.compareCounts(0.1) })
+}
+
+func TestLateRowsOfTheLastDayWithholdNoNewHours(t *testing.T) {
+	withheldCount := 0
+	for seed := range uint64(8) {
+		all, source := newProfileSensor(2*seed+1, 25, 300), newTestSource(t, nil)
+		for _, rowCount := range []int{552, 576, 600} {
+			stop := simulatedSensor{times: all.times[:rowCount], counts: slices.Clone(all.counts[:rowCount]), endTime: all.times[rowCount-1]}
+			for index := rowCount - 30; index < rowCount; index++ {
+				stop.counts[index] /= 2
+			}
+			writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+			source = restartSource(source, Options{IntervalLabel: labelStart})
+			withheldCount += rowCount - testutil.RequireValue(source.LoadTrainingSeries(stop.getClock("America/Chicago"))).CountReadings()
+		}
+	}
+	knownissue.ExpectFailure(t, "counts that were recorded before half of their rows arrived can fit a shift of the clock", func() error {
+		if withheldCount > 0 {
+			return fmt.Errorf("%d hours were withheld", withheldCount)
+		}
+		return nil
+	})
 }
