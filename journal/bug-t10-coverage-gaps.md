@@ -11,4 +11,4 @@
 | That checker on models above 1 MiB | Not done. The Go audit of every scenario recomputes them. |
 | Real torn writes | Not done. The model check tears the writes of the vote log, and tests truncate the other files. |
 | Attacks on a sliced model of 2M parameters; slices beyond 100 rounds | Not done. Such runs [need a GPU](sliced-updates.md). |
-| A million simulation seeds on this release | Not done |
+| A million simulation seeds on this release | Only seeds 3,000,000 to 3,029,999 ran, shortly before the release. All passed. |

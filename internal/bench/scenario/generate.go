@@ -17,9 +17,13 @@ import (
 // Every second round of a generated scenario starts a fault, and proposals around it.
 const (
 	generatedFaultCount         = 6
-	generatedRoundCount         = 2*generatedFaultCount + 4
+	generatedRoundCount         = 2*generatedFaultCount + roundsAfterFault
 	proposalsPerFault           = 3
 	generatedPeriod     Seconds = 3
+	// roundsAfterFault follow the last fault. All but the first must aggregate.
+	roundsAfterFault = 4
+	// byzantinePeriodCount is the duration of a Byzantine fault.
+	byzantinePeriodCount = 4
 	// minGeneratedRetention leaves the observer time to audit a round.
 	minGeneratedRetention = 6
 )
@@ -69,8 +73,13 @@ func GenerateForVersion(seed uint32, protocolVersion uint64) ([]byte, error) {
 		g.protocolVersion, hasUpgrade = protocolVersion, protocolVersion < protocol.LatestVersion
 	}
 	upgradeRound := 2 * (1 + g.IntN(generatedFaultCount))
+	roundCount := generatedRoundCount
 	for round := 2; round <= 2*generatedFaultCount; round += 2 {
 		fault := g.drawFault(round)
+		if fault.Action == ActionByzantine {
+			// While it lasts, a queued change of keys stops a third depot, so the rounds that must aggregate follow it.
+			roundCount = max(roundCount, round+byzantinePeriodCount+roundsAfterFault)
+		}
 		g.faults = append(g.faults, fault)
 		if round == upgradeRound && hasUpgrade {
 			g.addProposal(ActionUpgrade, &fault)
@@ -83,9 +92,9 @@ func GenerateForVersion(seed uint32, protocolVersion uint64) ([]byte, error) {
 			g.addProposal(actions[g.IntN(len(actions))], &fault)
 		}
 	}
-	faultyOutcomes := strings.Repeat(`"any", `, generatedRoundCount-3)
+	faultyOutcomes := strings.Repeat(`"any", `, roundCount-3)
 	faults, err := toml.Marshal(map[string][]Fault{"faults": g.faults})
-	return append(fmt.Appendf(nil, generatedHeader, seed, scenarioVersion, g.protocolVersion, generatedRoundCount, generatedPeriod, faultyOutcomes), faults...), err
+	return append(fmt.Appendf(nil, generatedHeader, seed, scenarioVersion, g.protocolVersion, roundCount, generatedPeriod, faultyOutcomes), faults...), err
 }
 
 func (g *generator) drawSeconds(low, high Seconds) Seconds {
@@ -101,7 +110,7 @@ func (g *generator) drawFault(round int) Fault {
 	}
 	switch fault.Action {
 	case ActionByzantine: // It overlaps the next fault.
-		fault.Depots, fault.Process, fault.Duration = g.byzantineDepots, "", new(4*generatedPeriod)
+		fault.Depots, fault.Process, fault.Duration = g.byzantineDepots, "", new(byzantinePeriodCount*generatedPeriod)
 		for _, index := range g.Perm(len(byzantine.DepotBehaviors))[:len(byzantine.DepotBehaviors)/2] {
 			fault.Behaviors = append(fault.Behaviors, byzantine.DepotBehaviors[index])
 		}

@@ -25,6 +25,20 @@ func TestGeneratedScenariosAreValidAndPairEveryProposalWithEveryFault(t *testing
 	testutil.RequireEqual(t, "repetition", slices.Equal(testutil.RequireValue(Generate(1)), testutil.RequireValue(Generate(1))), true)
 }
 
+func TestGeneratedByzantineFaultEndsBeforeTheRoundsThatMustAggregate(t *testing.T) {
+	for seed := range uint32(300) {
+		generated := testutil.RequireValue(Parse("generated", testutil.RequireValue(Generate(seed))))
+		outcomes := generated.Checks.ExpectedOutcomes
+		firstOrdinal := 1 + slices.Index(outcomes, protocol.OutcomeAggregated)
+		testutil.RequireEqual(t, "rounds that must aggregate", 1+generated.Rounds.Count-firstOrdinal, 3)
+		for _, fault := range generated.Faults {
+			if fault.Action == ActionByzantine && Seconds(firstOrdinal-fault.Round)*generatedPeriod < fault.Offset+*fault.Duration {
+				t.Errorf("seed %d: the Byzantine fault of round %d lasts into round %d", seed, fault.Round, firstOrdinal)
+			}
+		}
+	}
+}
+
 func TestGeneratedScenarioStartsInTheRequestedVersion(t *testing.T) {
 	for seed := range uint32(40) {
 		version := uint64(1 + seed%protocol.LatestVersion)
