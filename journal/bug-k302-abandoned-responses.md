@@ -14,8 +14,8 @@ The second fix let each short packet add a whole one to the window, and took any
 
 | Measured with the tester's link emulator | Count above the delivered payload |
 | --- | --- |
-| Four lossless links of 250 to 2,000 kbit/s with a limit of 2 MB, two runs; they delivered 1.33 to 1.66 MB | 1 to 14% |
-| Catch-up of 20,000 rounds at 200 kbit/s with dropped packets, two units | 33 and 37% |
+| Four lossless links of 250 to 2,000 kbit/s with a limit of 2 MB, three runs; they delivered 1.33 to 1.66 MB | 1 to 14% |
+| Catch-up of 20,000 rounds at 200 kbit/s with dropped packets, two units, before the limit on short packets | 33 and 37% |
 | The same at 500 kbit/s, and five rounds after it | 9% |
 
 **Cost.** The count errs high on slow links, so a unit near its limit stops training earlier.
