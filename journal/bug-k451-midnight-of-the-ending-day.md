@@ -8,6 +8,8 @@
 
 **Fix.** The neighbors of all rows of 00:00 vote. Of 600 generated files in seven row orders, 43 improved and none got worse.
 
-**Test.** `TestMidnightAtTheEndOfItsDateStaysThereAfterALostRowAndInReverseOrder`.
+A second model tester found files that did get worse: sorted by the time of day, the late label of the next midnight had voted. It no longer does.
+
+**Tests.** `TestLateLabelsOfOtherMidnightsDoNotMoveAnExactOne`, `TestMidnightAtTheEndOfItsDateStaysThereAfterALostRowAndInReverseOrder`.
 
 **Cost.** Such a file is read twice at a start. Only the order of the rows shows this convention, so 00:00 in an unordered file is the start of its date, as written.

@@ -240,3 +240,30 @@ func TestWriteThatTheUnitObservesEndsAnHourDespiteASlowModificationTime(t *testi
 		}
 	})
 }
+
+func TestLateCopyOfAnExportEndsNoHour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stop, source := newProfileSensor(1, 12, 400), newTestSource(t, nil)
+		time.Sleep(time.Until(stop.endTime.Add(time.Minute)))
+		for _, rowCount := range []int{len(stop.times) - 1, len(stop.times)} {
+			writeFile(t, source.Path, (&simulatedSensor{times: stop.times[:rowCount], counts: stop.counts}).formatFile(time.DateTime, 0))
+			modificationTime := stop.times[rowCount-1].Add(5 * time.Minute)
+			testutil.RequireNoError(t, os.Chtimes(source.Path, modificationTime, modificationTime))
+			series := testutil.RequireValue(source.LoadTrainingSeries(trainer.Clock{Now: time.Now(), TimeZone: "America/Chicago"}))
+			testutil.RequireEqual(t, "hours", series.CountReadings(), rowCount-1)
+			time.Sleep(30 * time.Second)
+		}
+	})
+}
+
+func TestLateLabelsOfOtherMidnightsDoNotMoveAnExactOne(t *testing.T) {
+	file := newGeneratedFile(2*HoursPerWeek, 1, 0, 200)
+	rowCount := 0
+	file.addLoggerRows(loggerLayout{column: "interval_end", doorCount: 1, getInterval: getConstant(60), getDelaySeconds: func(int) int {
+		rowCount++
+		return (rowCount - 1) / HoursPerDay % 2 // Each second day is late.
+	}})
+	const timeIndex = len("2006-01-02 ")
+	slices.SortStableFunc(file.lines[1:], func(a, b string) int { return strings.Compare(a[timeIndex:][:2], b[timeIndex:][:2]) })
+	testutil.RequireNoError(t, file.compareCounts(0))
+}

@@ -209,7 +209,11 @@ func (s *FileSource) estimateWriteTime(now time.Time) time.Time {
 		s.modificationTime, s.minWriteTime = modificationTime, s.readTime
 	}
 	s.readTime = now
-	age := min(time.Since(s.modificationTime), now.Sub(s.modificationTime), now.Sub(s.minWriteTime)) - maxEarlyWriteDuration
+	age := min(time.Since(s.modificationTime), now.Sub(s.modificationTime))
+	if age <= now.Sub(s.minWriteTime)+maxWriterClockLag { // An older file is a late copy.
+		age = min(age, now.Sub(s.minWriteTime))
+	}
+	age -= maxEarlyWriteDuration
 	if age > maxExportAge {
 		return now
 	}

@@ -100,7 +100,8 @@ func (l *intervalLabel) voteOnMidnight(seconds int64, isMidnight bool, midnight 
 	switch {
 	case isWithinAnHour(neighborSeconds, dayStart):
 		midnight.votes[0] += startWeight
-	case isWithinAnHour(neighborSeconds, dayStart+secondsPerDay):
+	// In a file that is sorted by the time of day, the neighbor is a late label of the next midnight.
+	case isWithinAnHour(neighborSeconds, dayStart+secondsPerDay) && neighborSeconds%secondsPerDay > maxLongEndDelaySeconds:
 		midnight.votes[1] += endWeight
 	default:
 		midnight.votes[0]++

@@ -87,6 +87,8 @@ const (
 	// An hour waits for a write of the file from maxEarlyWriteDuration before its end. After maxExportAge without
 	// one, the modification time counts as wrong. That is below maxSilentHours, so that the wait makes no sensor stale.
 	maxEarlyWriteDuration, maxExportAge = time.Minute, 2 * HoursPerDay * time.Hour
+	// maxWriterClockLag is the most by which a modification time may precede the read before it, and count as slow.
+	maxWriterClockLag = 15 * time.Minute
 	// minStuckHours is the number of equal consecutive readings at which a sensor is stuck.
 	minStuckHours = HoursPerDay
 	// minStuckQuietHours replaces it for counts of up to maxQuietCount, which a quiet stop repeats
