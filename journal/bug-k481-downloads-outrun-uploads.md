@@ -8,7 +8,7 @@ up to a fifth too high at the highest load. In a trace of the bytes per class, t
 **Fix.** While readers have that share, no [excess download](bug-g9-whole-downloads-on-thin-links.md) starts at a store whose oldest waiting upload has waited for a tenth of a period.
 Other downloads, and networks whose content never expires, are unaffected. If a fleet's downloads are excess ones, its whole sample does not fit into a round.
 
-Each row is one run on eight cores, one at a time. *Ended* runs stopped after the second round of 2,300 units.
+Each row is one run on eight cores. *Ended* runs stopped after the second round of 2,300 units.
 
 | Build | Saved of 460 | 920 | 2,300 | 2,300 | Worst of the peak | Audits |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -21,8 +21,10 @@ Each row is one run on eight cores, one at a time. *Ended* runs stopped after th
 | After a tenth. Kept. | 243 | 240 | 217 | 231 | 89% | Ended |
 | The same | 242 | 235 | 226 | 224 | 93% | 8 |
 | The same | 240 | 234 | 207 | 227 | 86% | 8 |
+| The same, beside another network for a minute | 248 | 236 | 217 | 218 | 87% | 8 |
+| The same | 237 | 222 | 223 | 214 | 90% | 8 |
 
-The first variant was not kept, because it would also delay patches, and rounds that fit into their period.
+The margin is narrow, because the rounds of 2,300 units also lose up to a second to their heads and proofs. The first variant was not kept, because it would also delay patches, and rounds that fit into their period.
 
 **Tests.** `TestOnlyExcessDownloadsBesideStarvedReadersWaitForAnUploadBacklog` fails without the fix. The case `link` of `TestScenariosAtTheirStatedLimitsUnderOverload` requires a pass again.
 

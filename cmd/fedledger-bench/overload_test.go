@@ -35,7 +35,9 @@ func readScenario(name string) string {
 
 // Each case needs eight free cores, so the name of the test keeps it out of CI.
 func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
-	for name, text := range map[string]string{"link": readScenario("overload/link"), "restart": readScenario("overload/restart"), "catch-up": catchUpStorm} {
+	for name, text := range map[string]string{
+		"link": readScenario("overload/link"), "descriptors": readScenario("overload/descriptors"), "restart": readScenario("overload/restart"), "catch-up": catchUpStorm,
+	} {
 		t.Run(name, func(t *testing.T) {
 			if report := runScenarioWith(t, writePinnedExecutable(t, 8), []byte(text)); report.ViolationCount > 0 {
 				t.Fatalf("report has %d violations", report.ViolationCount)
