@@ -49,6 +49,6 @@ The tests are `TestCorrectionOfAFewRowsGivesNoSecondNoisyCount` and `TestCorrect
 **Still open**, each with a test that is expected to fail:
 
 - In 52 of those corrections, rows at the former times of moved rows got their noisy counts, as after any rewrite. That discloses nothing new, but training uses a count of another hour (`TestRowsAtTheFormerTimesOfMovedRowsGetNoOtherRowsCount`). Entries never change, because the records of several units are merged by key, and a new revision needs about a day of counts to find the shift.
-- Rows that move past all later ones equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. The same limit applies to a move that comes with other counts, path, notation or device, or before the first training with this release, because no snapshot is comparable then.
+- Rows that move past all later ones equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. A few rows that also change their counts are no longer the same sequence (`TestRowsThatMoveAndChangeTheirCountsGetNoSecondNoisyCount`); the first, wider rule covered them. No snapshot is comparable after a change of the path, notation or device, or before the first training with this release.
 - Counts that were recorded before half of their rows had arrived can fit a shift, at a busy stop with a steep profile. The new revision then withholds 26 hours or more (`TestLateRowsOfTheLastDayWithholdNoNewHours`). A model tester found that; release 0.3.0 has no revisions. The snapshot could rule out that shift, but not one in the merged entries of a copy, so it was not tried.
-  The same tester saw 100 to 180 recorded hours become gaps in 1 to 3 of 20 busy stops, after two days' counts were tripled and all times then moved by two minutes. That is presumably such a false shift too, and was not traced.
+  The same tester saw 100 to 180 recorded hours become gaps in 1 to 3 of 20 busy stops, after two days' counts were tripled and all times then moved by two minutes. That is presumably such a false shift too, and was not traced (`TestRevisedCountsAndAShiftOfMinutesKeepTheRecordedHours`).

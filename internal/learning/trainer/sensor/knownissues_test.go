@@ -117,3 +117,41 @@ func TestLateRowsOfTheLastDayWithholdNoNewHours(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRowsThatMoveAndChangeTheirCountsGetNoSecondNoisyCount(t *testing.T) {
+	stop, check := newProfileSensor(1, 12, 30), newDrawCheck()
+	source := newTestSource(t, stop.formatFile(time.DateTime, 0))
+	testutil.RequireValue(check(source, stop.getClock("America/Chicago"), 0))
+	for index := len(stop.times) - 5; index < len(stop.times); index++ {
+		stop.times[index] = stop.times[index].Add(3 * time.Hour)
+	}
+	stop.counts[len(stop.counts)-1]++
+	writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+	knownissue.ExpectFailure(t, "a few rows that move and change their counts get a second noisy count", func() error {
+		_, err := check(restartSource(source, Options{}), stop.getClock("America/Chicago"), 0)
+		return err
+	})
+}
+
+func TestRevisedCountsAndAShiftOfMinutesKeepTheRecordedHours(t *testing.T) {
+	lostCount := 0
+	for seed := range uint64(20) {
+		stop, source := newQuarterHourSensor(seed, 600, 300), newTestSource(t, nil)
+		for step := range 3 {
+			if step == 1 {
+				for index := 4 * 400; index < 4*448; index++ {
+					stop.counts[index] *= 3
+				}
+			}
+			writeFile(t, source.Path, stop.formatShiftedFile(time.DateTime, time.Minute-time.Duration(step/2)*2*time.Minute))
+			source = restartSource(source, Options{IntervalLabel: labelStart, RowType: rowTypeTrip})
+			lostCount += max(0, 590-testutil.RequireValue(source.LoadTrainingSeries(stop.getClock("America/Chicago"))).CountReadings())
+		}
+	}
+	knownissue.ExpectFailure(t, "revised counts can fit a shift of the clock once the times move by minutes", func() error {
+		if lostCount > 0 {
+			return fmt.Errorf("%d recorded hours became gaps", lostCount)
+		}
+		return nil
+	})
+}
