@@ -19,12 +19,12 @@ The first version also derived removals from the list of stores, and its model t
 | --- | --- | --- |
 | An upload | The open one | It awaits the rounds since its last save. |
 | A handover | Any | It awaits all rounds, if a handover can have been unfinished at that save. |
-| A full sibling loses a blob, or must make a substitute copy | Any | The confirmation that every start repeats fetches it. Readiness does not await that, since neither the ledger nor the snapshot shows the event. |
+| A full sibling loses a blob, must make a substitute copy, or had another name at its address for a while | Any | The confirmation that every start repeats fetches it. Readiness does not await that, since neither the snapshot nor the index of former stores shows the event. |
 
 Awaiting all rounds at every start needs no saved state, but makes each restart depend on all siblings, which testers reported as a bug. An operator who restores a snapshot gets that rule by deleting `repair-progress`, as the manual says.
 
 **Open.** Without that step, the third way can leave a depot without those blobs while its full sibling is stopped (`TestUnmarkedSnapshotAwaitsTheBlobsOfAStoppedFullSibling`). An update is lost only if that happens at all its holders.
-No running process has any record of the event, so only awaiting or copying a stopped sibling at every restart would cover it.
+A model tester showed the case of the name on real daemons. Indexing old names would cover that one, and was not built. Of the others, no running process has any record, so only awaiting or copying a stopped sibling at every restart would cover it.
 
 **Tests.** `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore`, `TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds` and `TestIntactStoreIsReadyIfAStoreWasAddedWhileItAndItsSiblingWereDown` fail without the fix.
 

@@ -8,7 +8,8 @@
 **Fix.** A full store asks again for what it reports as lost. Withdrawing the loss of a blob moves the cursor back to its round.
 
 Its model tester showed the first part again with 140 updates per round: 16 failures for lack of space ended the check before it reached the lost blobs. That also kept a full store from handing over the blobs of such a round.
-These failures now end only the tasks that need space.
+These failures now end only the tasks that need space. A second model tester found that each withdrawal still counted as a failure, so that a check made only about 22
+(`TestFullStoreWithdrawsAllCuredLossesOfARoundInOneCheck`).
 
 **Tests.** `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore` fails without either part, and `TestFullStoreWithdrawsALossAndHandsBlobsOverInALargeRound` without the last change.
 

@@ -114,3 +114,29 @@ func checkClientsFindReplacement(t *testing.T, restartsReplacedStore bool) {
 		testutil.RequireEqual(t, "roster of the client", &result.View.Roster, c.Chain.GetSnapshot().Roster)
 	})
 }
+
+// No validator of the stored roster answers, as after a move of all depots.
+func TestRestartedStoreWithoutSpaceForTheLedgerStillForwardsAfterAMove(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := teststores.NewCluster(t, teststores.Options{})
+		former, fullDisk := c.Nodes[0], pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 30}
+		former.Start()
+		time.Sleep(time.Second)
+		former.FS.TestingSetDiskUsage(fullDisk)
+		endpoints := teststores.NewEndpoints(0, 1)
+		endpoints.Stores[0].Name = former.Store.Name
+		c.AddNode(0, endpoints.Stores[0]).Start()
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		c.StopValidators(protocol.AllDepots)
+		former.Crash()
+		former.FS.TestingSetDiskUsage(fullDisk)
+		former.Start()
+		time.Sleep(15 * time.Second)
+		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)
+		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(transport.Request{Path: httpapi.PathHead}))))
+		testutil.RequireEqual(t, "round of the head", head.Last.State.Round.Number, 2)
+	})
+}

@@ -8,7 +8,7 @@
 //	models/   model files, by hash
 //	ballast   disk space for leaving an exhausted disk
 //	unit-reports.json
-//	successors-1   only if the depot was replaced while the disk had no space for the ledger
+//	successors-1   only if the store was removed while the disk had no space for the ledger
 //
 // All disk and network access passes through Config.FS and Config.Stack, so a test can
 // crash a store or make it misbehave. GetStatus is safe for concurrent use during Run.

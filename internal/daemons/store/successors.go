@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"context"
+	"slices"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -13,19 +15,19 @@ import (
 // successorFileName holds an encoded successorFile. The name carries the version of the format.
 const successorFileName = "successors-1"
 
-// successorFile names the stores that replace those with RetiredKey. Validators refuse that key, so a restarted
-// store without space for the ledger may have no other source for the block that replaced it.
+// successorFile names the stores that replace this one, which has Key. Validators may refuse that key or have moved,
+// so a restarted store without space for the ledger may have no other source for the block that removed it.
 type successorFile struct {
-	_          struct{} `cbor:",toarray"`
-	RetiredKey protocol.PublicKey
-	Stores     []protocol.Store
+	_      struct{} `cbor:",toarray"`
+	Key    protocol.PublicKey
+	Stores []protocol.Store
 }
 
 // loadSuccessorTargets returns nil if the file is missing or damaged, or if the store has another key by now.
 func (s *Store) loadSuccessorTargets() (targets []transport.Target) {
 	data, _ := vfs.ReadFile(s.config.FS, s.getPath(successorFileName)) // No data fails to decode.
 	file, err := protocol.Decode[successorFile](data)
-	if err != nil || file.RetiredKey != s.config.Key.GetPublicKey() {
+	if err != nil || file.Key != s.config.Key.GetPublicKey() {
 		return nil
 	}
 	for _, store := range file.Stores {
@@ -34,18 +36,20 @@ func (s *Store) loadSuccessorTargets() (targets []transport.Target) {
 	return targets
 }
 
-// saveSuccessors writes the file while blocks that are not stored replace the depot, until ctx is done.
+// saveSuccessors writes the file while blocks that are not stored remove or replace this store, until ctx is done.
 func (s *Store) saveSuccessors(ctx context.Context) error {
-	key := s.config.Key.GetPublicKey()
 	for saved := []byte(nil); notify.WaitForDuration(ctx, successorCheckInterval) == nil; {
 		unstored := s.mirror.GetUnstoredLedger()
-		depotIndex, wasMember := s.mirror.GetSnapshot().StoreKeys.FindDepot(key)
-		if unstored == nil || !wasMember {
+		if unstored == nil {
 			continue
 		}
-		depot := &unstored.Snapshot.GetNextSettings().Roster[depotIndex]
-		data := protocol.Encode(&successorFile{RetiredKey: key, Stores: depot.Endpoints.Stores})
-		if depot.StoreKey != key && !bytes.Equal(data, saved) && vfs.WriteFileAtomic(s.config.FS, s.getPath(successorFileName), data) == nil {
+		stored, next := peers.ConvertRoster(s.mirror.GetSnapshot().Roster), unstored.Snapshot.GetNextSettings().Roster
+		index := slices.IndexFunc(stored, s.peers.IsSelf)
+		if index < 0 || slices.Contains(peers.ConvertRoster(next), stored[index]) {
+			continue
+		}
+		data := protocol.Encode(&successorFile{Key: stored[index].Key, Stores: next[stored[index].DepotIndex].Endpoints.Stores})
+		if !bytes.Equal(data, saved) && vfs.WriteFileAtomic(s.config.FS, s.getPath(successorFileName), data) == nil {
 			saved = data
 		}
 	}

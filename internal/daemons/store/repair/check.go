@@ -193,6 +193,7 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *rep
 					diskFullCount.Add(1)
 				case id != nil && r.checkForLoss(ctx, layout, *id, plan.round):
 					lossCount.Add(1)
+				case id != nil && protocol.GetErrorCode(err) == protocol.CodeDiskFull && !r.losses.contains(*id): // The loss was withdrawn.
 				default:
 					failureCount.Add(1)
 				}

@@ -1,6 +1,6 @@
 //go:build !race
 
-// The race detector makes the signatures of this ledger take minutes.
+// The race detector makes each of these tests take minutes.
 
 package repair_test
 
@@ -43,5 +43,34 @@ func TestHandoverBesideAFullStoreIsCompleteWithThousandsOfIncompleteRounds(t *te
 		})
 		testutil.RequireEqual(t, "completion of the handover", isComplete, true)
 		testutil.RequireEqual(t, "recorded missing blobs", full.Daemon.GetStatus().MissingBlobCount, 4096)
+	})
+}
+
+func TestFullStoreWithdrawsAllCuredLossesOfARoundInOneCheck(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		full := c.Nodes[0]
+		c.isFull[full].Store(true)
+		var blobs []teststores.Blob
+		for unitIndex := range c.UnitKeys {
+			if blob := c.NewBlob(unitIndex, testchain.FirstQuorum, 1); c.RankNodes(0, blob)[0] == full {
+				blobs = append(blobs, blob)
+			}
+		}
+		c.CommitBlobs(blobs)
+		c.CloseRound()
+		c.startStores()
+		countLosses := func() int { return int(full.Daemon.GetStatus().LostBlobCount) }
+		for end := time.Now().Add(5 * time.Minute); countLosses() < len(blobs) && time.Now().Before(end); {
+			time.Sleep(time.Second) // It searches for one blob per attempt.
+		}
+		testutil.RequireEqual(t, "lost blobs", countLosses(), len(blobs))
+		c.StoreBlobs(0b10, blobs)
+		for end := time.Now().Add(5 * time.Minute); countLosses() == len(blobs) && time.Now().Before(end); {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Second)
+		testutil.RequireEqual(t, "lost blobs after the first check", countLosses(), 0)
 	})
 }
