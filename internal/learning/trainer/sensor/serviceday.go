@@ -20,12 +20,13 @@ func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping *convention) {
 	second := written.localSeconds % secondsPerDay
 	dayStart := written.localSeconds - second
 	mayWrap := second < min(s.firstSecond, maxWrappedHour*secondsPerHour)
+	followsPause := second >= minServiceStartHour*secondsPerHour && second > s.previousSecond+maxWrappedPauseHours*secondsPerHour
 	switch {
 	case dayStart != s.dayStart:
 		if *s = (serviceDayRun{dayStart: dayStart, firstSecond: second}); second < minServiceStartHour*secondsPerHour {
 			wrapping.votes[0]++
 		}
-	case s.hasWrapped && !mayWrap: // The date continues, so its rows are in another order.
+	case s.hasWrapped && (!mayWrap || followsPause): // The date continues, so its rows are in another order.
 		*s = serviceDayRun{dayStart: dayStart, firstSecond: second}
 		wrapping.votes[0]++
 	case s.hasWrapped:

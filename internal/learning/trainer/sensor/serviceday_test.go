@@ -81,3 +81,18 @@ func sortRowsOfEachDate(rows []string, isLast func(hour string) bool) []string {
 	slices.SortStableFunc(rows, func(a, b string) int { return strings.Compare(getKey(a), getKey(b)) })
 	return rows
 }
+
+func TestEarlyTripsOfASecondDirectionStayOnTheirServiceDate(t *testing.T) {
+	checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+		file.lines = []string{"service_date,direction_id,departure_time,boardings"}
+		for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
+			for direction, firstHour := range []int{5, 4} {
+				for hour := dayStart + firstHour; hour <= dayStart+HoursPerDay; hour++ {
+					count := file.drawCount(hour)
+					file.counts[hour] += count
+					file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, hour%HoursPerDay, 20+10*direction, count))
+				}
+			}
+		}
+	})
+}
