@@ -34,7 +34,7 @@ A search for entries whose times are now empty among the hours without an entry 
 
 A few moved rows, the last days, and most shifts by hours and minutes still got a second noisy count. The device now also keeps, in `rows.bin`, the exact number and sum of the rows of each written hour at the last training. If the file has the same sequence of rows in other hours, as far as those sums show, every changed hour without a noisy count is withheld. Unless the last four hours with passengers are unchanged, so are the next hours, until they have as many rows as are missing. If a day of rows has moved by an hour or more, and the entries refute their own hours, the file also gets a new revision.
 
-At first any hour with fewer rows counted as a move. A model tester showed that a file whose older rows are regularly merged then lost most new hours, and that late taps beside one voided tap started a revision.
+At first any hour with fewer rows counted as a move. A model tester showed that a file whose older rows are regularly merged then lost most new hours, and that late taps beside one voided tap started a revision. Another showed that removed old taps beside late ones withheld a day, because any sequence of taps has the same sums. Rows that are missing before a day of unchanged hours now count as deleted (`TestRemovedOldTapsBesideLateOnesWithholdNoHours`).
 
 The tests are `TestCorrectionOfAFewRowsGivesNoSecondNoisyCount` and `TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount`, which had been expected failures, `TestRowsThatMoveToHoursWithoutANoisyCountGetNoSecondOne`, `TestShiftOfAWholeFileByHoursAndMinutesGivesNoSecondNoisyCount` and `TestEditsThatMoveNoRowsWithholdNoHours`.
 

@@ -15,3 +15,5 @@ At first the repeat replaced its row. A second model tester showed that an expor
 **Cost.** Those hours are gaps, not their counts. Exports that divide an interval near its start need the setting.
 
 **Still open** without repeated headers (`TestOpenIntervalThatRecursWithoutAHeaderIsNoFurtherTrip`, expected to fail). The same rule was tried there. It repaired 42 of 60 such files, but 10 of 120 undamaged files of trips lost hours, because a fuller second bus gives the same rows.
+
+One lower repeat also makes all of them add up, as in 0.3.0 (`TestOneLowerFinalCountDoesNotMakeRepeatedOpenIntervalsAddUp`, expected to fail). A third model tester found that. Tolerating a few was not tried: exports that divide their intervals have a few lower rests at night, and would then be refused.

@@ -155,3 +155,12 @@ func TestRevisedCountsAndAShiftOfMinutesKeepTheRecordedHours(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOneLowerFinalCountDoesNotMakeRepeatedOpenIntervalsAddUp(t *testing.T) {
+	file := newIncrementalFile(60, 12, true)
+	file.addLine(file.hourCount, 0, 10)
+	file.lines = append(file.lines, file.lines[0])
+	file.addLine(file.hourCount, 0, 9)
+	file.counts[file.hourCount] = 9
+	knownissue.ExpectFailure(t, "one lower repeat makes all repeats count as the rests of their intervals", func() error { return file.compareCounts(0.1) })
+}

@@ -73,8 +73,10 @@ func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 	changedHours := slices.DeleteFunc(slices.Clone(allChangedHours), func(hour int64) bool { return hour <= firstHour })
 	// Other hours may have been edited before the first one that has lost all rows.
 	firstEmptyIndex := max(0, slices.IndexFunc(changedHours, func(hour int64) bool { return later[hour].rowCount == 0 }))
+	// Rows that are missing before a day of unchanged hours were deleted.
+	unchangedHour, hasUnchangedDay := earlier.findLastUnchangedDay(later)
 	switch {
-	case (len(changedHours) >= minComparedHours || lastHour <= firstHour) && earlier.hasMovedTo(later, allChangedHours, math.MinInt64):
+	case (len(changedHours) >= minComparedHours && !hasUnchangedDay || lastHour <= firstHour) && earlier.hasMovedTo(later, allChangedHours, math.MinInt64):
 		changedHours = allChangedHours
 	case len(changedHours) == 0:
 		return move
@@ -94,7 +96,7 @@ func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 	}
 	missingCount := earlier[lastHour].rowCount
 	for _, hour := range changedHours {
-		if hour < lastHour {
+		if hour < lastHour && hour > unchangedHour {
 			missingCount += earlier[hour].rowCount - later[hour].rowCount
 		}
 	}
@@ -148,6 +150,22 @@ func (s rowSnapshot) listChangedHours(later rowSnapshot, lastHour int64) []int64
 	return slices.DeleteFunc(all.listHours(), func(hour int64) bool {
 		return hour > lastHour || s[hour] == later[hour] || hour == lastHour && later[hour].rowCount > s[hour].rowCount
 	})
+}
+
+// findLastUnchangedDay returns the end of the last run of minComparedHours hours with passengers that equal those
+// of later, or zero.
+func (s rowSnapshot) findLastUnchangedDay(later rowSnapshot) (lastHour int64, isFound bool) {
+	runLength := 0
+	for _, hour := range s.listHours() {
+		if s[hour] != later[hour] {
+			runLength = 0
+		} else if s[hour].total > 0 {
+			if runLength++; runLength >= minComparedHours {
+				lastHour, isFound = hour, true
+			}
+		}
+	}
+	return lastHour, isFound
 }
 
 // findFirstOfLastBusyHours returns the first of the last minUnchangedHours hours with passengers.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -160,4 +161,36 @@ func TestCorrectionOfAFewRowsGivesNoSecondNoisyCount(t *testing.T) {
 func TestCorrectionOfTheLastDaysGivesNoSecondNoisyCount(t *testing.T) {
 	testutil.RequireNoError(t, checkPartialCorrection(t, 655, 700, 48*time.Hour))
 	testutil.RequireNoError(t, checkPartialCorrection(t, 500, 700, 9*time.Hour+15*time.Minute))
+}
+
+func TestRemovedOldTapsBesideLateOnesWithholdNoHours(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		// A tenth of the taps is late by up to maxDelayHours.
+		maxDelayHours float64
+		isRemoved     func(hour, endHour int) bool
+	}{
+		"window":        {48, func(hour, endHour int) bool { return hour < endHour-10*HoursPerDay }},
+		"deleted hours": {4, func(hour, endHour int) bool { return endHour > 330 && hour >= 100 && hour < 116 }},
+	} {
+		all, source := newQuarterHourSensor(1, 520, 60), newTestSource(t, nil)
+		for endHour := 300; endHour < 520; endHour += HoursPerDay {
+			stop, random := simulatedSensor{endTime: all.times[4*endHour]}, rand.New(rand.NewPCG(0, 1))
+			for row, count := range all.counts[:4*endHour] {
+				for tap := range count + 2 {
+					draw, arrivalHour := random.Float64(), float64(row)/4+random.Float64()*testCase.maxDelayHours
+					if isLate := draw < 0.1 && arrivalHour >= float64(endHour); !isLate && !testCase.isRemoved(row/4, endHour) {
+						stop.times, stop.counts = append(stop.times, all.times[row].Add(time.Duration(23*tap+7)*time.Second)), append(stop.counts, 1)
+					}
+				}
+			}
+			writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+			source = restartSource(source, Options{IntervalLabel: labelStart, RowType: rowTypeTrip})
+			clock := stop.getClock("America/Chicago")
+			noisy, exact := testutil.RequireValue(source.LoadTrainingSeries(clock)), testutil.RequireValue(source.LoadExactSeries(clock))
+			if withheldCount := exact.CountReadings() - noisy.CountReadings(); withheldCount > 0 {
+				t.Errorf("%s: %d hours before hour %d are withheld", name, withheldCount, endHour)
+				break
+			}
+		}
+	}
 }
