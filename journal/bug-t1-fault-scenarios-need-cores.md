@@ -23,7 +23,7 @@ Other slow tests fail likewise below their eight cores. With 1.5 cores per netwo
 On three cores, `soak.toml` passed once, and once had two void rounds of 500. Each came 3 or 4 s after the wipe of two depots, whose rebuild took the cores of the other five. On eight, it passed with 99.8% saved.
 
 Generated scenarios can need as much. With `generate 9103 --protocol-version 3`, the depots alone take 7 to 11 core-seconds in most rounds of 3 s beside two hostile ones. A model tester saw its last rounds void in three
-of three runs on three cores. It also failed once on two, and passed once on eight.
+of three runs on three cores. It also failed once on two, and passed once on eight. A trace on five cores showed a third faulty depot in each of those void rounds, which is [K403](bug-k403-generated-scenario-expects-too-early.md).
 
 On a virtual machine with 32 cores, the host can take away as much. In six alternating runs of two commits, the test used 523 to 542 core-seconds of user time each. It failed in the run from which the host
 stole 443 core-seconds (`/proc/stat`), and passed in the five with 2 to 193. A run before them failed too, with 74% saved in `stopped-pairs.toml`; its stolen time was not recorded.
