@@ -29,3 +29,6 @@ The margin is narrow, because the rounds of 2,300 units also lose up to a second
 **Tests.** `TestOnlyExcessDownloadsBesideStarvedReadersWaitForAnUploadBacklog` fails without the fix. The case `link` of `TestScenariosAtTheirStatedLimitsUnderOverload` requires a pass again.
 
 **Cost.** In that state, a unit that needs a whole copy waits for the queue of uploads, also one that resumes a download. The scenario still saves a tenth fewer updates than with 0.3.0: the audits get those bytes.
+
+**Its model tester** saw no regression with 110 real units, copies of 400 kB and links of 10 Mbit/s: 8 to 15 updates per round of 15 s, against 5 to 14 without the fix. That was one run each on four busy cores, and did not confirm that the pause applied.
+Both builds saved about a quarter of what those links could carry. Whether the processors, the load program or the stores caused that was not examined.
