@@ -10,4 +10,4 @@ A model tester of the fix found that its first version lacked the last two condi
 
 **Tests.** `TestEarlyTripsOfASecondDirectionStayOnTheirServiceDate`, `TestTimesThatWrapWithinAServiceDateBelongToTheNextDay`, and `TestCalendarDatesInAServiceDateColumnAreReadAsWritten` for files that must not change.
 
-**Limit.** A file that is sorted by date and time, or whose routes follow each other within a date, may have no such sign, and is read as written.
+**Limit.** A file that is sorted by date and time, or whose routes follow each other within a date, may have no such sign, and is read as written (`TestSortedTimesOfAServiceDateBelongToTheNextDay`, expected to fail).

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -138,5 +140,34 @@ func TestRestartedStoreWithoutSpaceForTheLedgerStillForwardsAfterAMove(t *testin
 		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)
 		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(transport.Request{Path: httpapi.PathHead}))))
 		testutil.RequireEqual(t, "round of the head", head.Last.State.Round.Number, 2)
+	})
+}
+
+func TestStoreThatWasDownDuringItsMoveForwardsWithoutSpaceForTheLedger(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := teststores.NewCluster(t, teststores.Options{})
+		former, fullDisk := c.Nodes[0], pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 30}
+		former.Start()
+		time.Sleep(time.Second)
+		former.Stop()
+		endpoints := teststores.NewEndpoints(0, 1)
+		endpoints.Stores[0].Name = former.Store.Name
+		c.AddNode(0, endpoints.Stores[0]).Start()
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		c.StopValidators(protocol.AllDepots)
+		former.FS.TestingSetDiskUsage(fullDisk)
+		former.Start()
+		time.Sleep(15 * time.Second)
+		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)
+		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(transport.Request{Path: httpapi.PathHead}))))
+		knownissue.ExpectFailure(t, "a full store that misses its own replacement or move does not forward", func() error {
+			if actual := head.Last.State.Round.Number; actual != 2 {
+				return fmt.Errorf("the head has round %d, expected 2", actual)
+			}
+			return nil
+		})
 	})
 }
