@@ -6,8 +6,8 @@
 
 **Fix.** In a column of service dates, the rows vote on that meaning (`serviceDayRun`). Each wrap from the evening to the first hours of the same date counts for it. A date that starts before 03:00 or continues after a wrap, and any other descent, counts against it. A wrap must land before 03:00.
 
-A model tester of the fix found that its first version lacked the last two conditions, and moved the first trips of a second direction to the next day. Another found that again behind a first direction that runs past midnight, so a pause of over two hours now ends the wrapped rows.
+A model tester of the fix found that its first version lacked the last two conditions, and moved the first trips of a second direction to the next day. Another found that again behind a first direction that runs past midnight, and then that a rule on pauses misread a last night trip. Rows from 03:00 to 04:59 now have their own vote: they move only if such rows mostly end their date.
 
-**Tests.** `TestEarlyTripsOfASecondDirectionStayOnTheirServiceDate`, `TestTimesThatWrapWithinAServiceDateBelongToTheNextDay`, and `TestCalendarDatesInAServiceDateColumnAreReadAsWritten` for files that must not change.
+**Tests.** `TestTripsFromThreeToFiveBelongToTheNextDayOnlyIfTheyEndTheirServiceDate`, `TestTimesThatWrapWithinAServiceDateBelongToTheNextDay`, and `TestCalendarDatesInAServiceDateColumnAreReadAsWritten` for files that must not change.
 
 **Limit.** A file that is sorted by date and time, or whose routes follow each other within a date, may have no such sign, and is read as written (`TestSortedTimesOfAServiceDateBelongToTheNextDay`, expected to fail).

@@ -89,8 +89,9 @@ type conventions struct {
 	unixTimeOrDate convention
 	// midnight tells whether an end label of 00:00 is at the start or at the end of its date.
 	midnight convention
-	// wrapping tells whether the first hours of a service date are those of that date or of the next.
-	wrapping convention
+	// wrapping tells whether the first hours of a service date are those of that date or of the next, and
+	// lateWrapping the same for those from minServiceStartHour.
+	wrapping, lateWrapping convention
 	// bareDate tells whether a row without a time of day is that of 00:00 or the total of its day.
 	bareDate convention
 }
@@ -99,7 +100,7 @@ func newConventions() conventions {
 	presumed := convention{choice: firstInterpretation, fallback: firstInterpretation}
 	return conventions{
 		timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation},
-		yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed, wrapping: presumed, bareDate: presumed,
+		yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed, wrapping: presumed, lateWrapping: presumed, bareDate: presumed,
 	}
 }
 
@@ -107,11 +108,11 @@ func (c *conventions) isOutvoted() bool {
 	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted() ||
 		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted() ||
 		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted() || c.midnight.ambiguousCount > 0 && c.midnight.isOutvoted() ||
-		c.wrapping.isOutvoted() || c.bareDate.isOutvoted()
+		c.wrapping.isOutvoted() || c.lateWrapping.isOutvoted() || c.bareDate.isOutvoted()
 }
 
-func (c *conventions) listAll() [11]*convention {
-	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight, &c.wrapping, &c.bareDate}
+func (c *conventions) listAll() [12]*convention {
+	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight, &c.wrapping, &c.lateWrapping, &c.bareDate}
 }
 
 // adoptWinners sets the choices with which to read a file again.

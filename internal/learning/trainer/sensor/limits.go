@@ -11,8 +11,6 @@ const (
 	// A service day whose times wrap at midnight starts from minServiceStartHour, has a row from minWrappingHour and
 	// then one before minServiceStartHour, and ends before maxWrappedHour.
 	minServiceStartHour, minWrappingHour, maxWrappedHour = 3, 18, 5
-	// A row from minServiceStartHour that follows the wrapped ones after over maxWrappedPauseHours starts another route.
-	maxWrappedPauseHours = 2
 	// maxCount limits a reading. A larger one is a sensor's error code or a wrong column.
 	maxCount = 1e6
 	// duplicateWindowRows is the least number of earlier rows with which a row is compared.

@@ -12,7 +12,8 @@ type serviceDayRun struct {
 
 // addTimestamp reads a time that wraps at midnight as one from 24:00, if that is the convention of the file. Each
 // wrap votes for it. A date that starts with its first hours or continues after a wrap, and any other descent, votes against it.
-func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping *convention) {
+// Wrapped rows from minServiceStartHour may start another route, so they also need lateWrapping, for which they vote if they end their date.
+func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping, lateWrapping *convention) {
 	if written.isAfterMidnight || written.isInstant {
 		wrapping.votes[0]++
 		return
@@ -20,13 +21,19 @@ func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping *convention) {
 	second := written.localSeconds % secondsPerDay
 	dayStart := written.localSeconds - second
 	mayWrap := second < min(s.firstSecond, maxWrappedHour*secondsPerHour)
-	followsPause := second >= minServiceStartHour*secondsPerHour && second > s.previousSecond+maxWrappedPauseHours*secondsPerHour
+	hasLateRows := s.hasWrapped && s.previousSecond >= minServiceStartHour*secondsPerHour
 	switch {
 	case dayStart != s.dayStart:
+		if hasLateRows {
+			lateWrapping.votes[1]++
+		}
 		if *s = (serviceDayRun{dayStart: dayStart, firstSecond: second}); second < minServiceStartHour*secondsPerHour {
 			wrapping.votes[0]++
 		}
-	case s.hasWrapped && (!mayWrap || followsPause): // The date continues, so its rows are in another order.
+	case s.hasWrapped && !mayWrap: // The date continues, so its rows are in another order.
+		if hasLateRows {
+			lateWrapping.votes[0]++
+		}
 		*s = serviceDayRun{dayStart: dayStart, firstSecond: second}
 		wrapping.votes[0]++
 	case s.hasWrapped:
@@ -39,7 +46,8 @@ func (s *serviceDayRun) addTimestamp(written *timestamp, wrapping *convention) {
 		s.firstSecond = second
 		wrapping.votes[0]++
 	}
-	if s.previousSecond = second; s.hasWrapped && wrapping.choice == secondInterpretation {
+	s.previousSecond = second
+	if s.hasWrapped && wrapping.choice == secondInterpretation && (second < minServiceStartHour*secondsPerHour || lateWrapping.choice == secondInterpretation) {
 		written.localSeconds, written.isAfterMidnight = written.localSeconds+secondsPerDay, true
 	}
 }

@@ -82,17 +82,31 @@ func sortRowsOfEachDate(rows []string, isLast func(hour string) bool) []string {
 	return rows
 }
 
-func TestEarlyTripsOfASecondDirectionStayOnTheirServiceDate(t *testing.T) {
-	checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
-		file.lines = []string{"service_date,direction_id,departure_time,boardings"}
-		for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
-			for direction, firstHour := range []int{5, 4} {
-				for hour := dayStart + firstHour; hour <= dayStart+HoursPerDay; hour++ {
-					count := file.drawCount(hour)
-					file.counts[hour] += count
-					file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, hour%HoursPerDay, 20+10*direction, count))
+func TestTripsFromThreeToFiveBelongToTheNextDayOnlyIfTheyEndTheirServiceDate(t *testing.T) {
+	for name, example := range map[string]struct {
+		// Each direction runs from its first hour to lastHour, and then once more at finalHour unless that is zero.
+		firstHours          []int
+		lastHour, finalHour int
+	}{
+		"second direction after midnight": {[]int{5, 4}, 24, 0},
+		"second direction after 02:00":    {[]int{5, 4}, 26, 0},
+		"last trip after a pause":         {[]int{5}, 24, 27},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+				file.lines = []string{"service_date,direction_id,departure_time,boardings"}
+				for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
+					for direction, firstHour := range example.firstHours {
+						for hour := firstHour; hour <= max(example.lastHour, example.finalHour); hour++ {
+							if hour <= example.lastHour || hour == example.finalHour {
+								count := file.drawCount(hour)
+								file.counts[dayStart+hour] += count
+								file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, hour%HoursPerDay, 20+10*direction, count))
+							}
+						}
+					}
 				}
-			}
-		}
-	})
+			})
+		})
+	}
 }
