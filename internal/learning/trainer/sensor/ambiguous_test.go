@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,4 +40,21 @@ func TestSortedTimesOfAServiceDateBelongToTheNextDay(t *testing.T) {
 	testutil.RequireNoError(t, file.compareCounts(0))
 	slices.Sort(file.lines[1:])
 	knownissue.ExpectFailure(t, "times after midnight count a day early in a file that is sorted by service date and time", func() error { return file.compareCounts(0) })
+}
+
+func TestLastTripsOfSomeNightsBesideEarlyTripsOfASecondDirectionKeepTheirDays(t *testing.T) {
+	file := newGeneratedFile(4*HoursPerWeek, 1, 0, 200)
+	file.lines = []string{"service_date,direction_id,departure_time,boardings"}
+	for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
+		for direction, hours := range [][2]int{{5, 24}, {4, 24 + map[bool]int{true: 3}[dayStart%HoursPerWeek == 0]}} {
+			for hour := hours[0]; hour <= hours[1]; hour++ {
+				count := 1 + file.drawCount(hour)
+				file.counts[dayStart+hour] += count
+				file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, hour%HoursPerDay, 20+10*direction, count))
+			}
+		}
+	}
+	_, _, err := Read(strings.NewReader(strings.Join(file.lines, "\n")), file.options)
+	testutil.RequireNoError(t, err)
+	knownissue.ExpectFailure(t, "last trips after 03:00 count a day early beside the first trips of a second direction", func() error { return file.compareCounts(0) })
 }

@@ -90,6 +90,7 @@ func TestTripsFromThreeToFiveBelongToTheNextDayOnlyIfTheyEndTheirServiceDate(t *
 	}{
 		"second direction after midnight": {[]int{5, 4}, 24, 0},
 		"second direction after 02:00":    {[]int{5, 4}, 26, 0},
+		"both directions after 03:00":     {[]int{5, 5}, 27, 0},
 		"last trip after a pause":         {[]int{5}, 24, 27},
 	} {
 		t.Run(name, func(t *testing.T) {
