@@ -3,6 +3,7 @@ package ledgerdb
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -185,5 +187,42 @@ func TestLackOfResourcesIsNeverDamage(t *testing.T) {
 			}
 			hasFailed = operationCount.Load() >= failureIndex
 		}
+	}
+}
+
+// Pebble flushes and deletes the previous log before it creates the next one.
+func TestKillDuringTheOpeningIsNoDamage(t *testing.T) {
+	ledger := buildLedger()
+	disk := buildDiskWithLog(t, ledger)
+	var killed *crashfs.FS
+	db := openDB(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".log") && killed == nil {
+			killed = disk.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		}
+		return nil
+	})), ledger)
+	testutil.RequireNoError(t, db.Close())
+	for _, name := range listFiles(killed, "ledger") {
+		if strings.HasSuffix(name, ".log") { // Its deletion runs in the background.
+			testutil.RequireNoError(t, killed.Remove(path.Join("ledger", name)))
+		}
+	}
+	testutil.RequireEqual(t, "database is set aside", requireIntactOrSetAside(t, "after the kill", killed, ledger), false)
+}
+
+func TestMissingLogWithBlocksIsDamage(t *testing.T) {
+	ledger := buildLedger()
+	for _, suffixes := range [][]string{{".log"}, {".log", sizeFileName}} {
+		disk := crashfs.New()
+		for _, size := range []int{len(ledger.Blocks) / 2, len(ledger.Blocks)} {
+			db := openDB(t, disk, ledger)
+			testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, size), db.Close()))
+		}
+		for _, name := range listFiles(disk, "ledger") {
+			if slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) }) {
+				testutil.RequireNoError(t, disk.Remove(path.Join("ledger", name)))
+			}
+		}
+		testutil.RequireEqual(t, fmt.Sprint("database is set aside without ", suffixes), requireIntactOrSetAside(t, "without the log", disk, ledger), true)
 	}
 }
