@@ -6,7 +6,7 @@
 
 **Fix.** A store syncs such a pack before it confirms a handover. If that fsync fails, it writes the blob again.
 
-Inventories still list such records, so a removed store can be released for them until the kernel writes them back, within about 30 s. That takes a kill and a power loss in that time, and the four other holders keep the blob.
+Inventories still list such records, so a removed store can be released for them until the kernel writes them back, within about 30 s. That takes a kill and a power loss in that time, and the four other holders keep the blob. No fix was tried (`TestListedBlobOfAKilledProcessIsDurable`, expected to fail).
 
 **Tests.** `TestStoreSyncsTheRecordOfAKilledProcessBeforeItsSiblingDeletesTheBlob` fails without the fix. `TestSyncBlobMakesBlobOfKilledProcessDurable` covers the failed fsync.
 
