@@ -1,11 +1,11 @@
-# K511: a kill during a start made a daemon rebuild its intact ledger
+# K511: a kill during a start makes a daemon rebuild its intact ledger (open)
 
 **Found by** a model tester of the history, after a plain SIGKILL. The next start moved the database to `ledger.damaged-1`, reported damage, and fetched the ledger again. No block was lost.
 
 **Cause.** Pebble's opening flushes and deletes the previous write-ahead log before it creates the next. `checkFiles` took tables without a log for damage.
 
-**Fix.** A missing log is no damage if the tables hold as many blocks as `durable-size` records. Without that file, it still is.
+**Attempt.** Commit f0faa2c1 took a missing log for no damage if the tables held as many blocks as `durable-size` records. The tester's script passed. But a deleted log of an idle database then went unreported, and `TestAllDatabasesAreSetAsideAtOnce` requires that report, so it was undone.
 
-**Tests.** `TestKillDuringTheOpeningIsNoDamage`, and `TestMissingLogWithBlocksIsDamage` for what must not change.
+**Not tried.** A marker file that exists only during the opening would tell the two cases apart.
 
-**Cost.** `durable-size` can be too low after a power loss. A log that also vanishes then can go unreported, as a truncated one can. The daemon fetches those blocks again.
+**Tests.** `TestKillDuringTheOpeningIsNoDamage` is expected to fail. `TestMissingLogWithBlocksIsDamage` covers what a fix must keep.

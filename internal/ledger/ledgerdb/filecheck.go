@@ -45,10 +45,8 @@ func (db *DB) checkFiles() error {
 	}
 	hasTable := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
 	hasLog := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })
-	// An opening deletes the flushed log before it creates the next. Only the durable size shows that no block was in it.
-	errMissingLog := fmt.Errorf("%w: the write-ahead log is missing", errDamaged)
-	if hasTable && !hasLog && (!description.Exists || db.readDurableSize() == 0) {
-		return errMissingLog
+	if hasTable && !hasLog {
+		return fmt.Errorf("%w: the write-ahead log is missing", errDamaged)
 	}
 	if !hasLog && !description.Exists {
 		return db.checkDurableSize(0, names)
@@ -62,9 +60,7 @@ func (db *DB) checkFiles() error {
 		size, err = db.checkLastHeaders(headerCount, hasTable)
 		err = cmp.Or(err, db.closeStore())
 	}
-	if err == nil && hasTable && !hasLog && size < db.readDurableSize() {
-		return errMissingLog
-	} else if err == nil {
+	if err == nil {
 		return db.checkDurableSize(size, names)
 	}
 	if !isEnvironmentError(err) {
