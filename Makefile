@@ -1,4 +1,4 @@
-.PHONY: build install test race external slow golden lint format vulncheck ci clean
+.PHONY: build install test race race-overlay external slow golden lint format vulncheck ci clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -9,13 +9,19 @@ install:
 test:
 	go test ./...
 
+race_flags = -race '-overlay=$(CURDIR)/bin/race/overlay.json'
+
+race-overlay:
+	tools/write_race_overlay.sh bin/race
+
 # GOFLAGS also instruments the daemons that the end-to-end tests build, whose reports go to files.
 # Each package gets four cores and each network up to eight, because the detector makes daemons several times slower.
-race:
-	GOMAXPROCS=4 go test -race -timeout 30m -p $$((($$(nproc) + 3) / 4)) -parallel 2 ./audit ./client ./internal/daemons/... ./internal/platform/... \
+race: race-overlay
+	GOMAXPROCS=4 go test $(race_flags) -tags external -run '^TestDueTimers' ./internal/testing/testutil
+	GOMAXPROCS=4 go test $(race_flags) -timeout 30m -p $$((($$(nproc) + 3) / 4)) -parallel 2 ./audit ./client ./internal/daemons/... ./internal/platform/... \
 		./internal/ledger/ledgersync ./internal/learning/suspect
 	reports=$$(mktemp -d) && \
-		GOMAXPROCS=4 GOFLAGS=-race GORACE="log_path=$$reports/e2e atexit_sleep_ms=0" go test -timeout 30m -parallel $$(($$(nproc) > 16 ? ($$(nproc) + 7) / 8 : 2)) ./internal/testing/e2e && \
+		GOMAXPROCS=4 GOFLAGS="$(race_flags)" GORACE="log_path=$$reports/e2e atexit_sleep_ms=0" go test -timeout 30m -parallel $$(($$(nproc) > 16 ? ($$(nproc) + 7) / 8 : 2)) ./internal/testing/e2e && \
 		! grep -r '' "$$reports"
 
 # Needs the programs that .ci/run installs.
