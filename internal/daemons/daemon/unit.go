@@ -115,16 +115,19 @@ func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSyste
 	}
 }
 
-// NewTrainer returns the trainer that settings select, for the source of NewSensorSource. For
-// trainer_command it changes the working directory of the process.
+// NewTrainer returns the trainer that settings select, for the source of NewSensorSource.
 func NewTrainer(settings *config.Unit, source *sensor.FileSource, output io.Writer) (trainer.Trainer, error) {
 	if len(settings.TrainerCommand) == 0 {
 		return crowding.NewTrainer(source), nil
 	}
-	if err := os.Chdir(settings.TrainerDirectory); err != nil {
+	// The suffix fails for a file, and without the permission to enter the directory.
+	if _, err := os.Stat(settings.TrainerDirectory + "/."); err != nil {
 		return nil, fmt.Errorf("trainer_directory: %w", err)
 	}
-	commandConfig := command.Config{Arguments: settings.TrainerCommand, WorkDirectory: command.SelectWorkDirectory(getTrainerDirectory(settings)), Stderr: output}
+	commandConfig := command.Config{
+		Arguments: settings.TrainerCommand, ProgramDirectory: settings.TrainerDirectory,
+		WorkDirectory: command.SelectWorkDirectory(getTrainerDirectory(settings)), Stderr: output,
+	}
 	if source != nil {
 		commandConfig.Source = source
 	} else {

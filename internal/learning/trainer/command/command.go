@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,8 @@ const requestVariable = "FEDLEDGER_REQUEST"
 type Config struct {
 	// Arguments holds the program and its arguments. No shell interprets them.
 	Arguments []string
+	// ProgramDirectory is the working directory of the program, whose path each run resolves again. If it is empty, the program has the caller's.
+	ProgramDirectory string
 	// Source provides the series that the program receives. It always has noise, also for results
 	// that stay at the stop, because a program may keep data between its runs.
 	Source sensor.Source
@@ -110,7 +113,12 @@ func New(config Config) (*Trainer, error) {
 	if len(config.Arguments) == 0 || config.WorkDirectory == "" {
 		return nil, errors.New("trainer command needs a program and a work directory")
 	}
-	if _, err := exec.LookPath(config.Arguments[0]); err != nil {
+	program := config.Arguments[0]
+	if config.ProgramDirectory != "" && strings.Contains(program, "/") && !filepath.IsAbs(program) {
+		// filepath.Join would resolve ".." before the symbolic links.
+		program = config.ProgramDirectory + "/" + program
+	}
+	if _, err := exec.LookPath(program); err != nil {
 		return nil, fmt.Errorf("trainer command: %w", err)
 	}
 	var err error

@@ -13,6 +13,7 @@ import (
 // newProcess returns the program, which ends with ctx.
 func (t *Trainer) newProcess(ctx context.Context) *exec.Cmd {
 	process := exec.CommandContext(ctx, t.config.Arguments[0], t.config.Arguments[1:]...)
+	process.Dir = t.config.ProgramDirectory
 	process.Env = append(os.Environ(), requestVariable+"="+t.requestPath)
 	if t.config.MayStayRunning {
 		// A process with a thread pool cannot fork, and the caller runs one program per core.
