@@ -11,8 +11,8 @@ import (
 
 var (
 	startLabelPattern = regexp.MustCompile(`(?i)start|begin`)
-	// endLabelPattern matches "hour_ending" and "PeriodEnd", but not "calendar_date".
-	endLabelPattern = regexp.MustCompile(`(?i:(?:^|[^a-z])end|ending|until)|[a-z]End`)
+	// endLabelPattern matches "hour_ending", "PeriodEnd" and "PERIODEND", but not "calendar_date".
+	endLabelPattern = regexp.MustCompile(`(?i:(?:^|[^a-z]|interval|period|hour|time)end|ending|until)|[a-z]End`)
 )
 
 // intervalLabel tells whether the timestamps of a file start or end the intervals of their rows.

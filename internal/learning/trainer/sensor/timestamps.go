@@ -251,7 +251,7 @@ func parseDate(text string, numericLayouts []string) candidate[timestamp] {
 }
 
 // convertDays returns the roundest minute that gives days with the decimals of text, because spreadsheets
-// save few of them.
+// save few of them. If no minute does, even with truncated decimals, it returns the nearest second.
 func convertDays(days float64, text string) timestamp {
 	const epsilon = 1e-3
 	_, decimals, _ := strings.Cut(strings.Replace(text, ",", ".", 1), ".")
@@ -265,6 +265,9 @@ func convertDays(days float64, text string) timestamp {
 		}
 	}
 	seconds := 60 * int64(rounded)
+	if math.Abs(minutes-rounded) > 2*maxError {
+		seconds = int64(math.Round(60 * minutes))
+	}
 	return timestamp{zonedTime: zonedTime{localSeconds: seconds}, hasTimeOfDay: seconds%secondsPerDay != 0 || days < 1, isCoarse: decimals != "" && len(decimals) <= 2}
 }
 

@@ -1,0 +1,62 @@
+package sensor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// generateHourlyRows writes one row per hour, whose time fields formatFields returns for the start of that hour.
+func generateHourlyRows(header string, options Options, formatFields func(start time.Time) string) func(*generatedFile) {
+	return func(file *generatedFile) {
+		file.lines, file.options = []string{header + ",boardings"}, options
+		for hour := range file.hourCount {
+			file.counts[hour] = file.drawCount(hour)
+			file.lines = append(file.lines, fmt.Sprint(formatFields(testStartTime.Add(time.Duration(hour)*time.Hour)), ",", file.counts[hour]))
+		}
+	}
+}
+
+func TestEndLabelIsFoundInANameWithoutASeparator(t *testing.T) {
+	for _, name := range []string{"intervalend", "PERIODEND", "ENDTIME", "hourending"} {
+		checkGeneratedFiles(t, []float64{0}, 0, generateHourlyRows("date,"+name, Options{}, func(start time.Time) string {
+			return start.Add(time.Hour).Format("2006-01-02,15:04")
+		}))
+	}
+}
+
+func TestSerialDaysWithManyDecimalsKeepTheirSeconds(t *testing.T) {
+	const firstSerialDay, tripsPerHour = 46027, 6
+	for name, form := range map[string]struct {
+		header     string
+		formatTime func(seconds int) string
+	}{
+		"10 decimals": {"timestamp", func(seconds int) string { return fmt.Sprintf("%.10f", firstSerialDay+float64(seconds)/secondsPerDay) }},
+		"6 decimals":  {"timestamp", func(seconds int) string { return fmt.Sprintf("%.6f", firstSerialDay+float64(seconds)/secondsPerDay) }},
+		"fractions": {"date,time", func(seconds int) string {
+			return fmt.Sprintf("%d,%.9f", firstSerialDay+seconds/secondsPerDay, float64(seconds%secondsPerDay)/secondsPerDay)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+				file.lines = []string{form.header + ",trip_id,boardings"}
+				for hour := range file.hourCount {
+					for _, second := range slices.Sorted(slices.Values(file.random.Perm(secondsPerHour)[:tripsPerHour])) {
+						count := file.drawCount(hour)
+						file.counts[hour] += count
+						file.lines = append(file.lines, fmt.Sprintf("%s,%d,%d", form.formatTime(hour*secondsPerHour+second), len(file.lines), count))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTruncatedSerialDaysKeepTheirMinutes(t *testing.T) {
+	for _, text := range []string{"46027.0416", "46027.04166", "46027.0416666", "46027.0416666642"} {
+		if actual := parseNumericTimestamp(text).value.localSeconds % secondsPerDay; actual != secondsPerHour {
+			t.Errorf("%s is second %d of its day, expected %d", text, actual, secondsPerHour)
+		}
+	}
+}
