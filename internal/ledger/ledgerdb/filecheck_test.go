@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -191,30 +191,39 @@ func TestLackOfResourcesIsNeverDamage(t *testing.T) {
 	}
 }
 
-// Pebble flushes and deletes the previous log before it creates the next one.
+// backgroundDeletionDelay lets Pebble delete an obsolete file. Virtual time cannot advance while Pebble holds its mutex.
+const backgroundDeletionDelay = 200 * time.Millisecond
+
+// Pebble flushes the previous log, and starts its deletion in the background before it creates the next one.
 func TestKillDuringTheOpeningIsNoDamage(t *testing.T) {
 	ledger := buildLedger()
 	disk := buildDiskWithLog(t, ledger)
 	var killed *crashfs.FS
 	db := openDB(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".log") && killed == nil {
+			time.Sleep(backgroundDeletionDelay)
 			killed = disk.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 		}
 		return nil
 	})), ledger)
 	testutil.RequireNoError(t, db.Close())
-	for _, name := range listFiles(killed, "ledger") {
-		if strings.HasSuffix(name, ".log") { // Its deletion runs in the background.
-			testutil.RequireNoError(t, killed.Remove(path.Join("ledger", name)))
-		}
-	}
-	isSetAside := requireIntactOrSetAside(t, "after the kill", killed, ledger)
-	knownissue.ExpectFailure(t, "a kill during the opening is taken for damage", func() error {
-		if isSetAside {
-			return errors.New("the intact database is set aside")
+	testutil.RequireEqual(t, "database is set aside", requireIntactOrSetAside(t, "after the kill", killed, ledger), false)
+	logs := slices.DeleteFunc(listFiles(disk, "ledger"), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	testutil.RequireEqual(t, "number of logs after an opening", len(logs), 1)
+}
+
+func TestLackOfSpaceForTheNextLogIsNoDamage(t *testing.T) {
+	ledger := buildLedger()
+	disk := buildDiskWithLog(t, ledger)
+	_, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".log") {
+			time.Sleep(backgroundDeletionDelay)
+			return syscall.ENOSPC
 		}
 		return nil
-	})
+	})), "/ledger", ledger.Network, nil)
+	testutil.RequireEqual(t, "opening fails for lack of space", errors.Is(err, syscall.ENOSPC), true)
+	testutil.RequireEqual(t, "database is set aside", requireIntactOrSetAside(t, "after the failure", disk, ledger), false)
 }
 
 func TestMissingLogWithBlocksIsDamage(t *testing.T) {
