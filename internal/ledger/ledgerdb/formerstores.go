@@ -38,7 +38,7 @@ func (db *DB) ListFormerStores() []FormerStore {
 	return slices.DeleteFunc(slices.Clone(current.formerStores), func(former FormerStore) bool { return former.isListed(current.roster) })
 }
 
-// GetRemovalHeight returns the height of the last block that removed a store of the depot, also one that is listed again, or zero.
+// GetRemovalHeight returns the height of the last block that removed or renamed a store of the depot, also one that is listed again, or zero.
 func (db *DB) GetRemovalHeight(depotIndex int) uint64 {
 	for _, former := range db.index.Load().formerStores {
 		if former.DepotIndex == depotIndex {
@@ -48,7 +48,8 @@ func (db *DB) GetRemovalHeight(depotIndex int) uint64 {
 	return 0
 }
 
-// indexFormerStores records the stores that previous, which may be nil, lists and snapshot does not.
+// indexFormerStores records the stores that previous, which may be nil, lists and snapshot does not. That includes
+// a renamed store, whose blobs move as well. ListFormerStores omits it, since its address is still listed.
 func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Snapshot) {
 	if previous == nil || previous == snapshot.Roster {
 		return
@@ -64,7 +65,7 @@ func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Sna
 				DepotIndex: depotIndex, Address: store.Address, Key: depot.StoreKey,
 				Height: snapshot.Header.Height, LastRound: lastRound, Time: snapshot.Header.Time,
 			}
-			if !former.isListed(snapshot.Roster) {
+			if !former.isListed(snapshot.Roster) || !slices.Contains(snapshot.Roster[depotIndex].Endpoints.Stores, store) {
 				stores = append(stores, former)
 			}
 		}

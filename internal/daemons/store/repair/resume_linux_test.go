@@ -263,6 +263,34 @@ func TestSnapshotFromBeforeAStoreWasRemovedAndListedAgainAwaitsAllRounds(t *test
 	}
 }
 
+// Names decide which store holds a blob, so the restored store has missed two handovers.
+func TestSnapshotFromBeforeASiblingWasRenamedAndRenamedBackAwaitsAllRounds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		node := c.Nodes[1]
+		c.identifyFiles(node)
+		c.startStores()
+		c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		waitUntilLastBlockIsOld(node)
+		c.StopDepots(0b1)
+		for _, name := range []string{"renamed", "store-0"} {
+			endpoints := teststores.NewEndpoints(0, 0, 1)
+			endpoints.Stores[0].Name = name
+			c.AppendNext(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		}
+		c.Publish()
+		node.Start()
+		time.Sleep(10 * time.Second)
+		testutil.RequireEqual(t, "awaited store", node.Daemon.GetStatus().AwaitedStoreName, "store-0")
+		c.Nodes[0].Start()
+		waitForReadiness(t, c.Cluster, node)
+		testutil.RequireEqual(t, "a handover is reported", node.Daemon.GetStatus().Handover != nil, false)
+	})
+}
+
 // The full store and the successor record the blob as lost while the former store is down.
 func TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore(t *testing.T) {
 	t.Parallel()
