@@ -6,8 +6,8 @@
 
 **Fix.** A store syncs such a pack before it confirms a handover. If that fsync fails, it writes the blob again.
 
-Inventories still list such records, so a removed store can be released for them until the kernel writes them back, within about 30 s. That takes a kill and a power loss in that time, and the four other holders keep the blob. No fix was tried (`TestListedBlobOfAKilledProcessIsDurable`, expected to fail).
+Inventories and checks also counted such records, so a removed store could be released for them. Listing a round now syncs them first, with their directories. A record whose fsync fails counts as missing, and the repair writes it again. A model file that a killed process had renamed had the same flaw, so a start syncs `models/`.
 
-**Tests.** `TestStoreSyncsTheRecordOfAKilledProcessBeforeItsSiblingDeletesTheBlob` fails without the fix. `TestSyncBlobMakesBlobOfKilledProcessDurable` covers the failed fsync.
+**Tests.** These fail without the fix: `TestStoreSyncsTheRecordOfAKilledProcessBeforeItsSiblingDeletesTheBlob`, `TestListedBlobOfAKilledProcessIsDurable`, `TestBlobWhoseFsyncFailedKeepsItsClaimButIsNotListed`, `TestStoreRewritesTheRecordOfAKilledProcessIfItsFsyncFails` and `TestFileThatAKilledProcessRenamedSurvivesPowerLoss`. `TestSyncBlobMakesBlobOfKilledProcessDurable` covers a failed fsync in a handover.
 
-**Cost.** One fsync per pack that no index file describes.
+**Cost.** Three fsyncs per pack that no index file describes, and one per start.

@@ -121,6 +121,31 @@ func (i *roundIndex) sealPacks() error {
 	return errors.Join(errs...)
 }
 
+// syncIfScanned takes the write lock of the store only if a pack needs syncScannedPacks.
+func (i *roundIndex) syncIfScanned() error {
+	i.mutex.Lock()
+	hasScannedPack := slices.ContainsFunc(i.packs, func(listed *pack) bool { return listed.isScanned })
+	i.mutex.Unlock()
+	if !hasScannedPack {
+		return nil
+	}
+	defer i.store.lockWrites()()
+	return i.syncScannedPacks()
+}
+
+// removeUnsyncedKeys removes the keys whose record is in a pack that syncScannedPacks failed to sync.
+func (i *roundIndex) removeUnsyncedKeys(keys []Key) []Key {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if !i.hasUncertainPack() {
+		return keys
+	}
+	return slices.DeleteFunc(keys, func(key Key) bool {
+		found, isPacked := i.locations[key]
+		return isPacked && found.pack.hasSyncError
+	})
+}
+
 // syncScannedPacks also ends the active packs. It fails only for a lack of resources.
 func (i *roundIndex) syncScannedPacks() error {
 	i.mutex.Lock()
@@ -128,12 +153,13 @@ func (i *roundIndex) syncScannedPacks() error {
 	scannedPacks := slices.DeleteFunc(slices.Clone(i.packs), func(listed *pack) bool { return !listed.isScanned })
 	i.mutex.Unlock()
 	for _, scanned := range scannedPacks {
-		err := errors.Join(syncFile(i.store.fs, i.getPath(scanned.formatName())), vfs.SyncDirectory(i.store.fs, i.store.getRoundPath(i.round)))
+		err := errors.Join(syncFile(i.store.fs, i.getPath(scanned.formatName())), vfs.SyncDirectory(i.store.fs, i.store.getRoundPath(i.round)),
+			vfs.SyncDirectory(i.store.fs, i.store.directory))
 		if vfs.IsResourceError(err) {
 			return err
 		}
 		i.mutex.Lock()
-		scanned.isScanned, scanned.hasError = false, scanned.hasError || err != nil
+		scanned.isScanned, scanned.hasError, scanned.hasSyncError = false, scanned.hasError || err != nil, err != nil
 		i.mutex.Unlock()
 	}
 	return nil

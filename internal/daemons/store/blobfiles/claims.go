@@ -24,7 +24,7 @@ func (s *Store) loadClaims(round uint64) error {
 	if !shouldLoad {
 		return nil
 	}
-	keys, err := s.ListBlobs(round)
+	keys, err := s.listReadableBlobs(round)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil && isNeeded() {

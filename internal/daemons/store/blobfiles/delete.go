@@ -27,7 +27,7 @@ func (s *Store) DeleteBlob(key Key) error {
 func (s *Store) PruneRound(manifest *protocol.Manifest) error {
 	s.closeRounds(manifest.Round)
 	return s.accessIndex(manifest.Round, func(index *roundIndex) error {
-		keys, listErr := s.ListBlobs(manifest.Round)
+		keys, listErr := s.listReadableBlobs(manifest.Round)
 		names, err := s.listFiles(manifest.Round)
 		errs := []error{listErr, err}
 		for _, key := range keys {

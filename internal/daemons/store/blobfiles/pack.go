@@ -45,6 +45,8 @@ type pack struct {
 	// hasError is true after a failed read or fsync of a scanned pack. Its records are then uncertain, so
 	// the round is neither sealed nor compacted until it is loaded again.
 	hasError bool
+	// hasSyncError is true if the error was that of the fsync.
+	hasSyncError bool
 }
 
 func (p *pack) formatName() string {

@@ -147,12 +147,8 @@ func (s *Store) PutBlob(key Key, content []byte) error {
 // SyncBlob makes the stored blob of key durable, which one from before a restart may not be.
 func (s *Store) SyncBlob(key Key) error {
 	return s.accessIndex(key.Round, func(index *roundIndex) error {
-		if index.copyPackOf(key).isScanned {
-			unlock := s.lockWrites()
-			err := index.syncScannedPacks()
-			if unlock(); err != nil {
-				return err
-			}
+		if err := index.syncIfScanned(); err != nil {
+			return err
 		}
 		holder := index.copyPackOf(key)
 		if !holder.hasError {
@@ -203,8 +199,22 @@ func (s *Store) listFiles(round uint64) ([]string, error) {
 	return names, err
 }
 
-// ListBlobs returns the keys of the blobs of round, in no particular order.
+// ListBlobs returns the keys of the durable blobs of round, in no particular order. It first syncs what an
+// earlier process may have left in the page cache, and omits a blob for which that fails until SyncBlob succeeds.
 func (s *Store) ListBlobs(round uint64) (keys []Key, err error) {
+	err = s.accessIndex(round, func(index *roundIndex) error {
+		if err := index.syncIfScanned(); err != nil {
+			return err
+		}
+		keys, err = s.listReadableBlobs(round)
+		keys = index.removeUnsyncedKeys(keys)
+		return err
+	})
+	return keys, err
+}
+
+// listReadableBlobs also lists the blobs that may not be durable.
+func (s *Store) listReadableBlobs(round uint64) (keys []Key, err error) {
 	err = s.accessIndex(round, func(index *roundIndex) error {
 		keys = index.listBlobs()
 		names, err := s.listFiles(round)

@@ -263,6 +263,38 @@ func TestSyncBlobMakesBlobOfKilledProcessDurable(t *testing.T) {
 	}
 }
 
+// The inventory that completes a handover is made of this list.
+func TestListedBlobOfAKilledProcessIsDurable(t *testing.T) {
+	for _, makeDirectory := range []func(vfs.FS, string) error{vfs.MakeDirectory, func(fs vfs.FS, path string) error { return fs.MkdirAll(path, 0o700) }} {
+		memory := crashfs.New()
+		key, data := newBlob(0, 0)
+		openStore(t, memory)
+		testutil.RequireNoError(t, makeDirectory(memory, testDirectory))
+		file := testutil.RequireValue(memory.Create(testDirectory+"blobs-6000-1.pack", vfs.Category))
+		testutil.RequireValue(file.Write(append(encodeHeader(key), data...)))
+		testutil.RequireEqual(t, "listed blobs", testutil.RequireValue(openStore(t, memory).ListBlobs(key.Round)), []Key{key})
+		testutil.RequireEqual(t, "blob exists after a power loss", openStore(t, crashfs.Crash(memory)).Has(key), true)
+	}
+}
+
+func TestBlobWhoseFsyncFailedKeepsItsClaimButIsNotListed(t *testing.T) {
+	memory := crashfs.New()
+	key, data := newBlob(0, 0)
+	testutil.RequireNoError(t, vfs.MakeDirectory(memory, testDirectory))
+	file := testutil.RequireValue(memory.Create(testDirectory+"blobs-6000-1.pack", vfs.Category))
+	testutil.RequireValue(file.Write(append(encodeHeader(key), data...)))
+	store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync && operation.Path == testDirectory+"blobs-6000-1.pack" {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	testutil.RequireEqual(t, "number of listed blobs", len(testutil.RequireValue(store.ListBlobs(key.Round))), 0)
+	testutil.RequireEqual(t, "blob is claimed", testutil.RequireValue(store.CheckClaim(key)), true)
+	testutil.RequireNoError(t, store.SyncBlob(key))
+	testutil.RequireEqual(t, "listed blobs after SyncBlob", testutil.RequireValue(store.ListBlobs(key.Round)), []Key{key})
+}
+
 func TestUnsyncedCopyOfKilledProcessDoesNotReplaceADurableOne(t *testing.T) {
 	memory := crashfs.New()
 	keys := putBlobs(t, openStore(t, memory), 1)

@@ -68,6 +68,9 @@ func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog
 	if err := vfs.MakeDirectory(filesystem, directory); err != nil {
 		return nil, err
 	}
+	if err := vfs.SyncDirectory(filesystem, directory); err != nil { // A process may have been killed after a rename.
+		return nil, err
+	}
 	s := &Store{
 		fs: filesystem, files: vfs.SharedFiles{FS: filesystem}, directory: directory, reserveBytes: reserveBytes, logger: logger,
 		verifications: map[protocol.Hash]verification{}, preparedPaths: map[protocol.Hash]string{}, preparationLock: make(chan struct{}, 1),

@@ -37,6 +37,16 @@ func TestFileSurvivesPowerLoss(t *testing.T) {
 	}
 }
 
+func TestFileThatAKilledProcessRenamedSurvivesPowerLoss(t *testing.T) {
+	filesystem, hash := crashfs.New(), protocol.HashBytes([]byte("model"))
+	killed, _ := openStore(t, filesystem)
+	killed.PrepareFiles(t.Context(), map[protocol.Hash][]byte{hash: []byte("model")})
+	testutil.RequireEqual(t, "file is renamed", killed.renamePreparedFile(hash), true)
+	openStore(t, filesystem)
+	restarted, _ := openStore(t, crashfs.Crash(filesystem))
+	testutil.RequireEqual(t, "file exists after a power loss", restarted.HasFile(hash), true)
+}
+
 func TestPreparedFileIsOnlyRenamed(t *testing.T) {
 	memory, writeCount := crashfs.New(), 0
 	store, _ := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -293,7 +293,7 @@ func (r *Repairer) downloadBlob(ctx context.Context, key blobfiles.Key, holders 
 	}
 	blob := make([]byte, size)
 	if r.config.Blobs.ReadBlob(key, blob) == nil {
-		return nil
+		return r.config.Blobs.SyncBlob(key)
 	}
 	if err := r.fetchRetainedBlob(ctx, key, holders, blob); err != nil {
 		return err

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -488,6 +490,36 @@ func TestStoreSyncsTheRecordOfAKilledProcessBeforeItsSiblingDeletesTheBlob(t *te
 		testutil.WaitUntil(t, "the sibling has handed the blob over", func() bool { return !nodes[1].HasBlob(blob) })
 		nodes[0].Crash()
 		testutil.RequireEqual(t, "blob after a power loss", nodes[0].HasBlob(blob), true)
+	})
+}
+
+func TestStoreRewritesTheRecordOfAKilledProcessIfItsFsyncFails(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b1, 1, time.Hour)
+		node := c.Nodes[0]
+		c.startStores()
+		blob := c.commitUploads(c.NewBlobs(1, testchain.FirstQuorum))[0]
+		c.CloseRound()
+		time.Sleep(time.Second)
+		node.Stop()
+		testutil.RequireNoError(t, node.FS.Remove(getBlobPath(blob)))
+		testutil.RequireNoError(t, vfs.SyncDirectory(node.FS, teststores.BlobDirectory+"/1"))
+		packPath := fmt.Sprintf("%s/1/blobs-%d-1.pack", teststores.BlobDirectory, len(blob.Data))
+		pack := testutil.RequireValue(node.FS.Create(packPath, vfs.Category))
+		testutil.RequireValue(pack.Write(slices.Concat(blob.Key.Unit[:], binary.BigEndian.AppendUint32(nil, uint32(blob.Key.Loss)), blob.Key.Blob[:], blob.Data)))
+		node.WrapFS = func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSync && operation.Path == packPath {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		}
+		node.Start()
+		waitForReadiness(t, c.Cluster, node)
+		node.Crash()
+		testutil.RequireEqual(t, "blob after a power loss", node.HasBlob(blob), true)
 	})
 }
 
