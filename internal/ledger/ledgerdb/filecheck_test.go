@@ -202,6 +202,7 @@ func TestKillDuringTheOpeningIsNoDamage(t *testing.T) {
 	db := openDB(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".log") && killed == nil {
 			time.Sleep(backgroundDeletionDelay)
+			testutil.RequireNoError(t, vfs.SyncDirectory(disk, "/ledger")) // The clone would otherwise undo a deletion.
 			killed = disk.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 		}
 		return nil
