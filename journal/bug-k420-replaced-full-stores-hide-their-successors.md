@@ -14,7 +14,8 @@
 
 Its model tester then restarted the replaced stores, which had the replacement only in memory, and stranded the units again. Such a store now saves the addresses of its successors in the small file `successors-1`, and polls them after a restart. A second model tester found that a store that had moved under its key needs the same
 (`TestRestartedStoreWithoutSpaceForTheLedgerStillForwardsAfterAMove`).
-That fails on a disk without a free byte, and for a store that was down from the commit until the replacement, to which no daemon then sends a block (`TestStoreThatWasDownDuringItsMoveForwardsWithoutSpaceForTheLedger`, expected to fail). `mirror_urls` has the same effect.
+On a disk without a free byte, the file takes its space from the ballast (`TestRestartedStoreWithoutAFreeByteStillForwardsAfterAMove`, which fails without that).
+Forwarding still fails for a store that was down from the commit until the replacement, to which no daemon then sends a block (`TestStoreThatWasDownDuringItsMoveForwardsWithoutSpaceForTheLedger`, expected to fail). `mirror_urls` has the same effect.
 
 **Test.** `TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger` fails without each of the fixes 1, 2 and 4, and without that file. On real daemons, seven replacements in turn then succeeded, and paused units saved updates again.
 

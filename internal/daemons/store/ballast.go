@@ -14,7 +14,7 @@ import (
 
 // ballast is an empty file with allocated disk space. The ledgers and other programs can take the last
 // free byte of a disk, and then neither daemon can open its database. The store deletes the file only
-// for what ends that state: its own start, and a proposal that frees the disk.
+// for what ends that state: its own start, a proposal that frees the disk, and the file of its successors.
 type ballast struct {
 	config *Config
 	path   string

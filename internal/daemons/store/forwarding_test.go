@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,8 +15,10 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/daemons/store"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -135,6 +140,59 @@ func TestRestartedStoreWithoutSpaceForTheLedgerStillForwardsAfterAMove(t *testin
 		c.StopValidators(protocol.AllDepots)
 		former.Crash()
 		former.FS.TestingSetDiskUsage(fullDisk)
+		former.Start()
+		time.Sleep(15 * time.Second)
+		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)
+		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(transport.Request{Path: httpapi.PathHead}))))
+		testutil.RequireEqual(t, "round of the head", head.Last.State.Round.Number, 2)
+	})
+}
+
+// exhaustedDisk has no free byte once isExhausted, except while the ballast is released.
+type exhaustedDisk struct {
+	vfs.FS
+	isExhausted *atomic.Bool
+}
+
+func (d exhaustedDisk) hasNoFreeByte() bool {
+	_, err := d.Stat(path.Join(path.Dir(teststores.BlobDirectory), store.BallastFileName))
+	return d.isExhausted.Load() && err == nil
+}
+
+func (d exhaustedDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	if d.hasNoFreeByte() {
+		return pebblevfs.DiskUsage{TotalBytes: 1 << 40}, nil
+	} else if d.isExhausted.Load() {
+		return pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 40}, nil
+	}
+	return pebblevfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40}, nil
+}
+
+func (d exhaustedDisk) Create(path string, category pebblevfs.DiskWriteCategory) (vfs.File, error) {
+	if d.hasNoFreeByte() {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(path, category)
+}
+
+func TestRestartedStoreWithoutAFreeByteStillForwardsAfterAMove(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := teststores.NewCluster(t, teststores.Options{})
+		former, isExhausted := c.Nodes[0], &atomic.Bool{}
+		former.WrapFS = func(fs vfs.FS) vfs.FS { return exhaustedDisk{fs, isExhausted} }
+		former.Start()
+		time.Sleep(time.Second)
+		isExhausted.Store(true)
+		endpoints := teststores.NewEndpoints(0, 1)
+		endpoints.Stores[0].Name = former.Store.Name
+		c.AddNode(0, endpoints.Stores[0]).Start()
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		c.CloseRound()
+		time.Sleep(3 * time.Second)
+		testutil.RequireEqual(t, "ballast is allocated", exhaustedDisk{former.FS, isExhausted}.hasNoFreeByte(), true)
+		c.StopValidators(protocol.AllDepots)
+		former.Stop()
 		former.Start()
 		time.Sleep(15 * time.Second)
 		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)

@@ -12,7 +12,7 @@ const (
 	maxForwardedSize  = 1 << 20
 )
 
-// successorCheckInterval also separates the attempts to save the successors on a disk without a free byte.
+// successorCheckInterval also separates the attempts to save the successors after a failure.
 const successorCheckInterval = time.Second
 
 // ledgerFloorRatio divides the disk reserve to give the free space below which the mirror stores

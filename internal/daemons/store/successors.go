@@ -49,9 +49,20 @@ func (s *Store) saveSuccessors(ctx context.Context) error {
 			continue
 		}
 		data := protocol.Encode(&successorFile{Key: stored[index].Key, Stores: next[stored[index].DepotIndex].Endpoints.Stores})
-		if !bytes.Equal(data, saved) && vfs.WriteFileAtomic(s.config.FS, s.getPath(successorFileName), data) == nil {
+		if !bytes.Equal(data, saved) && s.writeSuccessorFile(data) == nil {
 			saved = data
 		}
 	}
 	return nil
+}
+
+// writeSuccessorFile takes its space from the ballast if the disk has no free byte.
+func (s *Store) writeSuccessorFile(data []byte) error {
+	err := vfs.WriteFileAtomic(s.config.FS, s.getPath(successorFileName), data)
+	if vfs.IsNoSpaceError(err) {
+		s.ballast.releaseIfExhausted(false)
+		defer s.ballast.allocate()
+		err = vfs.WriteFileAtomic(s.config.FS, s.getPath(successorFileName), data)
+	}
+	return err
 }
