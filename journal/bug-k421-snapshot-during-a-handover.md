@@ -19,13 +19,14 @@ The first version also derived removals from the list of stores, and its model t
 | --- | --- | --- |
 | An upload | The open one | It awaits the rounds since its last save. |
 | A handover | Any | It awaits all rounds, if a handover can have been unfinished at that save. |
-| A full sibling loses a blob, must make a substitute copy, or had another name at its address for a while | Any | The confirmation that every start repeats fetches it. Readiness does not await that, since neither the snapshot nor the index of former stores shows the event. |
+| A full sibling loses a blob, or must make a substitute copy | Any | It awaits all rounds, if three depots remember a greater takeover count than it has saved. |
 
-Awaiting all rounds at every start needs no saved state, but makes each restart depend on all siblings, which testers reported as a bug. An operator who restores a snapshot gets that rule by deleting `repair-progress`, as the manual says.
+A rename moves blobs like a removal, and a model tester showed on real daemons that the index of former stores missed it. It now counts as one (`TestSnapshotFromBeforeASiblingWasRenamedAndRenamedBackAwaitsAllRounds`).
 
-**Open.** Without that step, the third way can leave a depot without those blobs while its full sibling is stopped (`TestUnmarkedSnapshotAwaitsTheBlobsOfAStoppedFullSibling`). An update is lost only if that happens at all its holders.
-A model tester showed the case of the name on real daemons. Indexing old names would cover that one, and was not built. Of the others, no running process has any record, so only awaiting or copying a stopped sibling at every restart would cover it.
+Neither the ledger nor the snapshot shows the third way, so a witness outside the disk is needed. The store counts such takeovers, and reports the count to all other stores at each change and every 5 s. They save the greatest in `blobs/takeovers-1`, and answer with it.
+Two hostile depots can neither hide a count nor invent one. Awaiting all rounds at every start needs no state, but makes each restart depend on all siblings, which testers reported as a bug.
+`TestUnmarkedSnapshotAwaitsTheBlobsOfAStoppedFullSibling` and `TestOnlyASnapshotFromBeforeATakeoverAwaitsTheStoppedSibling` fail without the count.
 
-**Tests.** `TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore`, `TestStoreThatIsRestoredFromBeforeTheEndOfAHandoverAwaitsAllRounds` and `TestIntactStoreIsReadyIfAStoreWasAddedWhileItAndItsSiblingWereDown` fail without the fix.
+The count needs three answers, so it covers two hostile depots and one more that is down, restored or on 0.3.0. With fewer, the store is ready until they return. Deleting `repair-progress` after a restore needs no witness, so the manual keeps that step.
 
-**Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. The same holds if a sibling was removed or moved while the store was down. Neither can be told from a restored snapshot. The flag also stays while content is lost and a former store does not answer for it.
+**Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. The same holds if a sibling was removed or moved while the store was down. Neither can be told from a restored snapshot. The flag also stays while content is lost and a former store does not answer for it. So does a kill within 5 s of a takeover. A silent peer delays the readiness of a starting store with siblings by up to 6 s.

@@ -126,7 +126,7 @@ func (r *Repairer) inspectRound(layout *placement, round uint64) (*repairPlan, e
 			return
 		}
 		if state.contradictsSavedResult(round, found) {
-			state.siblings = &siblingProgress{}
+			state.siblings = &siblingProgress{TakeoverCount: state.siblings.TakeoverCount}
 			state.requeueAllRounds()
 		}
 		state.removeUnchecked(firstRound, lastRound+1)

@@ -30,6 +30,8 @@ const (
 	maxProbeCandidates = 128
 	// maxInventorySize admits several uncommitted blobs for each unit of the largest sample.
 	maxInventorySize = 4 << 20
+	// maxEncodedCountSize is that of the greatest uint64.
+	maxEncodedCountSize = 9
 	// minLoggedSiblingFailures lets a sibling restart without a warning.
 	minLoggedSiblingFailures = 16
 	// maxLosses limits the blobs and model files that are remembered as lost.
@@ -49,6 +51,8 @@ const (
 	maxOpenRoundRetryInterval = 8 * time.Second
 	// maxSiblingRetryInterval separates the searches for the blobs of a round among the stores of the depot.
 	maxSiblingRetryInterval = 2 * time.Second
+	// takeoverReportInterval separates the reports of an unchanged takeover count.
+	takeoverReportInterval = 5 * time.Second
 	// newModelTimeout is the time for which the model of the round that has just ended does not count as missing.
 	newModelTimeout = 10 * time.Second
 	// lossReviewCost lengthens the interval of forgetObsoleteLosses for each loss.

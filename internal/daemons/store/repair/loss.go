@@ -213,31 +213,38 @@ func (r *Repairer) isRetainedAfterDenials(ctx context.Context, layout *placement
 	return err == nil && status == ModelRetained
 }
 
-// queryHeight returns the greatest height that three depots state, of which one is honest. A store that does not
-// answer may have any height.
+// queryHeight returns the greatest height that three depots state. A store that does not answer may have any height.
 func (r *Repairer) queryHeight(ctx context.Context, stores []peers.Peer) uint64 {
+	return queryWeakQuorum(ctx, stores, func(ctx context.Context, store peers.Peer) uint64 {
+		var status struct {
+			Height uint64 `json:"height"`
+		}
+		body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
+		if err != nil || json.Unmarshal(body, &status) != nil {
+			return math.MaxUint64
+		}
+		return status.Height
+	})
+}
+
+// queryWeakQuorum returns the greatest value that the answers of three depots reach, of which one is honest.
+func queryWeakQuorum(ctx context.Context, stores []peers.Peer, queryStore func(context.Context, peers.Peer) uint64) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
-	var heights [protocol.DepotCount]uint64
+	var values [protocol.DepotCount]uint64
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, store := range stores {
 		requests.Go(func() {
-			var status struct {
-				Height uint64 `json:"height"`
-			}
-			body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
-			if err != nil || json.Unmarshal(body, &status) != nil {
-				status.Height = math.MaxUint64
-			}
+			value := queryStore(ctx, store)
 			mutex.Lock()
 			defer mutex.Unlock()
-			heights[store.DepotIndex] = max(heights[store.DepotIndex], status.Height)
+			values[store.DepotIndex] = max(values[store.DepotIndex], value)
 		})
 	}
 	requests.Wait()
-	slices.Sort(heights[:])
-	return heights[protocol.DepotCount-protocol.WeakQuorum]
+	slices.Sort(values[:])
+	return values[protocol.DepotCount-protocol.WeakQuorum]
 }
 
 // isDeletedByEarlierReleases reports whether the state has expired the content. For a blob, this store must

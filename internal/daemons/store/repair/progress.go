@@ -162,6 +162,7 @@ func (r *Repairer) saveProgressPeriodically(ctx context.Context) {
 	var savedSiblings siblingProgress
 	for isRunning := true; isRunning; {
 		isRunning = notify.WaitForDuration(ctx, saveInterval) == nil
+		r.saveTakeoverRecords()
 		var data []byte
 		var siblings siblingProgress
 		r.accessProgress(func(state *progress) { data, siblings = encodeProgress(state), *state.siblings })

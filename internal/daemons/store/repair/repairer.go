@@ -14,7 +14,7 @@
 // relies only on those that this process has made, and the status also on those that resume.go accepts.
 //
 // The results and the cursors are in <blob directory>/repair-progress, a CBOR array of
-// format version, checksum and content.
+// format version, checksum and content. The file takeovers-1 beside it holds what other stores have reported.
 //
 // Call New, then Run once. The other methods are safe for concurrent use.
 package repair
@@ -82,6 +82,11 @@ type Repairer struct {
 
 	openRound openRoundCache
 	losses    lossSet
+	takeovers takeoverRecords
+	// takeoverChanges announces a new siblingProgress.TakeoverCount.
+	takeoverChanges notify.Signal
+	// takeoverLock orders the reports of that count, so that none is answered with a later one.
+	takeoverLock chan struct{}
 	// listedName is the name under which the roster lists this store, if that differs from its own.
 	listedName atomic.Pointer[string]
 	// inspectionMutex lets concurrent readers of the status share the comparison of a new round.
@@ -100,8 +105,10 @@ func New(config Config) *Repairer {
 		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, burstSize),
 		damagedBlobs:    make(chan blobfiles.Key, maxQueuedReports),
 		losses:          lossSet{losses: map[contentID]loss{}},
+		takeoverLock:    make(chan struct{}, 1),
 	}
 	r.loadProgress()
+	r.loadTakeoverRecords()
 	r.metrics = newMetrics(r)
 	return r
 }
@@ -112,7 +119,7 @@ func (r *Repairer) Run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		r.pruneRounds, r.expireContent, r.expireAheadOfLedger, r.checkRounds, r.repairReportedBlobs, r.scrubContent,
 		r.expireVoidRounds, r.scrubKeptModels, r.probeStores, r.saveProgressPeriodically, r.repairOpenRound, r.forgetObsoleteLosses, r.watchListedName,
-		r.confirmSiblingRounds,
+		r.confirmSiblingRounds, r.reportTakeovers,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -410,13 +408,7 @@ func TestRestoredStoreWithoutItsProgressFileAwaitsItsStoppedSibling(t *testing.T
 
 func TestUnmarkedSnapshotAwaitsTheBlobsOfAStoppedFullSibling(t *testing.T) {
 	t.Parallel()
-	isReadyWithoutBlobs := restoreFromBeforeASiblingLostItsBlobs(t, false)
-	knownissue.ExpectFailure(t, "a snapshot looks like a restart", func() error {
-		if isReadyWithoutBlobs {
-			return errors.New("restored store is ready, but no disk of its depot has the blobs that it took for its full sibling")
-		}
-		return nil
-	})
+	testutil.RequireEqual(t, "readiness without the blobs", restoreFromBeforeASiblingLostItsBlobs(t, false), false)
 }
 
 func newClosedChannel() chan struct{} {

@@ -35,6 +35,8 @@ type siblingProgress struct {
 	// IsHandoverPending is true from the removal of a store until ConfirmedBelow has reached the open round again,
 	// and while a former store may have a blob that it has passed as lost.
 	IsHandoverPending bool
+	// TakeoverCount is that of the TakeoverReport.
+	TakeoverCount uint64
 	// The depot had all its blobs of the rounds below ConfirmedBelow when they were compared.
 	ConfirmedBelow uint64
 	// HasCaughtUp is true once that included the open round. A later gap is the loss of a sibling, which reports it.
@@ -236,6 +238,11 @@ func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round u
 			plan.awaitedBlobs = append(plan.awaitedBlobs, blob)
 		}
 	}
+	// A restarted store awaits the rounds since its last save in any case.
+	if len(plan.heldBlobs)+len(plan.substituteBlobs) > 0 && !replacesDownSiblings && r.config.Blobs.CheckSpace(blobSize) == nil {
+		r.countTakeover()
+		defer r.countTakeover()
+	}
 	err = r.executePlan(ctx, layout, plan)
 	var hasLoss bool
 	for _, blob := range slices.Concat(plan.heldBlobs, plan.awaitedBlobs) {
@@ -335,6 +342,7 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 			if err := r.coverSiblings(ctx, layout, snapshot.State.Round.Number, snapshot.Config.Schema.GetBlobSize(), listOpenBlobs(view), next.isResuming); err != nil {
 				return false, err
 			}
+			r.exchangeTakeoverCount(ctx, layout)
 		}
 		if next.confirmedHeight = snapshot.Header.Height; isCurrent {
 			next.HasCaughtUp, next.IntactBelow, next.isResuming = true, snapshot.State.Round.Number, false
@@ -343,7 +351,10 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 	if !hasAdvanced && isCurrent {
 		next.IsHandoverPending = r.losses.mayBeOnFormerStore(snapshot.State.Round.Number)
 	}
-	r.accessProgress(func(*progress) { *position = next }) // It has no effect if the cursor has been rewound since.
+	r.accessProgress(func(*progress) { // It has no effect if the cursor has been rewound since.
+		next.TakeoverCount = position.TakeoverCount
+		*position = next
+	})
 	return hasAdvanced, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -25,6 +26,15 @@ func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
 	})
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
 	mux.Handle("GET "+repair.PatternInventory, flow.ClassControl, requireSibling(h.Peers, h.serveInventory))
+	mux.Handle("GET "+repair.PathTakeovers, flow.ClassControl, h.serveTakeovers)
+}
+
+func (h *RepairHandlers) serveTakeovers(writer http.ResponseWriter, request *http.Request) error {
+	report, err := httpapi.ParseHeaderValue[repair.TakeoverReport](repair.HeaderTakeovers, request.Header.Get(repair.HeaderTakeovers))
+	if err == nil {
+		transport.WriteValue(writer, transport.CacheNever, h.Repairer.RecordTakeovers(peers.GetCallerDepot(request.Context()), report))
+	}
+	return err
 }
 
 func (h *RepairHandlers) serveInventory(writer http.ResponseWriter, request *http.Request) error {
