@@ -50,5 +50,30 @@ The tests are `TestCorrectionOfAFewRowsGivesNoSecondNoisyCount` and `TestCorrect
 
 - In 52 of those corrections, rows at the former times of moved rows got their noisy counts, as after any rewrite. That discloses nothing new, but training uses a count of another hour (`TestRowsAtTheFormerTimesOfMovedRowsGetNoOtherRowsCount`). Entries never change, because the records of several units are merged by key, and a new revision needs about a day of counts to find the shift.
 - Rows that move past all later ones equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. A few rows that also change their counts are no longer the same sequence (`TestRowsThatMoveAndChangeTheirCountsGetNoSecondNoisyCount`); the first, wider rule covered them. No snapshot is comparable after a change of the path, notation or device, or before the first training with this release.
-- Counts that were recorded before half of their rows had arrived can fit a shift, at a busy stop with a steep profile. The new revision then withholds 26 hours or more (`TestLateRowsOfTheLastDayWithholdNoNewHours`). A model tester found that; release 0.3.0 has no revisions. The snapshot could rule out that shift, but not one in the merged entries of a copy, so it was not tried.
-  The same tester saw 100 to 180 recorded hours become gaps in 1 to 3 of 20 busy stops, after two days' counts were tripled and all times then moved by two minutes. That is presumably such a false shift too, and was not traced (`TestRevisedCountsAndAShiftOfMinutesKeepTheRecordedHours`).
+- Late or revised counts can still fit a shift at a training whose file was not only edited in place, as after a deletion, a backfill of whole hours or a recount of every day. At a busy stop that withholds 26 hours or more, and rarely all recorded hours (`TestLateRowsBesideDeletedOnesWithholdNoNewHours`). Those edits are also what the edge of a true move looks like.
+
+## False shifts after late or revised rows
+
+A model tester found that counts which were recorded before half of their rows had arrived can fit another day of a busy stop. The new revision withheld 26 hours or more, which release 0.3.0 did not. Tripled counts and a later shift by two minutes turned up to 180 recorded hours into gaps.
+
+The snapshot now also holds the revision of its training and the size of the record. That revision stays without a search for shifts if all of these hold (`hasUnmovedRows`):
+
+| Condition | What it leaves to the search |
+| --- | --- |
+| The record has no further entries | Those of a copy or of a replaced unit, whose clock may differ |
+| The snapshot has the rows of all entries but three | Rows that were removed or zeroed, and return at other times |
+| A day is unchanged, and under half of a mean hour's rows or passengers have left or have filled empty hours | The edges of a move |
+| Four in five changed totals go in one direction | A move whose edges were filled again |
+| The changed totals do not recur at one distance | A move of quiet days, whose hours get busier ones |
+
+In place of the last three, the same sequence of rows may have moved by under half an hour.
+
+The tests are `TestLateRowsOfTheLastDayWithholdNoNewHours` and `TestRevisedCountsAndAShiftOfMinutesKeepTheRecordedHours`, which had been expected failures, and the others in `unmovedrows_test.go`.
+
+| Generated sequences of six trainings with up to ten edits, before and after | Result |
+| --- | --- |
+| 538 with late, revised, deleted or rotated rows | Withheld hours in 34 before and in 16 after, more of them in 2. No second noisy count. |
+| 910 that also move rows, with revisions and refills in the same rewrite | More second counts in 10. In each, an earlier false shift had happened to withhold those hours, or to start a revision. |
+| The decisions of 1,800 sequences | The rule changed 86. Only two were at a training with a move, both of five hours onto recorded ones. |
+
+**Cost.** A move that the search missed at its own training is no longer found by chance at a later one; 21 of those 86 decisions followed a move. A move that in one rewrite also changes its counts, and refills all of its former hours with only higher or only lower counts, equals a revision beside new hours, and gets second counts.

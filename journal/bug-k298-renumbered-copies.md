@@ -14,4 +14,4 @@ Ignoring such a column was rejected: a card or trip number is all that tells som
 
 **Cost.** Those hours are gaps, not their counts.
 
-**Still open.** Beside several doors, copies of the first 64 rows add up, because the row number is not known as one yet (`TestRenumberedCopiesOfTheFirstRowsOfSeveralDoorsGiveNoWrongCount`, expected to fail). A second reading of every file with such a column would find them. That was not tried.
+**The first rows.** Beside several doors, copies of the first 64 rows added up, because the row number was not known as one yet. The reader now keeps the keys of its first 256 rows, and compares them again once a column has too many values (`TestRenumberedCopiesOfTheFirstRowsOfSeveralDoorsGiveNoWrongCount`). Of 1,500 generated files, 425 have fewer wrong hours, and no other changed.

@@ -16,4 +16,6 @@ At first the repeat replaced its row. A second model tester showed that an expor
 
 **Still open** without repeated headers (`TestOpenIntervalThatRecursWithoutAHeaderIsNoFurtherTrip`, expected to fail). The same rule was tried there. It repaired 42 of 60 such files, but 10 of 120 undamaged files of trips lost hours, because a fuller second bus gives the same rows.
 
-One lower repeat also makes all of them add up, as in 0.3.0 (`TestOneLowerFinalCountDoesNotMakeRepeatedOpenIntervalsAddUp`, expected to fail). A third model tester found that. Tolerating a few was not tried: exports that divide their intervals have a few lower rests at night, and would then be refused.
+One lower repeat, or one line that a logger wrote twice, made all repeats add up again, as a third model tester found. A tenth of the repeats, and one from four, may now be such exceptions (`TestOneLowerFinalCountDoesNotMakeRepeatedOpenIntervalsAddUp`). Among them an equal repeat is a gap too, because a rest can equal the first part (`TestRestThatEqualsTheFirstPartOfItsIntervalGivesNoWrongCount`).
+
+Of 1,500 generated files of final counts, rests and trips, 329 have fewer wrong hours and none has more. 66 have more gaps, and 21 hourly exports of rests are refused until `aggregation` is set. With more exceptions, the repeats still add up.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestHourThatAnExportWroteBeforeItsEndWaitsForTheNextExport`, `TestLateCopyOfAnExportEndsNoHour`, `TestWriteThatTheUnitObservesEndsAnHourDespiteASlowModificationTime`.
 
-**Cost.** The last hour before a pause of the logger waits for its next row. So does the last hour at a start of the unit, if the modification time is over a minute slow. A copy that gets a new modification time after the end of the hour hides when it was exported, and without a time zone the ends of the hours are unknown. Those equal a late row, which keeps its recorded value (`TestCopyWithANewModificationTimeEndsNoHour`, expected to fail).
+**Cost.** The last hour before a pause of the logger waits for its next row. So does the last hour at a start of the unit, if the modification time is over a minute slow (`TestSlowModificationTimeHidesNoHourAtAStart`, expected to fail). That file equals an export from the last minutes of its hour. The change time of the inode would tell them apart only after a local copy, and would end the open hour of a late one for good, so the wait stays. A copy that gets a new modification time after the end of the hour hides when it was exported, and without a time zone the ends of the hours are unknown. Those equal a late row, which keeps its recorded value (`TestCopyWithANewModificationTimeEndsNoHour`, expected to fail).

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,19 +41,18 @@ func TestSortedTimesOfAServiceDateBelongToTheNextDay(t *testing.T) {
 	knownissue.ExpectFailure(t, "times after midnight count a day early in a file that is sorted by service date and time", func() error { return file.compareCounts(0) })
 }
 
-func TestLastTripsOfSomeNightsBesideEarlyTripsOfASecondDirectionKeepTheirDays(t *testing.T) {
-	file := newGeneratedFile(4*HoursPerWeek, 1, 0, 200)
-	file.lines = []string{"service_date,direction_id,departure_time,boardings"}
-	for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
-		for direction, hours := range [][2]int{{5, 24}, {4, 24 + map[bool]int{true: 3}[dayStart%HoursPerWeek == 0]}} {
-			for hour := hours[0]; hour <= hours[1]; hour++ {
-				count := 1 + file.drawCount(hour)
-				file.counts[dayStart+hour] += count
-				file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, hour%HoursPerDay, 20+10*direction, count))
+func TestSlowModificationTimeHidesNoHourAtAStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stop := newProfileSensor(1, 12, 400)
+		time.Sleep(time.Until(stop.endTime.Add(5 * time.Second)))
+		source, modificationTime := newTestSource(t, stop.formatFile(time.DateTime, 0)), time.Now().Add(-3*time.Minute)
+		testutil.RequireNoError(t, os.Chtimes(source.Path, modificationTime, modificationTime))
+		series := testutil.RequireValue(source.LoadExactSeries(trainer.Clock{Now: time.Now(), TimeZone: "America/Chicago"}))
+		knownissue.ExpectFailure(t, "after a start, the last hour of a file with a slow modification time waits for the next write", func() error {
+			if hourCount := series.CountReadings(); hourCount != len(stop.times) {
+				return fmt.Errorf("the series has %d hours, expected %d", hourCount, len(stop.times))
 			}
-		}
-	}
-	_, _, err := Read(strings.NewReader(strings.Join(file.lines, "\n")), file.options)
-	testutil.RequireNoError(t, err)
-	knownissue.ExpectFailure(t, "last trips after 03:00 count a day early beside the first trips of a second direction", func() error { return file.compareCounts(0) })
+			return nil
+		})
+	})
 }

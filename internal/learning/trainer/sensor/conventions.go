@@ -1,5 +1,7 @@
 package sensor
 
+import "slices"
+
 // convention decides which of two interpretations a column follows, such as day/month or month/day. The
 // rows that have only one valid interpretation vote, so a damaged row cannot overturn the others.
 type convention struct {
@@ -90,17 +92,23 @@ type conventions struct {
 	// midnight tells whether an end label of 00:00 is at the start or at the end of its date.
 	midnight convention
 	// wrapping tells whether the first hours of a service date are those of that date or of the next, and
-	// lateWrapping the same for those from minServiceStartHour.
-	wrapping, lateWrapping convention
+	// lateWrapping the same for each hour from minServiceStartHour.
+	wrapping     convention
+	lateWrapping [lateHourCount]convention
 	// bareDate tells whether a row without a time of day is that of 00:00 or the total of its day.
 	bareDate convention
+	// summaryLabels tells whether rows with one, two or more labels such as All are readings or subtotals.
+	summaryLabels [maxSummaryLabelCount]convention
 }
 
 func newConventions() conventions {
 	presumed := convention{choice: firstInterpretation, fallback: firstInterpretation}
+	// A few hours may add up by chance.
+	summary := convention{choice: firstInterpretation, fallback: firstInterpretation, votes: [2]int{3, 0}}
 	return conventions{
 		timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation},
-		yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed, wrapping: presumed, lateWrapping: presumed, bareDate: presumed,
+		yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed, wrapping: presumed, bareDate: presumed,
+		lateWrapping: [...]convention{presumed, presumed}, summaryLabels: [...]convention{summary, summary, summary},
 	}
 }
 
@@ -108,11 +116,15 @@ func (c *conventions) isOutvoted() bool {
 	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted() ||
 		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted() ||
 		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted() || c.midnight.ambiguousCount > 0 && c.midnight.isOutvoted() ||
-		c.wrapping.isOutvoted() || c.lateWrapping.isOutvoted() || c.bareDate.isOutvoted()
+		c.wrapping.isOutvoted() || c.bareDate.isOutvoted() ||
+		slices.ContainsFunc(slices.Concat(c.lateWrapping[:], c.summaryLabels[:]), func(other convention) bool { return other.isOutvoted() })
 }
 
-func (c *conventions) listAll() [12]*convention {
-	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight, &c.wrapping, &c.lateWrapping, &c.bareDate}
+func (c *conventions) listAll() []*convention {
+	return []*convention{
+		&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight, &c.wrapping, &c.bareDate,
+		&c.lateWrapping[0], &c.lateWrapping[1], &c.summaryLabels[0], &c.summaryLabels[1], &c.summaryLabels[2],
+	}
 }
 
 // adoptWinners sets the choices with which to read a file again.

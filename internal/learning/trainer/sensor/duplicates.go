@@ -155,7 +155,14 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 	busyHourCount := filter.countHours(func(total *hourTotal) bool { return total.total > 0 })
 	hasTrips, isSumSet := filter.isFrequent(tripHourCount) && tripHourCount >= copyHourCount, r.options.Aggregation != ""
 	// An export may start with the final count of the interval that was open in the previous one, or with its rest.
-	hasOnlyOverlaps := tripHourCount > 1 && !isSumSet && !r.hasTrips() && r.lastHour >= r.firstHour && filter.countHours(func(total *hourTotal) bool { return total.repeats.hasOtherAdjacent }) == 0
+	// A few other repeats are corrections.
+	const minRepeatsPerCorrection, minRepeatsForOneCorrection = 10, 4
+	maxCorrectionCount := 0
+	if tripHourCount >= copyHourCount {
+		maxCorrectionCount = min(tripHourCount/minRepeatsForOneCorrection, 1+tripHourCount/minRepeatsPerCorrection)
+	}
+	hasOnlyOverlaps := tripHourCount > 1 && !isSumSet && !r.hasTrips() && r.lastHour >= r.firstHour &&
+		filter.countHours(func(total *hourTotal) bool { return total.repeats.hasOtherAdjacent }) <= maxCorrectionCount
 	hasTrips = hasTrips && !hasOnlyOverlaps
 	switch revisitedHourCount := filter.countHours(func(total *hourTotal) bool { return total.repeats.distantDifferentCount > 0 }); {
 	case equalCount >= minRepeatMajority*differentCount:
@@ -173,6 +180,8 @@ func (r *rowReader) chooseRepeatRule(filter *hourFilter) (rule repeatRule, err e
 	switch {
 	case hasOnlyOverlaps && 2*tripHourCount > busyHourCount:
 		err = errors.New("most hours have an interval that the next export repeats with a higher count, which may be its final count or its rest; remove the earlier rows, or add them up with " + formatSetting("aggregation"))
+	case hasOnlyOverlaps && tripHourCount >= copyHourCount: // A rest may also equal the first part.
+		rule.adjacent = unknownRepeats
 	case hasOnlyOverlaps:
 		rule.adjacent = copiesOrReadings
 	case hasTrips || copyHourCount == 0 && tripHourCount > 0:
@@ -203,7 +212,7 @@ func (r repeatRule) computeSum(total *hourTotal) float64 {
 		// One that starts in the second occurrence of a repeated hour is taken for the first.
 		repeats.distantDifferentCount > 0 && total.isAtRepeatedTime,
 		repeats.distantEqualCount > 0 && r.distant == unknownRepeats,
-		repeats.hasEqualAdjacent && r.adjacent == unknownRepeats,
+		repeats.hasEqualAdjacent && repeats.duplicateTotal > 0 && r.adjacent == unknownRepeats,
 		repeats.hasDifferentAdjacent && r.adjacent != furtherReadings:
 		return math.NaN()
 	case r.adjacent == furtherReadings:

@@ -40,6 +40,11 @@ type endLabelHistory struct {
 	shortDistanceScore int
 }
 
+// hasRecordNumbers reports whether the other column at index has more values than categories would.
+func (h *endLabelHistory) hasRecordNumbers(index int) bool {
+	return len(h.columnValues[index]) > maxCategoryCount
+}
+
 // hashCategory returns the hash of the stop and the other fields of row, without columns such as record numbers.
 func (r *rowReader) hashCategory(row *csvtable.Row) uint64 {
 	history, identity := &r.endLabels, maphash.String(r.hashSeed, row.Fields[stopColumn])
@@ -48,7 +53,7 @@ func (r *rowReader) hashCategory(row *csvtable.Row) uint64 {
 	}
 	for index, field := range row.ListOtherFields() {
 		values := history.columnValues[index]
-		if len(values) > maxCategoryCount {
+		if history.hasRecordNumbers(index) {
 			continue
 		} else if values == nil {
 			values = map[uint64]bool{}

@@ -267,3 +267,45 @@ func TestLateLabelsOfOtherMidnightsDoNotMoveAnExactOne(t *testing.T) {
 	slices.SortStableFunc(file.lines[1:], func(a, b string) int { return strings.Compare(a[timeIndex:][:2], b[timeIndex:][:2]) })
 	testutil.RequireNoError(t, file.compareCounts(0))
 }
+
+func TestSubtotalWithoutTheWordTotalIsIgnored(t *testing.T) {
+	file := newFileWithSubtotals("rear", "All")
+	testutil.RequireNoError(t, file.compareCounts(0))
+}
+
+func TestRowsWithASummaryLabelAreSubtotalsOnlyIfTheyAddUp(t *testing.T) {
+	for _, route := range []string{"7", "All"} {
+		for _, isSubtotal := range []bool{false, true} {
+			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+				file.lines = []string{"timestamp,route,door,boardings"}
+				for hour := range file.hourCount {
+					first, second, third := file.drawCount(hour), file.drawCount(hour), file.drawCount(hour)
+					if file.counts[hour] = first + second + third; isSubtotal {
+						file.counts[hour], third = first+second, first+second
+					}
+					file.addLine(hour, 0, route, "Both doors", third)
+					file.addLine(hour, 0, route, "front", first)
+					file.addLine(hour, 0, route, "Allen Street", second)
+				}
+			})
+		}
+	}
+}
+
+func TestOneLowerFinalCountDoesNotMakeRepeatedOpenIntervalsAddUp(t *testing.T) {
+	file := newIncrementalFile(60, 12, true)
+	file.addLine(file.hourCount, 0, 10)
+	file.lines = append(file.lines, file.lines[0])
+	file.addLine(file.hourCount, 0, 9)
+	file.counts[file.hourCount] = 9
+	testutil.RequireNoError(t, file.compareCounts(0.1))
+}
+
+func TestRestThatEqualsTheFirstPartOfItsIntervalGivesNoWrongCount(t *testing.T) {
+	file := newIncrementalFile(60, 12, true)
+	file.addLine(file.hourCount, 0, 10)
+	file.lines = append(file.lines, file.lines[0])
+	file.addLine(file.hourCount, 0, 10)
+	file.counts[file.hourCount] = 20
+	testutil.RequireNoError(t, file.compareCounts(0.1))
+}

@@ -120,10 +120,7 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 	}
 	var noisy *Series
 	err = s.shareRecord(record, data, func(snapshot *noiseRecord) (err error) {
-		data.move = data.findMove(snapshot)
-		if noisy, err = s.applyNoise(&record.noiseRecord, data, clock); err == nil {
-			data.updateSnapshot(snapshot)
-		}
+		noisy, err = s.applyNoise(&record.noiseRecord, snapshot, data, clock)
 		return err
 	})
 	if err != nil {
@@ -140,8 +137,8 @@ func (d *hourlyData) findFirstNewHour(now time.Time) hourIdentity {
 	return last.addHours(max(1, (now.Add(d.uncertainty).Unix()-last.utcStart)/secondsPerHour))
 }
 
-// applyNoise returns the noisy series of data, and adds its new counts to record.
-func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData, clock trainer.Clock) (*Series, error) {
+// applyNoise returns the noisy series of data, adds its new counts to record, and updates snapshot.
+func (s *FileSource) applyNoise(record, snapshot *noiseRecord, data *hourlyData, clock trainer.Clock) (*Series, error) {
 	key, err := s.LoadKey()
 	if err != nil {
 		return nil, err
@@ -150,6 +147,8 @@ func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData, clock tra
 	if err := checkHistory(data.series); err != nil {
 		return nil, err
 	}
+	data.move = data.findMove(snapshot)
+	data.move.isUnmoved, data.move.revision = record.hasUnmovedRows(snapshot, data), snapshot.floor.notation.getRevision()
 	lookup := record.lookUpCounts(data)
 	if err := checkHistory(lookup.buildSeries(func(int) float32 { return 0 })); err != nil {
 		return nil, fmt.Errorf("%w: %w", err, ErrWithheldHistory)
@@ -166,7 +165,9 @@ func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData, clock tra
 			return nil, fmt.Errorf("%w: the latest hours may be incomplete, and the unit has no verified time yet", trainer.ErrNoData)
 		}
 	}
-	return record.drawMissingCounts(lookup, DeriveNoiseKey(key)), nil
+	noisy := record.drawMissingCounts(lookup, DeriveNoiseKey(key))
+	data.updateSnapshot(snapshot, record, lookup.revision)
+	return noisy, nil
 }
 
 func (s *FileSource) loadCompleteHours(clock trainer.Clock) (*hourlyData, error) {

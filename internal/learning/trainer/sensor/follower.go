@@ -88,6 +88,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 	deleteHoursBefore(rows.hours, minHour)
 	deleteHoursBefore(rows.subtotalHours, minHour)
 	deleteHoursBefore(rows.damagedHours, minHour)
+	deleteHoursBefore(rows.labelTotals, minHour)
 	deleteHoursBefore(rows.writtenTotals, minHour)
 	deleteHoursBefore(rows.endTotals, minHour)
 	deleteHoursBefore(rows.writtenRowCounts, minHour)

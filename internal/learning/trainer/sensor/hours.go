@@ -59,6 +59,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	r.removeScatteredHours(&filter)
 	filter.removeMisorderedHours()
 	r.removeSuspectHours(&filter)
+	r.serviceDay.removeConflictingHours(&filter, &r.conventions)
 	firstMinute := -1
 	if r.earliestSeconds-int64(maxOffset/time.Second) < r.minHour*secondsPerHour {
 		firstMinute = int(r.earliestSeconds % secondsPerDay / 60)

@@ -14,6 +14,8 @@ const (
 	notationWrittenTotal
 	// notationWrittenRowCount marks the number of those rows.
 	notationWrittenRowCount
+	// notationRecordSize marks the number of entries that the record of noisy counts had when a snapshot was taken.
+	notationRecordSize
 	// The first letter of an abbreviation, the offset in seconds, or a checksum of the header's zone is added to these.
 	notationAbbreviation notation = 1 << 8
 	notationOffset       notation = 1 << 20

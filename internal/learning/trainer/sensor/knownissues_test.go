@@ -51,11 +51,6 @@ func TestRouteThatStartsAtDifferentTimesOnTheOnlyWeekendGivesCompleteSums(t *tes
 	knownissue.ExpectFailure(t, "a route that starts at different times on Saturday and Sunday counts as a door that fails", func() error { return file.compareCounts(0) })
 }
 
-func TestSubtotalWithoutTheWordTotalIsIgnored(t *testing.T) {
-	file := newFileWithSubtotals("rear", "All")
-	knownissue.ExpectFailure(t, "a subtotal with the label All counts as another door", func() error { return file.compareCounts(0) })
-}
-
 func TestStartLabelsOfStaggeredDoorsWithJitterKeepTheHours(t *testing.T) {
 	for _, doorCount := range []int{2, 4} {
 		file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
@@ -73,16 +68,6 @@ func TestLineThatIsTornInsideItsLastColumnGivesNoWrongCount(t *testing.T) {
 	knownissue.ExpectFailure(t, "a count that has lost its last digits is a valid count", func() error { return file.compareCounts(0) })
 }
 
-func TestRenumberedCopiesOfTheFirstRowsOfSeveralDoorsGiveNoWrongCount(t *testing.T) {
-	file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
-	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(60)})
-	file.lines = append(file.lines, file.lines[1:11]...)
-	for index := range file.lines {
-		file.lines[index] += fmt.Sprint(",n", index)
-	}
-	knownissue.ExpectFailure(t, "copies of the first 64 rows with other row numbers add up", func() error { return file.compareCounts(0.1) })
-}
-
 func TestRunningTotalThatWrapsGivesNoWrongCount(t *testing.T) {
 	file, total := newGeneratedFile(3*HoursPerWeek, 1, 0, 0), 200
 	file.options, file.lines = Options{Aggregation: AggregationIncrease, IntervalLabel: labelStart}, []string{"timestamp,entries"}
@@ -94,28 +79,6 @@ func TestRunningTotalThatWrapsGivesNoWrongCount(t *testing.T) {
 		file.addLine(hour, 0, total%256)
 	}
 	knownissue.ExpectFailure(t, "a counter that wraps at one time on most days counts as one that is reset", func() error { return file.compareCounts(0.1) })
-}
-
-func TestLateRowsOfTheLastDayWithholdNoNewHours(t *testing.T) {
-	withheldCount := 0
-	for seed := range uint64(8) {
-		all, source := newProfileSensor(2*seed+1, 25, 300), newTestSource(t, nil)
-		for _, rowCount := range []int{552, 576, 600} {
-			stop := simulatedSensor{times: all.times[:rowCount], counts: slices.Clone(all.counts[:rowCount]), endTime: all.times[rowCount-1]}
-			for index := rowCount - 30; index < rowCount; index++ {
-				stop.counts[index] /= 2
-			}
-			writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
-			source = restartSource(source, Options{IntervalLabel: labelStart})
-			withheldCount += rowCount - testutil.RequireValue(source.LoadTrainingSeries(stop.getClock("America/Chicago"))).CountReadings()
-		}
-	}
-	knownissue.ExpectFailure(t, "counts that were recorded before half of their rows arrived can fit a shift of the clock", func() error {
-		if withheldCount > 0 {
-			return fmt.Errorf("%d hours were withheld", withheldCount)
-		}
-		return nil
-	})
 }
 
 func TestRowsThatMoveAndChangeTheirCountsGetNoSecondNoisyCount(t *testing.T) {
@@ -133,34 +96,25 @@ func TestRowsThatMoveAndChangeTheirCountsGetNoSecondNoisyCount(t *testing.T) {
 	})
 }
 
-func TestRevisedCountsAndAShiftOfMinutesKeepTheRecordedHours(t *testing.T) {
-	lostCount := 0
-	for seed := range uint64(20) {
-		stop, source := newQuarterHourSensor(seed, 600, 300), newTestSource(t, nil)
-		for step := range 3 {
-			if step == 1 {
-				for index := 4 * 400; index < 4*448; index++ {
-					stop.counts[index] *= 3
-				}
+func TestLateRowsBesideDeletedOnesWithholdNoNewHours(t *testing.T) {
+	withheldCount := 0
+	for seed := range uint64(8) {
+		all, source := newProfileSensor(2*seed+1, 25, 300), newTestSource(t, nil)
+		for step, rowCount := range []int{552, 576, 600} {
+			stop := simulatedSensor{times: slices.Clone(all.times[:rowCount]), counts: slices.Clone(all.counts[:rowCount]), endTime: all.times[rowCount-1]}
+			for index := rowCount - 30; index < rowCount; index++ {
+				stop.counts[index] /= 2
 			}
-			writeFile(t, source.Path, stop.formatShiftedFile(time.DateTime, time.Minute-time.Duration(step/2)*2*time.Minute))
-			source = restartSource(source, Options{IntervalLabel: labelStart, RowType: rowTypeTrip})
-			lostCount += max(0, 590-testutil.RequireValue(source.LoadTrainingSeries(stop.getClock("America/Chicago"))).CountReadings())
+			stop.times, stop.counts = slices.Delete(stop.times, 100, 100+10*step), slices.Delete(stop.counts, 100, 100+10*step)
+			writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+			source = restartSource(source, Options{IntervalLabel: labelStart})
+			withheldCount += len(stop.times) - testutil.RequireValue(source.LoadTrainingSeries(stop.getClock("America/Chicago"))).CountReadings()
 		}
 	}
-	knownissue.ExpectFailure(t, "revised counts can fit a shift of the clock once the times move by minutes", func() error {
-		if lostCount > 0 {
-			return fmt.Errorf("%d recorded hours became gaps", lostCount)
+	knownissue.ExpectFailure(t, "counts that were recorded before half of their rows arrived can fit a shift once other rows are deleted", func() error {
+		if withheldCount > 0 {
+			return fmt.Errorf("%d hours were withheld", withheldCount)
 		}
 		return nil
 	})
-}
-
-func TestOneLowerFinalCountDoesNotMakeRepeatedOpenIntervalsAddUp(t *testing.T) {
-	file := newIncrementalFile(60, 12, true)
-	file.addLine(file.hourCount, 0, 10)
-	file.lines = append(file.lines, file.lines[0])
-	file.addLine(file.hourCount, 0, 9)
-	file.counts[file.hourCount] = 9
-	knownissue.ExpectFailure(t, "one lower repeat makes all repeats count as the rests of their intervals", func() error { return file.compareCounts(0.1) })
 }

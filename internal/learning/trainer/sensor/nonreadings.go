@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/ciderlane/fedledger/internal/platform/csvtable"
 )
@@ -39,6 +40,66 @@ func isTotalRow(row *csvtable.Row) bool {
 
 func isSubtotalLabel(field string) bool {
 	return containsTotal(field) && subtotalPattern.MatchString(field)
+}
+
+// summaryWords start the label of a subtotal, as in "All doors". They are also ordinary values, so the sums decide.
+var summaryWords = []string{"all", "both", "combined", "overall", "sum"}
+
+// maxSummaryLabelCount is the number of such labels in a row from which rows count as one kind.
+const maxSummaryLabelCount = 3
+
+// countSummaryLabels returns 1 if field starts with one of summaryWords, and otherwise 0.
+func countSummaryLabels(field string) int {
+	field = strings.TrimLeft(field, "([<*_ ")
+	if end := strings.IndexFunc(field, func(character rune) bool { return !unicode.IsLetter(character) }); end >= 0 {
+		field = field[:end]
+	}
+	if slices.ContainsFunc(summaryWords, func(word string) bool { return strings.EqualFold(word, field) }) {
+		return 1
+	}
+	return 0
+}
+
+// labelTotals describes the rows of one hour by their number of summary labels.
+type labelTotals [maxSummaryLabelCount + 1]struct {
+	total   float64
+	hasRows bool
+}
+
+// addVotes adds weight votes for each number of labels but the lowest. Subtotals add up to the rows with that
+// number once for each column that they summarize. Equal small totals tell nothing.
+func (t *labelTotals) addVotes(summaryLabels *[maxSummaryLabelCount]convention, weight int) {
+	const minTotal, mismatchWeight, tolerance = 3, 2, 1e-6
+	baseTotal, hasBase := 0.0, false
+	for labelCount, rows := range t {
+		if !rows.hasRows {
+			continue
+		} else if !hasBase {
+			baseTotal, hasBase = rows.total, true
+			continue
+		}
+		multiple := min(max(1, math.Round(rows.total/max(baseTotal, tolerance))), maxSummaryLabelCount)
+		if votes := &summaryLabels[labelCount-1].votes; math.Abs(rows.total-multiple*baseTotal) > tolerance {
+			votes[0] += mismatchWeight * weight
+		} else if baseTotal >= minTotal {
+			votes[1] += weight
+		}
+	}
+}
+
+// isSummaryRow reports whether a row with labelCount summary labels is a subtotal, and renews the votes of its hour.
+func (r *rowReader) isSummaryRow(hour int64, labelCount int, count float64) bool {
+	labelCount, summaryLabels := min(labelCount, maxSummaryLabelCount), &r.conventions.summaryLabels
+	if totals, hasLabels := r.labelTotals[hour]; (hasLabels || labelCount > 0) && hour >= r.minHour && !math.IsNaN(count) {
+		if earlier := r.hours[hour]; !hasLabels && earlier != nil {
+			totals[0].total, totals[0].hasRows = earlier.total+earlier.repeats.duplicateTotal, earlier.rowCount > 0
+		}
+		totals.addVotes(summaryLabels, -1)
+		totals[labelCount].total, totals[labelCount].hasRows = totals[labelCount].total+count, true
+		totals.addVotes(summaryLabels, 1)
+		r.labelTotals[hour] = totals
+	}
+	return labelCount > 0 && summaryLabels[labelCount-1].choice == secondInterpretation
 }
 
 // isRepeatedText reports whether row is a title or the units of an appended export.

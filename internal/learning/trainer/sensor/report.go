@@ -32,6 +32,7 @@ const (
 	causeTornCount
 	causeScatteredTime
 	causeMergedHours
+	causeUnknownServiceDay
 	causeUnknownIncrease
 	causeDuplicateRow
 	causeCount
@@ -57,6 +58,7 @@ var causeMessages = [causeCount]string{
 	causeIncompleteHour:     "another reading of the hour is missing, so its sum is unknown; if the rows are trips, set " + formatSetting("row_type"),
 	causeScatteredTime:      "hourly timestamp is on the other side of the full hour than most, so its hour is unknown; round it to the hour",
 	causeMergedHours:        "rows of the hour that the clock repeats cannot be told apart; write timestamps with their offset",
+	causeUnknownServiceDay:  "rows from 03:00 to 04:59 may end their service date or start it; write times after midnight from 24:00",
 	causeUnknownIncrease:    "running total was reset or has no reading an hour earlier, so its increase is unknown",
 	causeDuplicateRow:       "row is a duplicate",
 }

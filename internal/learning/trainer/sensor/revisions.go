@@ -30,7 +30,8 @@ func (r *noiseRecord) selectRevision(data *hourlyData) notation {
 			return r.entries[index].notation.getRevision() == revision && forms[getForm(r.entries[index].hourKey)]
 		})
 		lookup := newRecordLookup(data, revision)
-		isMoved = slices.ContainsFunc(groups, lookup.hasMovedRows) || data.move.isRegrouped && slices.ContainsFunc(groups, lookup.hasMisfits)
+		mayHaveMoved := !data.move.isUnmoved || data.move.revision != revision
+		isMoved = mayHaveMoved && slices.ContainsFunc(groups, lookup.hasMovedRows) || data.move.isRegrouped && slices.ContainsFunc(groups, lookup.hasMisfits)
 		if !isMoved {
 			return revision
 		}

@@ -53,7 +53,7 @@ type rowReader struct {
 	zones   statedZones
 	label   intervalLabel
 	// serviceDay is nil unless the file has a column of service dates.
-	serviceDay *serviceDayRun
+	serviceDay *serviceDays
 	// aggregation is that of options, or the one that the count column implies, or empty.
 	aggregation string
 	conventions conventions
@@ -84,6 +84,12 @@ type rowReader struct {
 	// units holds the fields of the row of units below the first header.
 	units []string
 	day   dayRows
+	// labelTotals holds the UTC hours from minHour that have a row with a summary label.
+	labelTotals map[int64]labelTotals
+	// firstRows holds the rows that may be compared before a column proves to have row numbers. categorySalt
+	// separates the keys of each such comparison from the earlier ones.
+	firstRows    []comparedRow
+	categorySalt uint64
 
 	// hours holds the UTC hours from minHour, and subtotalHours their rows with a category such as "Total".
 	hours, subtotalHours map[int64]*hourTotal
@@ -118,7 +124,7 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 
 func newTableReader(table *csvtable.Table, options Options, location *time.Location) *rowReader {
 	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
-	r.subtotalHours, r.damagedHours = map[int64]*hourTotal{}, map[int64]bool{}
+	r.subtotalHours, r.damagedHours, r.labelTotals = map[int64]*hourTotal{}, map[int64]bool{}, map[int64]labelTotals{}
 	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
 	r.aggregation = cmp.Or(options.Aggregation, chooseAggregation(table.ColumnNames[countColumn]))
 	r.conventions, r.endLabels.hasNoTrips = newConventions(), options.RowType == rowTypeInterval
@@ -127,7 +133,7 @@ func newTableReader(table *csvtable.Table, options Options, location *time.Locat
 		r.conventions.decimalSeparator.fallback = firstInterpretation
 	}
 	if slices.Contains(serviceDateNames, table.ColumnNames[dateColumn]) && table.ColumnNames[timestampColumn] == "" {
-		r.serviceDay = &serviceDayRun{}
+		r.serviceDay = &serviceDays{conflictingHours: map[int64]bool{}}
 	}
 	r.resolver.location, r.zones = location, newStatedZones(location)
 	r.readHeaderZone(table.GetHeaderField)
@@ -211,9 +217,11 @@ func normalizeField(text string) string {
 
 func (r *rowReader) addRow(row *csvtable.Row) cause {
 	identity, isSubtotal := maphash.String(r.hashSeed, row.Fields[stopColumn]), isSubtotalLabel(row.Fields[stopColumn])
+	labelCount := countSummaryLabels(row.Fields[stopColumn])
 	// The sum does not depend on the order of the columns.
 	for index, field := range row.ListOtherFields() {
 		identity, isSubtotal = identity+r.extendHash(uint64(index), field), isSubtotal || isSubtotalLabel(field)
+		labelCount += countSummaryLabels(field)
 	}
 	rowTime, reason := r.parseRowTime(row, identity)
 	if reason != noCause {
@@ -224,7 +232,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 	if countText := normalizeField(row.Fields[countColumn]); !isGapMarker(countText) {
 		count, reason = r.parseRowCount(row.Line, countText)
 	}
-	isSubtotal = isSubtotal || r.isDayTotal(&rowTime, count)
+	isSubtotal = isSubtotal || r.isDayTotal(&rowTime, count) || r.isSummaryRow(rowTime.getHour(), labelCount, count)
 	hours := r.subtotalHours
 	if !isSubtotal {
 		hours, r.timeLength = r.hours, getTimeLength(row)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // addServiceDays writes days that start at startHour, with times from 00:00 after midnight. isServed selects the hours of the day.
@@ -110,4 +112,55 @@ func TestTripsFromThreeToFiveBelongToTheNextDayOnlyIfTheyEndTheirServiceDate(t *
 			})
 		})
 	}
+}
+
+func TestLastTripsOfSomeNightsBesideEarlyTripsOfASecondDirectionKeepTheirDays(t *testing.T) {
+	file := newGeneratedFile(4*HoursPerWeek, 1, 0, 200)
+	file.lines = []string{"service_date,direction_id,departure_time,boardings"}
+	for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
+		for direction, hours := range [][2]int{{5, 24}, {4, 24 + map[bool]int{true: 3}[dayStart%HoursPerWeek == 0]}} {
+			for hour := hours[0]; hour <= hours[1]; hour++ {
+				count := 1 + file.drawCount(hour)
+				file.counts[dayStart+hour] += count
+				file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, hour%HoursPerDay, 20+10*direction, count))
+			}
+		}
+	}
+	_, _, err := Read(strings.NewReader(strings.Join(file.lines, "\n")), file.options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.compareCounts(0))
+}
+
+func TestFirstAndLastTripsInOneHourGiveNoWrongCount(t *testing.T) {
+	// The second direction starts at 04:40 each day, and ends at 04:20 once a week. The last date of the file has such a night.
+	file := newGeneratedFile(2*HoursPerWeek+HoursPerDay, 1, 0, 200)
+	file.lines = []string{"service_date,direction_id,departure_time,boardings"}
+	for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
+		hasLateEnd := dayStart%HoursPerWeek == 0
+		file.mayBeGap[dayStart+4] = hasLateEnd || dayStart%HoursPerWeek == HoursPerDay
+		file.mayBeGap[dayStart+HoursPerDay+4] = hasLateEnd
+		for direction, minutes := range [][2]int{{5*60 + 20, 24*60 + 20}, {4*60 + 40, 24*60 + 40 + map[bool]int{true: 4*60 - 20}[hasLateEnd]}} {
+			for minute := minutes[0]; minute <= minutes[1]; minute += 20 {
+				count := 1 + file.drawCount(minute/60)
+				file.counts[dayStart+minute/60] += count
+				file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%02d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, minute/60%HoursPerDay, minute%60, count))
+			}
+		}
+	}
+	testutil.RequireNoError(t, file.compareCounts(0))
+}
+
+func TestServiceDayOfSeveralDoorsEndsWhereTheNextDoorStarts(t *testing.T) {
+	checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+		file.lines = []string{"service_date,door,time,boardings"}
+		for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
+			for door := range 3 {
+				for hour := 5; hour < 5+HoursPerDay; hour++ {
+					count := file.drawCount(hour)
+					file.counts[dayStart+hour] += count
+					file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:00,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], door, hour%HoursPerDay, count))
+				}
+			}
+		}
+	})
 }

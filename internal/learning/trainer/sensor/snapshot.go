@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// snapshotFileNames hold the result of rowSnapshot.toRecord for the last training on a file. Its floor is the last hour of that.
+// snapshotFileNames hold the result of rowSnapshot.toRecord for the last training on a file. Its floor is the last hour of
+// that, in its revision.
 var snapshotFileNames = [2]string{"rows.bin", "rows.backup.bin"}
 
 // rowSnapshot describes the rows of a file by the hour of their timestamps as written, whatever the settings. Two
@@ -26,6 +27,13 @@ func (d *hourlyData) takeSnapshot(lastHour int64) rowSnapshot {
 	return snapshot
 }
 
+func (d *hourlyData) takeFullSnapshot() rowSnapshot { return d.takeSnapshot(math.MaxInt64) }
+
+// getFirstWrittenHour returns the hour up to which a rotation of the file may have removed rows.
+func (d *hourlyData) getFirstWrittenHour() int64 {
+	return d.totals[d.hours[0]].written.firstSeconds / secondsPerHour
+}
+
 func (s rowSnapshot) listHours() []int64 { return slices.Sorted(maps.Keys(s)) }
 
 func (s rowSnapshot) toRecord() (record noiseRecord) {
@@ -41,9 +49,10 @@ func (r *noiseRecord) toSnapshot() rowSnapshot {
 	snapshot := rowSnapshot{}
 	for _, entry := range r.entries {
 		hour := entry.writtenStart / secondsPerHour
-		if entry.notation == notationWrittenRowCount {
+		switch entry.notation {
+		case notationWrittenRowCount:
 			snapshot[hour] = rowSum{entry.count, snapshot[hour].total}
-		} else {
+		case notationWrittenTotal:
 			snapshot[hour] = rowSum{snapshot[hour].rowCount, entry.count}
 		}
 	}
@@ -58,18 +67,23 @@ type rowMove struct {
 	lastTarget int64
 	// isRegrouped tells that most recorded counts from some hour on may now have other rows.
 	isRegrouped bool
+	// isUnmoved is the result of hasUnmovedRows for a snapshot that was taken in revision.
+	isUnmoved bool
+	revision  notation
 }
 
 // findMove compares the snapshot in stored with the later rows of d.
 func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 	// The written times of another notation are not comparable.
-	if len(stored.entries) == 0 || !slices.ContainsFunc(d.hours, func(hour int64) bool { return d.totals[hour].written.notation == stored.floor.notation }) {
+	if len(stored.entries) == 0 || !slices.ContainsFunc(d.hours, func(hour int64) bool {
+		return d.totals[hour].written.notation == stored.floor.notation%notationRevision
+	}) {
 		return move
 	}
-	earlier, later := stored.toSnapshot(), d.takeSnapshot(math.MaxInt64)
+	earlier, later := stored.toSnapshot(), d.takeFullSnapshot()
 	lastHour := slices.Max(earlier.listHours())
 	// A rotation removes the rows up to some time in the first hour of the file, so only later changes count.
-	firstHour, allChangedHours := d.totals[d.hours[0]].written.firstSeconds/secondsPerHour, earlier.listChangedHours(later, lastHour)
+	firstHour, allChangedHours := d.getFirstWrittenHour(), earlier.listChangedHours(later, lastHour)
 	changedHours := slices.DeleteFunc(slices.Clone(allChangedHours), func(hour int64) bool { return hour <= firstHour })
 	// Other hours may have been edited before the first one that has lost all rows.
 	firstEmptyIndex := max(0, slices.IndexFunc(changedHours, func(hour int64) bool { return later[hour].rowCount == 0 }))
@@ -209,11 +223,14 @@ func (l *recordLookup) withholdTargets(move *rowMove) {
 	}
 }
 
-// updateSnapshot sets stored to the rows of the complete hours of data, unless an incomplete one may have received rows.
-func (d *hourlyData) updateSnapshot(stored *noiseRecord) {
+// updateSnapshot sets stored to the rows of the complete hours of d, whose noisy counts record has in revision, unless
+// an incomplete one may have received rows.
+func (d *hourlyData) updateSnapshot(stored, record *noiseRecord, revision notation) {
 	last := &d.totals[d.series.StartHour+int64(len(d.series.Counts))-1].written
 	if lastHour := last.lastSeconds / secondsPerHour; d.move.lastTarget < lastHour {
 		*stored = d.takeSnapshot(lastHour).toRecord()
 		stored.floor = last.hourIdentity
+		stored.floor.notation += revision
+		stored.addEntries([]recordEntry{record.buildSizeEntry(&stored.floor)})
 	}
 }

@@ -41,15 +41,66 @@ func (r *rowReader) recordSuspectRow(row *csvtable.Row, rowTime zonedTime, ident
 		}
 	}
 	timeHash := r.extendHash(maphash.Comparable(r.hashSeed, rowTime), row.Fields[tripColumn])
-	for index, key := range [...]uint64{r.extendHash(timeHash, row.Fields[stopColumn]), timeHash + r.hashCategory(row)} {
-		switch first, isRepeat := r.history.findCount(key); {
-		case !isRepeat:
-			r.history.generations[0][key] = count
-		case first != count:
-			hour.allocateSuspects().differentCounts[index]++
-		case count > 0:
-			hour.allocateSuspects().equalCounts[index]++
+	r.compareCount(0, r.extendHash(timeHash, row.Fields[stopColumn]), count, hour)
+	compared := comparedRow{key: timeHash + r.hashCategory(row), count: count, hour: hour}
+	if r.history.rowCount > 4*maxCategoryCount {
+		r.firstRows = nil
+	} else {
+		r.compareFirstRowsAgain()
+		compared.fieldHashes = map[int]uint64{}
+		for column, field := range row.ListOtherFields() {
+			if !r.endLabels.hasRecordNumbers(column) {
+				compared.fieldHashes[column] = r.extendHash(uint64(column), field)
+			}
 		}
+		r.firstRows = append(r.firstRows, compared)
+	}
+	r.compareCount(1, compared.key+r.categorySalt, count, hour)
+}
+
+// comparedRow holds the key by which a row was compared with those of its category, and its terms by column.
+type comparedRow struct {
+	key         uint64
+	fieldHashes map[int]uint64
+	count       float64
+	hour        *hourTotal
+}
+
+// compareCount adds a row to the suspects of hour at index, if an earlier row has key.
+func (r *rowReader) compareCount(index int, key uint64, count float64, hour *hourTotal) {
+	switch first, isRepeat := r.history.findCount(key); {
+	case !isRepeat:
+		r.history.generations[0][key] = count
+	case first != count:
+		hour.allocateSuspects().differentCounts[index]++
+	case count > 0:
+		hour.allocateSuspects().equalCounts[index]++
+	}
+}
+
+// compareFirstRowsAgain repeats the comparisons of firstRows if one of their columns has proved to be no category.
+func (r *rowReader) compareFirstRowsAgain() {
+	hasChanged := false
+	for index := range r.firstRows {
+		row := &r.firstRows[index]
+		for column, hash := range row.fieldHashes {
+			if r.endLabels.hasRecordNumbers(column) {
+				row.key, hasChanged = row.key-hash, true
+				delete(row.fieldHashes, column)
+			}
+		}
+	}
+	if !hasChanged {
+		return
+	}
+	r.categorySalt = r.extendHash(r.categorySalt, "")
+	for _, row := range r.firstRows {
+		if suspects := row.hour.suspects; suspects != nil {
+			suspects.equalCounts[1], suspects.differentCounts[1] = 0, 0
+		}
+	}
+	for _, row := range r.firstRows {
+		r.compareCount(1, row.key+r.categorySalt, row.count, row.hour)
 	}
 }
 

@@ -103,3 +103,13 @@ func TestPassengersWhoMostlyAlightAreNoCopies(t *testing.T) {
 	}
 	testutil.RequireNoError(t, file.compareCounts(0))
 }
+
+func TestRenumberedCopiesOfTheFirstRowsOfSeveralDoorsGiveNoWrongCount(t *testing.T) {
+	file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
+	file.addLoggerRows(loggerLayout{column: "timestamp", doorCount: 2, getInterval: getConstant(60)})
+	file.lines = append(file.lines, file.lines[1:11]...)
+	for index := range file.lines {
+		file.lines[index] += fmt.Sprint(",n", index)
+	}
+	testutil.RequireNoError(t, file.compareCounts(0.1))
+}
