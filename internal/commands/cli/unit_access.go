@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"os/user"
+	"path/filepath"
 	"strconv"
 	"syscall"
 )
@@ -18,12 +20,31 @@ func checkOwnerCanRead(ctx context.Context, dataDirectory, path string) error {
 	if owner == nil {
 		return nil
 	}
-	command := exec.CommandContext(ctx, "test", "-r", path)
-	command.SysProcAttr = &syscall.SysProcAttr{Credential: credential}
-	if exitError, hasExited := errors.AsType[*exec.ExitError](command.Run()); hasExited && exitError.ExitCode() == 1 {
+	if isAccessDenied(ctx, credential, "-r", path) {
 		return fmt.Errorf("%s cannot be read by the user %s, who owns %s; grant that user access, or run this check with the daemon's user and groups", path, owner.Username, dataDirectory)
 	}
 	return nil
+}
+
+// checkOwnerCanReplace fails if the user of the daemon cannot create path or its missing directories.
+func checkOwnerCanReplace(ctx context.Context, dataDirectory, path string) error {
+	directory := filepath.Dir(path)
+	for _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) && directory != filepath.Dir(directory); _, err = os.Stat(directory) {
+		directory = filepath.Dir(directory)
+	}
+	_, credential := findOtherOwner(dataDirectory)
+	if isAccessDenied(ctx, credential, "-w", directory) || isAccessDenied(ctx, credential, "-d", directory) {
+		return fmt.Errorf("the unit cannot write %s, because %s is no directory that its user may write to", path, directory)
+	}
+	return nil
+}
+
+// isAccessDenied runs test(1) with option as the user with credential, or as this one if that is nil.
+func isAccessDenied(ctx context.Context, credential *syscall.Credential, option, path string) bool {
+	command := exec.CommandContext(ctx, "test", option, path)
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: credential}
+	exitError, hasExited := errors.AsType[*exec.ExitError](command.Run())
+	return hasExited && exitError.ExitCode() == 1
 }
 
 // findOtherOwner returns the owner of path if this process is root and the owner is another known user, and otherwise nil.

@@ -103,7 +103,9 @@ func (c *unitChecker) runChecks(ctx context.Context) (results []checkResult, fir
 		if runCheck("sensor", c.checkSensor) && hasKey {
 			runCheck("trainer", c.checkTrainer)
 		}
-		if c.trainer != nil {
+		if err := c.checkInstallation(ctx); err != nil {
+			runCheck("models", func(context.Context) (string, error) { return "", err })
+		} else if c.trainer != nil {
 			runCheck("models", c.checkStopModels)
 		}
 	}

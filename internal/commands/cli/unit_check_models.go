@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/protocol"
@@ -57,6 +58,34 @@ func (c *unitChecker) checkStopModels(ctx context.Context) (string, error) {
 		}
 	}
 	return strings.Join(details, "; "), nil
+}
+
+// checkInstallation fails if the unit cannot write its model or forecast, or cannot get the model of pinned_round.
+func (c *unitChecker) checkInstallation(ctx context.Context) error {
+	for _, path := range []string{c.settings.ModelFile, c.settings.ForecastFile} {
+		if path == "" {
+			continue
+		} else if err := checkOwnerCanReplace(ctx, c.settings.DataDirectory, path); err != nil {
+			return err
+		}
+	}
+	// The unit waits for a round that has not ended.
+	round := uint64(c.settings.PinnedRound)
+	if c.settings.PinnedRound == config.UnpinnedRound || round >= c.client.GetView().GetRound().Number {
+		return nil
+	}
+	status, err := unit.ReadStatus(c.environment.FS, c.settings.DataDirectory)
+	if err != nil || status.Model.IsPinned && status.Model.Round == round {
+		return err
+	}
+	model, err := c.client.GetRoundModel(ctx, round)
+	if file := client.GetExactFile(model); err == nil && file.Hash != status.Model.FileHash {
+		_, err = c.client.GetModel(ctx, file)
+	}
+	if err != nil {
+		return fmt.Errorf("the unit cannot install the model of pinned_round %d: %w", round, err)
+	}
+	return nil
 }
 
 // downloadModel returns the decoded 8-bit copy that file names, and its configuration.

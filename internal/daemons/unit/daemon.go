@@ -109,6 +109,8 @@ type Daemon struct {
 	ledgerTime       ledgerTime
 	forecastSettings atomic.Pointer[trainerSettings]
 	forecastRequests chan struct{}
+	// isEnrolled tells that three stores have accepted a report since the start, so an honest one knows the key as active.
+	isEnrolled atomic.Bool
 
 	// downloadDuration is that of the base model of the current round.
 	downloadDuration time.Duration
@@ -234,6 +236,9 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.forecastRequests = make(chan struct{}, 1)
 	genesis := &d.config.Network.Genesis.Config.Parameters
 	d.forecastSettings.Store(new(cmp.Or(d.state.Trainer, trainerSettings{TimeZone: genesis.TimeZone, Config: genesis.TrainerConfig})))
+	if source, isFile := d.config.Source.(*sensor.FileSource); isFile {
+		source.IsEnrolled = d.isEnrolled.Load
+	}
 	couldPredict := d.state.CanPredict
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.writeForecasts(ctx, couldPredict) })

@@ -95,6 +95,9 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 	if errors.Is(err, client.ErrReportFormat) && extension != (protocol.UnitReportExtension{}) {
 		err = submitReport(protocol.UnitReportExtension{})
 	}
+	if err == nil {
+		d.isEnrolled.Store(true)
+	}
 	d.reporter.scheduleNextReport(round, err == nil)
 	d.logger.Debug("unit report ended", "round", round, "next_round", d.reporter.dueRound, "error", err)
 }

@@ -10,6 +10,7 @@ package csvtable
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -178,6 +179,11 @@ func (t *Table) ReadRow() (Row, error) {
 		}
 	}
 	return Row{}, io.EOF
+}
+
+// HasUnendedRow reports whether ReadRow has held back text with a digit at the end of a growing file.
+func (t *Table) HasUnendedRow() bool {
+	return bytes.ContainsAny(t.lines.decoded[t.lines.position:], "0123456789")
 }
 
 // readLaterHeader reports whether line is the header of a concatenated file, whose order of columns

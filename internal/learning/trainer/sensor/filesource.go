@@ -40,6 +40,8 @@ type FileSource struct {
 	// MayUseEarlierHours is asked if Directory has no noisy count yet. If it returns false, the
 	// hours that are complete by then never get one, because they may have had another.
 	MayUseEarlierHours func(trainer.Clock) bool
+	// IsEnrolled, unless nil, postpones that until it returns true, because an earlier unit may train until this one replaces it.
+	IsEnrolled func() bool
 	// IsReadOnly leaves the record unchanged. The caller must then publish nothing.
 	IsReadOnly bool
 	// UsesOnlyRecord draws no new noisy count. With IsReadOnly, it is for a trainer that could keep its input.
@@ -53,6 +55,8 @@ type FileSource struct {
 	firstShare sync.Once
 	// The file had modificationTime at readTime, and an earlier one at minWriteTime.
 	modificationTime, readTime, minWriteTime time.Time
+	// shrinkTime is the first of consecutive trainings at which the file had lost rows of its latest hours, or zero.
+	shrinkTime time.Time
 }
 
 // GetReport tells how the file was last read.
@@ -114,6 +118,8 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 			record.floor = hourIdentity{}
 		case record.floor == hourIdentity{} && clock.IsUnverified:
 			return nil, fmt.Errorf("%w: the unit has no record of noisy counts, and no verified time yet", trainer.ErrNoData)
+		case record.floor == hourIdentity{} && s.IsEnrolled != nil && !s.IsEnrolled():
+			return nil, fmt.Errorf("%w: the unit has no record of noisy counts, and the stores have not confirmed its enrollment yet", trainer.ErrNoData)
 		default:
 			record.floor = cmp.Or(record.floor, data.findFirstNewHour(clock.Now))
 		}
@@ -146,6 +152,9 @@ func (s *FileSource) applyNoise(record, snapshot *noiseRecord, data *hourlyData,
 	// Until the first training, a correction of the file or of the options still takes effect.
 	if err := checkHistory(data.series); err != nil {
 		return nil, err
+	}
+	if s.isBeingRewritten(data, snapshot, clock.Now) {
+		return nil, fmt.Errorf("%w: %s has just lost rows of its latest hours, so its export may be unfinished", trainer.ErrNoData, s.Path)
 	}
 	data.move = data.findMove(snapshot)
 	data.move.isUnmoved, data.move.revision = record.hasUnmovedRows(snapshot, data), snapshot.floor.notation.getRevision()
@@ -221,6 +230,18 @@ func (s *FileSource) estimateWriteTime(now time.Time) time.Time {
 	return now.Add(-max(0, age))
 }
 
+// isBeingRewritten reports whether the file may be the first part of an export that is sorted by door or route.
+func (s *FileSource) isBeingRewritten(data *hourlyData, snapshot *noiseRecord, now time.Time) bool {
+	if !data.hasLostLatestRows(snapshot) {
+		s.shrinkTime = time.Time{}
+		return false
+	} else if s.shrinkTime.IsZero() {
+		s.shrinkTime = now
+	}
+	age := min(time.Since(s.modificationTime), now.Sub(s.modificationTime))
+	return age < maxRewritePause && now.Sub(s.shrinkTime) < maxRewriteDuration
+}
+
 // removeOpenHours removes the hours at the end to which the sensor may still add rows, and those that had not ended at
 // writeTime. An export may have a partial count or a zero for them.
 func (d *hourlyData) removeOpenHours(now, writeTime time.Time) {
@@ -233,6 +254,10 @@ func (d *hourlyData) removeOpenHours(now, writeTime time.Time) {
 	}
 	if endIndex > 0 && !d.hasOneRowPerHour && (d.isLastHourPartial || d.series.GetTime(endIndex).After(now.Add(-uncertainty))) {
 		endIndex--
+	}
+	// An export may lack its last line ending. If its rows ascend, that line belongs to unendedHour or a later one.
+	if index := int(d.unendedHour - d.series.StartHour); !d.hasOneRowPerHour && index >= max(0, len(d.series.Counts)-maxUnendedHours) {
+		endIndex = min(endIndex, index)
 	}
 	for endIndex > 0 && d.series.GetTime(endIndex).After(writeTime.Add(uncertainty)) {
 		endIndex--

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 )
 
 // follower reads a file that grows. It reads each appended line once, and the whole file again
@@ -65,7 +66,7 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 		return nil, err
 	}
 	rows := f.rows
-	if f.file, f.rows = file, nil; rows != nil && (rows.options != options || minHour+HoursPerDay < rows.minHour || !f.isAppended(info)) {
+	if f.file, f.rows = file, nil; rows != nil && (rows.options != options || minHour+HoursPerDay < rows.minHour || !f.isAppended(info) || rows.hasOutdatedZone(minHour, maxHour)) {
 		rows = nil
 	}
 	rows, err = readWithConventions(rows, func() (*rowReader, error) {
@@ -93,6 +94,12 @@ func (f *follower) readFile(file *os.File, options Options, minHour, maxHour int
 	deleteHoursBefore(rows.endTotals, minHour)
 	deleteHoursBefore(rows.writtenRowCounts, minHour)
 	return rows.buildHourlyData(maxHour)
+}
+
+// hasOutdatedZone reports whether an update of the system's database has changed the offsets around those hours.
+func (r *rowReader) hasOutdatedZone(minHour, maxHour int64) bool {
+	location, err := LoadLocation(r.options.TimeZone)
+	return err == nil && !slices.Equal(newZone(location, minHour, maxHour), newZone(r.resolver.location, minHour, maxHour))
 }
 
 func deleteHoursBefore[T any](values map[int64]T, minHour int64) {

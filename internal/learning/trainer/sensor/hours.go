@@ -31,6 +31,8 @@ type hourlyData struct {
 	hasLocalTimes bool
 	// isLastHourPartial tells that the last hour has fewer rows than the hour before it.
 	isLastHourPartial bool
+	// unendedHour is that of the row before a line that has no ending yet, or zero.
+	unendedHour int64
 	// hasOneRowPerHour tells that each hour of the last day of readings has one row, on the hour.
 	hasOneRowPerHour bool
 }
@@ -70,7 +72,9 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 		data.series = r.buildSeries(&filter, getCount)
 	}
 	data.hours, data.totals, data.writtenTotals, data.endTotals = filter.hours, totals, r.writtenTotals, r.endTotals
-	data.writtenRowCounts = r.writtenRowCounts
+	if data.writtenRowCounts = r.writtenRowCounts; r.table.HasUnendedRow() {
+		data.unendedHour = r.lastHour
+	}
 	if last := len(filter.hours) - 1; last > 0 {
 		data.isLastHourPartial = totals[filter.hours[last]].rowCount < totals[filter.hours[last-1]].rowCount
 		data.hasOneRowPerHour = !slices.ContainsFunc(filter.hours[max(0, last-HoursPerDay):], func(hour int64) bool {

@@ -89,6 +89,10 @@ const (
 	maxEarlyWriteDuration, maxExportAge = time.Minute, 2 * HoursPerDay * time.Hour
 	// maxWriterClockLag is the most by which a modification time may precede the read before it, and count as slow.
 	maxWriterClockLag = 15 * time.Minute
+	// maxUnendedHours limits the hours at the end of a file that wait for the ending of its last line.
+	maxUnendedHours = 6
+	// A file that has lost rows of its latest hours is used once it is maxRewritePause old, or after maxRewriteDuration.
+	maxRewritePause, maxRewriteDuration = time.Minute, 10 * time.Minute
 	// minStuckHours is the number of equal consecutive readings at which a sensor is stuck.
 	minStuckHours = HoursPerDay
 	// minStuckQuietHours replaces it for counts of up to maxQuietCount, which a quiet stop repeats

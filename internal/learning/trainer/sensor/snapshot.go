@@ -214,6 +214,34 @@ func (s rowSnapshot) isPrefixOf(later rowSnapshot, firstHour int64) bool {
 	return true
 }
 
+// hasLostLatestRows reports whether the last busy hours of the snapshot in stored now have only a part of their rows,
+// and the last day of d has fewer rows than that of the snapshot too.
+func (d *hourlyData) hasLostLatestRows(stored *noiseRecord) bool {
+	earlier, later := stored.toSnapshot(), d.takeFullSnapshot()
+	firstHour := earlier.findFirstOfLastBusyHours()
+	if firstHour == math.MinInt64 || slices.Max(later.listHours()) < slices.Max(earlier.listHours()) {
+		return false
+	}
+	var lostTotal float32
+	for hour, before := range earlier {
+		if after := later[hour]; hour >= firstHour && before.total > 0 {
+			if after.rowCount == 0 || after.rowCount >= before.rowCount || after.total > before.total {
+				return false
+			}
+			lostTotal += before.total - after.total
+		}
+	}
+	return lostTotal > 0 && later.countRowsOfLastDay() < earlier.countRowsOfLastDay()
+}
+
+func (s rowSnapshot) countRowsOfLastDay() (rowCount float32) {
+	lastHour := slices.Max(s.listHours())
+	for distance := range int64(HoursPerDay) {
+		rowCount += s[lastHour-distance].rowCount
+	}
+	return rowCount
+}
+
 // withholdTargets withholds the hours without a noisy count that may have received rows with one.
 func (l *recordLookup) withholdTargets(move *rowMove) {
 	for index, rows := range l.rows {

@@ -1,0 +1,58 @@
+package unit
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// The unit that it replaces trains until then, so the earlier hours may have a noisy count.
+func TestUnitStartsItsNoiseRecordOnlyAfterItsEnrollment(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		directory, file := t.TempDir(), []byte("interval_start,boardings\n")
+		// The daemon's own clock is years before these rows, so only the calls of the test reach the record.
+		now := time.Date(2025, 6, 16, 0, 0, 0, 0, time.UTC)
+		for age := 2 * sensor.HoursPerWeek; age > 1; age-- {
+			file = fmt.Appendf(file, "%s,%d\n", now.Add(-time.Duration(age)*time.Hour).Format(time.DateTime), age%17)
+		}
+		u.config.Key = testchain.DeriveKey("new unit", 0)
+		source := &sensor.FileSource{
+			Path: filepath.Join(directory, "stop.csv"), Options: sensor.Options{TimeZone: "UTC"}, Logger: slog.New(slog.DiscardHandler),
+			FS: vfs.Default, Directory: directory, DeviceDirectory: t.TempDir(), MayUseEarlierHours: func(trainer.Clock) bool { return false },
+			LoadKey: func() (*protocol.PrivateKey, error) { return u.config.Key, nil },
+		}
+		testutil.RequireNoError(t, os.WriteFile(source.Path, file, 0o600))
+		u.config.Source, u.config.Trainer = source, crowding.NewTrainer(source)
+		requireRecord := func(expectedCause string, expected bool) {
+			t.Helper()
+			_, err := source.LoadTrainingSeries(trainer.Clock{Now: now})
+			_, statErr := os.Stat(filepath.Join(directory, "noisy-hours.bin"))
+			if !strings.Contains(fmt.Sprint(err), expectedCause) || (statErr == nil) != expected {
+				t.Fatalf("error is %v, expected %q; the record has the status %v", err, expectedCause, statErr)
+			}
+		}
+		u.startDaemon()
+		u.waitForLog(`"unit report ended" round=1 `)
+		u.runUntil(4)
+		requireRecord("have not confirmed its enrollment", false)
+		u.commitAction(protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{{Key: u.config.Key.GetPublicKey(), Name: "new"}}}})
+		u.setFaults(mockstore.Fault(func(http.ResponseWriter, *http.Request, http.Handler) {}).RestrictTo(httpapi.PathUnitReports))
+		u.runRounds(2)
+		requireRecord(sensor.ErrWithheldHistory.Error(), true)
+	})
+}
