@@ -2,9 +2,14 @@ package sensor
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // generateHourlyRows writes one row per hour, whose time fields formatFields returns for the start of that hour.
@@ -23,6 +28,53 @@ func TestEndLabelIsFoundInANameWithoutASeparator(t *testing.T) {
 		checkGeneratedFiles(t, []float64{0}, 0, generateHourlyRows("date,"+name, Options{}, func(start time.Time) string {
 			return start.Add(time.Hour).Format("2006-01-02,15:04")
 		}))
+	}
+}
+
+func TestHeaderOfTheTimeColumnAppliesOnlyIfTheTimestampsAreDates(t *testing.T) {
+	const utcOffset = 9 * time.Hour
+	tokyo := Options{TimeZone: "Asia/Tokyo"}
+	for name, generate := range map[string]func(*generatedFile){
+		"dates and end labels": generateHourlyRows("timestamp,hour_ending", Options{}, func(start time.Time) string {
+			return fmt.Sprint(start.Format(time.DateOnly), ",", start.Hour()+1)
+		}),
+		"dates that end with 00:00": generateHourlyRows("timestamp,hour_ending", Options{}, func(start time.Time) string {
+			return start.Format("2006-01-02,") + start.Add(time.Hour).Format("15:04")
+		}),
+		"dates and late end labels": generateHourlyRows("timestamp,interval_end", Options{}, func(start time.Time) string {
+			return start.Add(time.Hour + 110*time.Second).Format("2006-01-02,15:04:05")
+		}),
+		"dates and UTC": generateHourlyRows("datetime,Time (UTC)", tokyo, func(start time.Time) string {
+			return start.Add(-utcOffset).Format("2006-01-02,15:04")
+		}),
+		"timestamps and end labels": generateHourlyRows("timestamp,hour_ending", Options{}, func(start time.Time) string {
+			return fmt.Sprint(start.Format(time.DateTime), ",", start.Hour()+1)
+		}),
+		"timestamps and UTC": generateHourlyRows("timestamp,Time (UTC)", tokyo, func(start time.Time) string {
+			return start.Format(time.DateTime) + start.Add(-utcOffset).Format(",15:04")
+		}),
+	} {
+		t.Run(name, func(t *testing.T) { checkGeneratedFiles(t, []float64{0}, 0, generate) })
+	}
+}
+
+func TestHeaderOfTheTimeColumnAppliesToEachStop(t *testing.T) {
+	readStops := func(dateName string) (allSeries []*Series) {
+		file := dateName + ",interval_end (UTC),stop_id,boardings\n"
+		for hour := range 3 * HoursPerDay {
+			for stop := range 2 {
+				file += fmt.Sprintf("%s,%d,%d\n", testStartTime.Add(time.Duration(hour)*time.Hour+110*time.Second).Format("2006-01-02,15:04:05"), stop, 1+(7*hour+stop)%11)
+			}
+		}
+		path := filepath.Join(t.TempDir(), "stops.csv")
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(file), 0o600))
+		for _, stop := range testutil.RequireValue(ReadStops(path, Options{TimeZone: "Asia/Tokyo"})) {
+			allSeries = append(allSeries, stop.Series)
+		}
+		return allSeries
+	}
+	if actual, expected := readStops("timestamp"), readStops("date"); len(actual) != 2 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the series of %d stops with the column timestamp differ from those with the column date", len(actual))
 	}
 }
 

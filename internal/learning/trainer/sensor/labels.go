@@ -1,12 +1,9 @@
 package sensor
 
 import (
-	"cmp"
 	"fmt"
 	"math/bits"
 	"regexp"
-
-	"github.com/ciderlane/fedledger/internal/platform/csvtable"
 )
 
 var (
@@ -32,9 +29,9 @@ type intervalLabel struct {
 	midnightSeconds int64
 }
 
-// chooseIntervalLabel returns the label that the header names, or "".
-func chooseIntervalLabel(table *csvtable.Table) string {
-	switch name := cmp.Or(table.GetHeaderField(timestampColumn), table.GetHeaderField(timeColumn), table.GetHeaderField(dateColumn)); {
+// chooseIntervalLabel returns the label that the name of a column states, or "".
+func chooseIntervalLabel(name string) string {
+	switch {
 	case startLabelPattern.MatchString(name):
 		return labelStart
 	case endLabelPattern.MatchString(name):

@@ -53,7 +53,7 @@ func Read(file io.ReadSeeker, options Options) (*Series, *Report, error) {
 }
 
 // readWithConventions reads the remaining rows of a file, or all if rows is nil. If they overturn
-// a convention of the earlier ones, it reads the file once more. openRows starts at the header.
+// a convention of the earlier ones, it reads the file again. openRows starts at the header.
 func readWithConventions(rows *rowReader, openRows func() (*rowReader, error)) (_ *rowReader, err error) {
 	if rows == nil {
 		if rows, err = openRows(); err != nil {
@@ -63,11 +63,12 @@ func readWithConventions(rows *rowReader, openRows func() (*rowReader, error)) (
 	if err := rows.readRows(); err != nil {
 		return nil, err
 	}
-	if previous := rows.conventions; previous.isOutvoted() {
+	for passCount := 1; rows.conventions.needsAnotherPass(passCount); passCount++ {
+		previous := rows.conventions
 		if rows, err = openRows(); err != nil {
 			return nil, err
 		}
-		rows.conventions.adoptWinners(&previous)
+		rows.adoptConventions(&previous)
 		if err := rows.readRows(); err != nil {
 			return nil, err
 		}

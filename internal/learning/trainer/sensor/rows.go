@@ -125,7 +125,7 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 func newTableReader(table *csvtable.Table, options Options, location *time.Location) *rowReader {
 	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
 	r.subtotalHours, r.damagedHours, r.labelTotals = map[int64]*hourTotal{}, map[int64]bool{}, map[int64]labelTotals{}
-	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
+	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(cmp.Or(table.GetHeaderField(timestampColumn), table.GetHeaderField(timeColumn), table.GetHeaderField(dateColumn))))
 	r.aggregation = cmp.Or(options.Aggregation, chooseAggregation(table.ColumnNames[countColumn]))
 	r.conventions, r.endLabels.hasNoTrips = newConventions(), options.RowType == rowTypeInterval
 	if table.Delimiter == ',' && r.aggregation != AggregationIncrease {
@@ -138,6 +138,15 @@ func newTableReader(table *csvtable.Table, options Options, location *time.Locat
 	r.resolver.location, r.zones = location, newStatedZones(location)
 	r.readHeaderZone(table.GetHeaderField)
 	return r
+}
+
+// adoptConventions prepares a new reader to read the file again, with the winners of previous.
+func (r *rowReader) adoptConventions(previous *conventions) {
+	r.conventions.adoptWinners(previous)
+	if r.conventions.timeOfDay.choice == secondInterpretation {
+		r.label.name = cmp.Or(r.options.IntervalLabel, chooseIntervalLabel(r.table.GetHeaderField(timeColumn)), r.label.name)
+		r.readHeaderZone(r.table.GetHeaderField)
+	}
 }
 
 // readRows reads to the current end of the file.

@@ -84,6 +84,7 @@ func (r *rowReader) parseWrittenTime(row *csvtable.Row) candidate[timestamp] {
 	for index, column := range [3]int{timestampColumn, dateColumn, timeColumn} {
 		fields[index] = r.applyYearOrder(normalizeField(row.Fields[column]))
 	}
+	r.voteOnTimeOfDay(fields[0], fields[2])
 	parseFields := func() [2]candidate[timestamp] {
 		return r.parser.parseFields(fields[0], fields[1], fields[2], r.table.ColumnNames[timeColumn] != "")
 	}
@@ -154,5 +155,22 @@ func (r *rowReader) roundSeconds(line int, seconds int64) int64 {
 }
 
 func (r *rowReader) readHeaderZone(getField func(column int) string) {
-	r.zones.readHeader(cmp.Or(getField(timestampColumn), getField(dateColumn)+" "+getField(timeColumn)))
+	text := cmp.Or(getField(timestampColumn), getField(dateColumn)+" "+getField(timeColumn))
+	if r.conventions.timeOfDay.choice == secondInterpretation {
+		text = getField(timestampColumn) + " " + getField(timeColumn)
+	}
+	r.zones.readHeader(text)
+}
+
+// voteOnTimeOfDay counts a row that has both a timestamp and a time.
+func (r *rowReader) voteOnTimeOfDay(timestampText, timeText string) {
+	if timestampText == "" || timeText == "" || !r.parser.parseTimeField(timeText).isValid {
+		return
+	}
+	switch dates := r.parser.parseText(timestampText); {
+	case dates[0].value.hasTimeOfDay || dates[1].value.hasTimeOfDay:
+		r.conventions.timeOfDay.votes[0]++
+	case dates[0].isValid || dates[1].isValid:
+		r.conventions.timeOfDay.votes[1]++
+	}
 }

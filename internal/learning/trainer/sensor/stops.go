@@ -36,8 +36,8 @@ func ReadStops(path string, options Options) ([]StopSeries, error) {
 		return nil, fmt.Errorf("%s: line %d: %s is empty, expected the stop in each row of a file with several stops", path, splitter.unlabelledLine, splitter.prototype.table.ColumnNames[stopColumn])
 	}
 	// All stops share the conventions of the file, also one whose own rows would be ambiguous.
-	if votes := splitter.sumVotes(); votes.isOutvoted() {
-		splitter = stopSplitter{previousVotes: &votes}
+	for passCount := 1; splitter.sumVotes().needsAnotherPass(passCount); passCount++ {
+		splitter = stopSplitter{previousVotes: splitter.sumVotes()}
 		if err := splitter.readFile(path, options); err != nil {
 			return nil, err
 		}
@@ -114,17 +114,20 @@ func (s *stopSplitter) getStopReader(stop string) *rowReader {
 			reader.rowCount, reader.skipped = s.prototype.rowCount, s.prototype.skipped
 		}
 		if s.previousVotes != nil {
-			reader.conventions.adoptWinners(s.previousVotes)
+			reader.adoptConventions(s.previousVotes)
 		}
 		s.stops[strings.Clone(stop)] = reader
 	}
 	return s.stops[stop]
 }
 
-func (s *stopSplitter) sumVotes() conventions {
+func (s *stopSplitter) sumVotes() *conventions {
 	total := s.prototype.conventions
+	if s.previousVotes != nil {
+		total.adoptWinners(s.previousVotes)
+	}
 	for _, reader := range s.stops {
 		total.addVotes(&reader.conventions)
 	}
-	return total
+	return &total
 }
