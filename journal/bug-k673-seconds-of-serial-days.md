@@ -4,8 +4,10 @@
 
 **Cause.** `convertDays` always returned a whole minute, however many decimals the number had.
 
-**Fix.** If no whole minute gives the written decimals, rounded or truncated, it returns the nearest second. The rule for early seconds then applies as for any other timestamp.
+**Fix.** The rows vote (`restoreSeconds`). A file keeps its seconds if over a fifth of the rows that have any are more than 15 s from a minute, and not beside a multiple of five minutes.
 
-**Tests.** `TestSerialDaysWithManyDecimalsKeepTheirSeconds` failed without the fix. `TestTruncatedSerialDaysKeepTheirMinutes` covers what must not change.
+The first version kept the seconds of every file. A model tester of the fix showed that it misread 1,928 of 2,160 hours that a spreadsheet had filled with the step 0.0416666, and refused labels with 10 s of jitter.
 
-**Cost.** Start labels that are 6 to 30 s early now count in the previous hour, as they do in every other notation.
+**Tests.** `TestSerialDaysWithManyDecimalsKeepTheirSeconds` failed without the fix, and `TestInexactSerialDaysOfIntervalsKeepTheirMinutes` with its first version. `TestTruncatedSerialDaysKeepTheirMinutes` covers what must not change.
+
+**Cost.** A file with seconds is read two or three times at a start.

@@ -99,6 +99,8 @@ type conventions struct {
 	bareDate convention
 	// timeOfDay tells whether the timestamp column or the time column beside it has the time of day.
 	timeOfDay convention
+	// serialSeconds tells whether fractions of a day are rounded to the minute or to the second.
+	serialSeconds convention
 	// summaryLabels tells whether rows with one, two or more labels such as All are readings or subtotals.
 	summaryLabels [maxSummaryLabelCount]convention
 }
@@ -110,7 +112,7 @@ func newConventions() conventions {
 	return conventions{
 		timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation},
 		yearOrder: presumed, rounding: presumed, endDelay: presumed, midnight: presumed, wrapping: presumed, bareDate: presumed,
-		timeOfDay: presumed, lateWrapping: [...]convention{presumed, presumed}, summaryLabels: [...]convention{summary, summary, summary},
+		timeOfDay: presumed, serialSeconds: presumed, lateWrapping: [...]convention{presumed, presumed}, summaryLabels: [...]convention{summary, summary, summary},
 	}
 }
 
@@ -118,20 +120,20 @@ func (c *conventions) isOutvoted() bool {
 	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted() ||
 		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted() ||
 		c.endDelay.ambiguousCount > 0 && c.endDelay.isOutvoted() || c.unixTimeOrDate.isOutvoted() || c.midnight.ambiguousCount > 0 && c.midnight.isOutvoted() ||
-		c.wrapping.isOutvoted() || c.bareDate.isOutvoted() || c.timeOfDay.isOutvoted() ||
+		c.wrapping.isOutvoted() || c.bareDate.isOutvoted() || c.timeOfDay.isOutvoted() || c.serialSeconds.isOutvoted() ||
 		slices.ContainsFunc(slices.Concat(c.lateWrapping[:], c.summaryLabels[:]), func(other convention) bool { return other.isOutvoted() })
 }
 
-// needsAnotherPass reports whether a file is read again after passCount passes. The header of the time
-// column can change the interval label, so the other conventions then get a further vote.
+// needsAnotherPass reports whether a file is read again after passCount passes. timeOfDay and serialSeconds
+// change the rows' labels and times, so the other conventions then get a further vote.
 func (c *conventions) needsAnotherPass(passCount int) bool {
-	return c.isOutvoted() && (passCount == 1 || passCount == 2 && c.timeOfDay.choice == secondInterpretation)
+	return c.isOutvoted() && (passCount == 1 || passCount == 2 && (c.timeOfDay.choice == secondInterpretation || c.serialSeconds.choice == secondInterpretation))
 }
 
 func (c *conventions) listAll() []*convention {
 	return []*convention{
 		&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding, &c.endDelay, &c.unixTimeOrDate, &c.midnight, &c.wrapping, &c.bareDate,
-		&c.timeOfDay, &c.lateWrapping[0], &c.lateWrapping[1], &c.summaryLabels[0], &c.summaryLabels[1], &c.summaryLabels[2],
+		&c.timeOfDay, &c.serialSeconds, &c.lateWrapping[0], &c.lateWrapping[1], &c.summaryLabels[0], &c.summaryLabels[1], &c.summaryLabels[2],
 	}
 }
 

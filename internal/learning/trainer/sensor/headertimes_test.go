@@ -112,3 +112,26 @@ func TestTruncatedSerialDaysKeepTheirMinutes(t *testing.T) {
 		}
 	}
 }
+
+func TestInexactSerialDaysOfIntervalsKeepTheirMinutes(t *testing.T) {
+	const firstSerialDay = 46027
+	for name, form := range map[string]struct {
+		intervalMinutes int
+		getErrorSeconds func(file *generatedFile, rowIndex int) float64
+	}{
+		"short fill step":   {60, func(_ *generatedFile, rowIndex int) float64 { return -0.00576 * float64(rowIndex) }},
+		"jitter of hours":   {60, func(file *generatedFile, _ int) float64 { return 50*file.random.Float64() - 25 }},
+		"jitter of minutes": {6, func(file *generatedFile, _ int) float64 { return 20*file.random.Float64() - 10 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+				file.lines = []string{"timestamp,boardings"}
+				for minute := 0; minute < 60*file.hourCount; minute += form.intervalMinutes {
+					count, seconds := file.drawCount(minute/60), float64(60*minute)+form.getErrorSeconds(file, len(file.lines))
+					file.counts[minute/60] += count
+					file.lines = append(file.lines, fmt.Sprintf("%.8f,%d", firstSerialDay+seconds/secondsPerDay, count))
+				}
+			})
+		})
+	}
+}

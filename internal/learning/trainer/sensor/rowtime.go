@@ -26,6 +26,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 	if written.isUnixTime && !selectCandidate(&r.conventions.unixTimeOrDate, row.Line, [2]candidate[bool]{{true, true}, {false, written.mayBeDateAndHour}}).value {
 		return rowTime{}, causeInvalidTimestamp
 	}
+	written.restoreSeconds(&r.conventions.serialSeconds)
 	exactSeconds := written.localSeconds
 	written.localSeconds = r.roundSeconds(row.Line, exactSeconds)
 	if written.localSeconds != exactSeconds && !written.isInstant && written.abbreviation == "" && r.zones.headerNotation == 0 && r.label.name != labelEnd {

@@ -52,6 +52,8 @@ type timestamp struct {
 	isRangeStart bool
 	// isCoarse marks a fraction of a day with at most two decimals.
 	isCoarse bool
+	// roundedSeconds is the exact value of a fraction of a day minus the minute in localSeconds.
+	roundedSeconds int8
 	// mayBeDateAndHour marks a Unix time whose digits are also a valid YYYYMMDDhh.
 	isUnixTime, mayBeDateAndHour bool
 	// abbreviation is that of a time zone, such as cst, or empty.
@@ -251,7 +253,7 @@ func parseDate(text string, numericLayouts []string) candidate[timestamp] {
 }
 
 // convertDays returns the roundest minute that gives days with the decimals of text, because spreadsheets
-// save few of them. If no minute does, even with truncated decimals, it returns the nearest second.
+// save few of them. If no minute does, even with truncated decimals, it also sets roundedSeconds.
 func convertDays(days float64, text string) timestamp {
 	const epsilon = 1e-3
 	_, decimals, _ := strings.Cut(strings.Replace(text, ",", ".", 1), ".")
@@ -265,10 +267,28 @@ func convertDays(days float64, text string) timestamp {
 		}
 	}
 	seconds := 60 * int64(rounded)
+	written := timestamp{zonedTime: zonedTime{localSeconds: seconds}, hasTimeOfDay: seconds%secondsPerDay != 0 || days < 1, isCoarse: decimals != "" && len(decimals) <= 2}
 	if math.Abs(minutes-rounded) > 2*maxError {
-		seconds = int64(math.Round(60 * minutes))
+		written.roundedSeconds = int8(math.Round(60 * (minutes - rounded)))
 	}
-	return timestamp{zonedTime: zonedTime{localSeconds: seconds}, hasTimeOfDay: seconds%secondsPerDay != 0 || days < 1, isCoarse: decimals != "" && len(decimals) <= 2}
+	return written
+}
+
+// restoreSeconds undoes the rounding of convertDays in a file whose times spread over the whole minute,
+// as those of trips do. The inexact labels of intervals stay near a minute, or near a multiple of five.
+func (t *timestamp) restoreSeconds(serialSeconds *convention) {
+	const maxLabelErrorSeconds, spreadWeight = 15, 4
+	if t.roundedSeconds == 0 {
+		return
+	}
+	if max(t.roundedSeconds, -t.roundedSeconds) > maxLabelErrorSeconds && t.localSeconds%(5*60) != 0 {
+		serialSeconds.votes[1] += spreadWeight
+	} else {
+		serialSeconds.votes[0]++
+	}
+	if serialSeconds.choice == secondInterpretation {
+		t.localSeconds, t.hasTimeOfDay = t.localSeconds+int64(t.roundedSeconds), true
+	}
 }
 
 // parseNumericTimestamp accepts YYYYMMDD, spreadsheet serial days, and Unix time in seconds to
