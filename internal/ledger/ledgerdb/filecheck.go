@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/record"
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -51,6 +54,9 @@ func (db *DB) checkFiles() error {
 	if !hasLog && !description.Exists {
 		return db.checkDurableSize(0, names)
 	}
+	if err := db.checkLogOrder(names); err != nil {
+		return err
+	}
 	headerCount := maxUnflushedBlockCount
 	if description.Exists && !db.hasOnlyValidRecords(description.ManifestFilename) {
 		headerCount = math.MaxInt
@@ -67,6 +73,54 @@ func (db *DB) checkFiles() error {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return err
+}
+
+// checkLogOrder checks that the sequence numbers ascend from each write-ahead log to the next. They repeat
+// if the files of two databases are mixed, and Pebble then panics in its flush.
+func (db *DB) checkLogOrder(names []string) error {
+	logNames := map[uint64]string{}
+	for _, name := range names {
+		if stem, isLog := strings.CutSuffix(name, ".log"); isLog {
+			if number, err := strconv.ParseUint(stem, 10, 64); err == nil {
+				logNames[number] = name
+			}
+		}
+	}
+	if len(logNames) < 2 {
+		return nil
+	}
+	var previousEnd uint64
+	for _, number := range slices.Sorted(maps.Keys(logNames)) {
+		start, end := db.readSequenceRange(logNames[number], number)
+		if start < end && start < previousEnd {
+			return fmt.Errorf("%w: the write-ahead log %s repeats sequence number %d", errDamaged, logNames[number], start)
+		}
+		previousEnd = max(previousEnd, end)
+	}
+	return nil
+}
+
+// readSequenceRange covers the batches of a log up to its first error, which pebble.Open reports.
+func (db *DB) readSequenceRange(name string, number uint64) (start, end uint64) {
+	file, err := db.fs.Open(db.fs.PathJoin(db.directory, name))
+	if err != nil {
+		return 0, 0
+	}
+	defer file.Close()
+	for records := newLogReader(record.NewReader, file, number); ; {
+		var batch []byte
+		content, err := records.Next()
+		if err == nil {
+			batch, err = io.ReadAll(content)
+		}
+		header, isValid := batchrepr.ReadHeader(batch)
+		if err != nil || !isValid {
+			return start, end
+		}
+		if header.Count > 0 {
+			start, end = cmp.Or(start, uint64(header.SeqNum)), uint64(header.SeqNum)+uint64(header.Count)
+		}
+	}
 }
 
 // checkLastHeaders checks that the last headerCount headers are consecutive outside the gap. A lost

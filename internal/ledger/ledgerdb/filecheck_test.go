@@ -227,6 +227,25 @@ func TestLackOfSpaceForTheNextLogIsNoDamage(t *testing.T) {
 	testutil.RequireEqual(t, "database is set aside", requireIntactOrSetAside(t, "after the failure", disk, ledger), false)
 }
 
+// The MANIFEST of the backup selects the logs of both databases. Pebble would merge them, or panic in their flush.
+func TestBackupThatIsUnpackedOverARebuiltDatabaseStartsARebuild(t *testing.T) {
+	ledger := buildLedger()
+	backup, disk := buildDiskWithLog(t, ledger), crashfs.New()
+	for _, size := range []int{1, len(ledger.Blocks)} {
+		db := openDB(t, disk, ledger)
+		testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, size), db.Close()))
+	}
+	for _, name := range listFiles(disk, "ledger") {
+		if strings.HasPrefix(name, "marker.manifest.") { // A marker with a greater number would select the other MANIFEST.
+			testutil.RequireNoError(t, disk.Remove(path.Join("ledger", name)))
+		}
+	}
+	for _, name := range listFiles(backup, "ledger") {
+		testutil.RequireNoError(t, pebblevfs.CopyAcrossFS(backup, path.Join("ledger", name), disk, path.Join("ledger", name)))
+	}
+	testutil.RequireEqual(t, "database is set aside", requireIntactOrSetAside(t, "with both logs", disk, ledger), true)
+}
+
 func TestMissingLogWithBlocksIsDamage(t *testing.T) {
 	ledger := buildLedger()
 	for _, suffixes := range [][]string{{".log"}, {".log", sizeFileName}} {
@@ -242,4 +261,21 @@ func TestMissingLogWithBlocksIsDamage(t *testing.T) {
 		}
 		testutil.RequireEqual(t, fmt.Sprint("database is set aside without ", suffixes), requireIntactOrSetAside(t, "without the log", disk, ledger), true)
 	}
+}
+
+// Large batches make Pebble rotate and recycle its logs.
+func TestLogsOfOneDatabaseAreInOrderAfterAnyCrash(t *testing.T) {
+	ledger, random := buildLedger(), rand.New(rand.NewPCG(1, 2))
+	disk, maxLogCount := buildDiskWithLog(t, ledger), 0
+	db := openDB(t, disk, ledger)
+	for step := range 24 {
+		batch := db.NewBatch()
+		batch.setBytes(tableObject.buildKey([]byte("filler")), make([]byte, random.IntN(memTableSize*2/3)))
+		testutil.RequireNoError(t, batch.Commit())
+		crashed := disk.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (step % 3), RNG: random})
+		names := listFiles(crashed, "ledger")
+		testutil.RequireNoError(t, newDB(crashed, "/ledger", ledger.Network, nil).checkLogOrder(names))
+		maxLogCount = max(maxLogCount, len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })))
+	}
+	testutil.RequireEqual(t, "a crash left several logs", maxLogCount > 1, true)
 }
