@@ -11,12 +11,15 @@ import (
 // handoverReportDuration is the block time after a removal for which a complete handover is reported.
 const handoverReportDuration protocol.Milliseconds = 30 * 24 * 60 * 60 * 1000
 
-// listLastRemovedStores returns the former stores that the last removal at this depot affected.
-func (r *Repairer) listLastRemovedStores(layout *placement) []ledgerdb.FormerStore {
+// listRemovedStores returns the former stores of this depot, newest first. It omits those whose handover was
+// no longer reported at the last removal. The handover of any other may have been incomplete then.
+func (r *Repairer) listRemovedStores(layout *placement) []ledgerdb.FormerStore {
 	stores := slices.DeleteFunc(r.config.Mirror.GetDB().ListFormerStores(), func(former ledgerdb.FormerStore) bool {
 		return former.DepotIndex != layout.self.depotIndex
 	})
-	if index := slices.IndexFunc(stores, func(former ledgerdb.FormerStore) bool { return former.Height != stores[0].Height }); index >= 0 {
+	if index := slices.IndexFunc(stores, func(former ledgerdb.FormerStore) bool {
+		return former.Time.Add(handoverReportDuration) < stores[0].Time
+	}); index >= 0 {
 		return stores[:index]
 	}
 	return stores
@@ -28,7 +31,7 @@ func (r *Repairer) listLastRemovedStores(layout *placement) []ledgerdb.FormerSto
 func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpapi.Handover {
 	// The database lacks the removals of the blocks for which the disk has no space.
 	isRosterStored := r.config.Mirror.GetSnapshot().State.Roster == layout.rosterHash
-	stores := r.listLastRemovedStores(layout)
+	stores := r.listRemovedStores(layout)
 	if len(stores) == 0 {
 		return nil
 	}

@@ -114,3 +114,31 @@ func TestHandoverIncludesTheReleasedModelOfAnExpiredRound(t *testing.T) {
 		waitForHandover(t, successor, nil, released.Model)
 	})
 }
+
+// The store that was removed last denies the blob while the one before it is down.
+func TestHandoverAwaitsABlobThatIsOnlyOnTheStoreOfAnEarlierRemoval(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+			config.Parameters.RepairDelay = protocol.NewMilliseconds(time.Hour)
+		}})
+		first, blobs := cluster.Nodes[0], cluster.NewBlobs(1, testchain.FirstQuorum)
+		cluster.StoreBlobs(0b1, blobs)
+		cluster.CommitBlobs(blobs)
+		first.Stop()
+		cluster.CloseRound()
+		var successor *teststores.Node
+		for _, storeIndex := range []int{1, 2} {
+			endpoints := teststores.NewEndpoints(0, storeIndex)
+			cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+			successor = cluster.AddNode(0, endpoints.Stores[0])
+			successor.Start()
+		}
+		cluster.CloseRound()
+		testutil.WaitUntil(t, "the blob is lost", func() bool { return successor.Daemon.GetStatus().LostBlobCount == 1 })
+		time.Sleep(5 * time.Second)
+		testutil.RequireEqual(t, "completion while the first store is down", successor.Daemon.GetStatus().Handover.IsComplete, false)
+		first.Start()
+		waitForHandover(t, successor, blobs, cluster.Model.Hashes)
+	})
+}

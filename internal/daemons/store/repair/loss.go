@@ -36,7 +36,7 @@ func (id contentID) isBlob() bool { return id.modelFile == protocol.Hash{} }
 type loss struct {
 	// round is that of the blob, or a round that needs the model file.
 	round uint64
-	// isDeniedByFormerStores is true if the stores that this depot removed last have denied it too.
+	// isDeniedByFormerStores is true if all of listRemovedStores have denied it too.
 	isDeniedByFormerStores bool
 	// hasExpiredInState is true if only this release retains the content. Releases before 0.3 deleted by the
 	// fields of the state, so its absence is no loss.
@@ -159,6 +159,19 @@ func (r *Repairer) queryPresence(ctx context.Context, stores []peers.Peer, id co
 	return slices.Max(answers)
 }
 
+// queryRemovedStores does not return presenceDenied while the database may lack a removal.
+func (r *Repairer) queryRemovedStores(ctx context.Context, layout *placement, id contentID) presence {
+	answer := presenceDenied
+	if r.config.Mirror.GetDB().GetGap() != nil || r.config.Mirror.GetSnapshot().State.Roster != layout.rosterHash {
+		answer = presenceUnknown
+	}
+	var stores []peers.Peer
+	for _, removed := range r.listRemovedStores(layout) {
+		stores = append(stores, peers.Peer{DepotIndex: removed.DepotIndex, Address: removed.Address, Key: removed.Key})
+	}
+	return max(answer, r.queryPresence(ctx, stores, id))
+}
+
 // checkForLoss follows a failed repair, and reports whether the content is newly found to be lost. A
 // silent store may have it, and a ledger that is behind may not show yet that it has expired.
 func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id contentID, round uint64) (isNewlyLost bool) {
@@ -168,11 +181,7 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 	}
 	current, former := r.queryPresence(ctx, stores, id), presenceUnknown
 	if current == presenceDenied {
-		stores = nil
-		for _, removed := range r.listLastRemovedStores(layout) {
-			stores = append(stores, peers.Peer{DepotIndex: removed.DepotIndex, Address: removed.Address, Key: removed.Key})
-		}
-		former = r.queryPresence(ctx, stores, id)
+		former = r.queryRemovedStores(ctx, layout, id)
 	}
 	if max(current, former) == presenceClaimed || r.hasContent(id) {
 		r.accessProgress(func(state *progress) {

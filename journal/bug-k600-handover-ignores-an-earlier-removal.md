@@ -1,0 +1,11 @@
+# K600: a handover was complete without the last replicas of a store that was removed earlier
+
+**Found by** a model tester of the core. A depot removed two stores in turn while the first, which had the last replicas, was down. `status` reported a complete handover, and 13 of 36 saved updates were unreadable once both were stopped.
+
+**Cause.** Lost content keeps a handover incomplete until the former stores have denied having it. Only those of the last removal were asked.
+
+**Fix.** All stores that the depot removed in the 30 days before its last removal must deny it. That is the time for which a handover is reported. A denial does not count while the database may lack a removal, because of a gap or of blocks that it has no space for.
+
+**Test.** `TestHandoverAwaitsABlobThatIsOnlyOnTheStoreOfAnEarlierRemoval` fails without the fix. The tester's script then loses no update. The rule about gaps and unstored blocks has no test of its own.
+
+**Cost.** While content is lost at all stores, a discarded store of an earlier removal keeps the next handover incomplete, as one of the last removal already did.
