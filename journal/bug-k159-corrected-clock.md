@@ -49,7 +49,7 @@ The tests are `TestCorrectionOfAFewRowsGivesNoSecondNoisyCount` and `TestCorrect
 **Still open**, each with a test that is expected to fail:
 
 - In 52 of those corrections, rows at the former times of moved rows got their noisy counts, as after any rewrite. That discloses nothing new, but training uses a count of another hour (`TestRowsAtTheFormerTimesOfMovedRowsGetNoOtherRowsCount`). Entries never change, because the records of several units are merged by key, and a new revision needs about a day of counts to find the shift.
-- Rows that move past all later ones equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. A few rows that also change their counts are no longer the same sequence (`TestRowsThatMoveAndChangeTheirCountsGetNoSecondNoisyCount`); the first, wider rule covered them. No snapshot is comparable after a change of the path, notation or device, or before the first training with this release.
+- Rows that move past all later ones, unless they fill eight hours and keep their sums, equal deleted rows beside new hours (`TestRowsThatMovePastAllOthersGetNoSecondNoisyCount`). Withholding those was the undone search above. A correction of a clock keeps the order. A few rows that also change their counts are no longer the same sequence (`TestRowsThatMoveAndChangeTheirCountsGetNoSecondNoisyCount`); the first, wider rule covered them. No snapshot is comparable after a change of the path, notation or device, or before the first training with this release.
 - Late or revised counts can still fit a shift at a training whose file was not only edited in place, as after a deletion, a backfill of whole hours or a recount of every day. At a busy stop that withholds 26 hours or more, and rarely all recorded hours (`TestLateRowsBesideDeletedOnesWithholdNoNewHours`). Those edits are also what the edge of a true move looks like.
 
 ## False shifts after late or revised rows

@@ -309,3 +309,22 @@ func TestRestThatEqualsTheFirstPartOfItsIntervalGivesNoWrongCount(t *testing.T) 
 	file.counts[file.hourCount] = 20
 	testutil.RequireNoError(t, file.compareCounts(0.1))
 }
+
+func TestNameThatStartsLikeASummaryLabelIsACategory(t *testing.T) {
+	for _, name := range []string{"All Day Pass", "All Night", "Combined ticket"} {
+		if err := newFileWithSubtotals(name, "All").compareCounts(0); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestSubtotalThatDoesNotAddUpGivesAGap(t *testing.T) {
+	file := newFileWithSubtotals("rear", "All")
+	for hour := file.hourCount; hour < file.hourCount+HoursPerDay; hour++ {
+		file.addLine(hour, 0, "front", 10+hour%5)
+		file.addLine(hour, 0, "rear", 7)
+		file.addLine(hour, 0, "Combined", 3)
+		file.counts[hour], file.mayBeGap[hour] = 20+hour%5, true
+	}
+	testutil.RequireNoError(t, file.compareCounts(0))
+}

@@ -61,6 +61,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	r.removeScatteredHours(&filter)
 	filter.removeMisorderedHours()
 	r.removeSuspectHours(&filter)
+	r.removeContradictingHours(&filter)
 	r.serviceDay.removeConflictingHours(&filter, &r.conventions)
 	firstMinute := -1
 	if r.earliestSeconds-int64(maxOffset/time.Second) < r.minHour*secondsPerHour {

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/ciderlane/fedledger/internal/platform/csvtable"
 )
@@ -42,19 +41,16 @@ func isSubtotalLabel(field string) bool {
 	return containsTotal(field) && subtotalPattern.MatchString(field)
 }
 
-// summaryWords start the label of a subtotal, as in "All doors". They are also ordinary values, so the sums decide.
-var summaryWords = []string{"all", "both", "combined", "overall", "sum"}
+// summaryPattern matches the label of a subtotal, but not a name such as "All Day Pass". Such labels are also
+// ordinary values, so the sums decide.
+var summaryPattern = regexp.MustCompile(`(?i)^\W*(?:all|both|combined|overall|sum)(?:[\W_](?:doors|routes|lines|directions|types|categories|vehicles|stops))?\W*$`)
 
 // maxSummaryLabelCount is the number of such labels in a row from which rows count as one kind.
 const maxSummaryLabelCount = 3
 
-// countSummaryLabels returns 1 if field starts with one of summaryWords, and otherwise 0.
+// countSummaryLabels returns 1 if field matches summaryPattern, and otherwise 0. Each such label has one of the letters below.
 func countSummaryLabels(field string) int {
-	field = strings.TrimLeft(field, "([<*_ ")
-	if end := strings.IndexFunc(field, func(character rune) bool { return !unicode.IsLetter(character) }); end >= 0 {
-		field = field[:end]
-	}
-	if slices.ContainsFunc(summaryWords, func(word string) bool { return strings.EqualFold(word, field) }) {
+	if strings.ContainsAny(field, "hlmHLM") && summaryPattern.MatchString(field) {
 		return 1
 	}
 	return 0
@@ -100,6 +96,21 @@ func (r *rowReader) isSummaryRow(hour int64, labelCount int, count float64) bool
 		r.labelTotals[hour] = totals
 	}
 	return labelCount > 0 && summaryLabels[labelCount-1].choice == secondInterpretation
+}
+
+// removeContradictingHours removes the hours whose rows with a summary label count as subtotals, but do not add up.
+func (r *rowReader) removeContradictingHours(f *hourFilter) {
+	f.removeHours(causeWrongSubtotal, func(hour int64, _ *hourTotal) bool {
+		var own [maxSummaryLabelCount]convention
+		totals := r.labelTotals[hour]
+		totals.addVotes(&own, 1)
+		for index := range own {
+			if own[index].votes[0] > 0 && r.conventions.summaryLabels[index].choice == secondInterpretation {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // isRepeatedText reports whether row is a title or the units of an appended export.

@@ -33,6 +33,7 @@ const (
 	causeScatteredTime
 	causeMergedHours
 	causeUnknownServiceDay
+	causeWrongSubtotal
 	causeUnknownIncrease
 	causeDuplicateRow
 	causeCount
@@ -59,6 +60,7 @@ var causeMessages = [causeCount]string{
 	causeScatteredTime:      "hourly timestamp is on the other side of the full hour than most, so its hour is unknown; round it to the hour",
 	causeMergedHours:        "rows of the hour that the clock repeats cannot be told apart; write timestamps with their offset",
 	causeUnknownServiceDay:  "rows from 03:00 to 04:59 may end their service date or start it; write times after midnight from 24:00",
+	causeWrongSubtotal:      "rows with a label such as All add up to the others in most hours, but not in this one; remove the subtotals",
 	causeUnknownIncrease:    "running total was reset or has no reading an hour earlier, so its increase is unknown",
 	causeDuplicateRow:       "row is a duplicate",
 }

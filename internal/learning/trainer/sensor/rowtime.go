@@ -33,7 +33,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (rowTime, c
 		written.localSeconds = r.resolver.applyClockChange(written.localSeconds)
 	}
 	if r.serviceDay != nil {
-		r.serviceDay.addTimestamp(&written, identity, &r.conventions)
+		r.serviceDay.addTimestamp(&written, row, &r.conventions)
 	}
 	r.label.addTimestamp(&written, &r.conventions.midnight)
 	result := rowTime{writtenSeconds: written.localSeconds, labelDelay: r.chooseLabelDelay(&written, row), hasTimeOfDay: written.hasTimeOfDay}

@@ -1,8 +1,11 @@
 package sensor
 
 import (
+	"iter"
 	"maps"
 	"math"
+
+	"github.com/ciderlane/fedledger/internal/platform/csvtable"
 )
 
 // serviceDateNames are the names of a date column whose day may end after midnight.
@@ -14,12 +17,35 @@ const lateHourCount = maxWrappedHour - minServiceStartHour
 // serviceDayRun holds the local seconds of the latest consecutive rows that ascend within one written date.
 type serviceDayRun struct {
 	dayStart, firstSecond, previousSecond int64
-	// identity is the hash of the other columns of the first row. hasOneIdentity tells that all rows have it.
-	identity       uint64
-	hasOneIdentity bool
+	// constantFields holds the stop and the other fields that all rows have in common, by column.
+	constantFields map[int]string
 	// hasWrapped tells that the rows have continued from the evening to the first hours of the same date.
 	hasWrapped bool
 	late       lateRows
+}
+
+// listCategories yields the stop and the other fields of row.
+func listCategories(row *csvtable.Row) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		if yield(-1, row.Fields[stopColumn]) {
+			row.ListOtherFields()(yield)
+		}
+	}
+}
+
+func newServiceDayRun(dayStart, firstSecond int64, row *csvtable.Row) serviceDayRun {
+	return serviceDayRun{dayStart: dayStart, firstSecond: firstSecond, constantFields: maps.Collect(listCategories(row))}
+}
+
+// removeChangedFields reports whether row changes any of constantFields.
+func (s *serviceDayRun) removeChangedFields(row *csvtable.Row) (hasChanged bool) {
+	for column, field := range listCategories(row) {
+		if constant, isConstant := s.constantFields[column]; isConstant && constant != field {
+			delete(s.constantFields, column)
+			hasChanged = true
+		}
+	}
+	return hasChanged
 }
 
 // lateRows divides the wrapped rows from minServiceStartHour at their longest pause. Each set has a bit for each of their hours.
@@ -48,7 +74,7 @@ type serviceDays struct {
 // addTimestamp lets each wrap vote for that convention. A date that starts with its first hours or continues after a
 // wrap, and any other descent, votes against it. Wrapped rows from minServiceStartHour may start another route, so
 // they also need the lateWrapping of their hour.
-func (d *serviceDays) addTimestamp(written *timestamp, identity uint64, c *conventions) {
+func (d *serviceDays) addTimestamp(written *timestamp, row *csvtable.Row, c *conventions) {
 	s, wrapping := &d.run, &c.wrapping
 	if written.isAfterMidnight || written.isInstant {
 		wrapping.votes[0]++
@@ -57,22 +83,20 @@ func (d *serviceDays) addTimestamp(written *timestamp, identity uint64, c *conve
 	second := written.localSeconds % secondsPerDay
 	dayStart, isLate := written.localSeconds-second, second >= minServiceStartHour*secondsPerHour
 	mayWrap := second < min(s.firstSecond, maxWrappedHour*secondsPerHour)
-	newRun := serviceDayRun{dayStart: dayStart, firstSecond: second, identity: identity, hasOneIdentity: true}
 	// A descent or another route divides the rows more clearly than any pause.
 	pause := second - s.previousSecond
-	if pause < 0 || s.hasOneIdentity && identity != s.identity {
+	if s.removeChangedFields(row) || pause < 0 {
 		pause = secondsPerDay
 	}
-	s.hasOneIdentity = s.hasOneIdentity && identity == s.identity
 	switch {
 	case dayStart != s.dayStart:
 		d.voteOnLateRows(math.MaxInt64, c)
-		if *s = newRun; !isLate {
+		if *s = newServiceDayRun(dayStart, second, row); !isLate {
 			wrapping.votes[0]++
 		}
 	case s.hasWrapped && !mayWrap: // The date continues, so its rows are in another order.
 		d.voteOnLateRows(pause, c)
-		*s = newRun
+		*s = newServiceDayRun(dayStart, second, row)
 		wrapping.votes[0]++
 	case s.hasWrapped && isLate:
 		s.late.addPause(pause)
@@ -84,7 +108,7 @@ func (d *serviceDays) addTimestamp(written *timestamp, identity uint64, c *conve
 			wrapping.votes[0]++
 		}
 	case second < s.previousSecond-secondsPerHour:
-		*s = newRun
+		*s = newServiceDayRun(dayStart, second, row)
 		wrapping.votes[0]++
 	}
 	s.previousSecond = second

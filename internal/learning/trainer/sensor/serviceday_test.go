@@ -150,6 +150,21 @@ func TestFirstAndLastTripsInOneHourGiveNoWrongCount(t *testing.T) {
 	testutil.RequireNoError(t, file.compareCounts(0))
 }
 
+func TestVaryingColumnDoesNotHideTheStartOfTheNextDirection(t *testing.T) {
+	checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
+		file.lines = []string{"service_date,direction_id,departure_time,boardings,vehicle"}
+		for dayStart := 0; dayStart < file.hourCount; dayStart += HoursPerDay {
+			for direction := range 2 {
+				for minute := 5 * 60; minute < (5+HoursPerDay)*60; minute += 20 {
+					count := file.drawCount(minute / 60)
+					file.counts[dayStart+minute/60] += count
+					file.lines = append(file.lines, fmt.Sprintf("%s,%d,%02d:%02d,%d,%d", formatTestTime(dayStart, 0)[:len(time.DateOnly)], direction, minute/60%HoursPerDay, minute%60, count, file.random.IntN(9)))
+				}
+			}
+		}
+	})
+}
+
 func TestServiceDayOfSeveralDoorsEndsWhereTheNextDoorStarts(t *testing.T) {
 	checkGeneratedFiles(t, []float64{0}, 0, func(file *generatedFile) {
 		file.lines = []string{"service_date,door,time,boardings"}

@@ -93,12 +93,12 @@ func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 	case (len(changedHours) >= minComparedHours && !hasUnchangedDay || lastHour <= firstHour) && earlier.hasMovedTo(later, allChangedHours, math.MinInt64):
 		changedHours = allChangedHours
 	case len(changedHours) == 0:
-		return move
+		return earlier.findExchange(later, allChangedHours)
 	case earlier.hasMovedTo(later, changedHours, changedHours[0]):
 	case earlier.hasMovedTo(later, changedHours[firstEmptyIndex:], changedHours[firstEmptyIndex]):
 		changedHours = changedHours[firstEmptyIndex:]
 	default:
-		return move
+		return earlier.findExchange(later, allChangedHours)
 	}
 	move.isTarget, move.isRegrouped = map[int64]bool{}, earlier.isRegroupedIn(later, changedHours)
 	for _, hour := range changedHours {
@@ -120,6 +120,49 @@ func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 				move.lastTarget = hour
 			}
 		}
+	}
+	return move
+}
+
+// findExchange returns a move if changedHours have together kept their rows and their total. Those rows may have passed
+// others, or have left the start of the file as in a rotation.
+func (s rowSnapshot) findExchange(later rowSnapshot, changedHours []int64) rowMove {
+	const tolerance = 0.01
+	var rowCount, total float64
+	move := rowMove{isTarget: map[int64]bool{}}
+	for _, hour := range changedHours {
+		rowCount, total = rowCount+float64(later[hour].rowCount-s[hour].rowCount), total+float64(later[hour].total-s[hour].total)
+		move.isTarget[hour] = true
+	}
+	if rowCount != 0 || math.Abs(total) > tolerance {
+		return s.findMovedRun(later, changedHours)
+	}
+	return move
+}
+
+// findMovedRun returns a move if the hours that have lost all rows recur exactly at one distance, as new hours. The
+// first and the last may share theirs with other rows.
+func (s rowSnapshot) findMovedRun(later rowSnapshot, changedHours []int64) (move rowMove) {
+	const minDistinctCount = 6
+	hours := slices.DeleteFunc(slices.Clone(changedHours), func(hour int64) bool { return later[hour].rowCount > 0 })
+	if len(hours) < minDistinctCount+2 {
+		return move
+	}
+	// The few different sums of a quiet stop recur by chance.
+	inner, sums := hours[1:len(hours)-1], map[rowSum]bool{}
+	for _, hour := range inner {
+		sums[s[hour]] = true
+	}
+	for _, target := range later.listHours() {
+		distance := target - inner[0]
+		if len(sums) < minDistinctCount || slices.ContainsFunc(inner, func(hour int64) bool { return later[hour+distance] != s[hour] || s[hour+distance].rowCount > 0 }) {
+			continue
+		}
+		move = rowMove{isTarget: map[int64]bool{}, lastTarget: hours[len(hours)-1] + distance}
+		for _, hour := range hours {
+			move.isTarget[hour+distance] = true
+		}
+		break
 	}
 	return move
 }

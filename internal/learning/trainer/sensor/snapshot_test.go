@@ -194,3 +194,19 @@ func TestRemovedOldTapsBesideLateOnesWithholdNoHours(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsWhoseWrongDateWasBeforeAllOthersGetNoSecondNoisyCount(t *testing.T) {
+	const movedCount = 3 * HoursPerDay
+	for _, firstRow := range []int{0, 150, 16*HoursPerDay - movedCount} {
+		stop := newProfileSensor(1, 16, 30)
+		wrong := simulatedSensor{times: slices.Clone(stop.times), counts: stop.counts}
+		for index := firstRow; index < firstRow+movedCount; index++ {
+			wrong.times[index] = wrong.times[index].AddDate(0, 0, -20)
+		}
+		wrong.endTime = slices.MaxFunc(wrong.times, time.Time.Compare)
+		source, check := newTestSource(t, wrong.formatFile(time.DateTime, 0)), newDrawCheck()
+		testutil.RequireEqual(t, "share of the hours with a noisy count", testutil.RequireValue(check(source, wrong.getClock("America/Chicago"), 0)), 1)
+		writeFile(t, source.Path, stop.formatFile(time.DateTime, 0))
+		testutil.RequireValue(check(restartSource(source, Options{}), stop.getClock("America/Chicago"), 0))
+	}
+}
