@@ -19,7 +19,7 @@ The first version also derived removals from the list of stores, and its model t
 | --- | --- | --- |
 | An upload | The open one | It awaits the rounds since its last save. |
 | A handover | Any | It awaits all rounds, if a handover can have been unfinished at that save. |
-| A full sibling loses a blob, or must make a substitute copy | Any | It awaits all rounds, if three depots remember a greater takeover count than it has saved. |
+| A full sibling loses a blob, or must make a substitute copy | Any | It awaits all rounds, if three depots remember a greater takeover count than it starts with ([K602](bug-k602-takeover-count-after-the-start.md)). |
 
 A rename moves blobs like a removal, and a model tester showed on real daemons that the index of former stores missed it. It now counts as one (`TestSnapshotFromBeforeASiblingWasRenamedAndRenamedBackAwaitsAllRounds`).
 

@@ -87,6 +87,7 @@ type Repairer struct {
 	takeoverChanges notify.Signal
 	// takeoverLock orders the reports of that count, so that none is answered with a later one.
 	takeoverLock chan struct{}
+	restore      restoreEvidence
 	// listedName is the name under which the roster lists this store, if that differs from its own.
 	listedName atomic.Pointer[string]
 	// inspectionMutex lets concurrent readers of the status share the comparison of a new round.
@@ -108,6 +109,7 @@ func New(config Config) *Repairer {
 		takeoverLock:    make(chan struct{}, 1),
 	}
 	r.loadProgress()
+	r.restore.startCount = r.progress.siblings.TakeoverCount
 	r.loadTakeoverRecords()
 	r.metrics = newMetrics(r)
 	return r

@@ -101,8 +101,7 @@ func (r *Repairer) countTakeover() {
 	r.takeoverChanges.Broadcast()
 }
 
-// reportTakeovers calls exchangeTakeoverCount at the start, before a takeover can hide a restore, then after each
-// change, and periodically for the stores that missed it.
+// reportTakeovers calls exchangeTakeoverCount at the start, after each change, and periodically for the stores that missed it.
 func (r *Repairer) reportTakeovers(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := r.takeoverChanges.Watch()
@@ -117,32 +116,76 @@ func (r *Repairer) reportTakeovers(ctx context.Context) {
 	}
 }
 
-// exchangeTakeoverCount treats the store as rebuilt if three depots remember a greater count than it reports.
+// restoreEvidence compares the takeover count at the start with what each depot remembered before this process
+// reported a greater one. A later answer shows no restore: a successor reports under the same name.
+type restoreEvidence struct {
+	startCount uint64
+
+	mutex sync.Mutex
+	// greaterDepots holds those of answeredDepots whose first answer exceeded startCount.
+	answeredDepots, greaterDepots protocol.DepotSet
+}
+
+// recordFirstAnswer returns true once, when three depots have answered with a greater count.
+func (e *restoreEvidence) recordFirstAnswer(depotIndex int, count uint64) (isRestored bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.answeredDepots = e.answeredDepots.Add(depotIndex)
+	if count <= e.startCount || e.greaterDepots.Contains(depotIndex) {
+		return false
+	}
+	e.greaterDepots = e.greaterDepots.Add(depotIndex)
+	return e.greaterDepots.Len() == protocol.WeakQuorum
+}
+
+func (e *restoreEvidence) getAnsweredDepots() protocol.DepotSet {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.answeredDepots
+}
+
+// exchangeTakeoverCount treats a restored store as rebuilt, and raises its count to the one that three depots remember.
 func (r *Repairer) exchangeTakeoverCount(ctx context.Context, layout *placement) {
 	r.takeoverLock <- struct{}{}
 	defer func() { <-r.takeoverLock }()
-	report := TakeoverReport{StoreName: layout.self.name}
-	r.accessProgress(func(state *progress) { report.Count = state.siblings.TakeoverCount })
+	var currentCount uint64
+	r.accessProgress(func(state *progress) { currentCount = state.siblings.TakeoverCount })
+	answeredDepots := r.restore.getAnsweredDepots()
 	stores := slices.DeleteFunc(layout.listOtherStores(), func(store peers.Peer) bool { return !r.config.Peers.IsLive(store) })
 	rememberedCount := queryWeakQuorum(ctx, stores, func(ctx context.Context, store peers.Peer) uint64 {
-		request := transport.Request{Path: PathTakeovers, Header: http.Header{HeaderTakeovers: {httpapi.FormatHeaderValue(&report)}}}
-		body, _ := r.config.Peers.Fetch(ctx, store, peers.Control, request, maxEncodedCountSize) // No data fails to decode.
-		count, err := protocol.Decode[uint64](body)
-		if err != nil { // Release 0.3 lacks the path.
-			return 0
+		if answeredDepots.Contains(store.DepotIndex) {
+			count, _ := r.sendTakeoverReport(ctx, store, &TakeoverReport{StoreName: layout.self.name, Count: currentCount}) // The report repeats.
+			return count
 		}
-		return *count
+		count, err := r.sendTakeoverReport(ctx, store, &TakeoverReport{StoreName: layout.self.name, Count: r.restore.startCount})
+		if err == nil && r.restore.recordFirstAnswer(store.DepotIndex, count) {
+			r.accessProgress((*progress).awaitAllRounds)
+		}
+		return count
 	})
-	if rememberedCount > report.Count {
-		r.accessProgress(func(state *progress) { state.adoptTakeoverCount(rememberedCount) })
-	}
+	r.accessProgress(func(state *progress) {
+		state.siblings.TakeoverCount = max(state.siblings.TakeoverCount, rememberedCount)
+	})
 }
 
-// adoptTakeoverCount exceeds rememberedCount, which a snapshot of the previous disk may have too.
-func (p *progress) adoptTakeoverCount(rememberedCount uint64) {
+// sendTakeoverReport returns the count that store remembers. It fails for release 0.3, which lacks the path.
+func (r *Repairer) sendTakeoverReport(ctx context.Context, store peers.Peer, report *TakeoverReport) (uint64, error) {
+	request := transport.Request{Path: PathTakeovers, Header: http.Header{HeaderTakeovers: {httpapi.FormatHeaderValue(report)}}}
+	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, request, maxEncodedCountSize)
+	if err != nil {
+		return 0, err
+	}
+	count, err := protocol.Decode[uint64](body)
+	if err != nil {
+		return 0, err
+	}
+	return *count, nil
+}
+
+// awaitAllRounds leaves the cursor of a store that already awaits them.
+func (p *progress) awaitAllRounds() {
 	if p.siblings.HasCaughtUp {
 		p.rewindSiblingProgress(0)
 		p.siblings.HasCaughtUp, p.siblings.isResuming = false, false
 	}
-	p.siblings.TakeoverCount = max(p.siblings.TakeoverCount, rememberedCount) + 1
 }

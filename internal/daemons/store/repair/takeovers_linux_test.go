@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -29,7 +30,6 @@ func TestOnlyASnapshotFromBeforeATakeoverAwaitsTheStoppedSibling(t *testing.T) {
 func checkRestartsAfterTakeover(t *testing.T, hostileCount uint64) {
 	c := newSiblingCluster(t, 0b111111, 2, time.Hour)
 	full, restored := c.Nodes[0], c.Nodes[1]
-	c.identifyFiles(restored)
 	for _, node := range c.ListNodes(0b110000) {
 		node.WrapHandler = func(honest http.Handler) http.Handler {
 			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -41,16 +41,7 @@ func checkRestartsAfterTakeover(t *testing.T, hostileCount uint64) {
 			})
 		}
 	}
-	c.startStores()
-	blobs := c.commitUploads(c.NewBlobs(12, testchain.FirstQuorum))
-	c.CloseRound()
-	time.Sleep(2 * time.Second)
-	restored.Stop()
-	snapshot := crashfs.Crash(restored.FS)
-	restored.Start()
-	c.isFull[full].Store(true)
-	rebuildStore(full)
-	testutil.WaitUntil(t, "the sibling has taken the blobs", func() bool { return c.countAbsentBlobs(0, blobs) == 0 })
+	_, snapshot, blobs := startAfterTakeover(t, c)
 	c.StopDepots(0b1110)
 	for _, node := range c.ListNodes(0b1110) {
 		testutil.RequireNoError(t, node.FS.Remove(teststores.BlobDirectory+"/takeovers-1"))
@@ -79,4 +70,66 @@ func checkRestartsAfterTakeover(t *testing.T, hostileCount uint64) {
 	c.StartDepots(0b1)
 	waitForReadiness(t, c.Cluster, restored)
 	testutil.RequireEqual(t, "blobs on no disk of the depot", c.countAbsentBlobs(0, blobs), 0)
+}
+
+// startAfterTakeover returns a store that has taken the blobs of its full sibling, and its disk from before that.
+func startAfterTakeover(t *testing.T, c *siblingCluster) (node *teststores.Node, snapshot *crashfs.FS, blobs []teststores.Blob) {
+	full, node := c.Nodes[0], c.Nodes[1]
+	c.identifyFiles(node)
+	c.startStores()
+	blobs = c.commitUploads(c.NewBlobs(12, testchain.FirstQuorum))
+	c.CloseRound()
+	time.Sleep(2 * time.Second)
+	node.Stop()
+	snapshot = crashfs.Crash(node.FS)
+	node.Start()
+	c.isFull[full].Store(true)
+	rebuildStore(full)
+	testutil.WaitUntil(t, "the sibling has taken the blobs", func() bool { return c.countAbsentBlobs(0, blobs) == 0 })
+	time.Sleep(time.Second)
+	return node, snapshot, blobs
+}
+
+// The successor of a store that is about to move reports under the same key and name.
+func TestGreaterTakeoverCountOfASuccessorIsNoRestore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b1111, 2, time.Hour)
+		node, _, _ := startAfterTakeover(t, c)
+		c.isFull[c.Nodes[0]].Store(false)
+		c.commitUploads(c.NewBlobs(12, testchain.FirstQuorum)) // A rebuilt store would await those of the sibling.
+		c.CloseRound()
+		time.Sleep(2 * time.Second)
+		c.Nodes[0].Stop()
+		successor := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[0]})
+		defer successor.Close()
+		report := httpapi.FormatHeaderValue(&repair.TakeoverReport{StoreName: node.Store.Name, Count: 1000})
+		for _, other := range c.ListNodes(0b1110) {
+			target := transport.NewPinnedTarget(other.Store.Address, c.StoreKeys[other.DepotIndex].GetPublicKey())
+			testutil.RequireValue(successor.Fetch(t.Context(), target, transport.Request{Path: repair.PathTakeovers, Header: http.Header{repair.HeaderTakeovers: {report}}}, 9))
+		}
+		time.Sleep(6 * time.Second)
+		testutil.RequireEqual(t, "readiness", isReady(node), true)
+		node.Stop()
+		node.Start()
+		time.Sleep(2 * time.Second)
+		testutil.RequireEqual(t, "readiness after a restart", isReady(node), true)
+	})
+}
+
+func TestFailedTakeoversDoNotHideARestore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b1111, 2, time.Hour)
+		node, snapshot, _ := startAfterTakeover(t, c)
+		c.StopDepots(0b1110)
+		node.Stop()
+		node.FS = snapshot
+		node.Start()
+		time.Sleep(10 * time.Second)
+		c.Nodes[0].Stop()
+		c.StartDepots(0b1110)
+		time.Sleep(7 * time.Second)
+		testutil.RequireEqual(t, "awaited store", node.Daemon.GetStatus().AwaitedStoreName, c.Nodes[0].Store.Name)
+	})
 }
