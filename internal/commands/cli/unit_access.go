@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+
+	"github.com/ciderlane/fedledger/internal/platform/durable"
 )
 
 // checkOwnerCanRead fails if root checks a unit whose user, the owner of dataDirectory, cannot read the file at path.
@@ -28,6 +30,14 @@ func checkOwnerCanRead(ctx context.Context, dataDirectory, path string) error {
 
 // checkOwnerCanReplace fails if the user of the daemon cannot create path or its missing directories.
 func checkOwnerCanReplace(ctx context.Context, dataDirectory, path string) error {
+	if target, err := durable.ResolveLinks(path); err == nil {
+		path = target
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the unit cannot write %s: %w", path, err)
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return fmt.Errorf("the unit cannot write %s, because it is a directory", path)
+	}
 	directory := filepath.Dir(path)
 	for _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) && directory != filepath.Dir(directory); _, err = os.Stat(directory) {
 		directory = filepath.Dir(directory)

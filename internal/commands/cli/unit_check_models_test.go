@@ -32,6 +32,10 @@ func TestUnitCheckFailsIfTheStopCannotInstallAModel(t *testing.T) {
 		}
 		requireFailure(`model_file = "new/directory/model.safetensors"`, "")
 		requireFailure(`forecast_file = "genesis.json/forecast.json"`, "the unit cannot write")
+		testutil.RequireNoError(t, os.Mkdir("application", 0o700))
+		requireFailure(`model_file = "application"`, "it is a directory")
+		testutil.RequireNoError(t, os.Symlink("../genesis.json/model.safetensors", "application/link"))
+		requireFailure(`model_file = "application/link"`, "the unit cannot write")
 		requireFailure("pinned_round = 1", "")
 		for _, store := range network.Stores {
 			store.SetFault(mockstore.RefuseWith(protocol.CodeExpired).RestrictTo("/v1/models/"))

@@ -2,17 +2,18 @@ package sensor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -52,7 +53,7 @@ func (s *FileSource) saveVersion1Totals(directory string, data *hourlyData) erro
 	if data.report.HasEndLabels {
 		otherTotals = data.writtenTotals
 	}
-	otherDirectory := s.FS.PathJoin(s.DeviceDirectory, protocol.HashBytes([]byte(s.FS.PathBase(directory))).String())
+	otherDirectory := s.getOtherLabelDirectory(directory)
 	if err := vfs.MakeDirectory(s.FS, otherDirectory); err != nil {
 		return err
 	}
@@ -89,28 +90,36 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 		return err
 	}
 	defer lock.Close()
-	path, err := filepath.Abs(s.Path)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
+	ownTotals := data.buildTotalsRecord()
+	directory, err := s.selectFileDirectory(data, &ownTotals)
 	if err != nil {
 		return err
 	}
-	directory := s.FS.PathJoin(s.DeviceDirectory, protocol.HashValue([][]byte{[]byte(path), []byte(data.countField), []byte(data.stop)}).String())
 	device, deviceErr := openRecord(s.FS, directory, noiseRecordFileNames)
 	totals, totalsErr := s.openTotals(directory)
 	snapshot, snapshotErr := openRecord(s.FS, directory, snapshotFileNames)
 	if err := errors.Join(deviceErr, totalsErr, snapshotErr); err != nil {
 		return err
 	}
+	copies, err := s.listRecordsOfCopies(&ownTotals, data)
+	if err != nil {
+		return err
+	}
+	if device.isOfOtherStop(data, copies) {
+		device.noiseRecord, totals.noiseRecord, snapshot.noiseRecord = noiseRecord{}, noiseRecord{}, noiseRecord{}
+	}
+	if own.isOfOtherStop(data, copies) {
+		return s.discardRecord(own)
+	}
+	own.stopID, device.stopID = cmp.Or(data.stopID, own.stopID), cmp.Or(data.stopID, device.stopID)
 	// The earlier totals stay, so that a copy is recognized after the original was rotated.
-	earlierTotals, ownTotals := totals.entries, data.buildTotalsRecord()
+	earlierTotals := totals.entries
 	totals.noiseRecord = ownTotals
 	totals.addEntries(earlierTotals)
 	totals.forgetOldHours(maxComparedHours)
 	own.addEntries(device.entries)
-	if err := s.addCountsOfCopies(&own.noiseRecord, &ownTotals, data); err != nil {
-		return err
+	for _, record := range copies {
+		own.addEntries(record.entries)
 	}
 	updateErr := update(&snapshot.noiseRecord)
 	device.addEntries(own.entries)
@@ -179,12 +188,12 @@ func (s *FileSource) findOwner(path string, defaultID int) int {
 	return int(status.Uid)
 }
 
-// addCountsOfCopies adds to own each record of the device whose file has the same readings as data, whose
+// listRecordsOfCopies returns each record of the device whose file has the same readings as data, whose
 // totals are ownTotals.
-func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord, data *hourlyData) error {
+func (s *FileSource) listRecordsOfCopies(ownTotals *noiseRecord, data *hourlyData) (records []*noiseRecord, err error) {
 	names, err := s.FS.List(s.DeviceDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
 	for _, name := range names {
 		if len(name) != 2*len(protocol.Hash{}) {
@@ -193,7 +202,7 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord, data *hourly
 		directory := s.FS.PathJoin(s.DeviceDirectory, name)
 		totals, err := s.openTotals(directory)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if !ownTotals.hasSameReadings(data, &totals.noiseRecord) {
 			continue
@@ -204,9 +213,25 @@ func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord, data *hourly
 			err = record.saveChanges()
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
-		own.addEntries(record.entries)
+		records = append(records, &record.noiseRecord)
 	}
-	return nil
+	return records, nil
+}
+
+// isOfOtherStop reports whether r names another stop than data, and none of copies shows that the stop was only renamed.
+func (r *noiseRecord) isOfOtherStop(data *hourlyData, copies []*noiseRecord) bool {
+	return r.stopID != 0 && data.stopID != 0 && r.stopID != data.stopID &&
+		!slices.ContainsFunc(copies, func(record *noiseRecord) bool { return record.stopID == r.stopID })
+}
+
+// errOtherStop ends the training at which a unit discards its record. The next one starts another.
+var errOtherStop = fmt.Errorf("%w: the record of noisy counts was of another stop: %w", trainer.ErrNoData, ErrWithheldHistory)
+
+func (s *FileSource) discardRecord(own *storedRecord) error {
+	if own.noiseRecord = (noiseRecord{}); s.IsReadOnly {
+		return errOtherStop
+	}
+	return cmp.Or(own.saveChanges(), errOtherStop)
 }

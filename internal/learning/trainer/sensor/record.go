@@ -11,6 +11,8 @@ type noiseRecord struct {
 	// floor is the first hour that the record covers, or zero. An earlier one may have had a noisy
 	// count in a lost record or a forgotten part of this one, and is not used again.
 	floor hourIdentity
+	// stopID is the hourlyData.stopID of the rows of its entries, or zero if that is unknown.
+	stopID float32
 	// entries ascend by their unique keys.
 	entries []recordEntry
 }

@@ -257,24 +257,22 @@ func (s rowSnapshot) isPrefixOf(later rowSnapshot, firstHour int64) bool {
 	return true
 }
 
-// hasLostLatestRows reports whether the last busy hours of the snapshot in stored now have only a part of their rows,
-// and the last day of d has fewer rows than that of the snapshot too.
+// hasLostLatestRows reports whether several hours of the last day of the snapshot in stored now have only a part of
+// their rows and none has gained, and the last day of d has fewer rows than that day too.
 func (d *hourlyData) hasLostLatestRows(stored *noiseRecord) bool {
 	earlier, later := stored.toSnapshot(), d.takeFullSnapshot()
-	firstHour := earlier.findFirstOfLastBusyHours()
-	if firstHour == math.MinInt64 || slices.Max(later.listHours()) < slices.Max(earlier.listHours()) {
+	if len(earlier) == 0 {
 		return false
 	}
-	var lostTotal float32
-	for hour, before := range earlier {
-		if after := later[hour]; hour >= firstHour && before.total > 0 {
-			if after.rowCount == 0 || after.rowCount >= before.rowCount || after.total > before.total {
-				return false
-			}
-			lostTotal += before.total - after.total
+	partialCount, lastHour := 0, slices.Max(earlier.listHours())
+	for hour := lastHour - HoursPerDay + 1; hour <= lastHour; hour++ {
+		if before, after := earlier[hour], later[hour]; after.total > before.total {
+			return false
+		} else if after.rowCount > 0 && after.rowCount < before.rowCount && after.total < before.total {
+			partialCount++
 		}
 	}
-	return lostTotal > 0 && later.countRowsOfLastDay() < earlier.countRowsOfLastDay()
+	return partialCount >= minUnchangedHours && later.countRowsOfLastDay() < earlier.countRowsOfLastDay()
 }
 
 func (s rowSnapshot) countRowsOfLastDay() (rowCount float32) {

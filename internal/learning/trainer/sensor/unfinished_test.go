@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +75,19 @@ func TestUpdateOfTheTimeZoneRulesAppliesWithoutARestart(t *testing.T) {
 	source.follower.rows.resolver.location = time.FixedZone("earlier rules", 5*secondsPerHour)
 	actual := testutil.RequireValue(source.LoadExactSeries(clock))
 	testutil.RequireEqual(t, "offset", actual.Zone.getOffset(actual.StartHour), expected.Zone.getOffset(expected.StartHour))
+}
+
+func TestExportThatHasOnlyARouteWithOtherServiceHoursGetsNoNoisyCounts(t *testing.T) {
+	// The routes of lateRoutes run in the last three hours of each day.
+	for _, lateRoutes := range []string{"A", "BC"} {
+		formatExport := func(dayCount int, routes string) []byte {
+			return regexp.MustCompile(`(?m)^.* 2[123]:00,[^`+lateRoutes+`],.*\n`).ReplaceAll(formatDoorExport(dayCount*HoursPerDay, routes), nil)
+		}
+		source := newTestSource(t, formatExport(9, "ABC"))
+		loadNoisyCounts(t, source, newClock(9*HoursPerDay, "UTC"))
+		writeFile(t, source.Path, formatExport(10, "A"))
+		if _, err := source.LoadTrainingSeries(newClock(10*HoursPerDay, "UTC")); !errors.Is(err, trainer.ErrNoData) {
+			t.Errorf("late routes %s: error is %v, expected ErrNoData", lateRoutes, err)
+		}
+	}
 }

@@ -1,0 +1,13 @@
+# K637: a link to the latest export filled the device's noise directory
+
+**Found by** a model tester of the clients. Release 0.3.0 grew by a fifth as much.
+
+**Symptom.** Each export behind `latest.csv` added 0.4 MB for good. After 100, a training took 3 s instead of 0.1 s.
+
+**Cause.** The device names a record after the target of the link, and each training merged all earlier ones as copies.
+
+**Fix.** The device remembers the last target of each link. If the next one has the same readings, its subdirectory is renamed. That also keeps the snapshot of the rows across exports.
+
+**Test.** `TestLinkToTheLatestExportKeepsOneRecord`.
+
+**Cost.** One small file per link. Subdirectories that an earlier release has left stay.
