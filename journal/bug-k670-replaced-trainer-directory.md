@@ -4,7 +4,7 @@
 
 **Cause.** The daemon changed its own working directory once, and so kept the old inode.
 
-**Fix.** Each run of the trainer gets the path as its working directory (`Config.ProgramDirectory`). The daemon's own directory no longer changes.
+**Fix.** Each run of the trainer gets the path as its working directory (`Config.ProgramDirectory`). The daemon's own directory no longer changes. A model tester of the fix saw the log blame the interpreter while the directory was missing; the error now names the directory.
 
 **Test.** `TestEachRunUsesTheCurrentTrainerDirectory` failed without the fix.
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -35,5 +36,10 @@ func TestEachRunUsesTheCurrentTrainerDirectory(t *testing.T) {
 			_, _ = unitTrainer.Train(t.Context(), &trainer.Request{Model: &tensor.Model{}, TimeLeft: time.Minute})
 		}
 		testutil.RequireEqual(t, "output of "+command[0], output.String(), "first\nsecond\n")
+		testutil.RequireNoError(t, os.RemoveAll(settings.TrainerDirectory))
+		_, err := unitTrainer.Train(t.Context(), &trainer.Request{Model: &tensor.Model{}, TimeLeft: time.Minute})
+		if !strings.Contains(fmt.Sprint(err), settings.TrainerDirectory) {
+			t.Errorf("error is %v, expected one that names the missing directory", err)
+		}
 	}
 }

@@ -26,6 +26,10 @@ func (t *Trainer) newProcess(ctx context.Context) *exec.Cmd {
 // runProcessGroup runs process, which ends with ctx, in a new process group. No process of the
 // group outlives the call.
 func runProcessGroup(ctx context.Context, process *exec.Cmd) error {
+	// The error of a failed start would name only the program.
+	if _, err := os.Stat(process.Dir); err != nil && process.Dir != "" {
+		return fmt.Errorf("trainer command has no working directory: %w", err)
+	}
 	// Linux sends the parent death signal when the starting thread exits, so the goroutine
 	// keeps that thread.
 	runtime.LockOSThread()
