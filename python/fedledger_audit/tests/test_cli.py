@@ -188,6 +188,22 @@ def test_repeated_flag_is_a_usage_error(
     assert "is given twice" in capsys.readouterr().err
 
 
+def test_missing_archive_directory_is_a_usage_error(run_audit: RunAudit, archive: Path) -> None:
+    archive.rename(archive.with_name("unmounted"))
+    with pytest.raises(SystemExit, match="2"):
+        run_audit()
+
+
+def test_genesis_without_its_unit_list_is_a_usage_error(run_audit: RunAudit, archive: Path) -> None:
+    path = archive.with_name("genesis.json")
+    file = json.loads(path.read_text())
+    file["genesis"]["units"], file["unit_list_hash"] = [], "01" * 32
+    path.write_text(json.dumps(file))
+    exit_code, report = run_audit("--round", 2)
+    assert exit_code == 2
+    assert "omits the unit list" in report["error"]["message"]
+
+
 def test_unfinished_round_is_unavailable(run_audit: RunAudit) -> None:
     assert run_audit("--round", 1_000_000)[0] == 3
 

@@ -11,6 +11,7 @@ from fedledger_audit.audit import Auditor, Options
 from fedledger_audit.chain import RoundResult
 from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import AuditError, UnavailableError
+from fedledger_audit.transfer import URL_PREFIXES
 from fedledger_audit.validation import parse_genesis_file
 
 EXIT_CODES = """exit codes: 0 verified, 1 verification failed, 2 usage error,
@@ -81,6 +82,11 @@ def parse_arguments(argv: Sequence[str] | None) -> tuple[bytes, Options]:
         genesis_data = arguments.genesis.read_bytes()
     except OSError as error:
         parser.error(f"--genesis: {error}")
+    if arguments.archive and not arguments.archive.startswith(URL_PREFIXES):
+        try:
+            Path(arguments.archive).stat()
+        except OSError as error:
+            parser.error(f"--archive: {error}")
     return genesis_data, Options(
         locations=[arguments.archive] if arguments.archive else arguments.store,
         is_archive=bool(arguments.archive),

@@ -13,6 +13,12 @@ class FaultyCopyError(VerificationError):
     """Only depots that may be faulty served the data. It is invalid, and the others lack it."""
 
 
+class UsageError(AuditError):
+    """The given input does not allow an audit."""
+
+    exit_code = 2
+
+
 class UnavailableError(AuditError):
     """The source is unreachable or does not have the data."""
 

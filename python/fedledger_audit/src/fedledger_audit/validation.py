@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from fedledger_audit.codec import DEPOT_COUNT, decode_float, decode_json, has_extension
 from fedledger_audit.encodings import ENCODINGS, is_sliced
-from fedledger_audit.errors import require, require_equal
+from fedledger_audit.errors import UsageError, require, require_equal
 from fedledger_audit.genesis_records import (
     NO_DITHERED_COPIES,
     ZERO,
@@ -168,10 +168,8 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     check_ascending((unit.key for unit in genesis.units), "the unit keys")
     for unit in genesis.units:
         check_unit(unit)
-    require(
-        genesis.units or file.unit_list_hash == ZERO,
-        "the genesis file omits the unit list; an audit needs the complete file",
-    )
+    if not genesis.units and file.unit_list_hash != ZERO:
+        raise UsageError("the genesis file omits the unit list; an audit needs the complete file")
     if is_paged(UnitRegistry(genesis.units, ()), genesis.version):
         unit_list_hash = hash_value(genesis.units)
         network_id = hash_value((hash_value(replace(genesis, units=())), unit_list_hash))
