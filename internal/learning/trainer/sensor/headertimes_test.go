@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -134,4 +135,19 @@ func TestInexactSerialDaysOfIntervalsKeepTheirMinutes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSerialMidnightIgnoresAnEndLabelBesideIt(t *testing.T) {
+	const firstSerialDay = 46027
+	generateFile := func(header string) *generatedFile {
+		file := newGeneratedFile(HoursPerWeek, 1, 0, 200)
+		generateHourlyRows(header, Options{}, func(start time.Time) string {
+			return fmt.Sprint(firstSerialDay+start.Sub(testStartTime).Hours()/HoursPerDay, ",", start.Hour()+1)
+		})(file)
+		return file
+	}
+	testutil.RequireNoError(t, generateFile("timestamp,other").compareCounts(0))
+	knownissue.ExpectFailure(t, "a timestamp that omits 00:00 takes the time of the column beside it", func() error {
+		return generateFile("timestamp,hour_ending").compareCounts(0)
+	})
 }
