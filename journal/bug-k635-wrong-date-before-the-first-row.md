@@ -6,8 +6,8 @@
 
 **Cause.** Rows that vanish before the first hour of a file counted as rotated.
 
-**Fix.** Two more differences between snapshots count as a move: changed hours that together keep their rows and their total, and emptied hours, with at least six different sums, that recur exactly as new hours at one distance. The hours that have received the rows are withheld.
+**Fix.** Two more differences between snapshots count as a move: changed hours that together keep their total, and emptied hours, with at least six different sums, that recur exactly as new hours at one distance. The hours that have received the rows are withheld.
 
-**Test.** `TestRowsWhoseWrongDateWasBeforeAllOthersGetNoSecondNoisyCount`. Of 1,500 generated sequences, 10 with moves have fewer second counts, and none without a move changed.
+**Tests.** `TestRowsWhoseWrongDateWasBeforeAllOthersGetNoSecondNoisyCount`, `TestRowsThatMoveBeforeAFileWithZerosInTheirPlaceGetNoSecondNoisyCount`. Of 1,500 generated sequences, 10 with moves have fewer second counts, and none without a move changed.
 
 **Cost.** Those hours stay gaps, also if their rows had been skipped for their date. A rolling export of generated counts that repeat exactly looks like such a move.

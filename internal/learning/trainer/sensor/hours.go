@@ -67,6 +67,11 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
 	r.removeScatteredHours(&filter)
 	filter.removeMisorderedHours()
+	// At the top of a file that starts with its newest row, no earlier row has shown that order.
+	filter.removeHours(causeMergedHours, func(hour int64, total *hourTotal) bool {
+		first := totals[r.firstHour]
+		return total.isAtRepeatedTime && hour >= r.firstHour && r.lastHour < r.firstHour-1 && first != nil && first.isAtRepeatedTime
+	})
 	r.removeSuspectHours(&filter)
 	r.removeContradictingHours(&filter)
 	r.serviceDay.removeConflictingHours(&filter, &r.conventions)

@@ -124,17 +124,18 @@ func (d *hourlyData) findMove(stored *noiseRecord) (move rowMove) {
 	return move
 }
 
-// findExchange returns a move if changedHours have together kept their rows and their total. Those rows may have passed
-// others, or have left the start of the file as in a rotation.
+// findExchange returns a move if changedHours have exchanged passengers, and together kept their total. Those rows may
+// have passed others, or have left the start of the file as in a rotation.
 func (s rowSnapshot) findExchange(later rowSnapshot, changedHours []int64) rowMove {
 	const tolerance = 0.01
-	var rowCount, total float64
+	var lostTotal, total float64
 	move := rowMove{isTarget: map[int64]bool{}}
 	for _, hour := range changedHours {
-		rowCount, total = rowCount+float64(later[hour].rowCount-s[hour].rowCount), total+float64(later[hour].total-s[hour].total)
+		gain := float64(later[hour].total - s[hour].total)
+		lostTotal, total = lostTotal+max(0, -gain), total+gain
 		move.isTarget[hour] = true
 	}
-	if rowCount != 0 || math.Abs(total) > tolerance {
+	if lostTotal == 0 || math.Abs(total) > tolerance {
 		return s.findMovedRun(later, changedHours)
 	}
 	return move

@@ -210,3 +210,13 @@ func TestRowsWhoseWrongDateWasBeforeAllOthersGetNoSecondNoisyCount(t *testing.T)
 		testutil.RequireValue(check(restartSource(source, Options{}), stop.getClock("America/Chicago"), 0))
 	}
 }
+
+func TestRowsThatMoveBeforeAFileWithZerosInTheirPlaceGetNoSecondNoisyCount(t *testing.T) {
+	stop := newProfileSensor(1, 12, 300)
+	source := newTestSource(t, stop.formatFile(time.DateTime, 12))
+	loadNoisyCounts(t, source, stop.getClock("America/Chicago"))
+	copy(stop.counts[10:], stop.counts[12:18])
+	clear(stop.counts[16:18])
+	writeFile(t, source.Path, stop.formatFile(time.DateTime, 10))
+	testutil.RequireEqual(t, "hours with a noisy count", len(loadNoisyCounts(t, source, stop.getClock("America/Chicago"))), len(stop.times)-12)
+}

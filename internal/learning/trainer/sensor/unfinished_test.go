@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,6 +89,24 @@ func TestExportThatHasOnlyARouteWithOtherServiceHoursGetsNoNoisyCounts(t *testin
 		writeFile(t, source.Path, formatExport(10, "A"))
 		if _, err := source.LoadTrainingSeries(newClock(10*HoursPerDay, "UTC")); !errors.Is(err, trainer.ErrNoData) {
 			t.Errorf("late routes %s: error is %v, expected ErrNoData", lateRoutes, err)
+		}
+	}
+}
+
+func TestNewestFirstExportThatStartsInTheRepeatedHourGivesNoWrongCount(t *testing.T) {
+	stop := newSimulatedSensor(1, time.Hour, 0)
+	stop.advanceHours(2*HoursPerWeek + 1)
+	source := newTestSource(t, nil)
+	for range 3 {
+		stop.advanceHours(1)
+		reversed := simulatedSensor{times: slices.Clone(stop.times), counts: slices.Clone(stop.counts)}
+		slices.Reverse(reversed.times)
+		slices.Reverse(reversed.counts)
+		writeFile(t, source.Path, reversed.formatFile(time.DateTime, 0))
+		for index, count := range testutil.RequireValue(source.LoadExactSeries(stop.getClock("America/Chicago"))).Counts {
+			if count != float32(stop.counts[index]) {
+				t.Fatalf("hour %d of %d has the count %v, expected %d", index, len(stop.counts), count, stop.counts[index])
+			}
 		}
 	}
 }
