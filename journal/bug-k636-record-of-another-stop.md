@@ -6,9 +6,9 @@
 
 **Cause.** A record identifies hours by their written times, and named no stop.
 
-**Fix.** A record now holds a checksum of the stop that all rows name. If a file names another one, and the device has no record of the first with the same readings, the record is discarded. The unit then waits for a week, as a new one does. A stop that is only renamed or only recounted keeps its values.
+**Fix.** A record now holds a checksum of the stop that all rows name. If a file names another one, and the device has no record of the first with the same readings, the unit discards its record, and the device keeps one in case that stop returns. The unit then waits for a week, as a new one does. A stop that is only renamed or only recounted keeps its values.
 
-**Tests.** `TestUnitAtAnotherStopGetsNoCountOfThePreviousOne`, `TestRenamedOrRecountedStopKeepsItsNoisyCounts`.
+**Tests.** `TestStopGetsItsNoisyCountsBackAfterTheFileOfAnotherOne`, `TestUnitAtAnotherStopGetsNoCountOfThePreviousOne`, `TestRenamedOrRecountedStopKeepsItsNoisyCounts`.
 
 **Cost.** A stop that is renamed and recounted at once, or renamed while its record is copied to another device, waits for a week.
 

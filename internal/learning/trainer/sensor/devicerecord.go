@@ -106,6 +106,9 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 		return err
 	}
 	if device.isOfOtherStop(data, copies) {
+		if err := s.saveFormerStop(device, totals); err != nil {
+			return err
+		}
 		device.noiseRecord, totals.noiseRecord, snapshot.noiseRecord = noiseRecord{}, noiseRecord{}, noiseRecord{}
 	}
 	if own.isOfOtherStop(data, copies) {

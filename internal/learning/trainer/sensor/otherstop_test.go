@@ -89,3 +89,19 @@ func TestLinkToTheLatestExportKeepsOneRecord(t *testing.T) {
 		testutil.RequireEqual(t, "noisy counts", counts, expected)
 	}
 }
+
+func TestStopGetsItsNoisyCountsBackAfterTheFileOfAnotherOne(t *testing.T) {
+	source := newTestSource(t, formatStops(200, map[string]int{"a": 1}))
+	expected := loadNoisyCounts(t, source, newClock(200, "UTC"))
+	// With another key, a second draw gives other values.
+	source.LoadKey = joinOtherNetwork(t, source, 2, Options{}).LoadKey
+	var counts []float32
+	for _, stops := range []map[string]int{{"b": 1000}, {"a": 1}} {
+		writeFile(t, source.Path, formatStops(200, stops))
+		if _, err := source.LoadTrainingSeries(newClock(200, "UTC")); !errors.Is(err, errOtherStop) {
+			t.Fatalf("error is %v, expected errOtherStop", err)
+		}
+		counts = loadNoisyCounts(t, source, newClock(200, "UTC"))
+	}
+	testutil.RequireEqual(t, "noisy counts", counts, expected)
+}
