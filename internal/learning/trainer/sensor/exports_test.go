@@ -328,3 +328,11 @@ func TestSubtotalThatDoesNotAddUpGivesAGap(t *testing.T) {
 	}
 	testutil.RequireNoError(t, file.compareCounts(0))
 }
+
+func TestSummaryLabelMayNameAnyPlural(t *testing.T) {
+	for _, label := range []string{"All fares", "All fare types", "ALL_MODES", "Both entrances", "Sum of doors"} {
+		if err := newFileWithSubtotals("rear", label).compareCounts(0); err != nil {
+			t.Errorf("%s: %v", label, err)
+		}
+	}
+}

@@ -41,9 +41,9 @@ func isSubtotalLabel(field string) bool {
 	return containsTotal(field) && subtotalPattern.MatchString(field)
 }
 
-// summaryPattern matches the label of a subtotal, but not a name such as "All Day Pass". Such labels are also
-// ordinary values, so the sums decide.
-var summaryPattern = regexp.MustCompile(`(?i)^\W*(?:all|both|combined|overall|sum)(?:[\W_](?:doors|routes|lines|directions|types|categories|vehicles|stops))?\W*$`)
+// summaryPattern matches the label of a subtotal, which may end in a plural, but not a name such as "All Day Pass".
+// Such labels are also ordinary values, so the sums decide.
+var summaryPattern = regexp.MustCompile(`(?i)^\W*(?:all|both|combined|overall|sum)(?:(?:[\W_][a-z]+)?[\W_][a-z]*[a-rt-z]s)?\W*$`)
 
 // maxSummaryLabelCount is the number of such labels in a row from which rows count as one kind.
 const maxSummaryLabelCount = 3
