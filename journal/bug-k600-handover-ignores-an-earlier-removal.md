@@ -6,8 +6,8 @@ A second trigger lost 52 of 70 updates without any lost disk: all servers were r
 
 **Cause.** Lost content keeps a handover incomplete until the former stores have denied having it. Only those of the last removal were asked.
 
-**Fix.** All stores that the depot removed in the 30 days before its last removal must deny it. That is the time for which a handover is reported. A denial does not count while the database may lack a removal, because of a gap or of blocks that it has no space for.
+**Fix.** All stores that the depot removed in the 30 days before its last removal must deny it. That is the time for which a handover is reported. [K604](bug-k604-denial-from-before-a-move.md) refines that.
 
-**Test.** `TestHandoverAwaitsABlobThatIsOnlyOnTheStoreOfAnEarlierRemoval` fails without the fix. The tester's script then loses no update. The rule about gaps and unstored blocks has no test of its own.
+**Test.** `TestHandoverAwaitsABlobThatIsOnlyOnTheStoreOfAnEarlierRemoval` fails without the fix. The tester's script then loses no update.
 
-**Cost.** While content is lost at all stores, a discarded store of an earlier removal keeps the next handover incomplete, as one of the last removal already did.
+**Cost.** While a model file or a blob of its rounds is lost at all stores, a discarded store or retired key of an earlier removal keeps the next handover incomplete, as one of the last removal already did.

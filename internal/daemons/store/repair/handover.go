@@ -55,7 +55,7 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	hasModels := !openRound.isUnknown && openRound.ModelFiles == 0 && (openRound.lostFiles > 0 || r.config.ModelSyncer.GetStoredRound() >= lastRound)
 	// A store whose name the roster lacks is responsible for no blob, so its checks prove nothing.
 	hasBlobs := isRosterStored && isChecked && !hasShortfall && layout.isListed() && r.config.Mirror.GetDB().GetGap() == nil
-	return &httpapi.Handover{Roster: layout.rosterHash, IsComplete: hasModels && hasBlobs && !r.losses.mayBeOnFormerStore(lastRound)}
+	return &httpapi.Handover{Roster: layout.rosterHash, IsComplete: hasModels && hasBlobs && !r.losses.mayBeOnFormerStore(stores, lastRound)}
 }
 
 // isCheckedThrough reports whether this process has checked every retained round up to lastRound.

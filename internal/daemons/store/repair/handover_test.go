@@ -119,9 +119,7 @@ func TestHandoverIncludesTheReleasedModelOfAnExpiredRound(t *testing.T) {
 func TestHandoverAwaitsABlobThatIsOnlyOnTheStoreOfAnEarlierRemoval(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
-			config.Parameters.RepairDelay = protocol.NewMilliseconds(time.Hour)
-		}})
+		cluster := startClusterWithLongRepairDelay(t)
 		first, blobs := cluster.Nodes[0], cluster.NewBlobs(1, testchain.FirstQuorum)
 		cluster.StoreBlobs(0b1, blobs)
 		cluster.CommitBlobs(blobs)
@@ -140,5 +138,60 @@ func TestHandoverAwaitsABlobThatIsOnlyOnTheStoreOfAnEarlierRemoval(t *testing.T)
 		testutil.RequireEqual(t, "completion while the first store is down", successor.Daemon.GetStatus().Handover.IsComplete, false)
 		first.Start()
 		waitForHandover(t, successor, blobs, cluster.Model.Hashes)
+	})
+}
+
+func startClusterWithLongRepairDelay(t *testing.T) *teststores.Cluster {
+	return startCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+		config.Parameters.RepairDelay = protocol.NewMilliseconds(time.Hour)
+	}})
+}
+
+// moveStore commits the move of the store of depot 0 under its name, after beforeProposal has seen the running successor.
+func moveStore(cluster *teststores.Cluster, storeIndex int, beforeProposal func(successor *teststores.Node)) *teststores.Node {
+	endpoints := teststores.NewEndpoints(0, storeIndex)
+	endpoints.Stores[0].Name = cluster.Nodes[0].Store.Name
+	successor := cluster.AddNode(0, endpoints.Stores[0])
+	successor.Start()
+	beforeProposal(successor)
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+	cluster.CloseRound()
+	return successor
+}
+
+func waitForOneLostBlob(t *testing.T, node *teststores.Node) {
+	t.Helper()
+	testutil.WaitUntil(t, "the blob is lost", func() bool { return node.Daemon.GetStatus().LostBlobCount == 1 })
+}
+
+// Until the proposal, the successor takes the listed store of its name for itself, and does not ask it.
+func TestLossThatIsFoundBeforeAMoveAwaitsTheFormerStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startClusterWithLongRepairDelay(t)
+		former, blobs := cluster.Nodes[0], cluster.NewBlobs(1, testchain.FirstQuorum)
+		cluster.StoreBlobs(0b1, blobs)
+		cluster.CommitBlobs(blobs)
+		former.Stop()
+		cluster.CloseRound()
+		successor := moveStore(cluster, 1, func(successor *teststores.Node) { waitForOneLostBlob(t, successor) })
+		time.Sleep(5 * time.Second)
+		testutil.RequireEqual(t, "completion while the former store is down", successor.Daemon.GetStatus().Handover.IsComplete, false)
+		former.Start()
+		waitForHandover(t, successor, blobs, cluster.Model.Hashes)
+	})
+}
+
+func TestHandoverDoesNotAwaitADiscardedStoreForALaterBlob(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startClusterWithLongRepairDelay(t)
+		waitForHandover(t, moveStore(cluster, 1, func(*teststores.Node) {}), nil, cluster.Model.Hashes)
+		cluster.Nodes[0].Stop()
+		cluster.CommitBlobs(cluster.NewBlobs(1, testchain.FirstQuorum))
+		cluster.CloseRound()
+		successor := moveStore(cluster, 2, func(*teststores.Node) {})
+		waitForOneLostBlob(t, successor)
+		waitForHandover(t, successor, nil, cluster.Model.Hashes)
 	})
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -36,8 +38,8 @@ func (id contentID) isBlob() bool { return id.modelFile == protocol.Hash{} }
 type loss struct {
 	// round is that of the blob, or a round that needs the model file.
 	round uint64
-	// isDeniedByFormerStores is true if all of listRemovedStores have denied it too.
-	isDeniedByFormerStores bool
+	// denyingStores is the hash of the last result of listRemovedStores that has denied it too, or zero.
+	denyingStores protocol.Hash
 	// hasExpiredInState is true if only this release retains the content. Releases before 0.3 deleted by the
 	// fields of the state, so its absence is no loss.
 	hasExpiredInState bool
@@ -66,7 +68,7 @@ func (s *lossSet) addLoss(id contentID, added loss) (isNew bool) {
 	if !isKnown && len(s.losses) >= maxLosses {
 		return false
 	}
-	added.isDeniedByFormerStores = added.isDeniedByFormerStores || previous.isDeniedByFormerStores
+	added.denyingStores = cmp.Or(added.denyingStores, previous.denyingStores)
 	s.losses[id] = added
 	if isKnown {
 		s.adjustCount(id, previous, -1)
@@ -114,13 +116,14 @@ func (s *lossSet) countLosses() (blobCount, modelFileCount uint64) {
 	return uint64(s.blobCount), uint64(s.modelFileCount)
 }
 
-// mayBeOnFormerStore reports whether a former store has not denied a lost model file, or a lost blob of
-// a round up to lastRound.
-func (s *lossSet) mayBeOnFormerStore(lastRound uint64) bool {
+// mayBeOnFormerStore reports whether removedStores have not denied a lost model file, or a lost blob of
+// a round up to lastRound. A denial from before the list changed does not count.
+func (s *lossSet) mayBeOnFormerStore(removedStores []ledgerdb.FormerStore, lastRound uint64) bool {
+	storesHash := hashFormerStores(removedStores)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, entry := range s.losses {
-		if !entry.isDeniedByFormerStores && !entry.hasExpiredInState && (!id.isBlob() || entry.round <= lastRound) {
+		if entry.denyingStores != storesHash && !entry.hasExpiredInState && (!id.isBlob() || entry.round <= lastRound) {
 			return true
 		}
 	}
@@ -159,17 +162,18 @@ func (r *Repairer) queryPresence(ctx context.Context, stores []peers.Peer, id co
 	return slices.Max(answers)
 }
 
-// queryRemovedStores does not return presenceDenied while the database may lack a removal.
-func (r *Repairer) queryRemovedStores(ctx context.Context, layout *placement, id contentID) presence {
-	answer := presenceDenied
-	if r.config.Mirror.GetDB().GetGap() != nil || r.config.Mirror.GetSnapshot().State.Roster != layout.rosterHash {
-		answer = presenceUnknown
+func hashFormerStores(stores []ledgerdb.FormerStore) protocol.Hash {
+	return protocol.HashValue(append([]ledgerdb.FormerStore{}, stores...))
+}
+
+// selectFormerSources omits the stores of an earlier removal for a blob of a later round, which they have not attested.
+func selectFormerSources(removedStores []ledgerdb.FormerStore, id contentID) (sources []peers.Peer) {
+	for _, removed := range removedStores {
+		if !id.isBlob() || removed.Height == removedStores[0].Height || id.blob.Round <= removed.LastRound {
+			sources = append(sources, peers.Peer{DepotIndex: removed.DepotIndex, Address: removed.Address, Key: removed.Key})
+		}
 	}
-	var stores []peers.Peer
-	for _, removed := range r.listRemovedStores(layout) {
-		stores = append(stores, peers.Peer{DepotIndex: removed.DepotIndex, Address: removed.Address, Key: removed.Key})
-	}
-	return max(answer, r.queryPresence(ctx, stores, id))
+	return sources
 }
 
 // checkForLoss follows a failed repair, and reports whether the content is newly found to be lost. A
@@ -179,9 +183,10 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 	if r.config.Mirror.GetStatus().IsCatchingUp || slices.ContainsFunc(stores, func(store peers.Peer) bool { return !r.config.Peers.IsLive(store) }) {
 		return false
 	}
+	removedStores := r.listRemovedStores(layout)
 	current, former := r.queryPresence(ctx, stores, id), presenceUnknown
 	if current == presenceDenied {
-		former = r.queryRemovedStores(ctx, layout, id)
+		former = r.queryPresence(ctx, selectFormerSources(removedStores, id), id)
 	}
 	if max(current, former) == presenceClaimed || r.hasContent(id) {
 		r.accessProgress(func(state *progress) {
@@ -195,7 +200,10 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 	if current != presenceDenied || !r.losses.contains(id) && !r.isRetainedAfterDenials(ctx, layout, id) {
 		return false
 	}
-	found := loss{round: round, isDeniedByFormerStores: former == presenceDenied, hasExpiredInState: r.isDeletedByEarlierReleases(id)}
+	found := loss{round: round, hasExpiredInState: r.isDeletedByEarlierReleases(id)}
+	if former == presenceDenied {
+		found.denyingStores = hashFormerStores(removedStores)
+	}
 	if found.hasExpiredInState && id.isBlob() {
 		id = newRoundID(round)
 	}

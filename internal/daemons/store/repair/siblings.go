@@ -349,7 +349,7 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 		}
 	}
 	if !hasAdvanced && isCurrent {
-		next.IsHandoverPending = r.losses.mayBeOnFormerStore(snapshot.State.Round.Number)
+		next.IsHandoverPending = r.losses.mayBeOnFormerStore(r.listRemovedStores(layout), snapshot.State.Round.Number)
 	}
 	r.accessProgress(func(*progress) { // It has no effect if the cursor has been rewound since.
 		next.TakeoverCount = position.TakeoverCount
