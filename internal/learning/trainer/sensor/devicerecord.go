@@ -105,14 +105,17 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	if err != nil {
 		return err
 	}
+	// The stop may have been renamed and recounted, so no unit of the device draws for the hours of such a record.
 	if device.isOfOtherStop(data, copies) {
 		if err := s.saveFormerStop(device, totals); err != nil {
 			return err
 		}
-		device.noiseRecord, totals.noiseRecord, snapshot.noiseRecord = noiseRecord{}, noiseRecord{}, noiseRecord{}
+		device.noiseRecord, totals.noiseRecord, snapshot.noiseRecord = noiseRecord{floor: device.findEnd()}, noiseRecord{}, noiseRecord{}
 	}
-	if own.isOfOtherStop(data, copies) {
-		return s.discardRecord(own)
+	isDiscarded := own.isOfOtherStop(data, copies)
+	if isDiscarded {
+		device.raiseFloor(own.findEnd())
+		own.noiseRecord = noiseRecord{}
 	}
 	own.stopID, device.stopID = cmp.Or(data.stopID, own.stopID), cmp.Or(data.stopID, device.stopID)
 	// The earlier totals stay, so that a copy is recognized after the original was rotated.
@@ -120,11 +123,15 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	totals.noiseRecord = ownTotals
 	totals.addEntries(earlierTotals)
 	totals.forgetOldHours(maxComparedHours)
-	own.addEntries(device.entries)
-	for _, record := range copies {
-		own.addEntries(record.entries)
+	updateErr := errOtherStop
+	if !isDiscarded {
+		own.raiseFloor(device.floor)
+		own.addEntries(device.entries)
+		for _, record := range copies {
+			own.addEntries(record.entries)
+		}
+		updateErr = update(&snapshot.noiseRecord)
 	}
-	updateErr := update(&snapshot.noiseRecord)
 	device.addEntries(own.entries)
 	if s.IsReadOnly {
 		return updateErr
@@ -231,10 +238,3 @@ func (r *noiseRecord) isOfOtherStop(data *hourlyData, copies []*noiseRecord) boo
 
 // errOtherStop ends the training at which a unit discards its record. The next one starts another.
 var errOtherStop = fmt.Errorf("%w: the record of noisy counts was of another stop: %w", trainer.ErrNoData, ErrWithheldHistory)
-
-func (s *FileSource) discardRecord(own *storedRecord) error {
-	if own.noiseRecord = (noiseRecord{}); s.IsReadOnly {
-		return errOtherStop
-	}
-	return cmp.Or(own.saveChanges(), errOtherStop)
-}

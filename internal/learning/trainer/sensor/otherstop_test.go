@@ -3,6 +3,7 @@ package sensor
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -95,13 +96,34 @@ func TestStopGetsItsNoisyCountsBackAfterTheFileOfAnotherOne(t *testing.T) {
 	expected := loadNoisyCounts(t, source, newClock(200, "UTC"))
 	// With another key, a second draw gives other values.
 	source.LoadKey = joinOtherNetwork(t, source, 2, Options{}).LoadKey
-	var counts []float32
 	for _, stops := range []map[string]int{{"b": 1000}, {"a": 1}} {
 		writeFile(t, source.Path, formatStops(200, stops))
 		if _, err := source.LoadTrainingSeries(newClock(200, "UTC")); !errors.Is(err, errOtherStop) {
 			t.Fatalf("error is %v, expected errOtherStop", err)
 		}
-		counts = loadNoisyCounts(t, source, newClock(200, "UTC"))
 	}
-	testutil.RequireEqual(t, "noisy counts", counts, expected)
+	testutil.RequireEqual(t, "noisy counts", loadNoisyCounts(t, source, newClock(200, "UTC")), expected)
+}
+
+func TestStopThatIsRenamedAndRecountedGetsNoSecondNoisyCount(t *testing.T) {
+	for _, otherStops := range []map[string]int{{}, {"other": 50}} {
+		writeStop := func(source *FileSource, hourCount int, stop string, minCount int) {
+			stops := maps.Clone(otherStops)
+			stops[stop] = minCount
+			writeFile(t, source.Path, formatStops(hourCount, stops))
+		}
+		source := restartSource(newTestSource(t, nil), Options{Stop: "a"})
+		writeStop(source, 200, "a", 100)
+		loadNoisyCounts(t, source, newClock(200, "UTC"))
+		source = restartSource(source, Options{Stop: "b"})
+		writeStop(source, 400, "b", 105)
+		if _, err := source.LoadTrainingSeries(newClock(400, "UTC")); !errors.Is(err, errOtherStop) {
+			t.Fatalf("error is %v, expected errOtherStop", err)
+		}
+		// Both may use earlier hours.
+		for _, unit := range []*FileSource{joinOtherNetwork(t, source, 2, source.Options), source} {
+			series := testutil.RequireValue(unit.LoadTrainingSeries(newClock(400, "UTC")))
+			testutil.RequireEqual(t, "first hour with a noisy count", series.StartHour, testStartTime.Unix()/secondsPerHour+200)
+		}
+	}
 }

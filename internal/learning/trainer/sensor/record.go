@@ -36,6 +36,21 @@ func (r *noiseRecord) addEntries(entries []recordEntry) {
 	r.entries = slices.CompactFunc(r.entries, func(a, b recordEntry) bool { return a.hourKey == b.hourKey })
 }
 
+func (r *noiseRecord) raiseFloor(floor hourIdentity) {
+	if floor.localStart > r.floor.localStart {
+		r.floor = floor
+	}
+}
+
+// findEnd returns the first hour from which none can have had a noisy count in r.
+func (r *noiseRecord) findEnd() hourIdentity {
+	end := noiseRecord{floor: r.floor}
+	for _, entry := range r.entries {
+		end.raiseFloor(entry.addHours(1))
+	}
+	return end.floor
+}
+
 // forgetOldHours keeps the last keptCount local hours that have an entry. It counts readings instead
 // of time, so a wrong clock cannot raise the floor.
 func (r *noiseRecord) forgetOldHours(keptCount int) {
@@ -46,9 +61,7 @@ func (r *noiseRecord) forgetOldHours(keptCount int) {
 	}
 	first := hours[len(hours)-keptCount]
 	r.entries = slices.DeleteFunc(r.entries, func(entry recordEntry) bool { return getHour(entry) < getHour(first) })
-	if first.localStart > r.floor.localStart {
-		r.floor = first.hourIdentity
-	}
+	r.raiseFloor(first.hourIdentity)
 }
 
 // recordLookup holds the noisy counts that a record has for the hours of a series.

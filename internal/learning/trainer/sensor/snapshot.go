@@ -267,7 +267,7 @@ func (d *hourlyData) hasLostLatestRows(stored *noiseRecord) bool {
 	}
 	partialCount, lastHour := 0, slices.Max(earlier.listHours())
 	for hour := lastHour - HoursPerDay + 1; hour <= lastHour; hour++ {
-		if before, after := earlier[hour], later[hour]; after.total > before.total {
+		if before, after := earlier[hour], later[hour]; after.total > before.total && hour < lastHour {
 			return false
 		} else if after.rowCount > 0 && after.rowCount < before.rowCount && after.total < before.total {
 			partialCount++

@@ -110,3 +110,21 @@ func TestNewestFirstExportThatStartsInTheRepeatedHourGivesNoWrongCount(t *testin
 		}
 	}
 }
+
+func TestExportWithEndLabelsThatHasOnlyItsFirstDoorGetsNoNoisyCounts(t *testing.T) {
+	formatExport := func(hourCount int, doors string) []byte {
+		file := []byte("interval_end,door,boardings\n")
+		for _, door := range doors {
+			for index := 1; index <= 4*hourCount; index++ {
+				file = fmt.Appendf(file, "%s,%c,%d\n", formatTestTime(0, 15*index), door, 20+index%7)
+			}
+		}
+		return file
+	}
+	source := newTestSource(t, formatExport(200, "ABC"))
+	loadNoisyCounts(t, source, newClock(201, "UTC"))
+	writeFile(t, source.Path, formatExport(224, "AB"))
+	if _, err := source.LoadTrainingSeries(newClock(225, "UTC")); !errors.Is(err, trainer.ErrNoData) {
+		t.Fatalf("error is %v, expected ErrNoData", err)
+	}
+}
