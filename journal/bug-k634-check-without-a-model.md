@@ -6,7 +6,7 @@
 
 **Cause.** It tested only the models that the stop had or that were released.
 
-**Fix.** The check `models` fails if the daemon's user cannot write to the directory of `model_file` or `forecast_file`, or if the model of a past `pinned_round` is neither installed nor available. It follows symbolic links as the daemon does, which a model tester found missing in its first version.
+**Fix.** The check `models` fails if the daemon's user cannot write to the directory of `model_file` or `forecast_file`, or if the model of a past `pinned_round` is neither installed nor available. It follows symbolic links as the daemon does, and fails for one into a missing directory, which a model tester found missing in its first version.
 
 **Test.** `TestUnitCheckFailsIfTheStopCannotInstallAModel`.
 

@@ -6,7 +6,9 @@
 
 **Cause.** The device names a record after the target of the link, and each training merged all earlier ones as copies.
 
-**Fix.** The device remembers the last target of each link. If the next one has the same readings, its subdirectory is renamed. That also keeps the snapshot of the rows across exports.
+**Fix.** The device remembers the last target of each link. Its subdirectory is renamed for the next one, so a link behaves like a file that is rewritten. That also keeps the snapshot of the rows across exports.
+
+At first that needed the same readings. A model tester showed that a recounted export then gave the device's other unit second noisy counts.
 
 **Test.** `TestLinkToTheLatestExportKeepsOneRecord`.
 

@@ -34,6 +34,8 @@ func checkOwnerCanReplace(ctx context.Context, dataDirectory, path string) error
 		path = target
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the unit cannot write %s: %w", path, err)
+	} else if hasDanglingLink(path) {
+		return fmt.Errorf("the unit cannot write %s, because a symbolic link leads to a missing directory", path)
 	}
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return fmt.Errorf("the unit cannot write %s, because it is a directory", path)
@@ -47,6 +49,15 @@ func checkOwnerCanReplace(ctx context.Context, dataDirectory, path string) error
 		return fmt.Errorf("the unit cannot write %s, because %s is no directory that its user may write to", path, directory)
 	}
 	return nil
+}
+
+// hasDanglingLink reports whether the longest existing prefix of path is a link without a target.
+func hasDanglingLink(path string) bool {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
+		return hasDanglingLink(filepath.Dir(path))
+	}
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // isAccessDenied runs test(1) with option as the user with credential, or as this one if that is nil.

@@ -36,6 +36,9 @@ func TestUnitCheckFailsIfTheStopCannotInstallAModel(t *testing.T) {
 		requireFailure(`model_file = "application"`, "it is a directory")
 		testutil.RequireNoError(t, os.Symlink("../genesis.json/model.safetensors", "application/link"))
 		requireFailure(`model_file = "application/link"`, "the unit cannot write")
+		testutil.RequireNoError(t, os.Symlink("../unmounted/volume", "application/dangling"))
+		requireFailure(`model_file = "application/dangling"`, "missing directory")
+		requireFailure(`model_file = "application/dangling/models/model.safetensors"`, "missing directory")
 		requireFailure("pinned_round = 1", "")
 		for _, store := range network.Stores {
 			store.SetFault(mockstore.RefuseWith(protocol.CodeExpired).RestrictTo("/v1/models/"))

@@ -90,8 +90,7 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 		return err
 	}
 	defer lock.Close()
-	ownTotals := data.buildTotalsRecord()
-	directory, err := s.selectFileDirectory(data, &ownTotals)
+	directory, err := s.selectFileDirectory(data)
 	if err != nil {
 		return err
 	}
@@ -101,6 +100,7 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	if err := errors.Join(deviceErr, totalsErr, snapshotErr); err != nil {
 		return err
 	}
+	ownTotals := data.buildTotalsRecord()
 	copies, err := s.listRecordsOfCopies(&ownTotals, data)
 	if err != nil {
 		return err

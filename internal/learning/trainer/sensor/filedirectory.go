@@ -15,9 +15,8 @@ import (
 const linkFileSuffix = ".link"
 
 // selectFileDirectory returns the subdirectory of DeviceDirectory for the series of data. If Path is a link that
-// has got another target with the same readings, the subdirectory of the previous one moves there, so that exports
-// do not accumulate.
-func (s *FileSource) selectFileDirectory(data *hourlyData, ownTotals *noiseRecord) (string, error) {
+// has got another target, the subdirectory of the previous one moves there, as if the file had been rewritten.
+func (s *FileSource) selectFileDirectory(data *hourlyData) (string, error) {
 	getDirectory := func(path string) string {
 		return s.FS.PathJoin(s.DeviceDirectory, protocol.HashValue([][]byte{[]byte(path), []byte(data.countField), []byte(data.stop)}).String())
 	}
@@ -37,13 +36,9 @@ func (s *FileSource) selectFileDirectory(data *hourlyData, ownTotals *noiseRecor
 	}
 	if _, err := s.FS.Stat(directory); errors.Is(err, fs.ErrNotExist) && len(previousName) == len(name) {
 		previous := s.FS.PathJoin(s.DeviceDirectory, s.FS.PathBase(string(previousName)))
-		totals, err := s.openTotals(previous)
-		if err == nil && ownTotals.hasSameReadings(data, &totals.noiseRecord) {
-			// saveVersion1Totals writes the second directory again if it is missing.
-			_ = s.FS.Rename(s.getOtherLabelDirectory(previous), s.getOtherLabelDirectory(directory))
-			err = s.FS.Rename(previous, directory)
-		}
-		if err != nil {
+		// saveVersion1Totals writes the second directory again if it is missing.
+		_ = s.FS.Rename(s.getOtherLabelDirectory(previous), s.getOtherLabelDirectory(directory))
+		if err := s.FS.Rename(previous, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
 	}

@@ -79,8 +79,9 @@ func TestLinkToTheLatestExportKeepsOneRecord(t *testing.T) {
 	source := newTestSource(t, nil)
 	var expected []float32
 	for index := range 4 {
+		// The third export is a recount, and so no copy of the others.
 		target := filepath.Join(t.TempDir(), "export.csv")
-		writeFile(t, target, buildFile(time.DateTime, 200+index, getRampCount))
+		writeFile(t, target, buildFile(time.DateTime, 200+index, func(hour int) int { return hour*hour%17 + 20*(index/2) }))
 		testutil.RequireNoError(t, errors.Join(os.Remove(source.Path), os.Symlink(target, source.Path)))
 		counts := loadNoisyCounts(t, joinOtherNetwork(t, source, byte(index), Options{}), newClock(200+index, "UTC"))[:200]
 		if expected == nil {
