@@ -15,3 +15,5 @@
 **Other labels.** `All`, `Both`, `Sum`, `Combined` and `Overall` are also ordinary values of columns such as the direction. Their rows are subtotals if they add up to the other rows in over two thirds of the hours (`TestSubtotalWithoutTheWordTotalIsIgnored`, `TestRowsWithASummaryLabelAreSubtotalsOnlyIfTheyAddUp`). Of 1,500 generated files, all 926 with such subtotals became right, and the others did not change. An hour in which they do not add up is a gap. Any further label counts as a door.
 
 At first each value that started with such a word counted. A model tester of the fix showed that this dropped `Combined ticket`, and missed `All` beside `All Day Pass` (`TestNameThatStartsLikeASummaryLabelIsACategory`, `TestSubtotalThatDoesNotAddUpGivesAGap`). A list of second words then missed `All fares`, so the label may end in any plural (`TestSummaryLabelMayNameAnyPlural`).
+
+**Still open.** All such labels share one vote, so a name in the plural, such as `All Day Passes`, hides a subtotal beside it (`TestSubtotalBesideANameThatLooksLikeASummaryLabelIsIgnored`, expected to fail). A vote for each distinct label was not tried.

@@ -10,4 +10,4 @@
 
 **Test.** `TestHourOfALastLineWithoutAnEndingIsNotComplete`.
 
-**Cost.** Those hours wait for the next export. A last line that belongs to an earlier part of the file, as in one that starts with the newest row, is still missing from its hour.
+**Cost.** Those hours wait for the next export. A last line that belongs to an earlier part of the file, as in one that starts with the newest row, is still missing from its hour (`TestLastLineWithoutAnEndingGivesNoLowCountInAnEarlierHour`, expected to fail).

@@ -12,4 +12,4 @@ At first all of the last four busy hours had to be partial, which a model tester
 
 **Tests.** `TestExportWithEndLabelsThatHasOnlyItsFirstDoorGetsNoNoisyCounts`, `TestExportThatHasOnlyARouteWithOtherServiceHoursGetsNoNoisyCounts`, `TestExportThatHasOnlyItsFirstDoorsGetsNoNoisyCounts`, `TestFileWithoutARemovedDoorIsUsedAfterAWait`.
 
-**Cost.** Removing a door's rows can skip the next training. A writer that pauses for over a minute, or a unit's first training, is not covered, so the manual asks for an atomic replacement.
+**Cost.** Removing a door's rows can skip the next training. A writer that pauses for over a minute, or a unit's first training, is not covered (`TestUnfinishedExportGivesNoLowCountsAtTheFirstTraining`, expected to fail), so the manual asks for an atomic replacement.

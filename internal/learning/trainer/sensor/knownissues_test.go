@@ -131,3 +131,35 @@ func TestUnitAtAnotherStopWithoutANameGetsNoCountOfThePreviousOne(t *testing.T) 
 		return nil
 	})
 }
+
+func TestSubtotalBesideANameThatLooksLikeASummaryLabelIsIgnored(t *testing.T) {
+	file := newFileWithSubtotals("All Day Passes", "All")
+	knownissue.ExpectFailure(t, "a subtotal counts as a reading beside a category whose name is also a summary label", func() error { return file.compareCounts(0) })
+}
+
+func TestUnfinishedExportGivesNoLowCountsAtTheFirstTraining(t *testing.T) {
+	expected := loadNoisyCounts(t, newTestSource(t, formatDoorExport(200, "ABC")), newClock(201, "UTC"))
+	source := newTestSource(t, formatDoorExport(200, "A"))
+	loadNoisyCounts(t, source, newClock(201, "UTC"))
+	writeFile(t, source.Path, formatDoorExport(200, "ABC"))
+	actual := loadNoisyCounts(t, source, newClock(201, "UTC"))
+	knownissue.ExpectFailure(t, "without an earlier snapshot, the first door of an export counts as the whole stop", func() error {
+		if !slices.Equal(actual, expected) {
+			return fmt.Errorf("the first hour has the noisy count %v, expected %v", actual[0], expected[0])
+		}
+		return nil
+	})
+}
+
+func TestLastLineWithoutAnEndingGivesNoLowCountInAnEarlierHour(t *testing.T) {
+	file := buildFile(time.DateTime, 200, getRampCount)
+	source := newTestSource(t, fmt.Appendf(file, "%s:00,7", formatTestTime(100, 10)))
+	source.Options.RowType = rowTypeTrip
+	count := testutil.RequireValue(source.LoadExactSeries(newClock(201, "UTC"))).Counts[100]
+	knownissue.ExpectFailure(t, "a last line without an ending is missing from its hour, unless that is among the last six", func() error {
+		if !IsGap(count) && count != 207 {
+			return fmt.Errorf("count is %v, expected 207 or a gap", count)
+		}
+		return nil
+	})
+}
