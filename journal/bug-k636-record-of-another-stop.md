@@ -6,12 +6,6 @@
 
 **Cause.** A record identifies hours by their written times, and named no stop.
 
-**Fix.** A record now holds a checksum of the stop that all rows name. If a file names another one, and the device has no record of the first with the same readings, the unit discards its record, and the device keeps one in case that stop returns. No unit of the device then draws a count for the hours that the record covered, even with `train_on_earlier_readings`. A stop that is only renamed or only recounted keeps its values.
+**Tried and undone.** Each record held a checksum of the stop that all rows name, and was discarded if a file named another one with other readings. A model tester showed that a stop which is renamed and recounted at once looks the same, and that all of its hours then got a second noisy count. A floor in the device's record prevented that only until the path changed or another unit read a copy. The bug itself discloses nothing, so the rule was removed.
 
-A model tester showed that the first version gave every hour a second count if a stop was renamed and recounted at once, or if its file returned after a wrong one.
-
-**Tests.** `TestStopThatIsRenamedAndRecountedGetsNoSecondNoisyCount`, `TestStopGetsItsNoisyCountsBackAfterTheFileOfAnotherOne`, `TestUnitAtAnotherStopGetsNoCountOfThePreviousOne`, `TestRenamedOrRecountedStopKeepsItsNoisyCounts`.
-
-**Cost.** A stop that is renamed and recounted at once, or renamed while its record is copied to another device, waits for a week. So does a unit whose `stop` is corrected.
-
-**Still open.** Without a stop column, another stop's file equals a recount, which must keep its values (`TestUnitAtAnotherStopWithoutANameGetsNoCountOfThePreviousOne`, expected to fail).
+**Tests.** `TestUnitAtAnotherStopGetsNoCountOfThePreviousOne` is expected to fail. `TestRenamedOrRecountedStopKeepsItsNoisyCounts` and `TestStopGetsItsNoisyCountsBackAfterTheFileOfAnotherOne` hold what a fix must keep.

@@ -2,7 +2,6 @@ package sensor
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -100,38 +98,16 @@ func (s *FileSource) shareRecord(own *storedRecord, data *hourlyData, update fun
 	if err := errors.Join(deviceErr, totalsErr, snapshotErr); err != nil {
 		return err
 	}
-	ownTotals := data.buildTotalsRecord()
-	copies, err := s.listRecordsOfCopies(&ownTotals, data)
-	if err != nil {
-		return err
-	}
-	// The stop may have been renamed and recounted, so no unit of the device draws for the hours of such a record.
-	if device.isOfOtherStop(data, copies) {
-		if err := s.saveFormerStop(device, totals); err != nil {
-			return err
-		}
-		device.noiseRecord, totals.noiseRecord, snapshot.noiseRecord = noiseRecord{floor: device.findEnd()}, noiseRecord{}, noiseRecord{}
-	}
-	isDiscarded := own.isOfOtherStop(data, copies)
-	if isDiscarded {
-		device.raiseFloor(own.findEnd())
-		own.noiseRecord = noiseRecord{}
-	}
-	own.stopID, device.stopID = cmp.Or(data.stopID, own.stopID), cmp.Or(data.stopID, device.stopID)
 	// The earlier totals stay, so that a copy is recognized after the original was rotated.
-	earlierTotals := totals.entries
+	earlierTotals, ownTotals := totals.entries, data.buildTotalsRecord()
 	totals.noiseRecord = ownTotals
 	totals.addEntries(earlierTotals)
 	totals.forgetOldHours(maxComparedHours)
-	updateErr := errOtherStop
-	if !isDiscarded {
-		own.raiseFloor(device.floor)
-		own.addEntries(device.entries)
-		for _, record := range copies {
-			own.addEntries(record.entries)
-		}
-		updateErr = update(&snapshot.noiseRecord)
+	own.addEntries(device.entries)
+	if err := s.addCountsOfCopies(&own.noiseRecord, &ownTotals, data); err != nil {
+		return err
 	}
+	updateErr := update(&snapshot.noiseRecord)
 	device.addEntries(own.entries)
 	if s.IsReadOnly {
 		return updateErr
@@ -198,12 +174,12 @@ func (s *FileSource) findOwner(path string, defaultID int) int {
 	return int(status.Uid)
 }
 
-// listRecordsOfCopies returns each record of the device whose file has the same readings as data, whose
+// addCountsOfCopies adds to own each record of the device whose file has the same readings as data, whose
 // totals are ownTotals.
-func (s *FileSource) listRecordsOfCopies(ownTotals *noiseRecord, data *hourlyData) (records []*noiseRecord, err error) {
+func (s *FileSource) addCountsOfCopies(own, ownTotals *noiseRecord, data *hourlyData) error {
 	names, err := s.FS.List(s.DeviceDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	for _, name := range names {
 		if len(name) != 2*len(protocol.Hash{}) {
@@ -212,7 +188,7 @@ func (s *FileSource) listRecordsOfCopies(ownTotals *noiseRecord, data *hourlyDat
 		directory := s.FS.PathJoin(s.DeviceDirectory, name)
 		totals, err := s.openTotals(directory)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if !ownTotals.hasSameReadings(data, &totals.noiseRecord) {
 			continue
@@ -223,18 +199,9 @@ func (s *FileSource) listRecordsOfCopies(ownTotals *noiseRecord, data *hourlyDat
 			err = record.saveChanges()
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		records = append(records, &record.noiseRecord)
+		own.addEntries(record.entries)
 	}
-	return records, nil
+	return nil
 }
-
-// isOfOtherStop reports whether r names another stop than data, and none of copies shows that the stop was only renamed.
-func (r *noiseRecord) isOfOtherStop(data *hourlyData, copies []*noiseRecord) bool {
-	return r.stopID != 0 && data.stopID != 0 && r.stopID != data.stopID &&
-		!slices.ContainsFunc(copies, func(record *noiseRecord) bool { return record.stopID == r.stopID })
-}
-
-// errOtherStop ends the training at which a unit discards its record. The next one starts another.
-var errOtherStop = fmt.Errorf("%w: the record of noisy counts was of another stop: %w", trainer.ErrNoData, ErrWithheldHistory)

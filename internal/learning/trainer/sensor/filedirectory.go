@@ -2,7 +2,6 @@ package sensor
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -49,23 +48,4 @@ func (s *FileSource) selectFileDirectory(data *hourlyData) (string, error) {
 // getOtherLabelDirectory returns the second directory of saveVersion1Totals.
 func (s *FileSource) getOtherLabelDirectory(directory string) string {
 	return s.FS.PathJoin(s.DeviceDirectory, protocol.HashBytes([]byte(s.FS.PathBase(directory))).String())
-}
-
-// saveFormerStop copies the records of a file that now has another stop to a subdirectory of their own. If that
-// stop returns, it finds them there by its readings.
-func (s *FileSource) saveFormerStop(device, totals *storedRecord) error {
-	if s.IsReadOnly {
-		return nil
-	}
-	directory := s.FS.PathJoin(s.DeviceDirectory, protocol.HashBytes(fmt.Append(nil, s.FS.PathBase(device.directory), device.stopID)).String())
-	if err := vfs.MakeDirectory(s.FS, directory); err != nil {
-		return err
-	}
-	for _, record := range []storedRecord{*totals, *device} {
-		record.directory, record.savedHash = directory, protocol.Hash{}
-		if err := record.saveChanges(); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"math"
 	"slices"
@@ -28,8 +27,6 @@ type hourlyData struct {
 	uncertainty time.Duration
 	// countField and stop tell this series from others in the file. stop is empty if all rows count.
 	countField, stop string
-	// stopID is a positive checksum of the stop that all readings name, or zero if there is none.
-	stopID float32
 	// hasLocalTimes tells that the UTC hours of the readings depend on the time zone.
 	hasLocalTimes bool
 	// isLastHourPartial tells that the last hour has fewer rows than the hour before it.
@@ -48,10 +45,6 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	}}
 	data.report.hasLateLabels = r.conventions.endDelay.choice == secondInterpretation && r.conventions.endDelay.ambiguousCount > 0
 	data.countField = r.table.GetHeaderField(countColumn)
-	if r.firstStop != "" && !r.hasOtherStop {
-		const maxExactInteger = 1 << 24
-		data.stopID = float32(1 + crc32.ChecksumIEEE([]byte(r.firstStop))%maxExactInteger)
-	}
 	if r.otherStopCount > 0 {
 		data.stop = r.options.Stop
 	}

@@ -119,19 +119,6 @@ func TestLateRowsBesideDeletedOnesWithholdNoNewHours(t *testing.T) {
 	})
 }
 
-func TestUnitAtAnotherStopWithoutANameGetsNoCountOfThePreviousOne(t *testing.T) {
-	source := newTestSource(t, buildFile(time.DateTime, 200, func(hour int) int { return hour % 7 }))
-	loadNoisyCounts(t, source, newClock(200, "UTC"))
-	writeFile(t, source.Path, buildFile(time.DateTime, 200, func(hour int) int { return 1000 + hour%11 }))
-	counts := loadNoisyCounts(t, restartSource(source, Options{}), newClock(200, "UTC"))
-	knownissue.ExpectFailure(t, "the file of another stop without a stop column counts as a recount", func() error {
-		if count := slices.Min(counts); count < 100 {
-			return fmt.Errorf("an hour with over 1000 passengers has the noisy count %v", count)
-		}
-		return nil
-	})
-}
-
 func TestSubtotalBesideANameThatLooksLikeASummaryLabelIsIgnored(t *testing.T) {
 	file := newFileWithSubtotals("All Day Passes", "All")
 	knownissue.ExpectFailure(t, "a subtotal counts as a reading beside a category whose name is also a summary label", func() error { return file.compareCounts(0) })

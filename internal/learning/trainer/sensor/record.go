@@ -11,8 +11,6 @@ type noiseRecord struct {
 	// floor is the first hour that the record covers, or zero. An earlier one may have had a noisy
 	// count in a lost record or a forgotten part of this one, and is not used again.
 	floor hourIdentity
-	// stopID is the hourlyData.stopID of the rows of its entries, or zero if that is unknown.
-	stopID float32
 	// entries ascend by their unique keys.
 	entries []recordEntry
 }
@@ -36,21 +34,6 @@ func (r *noiseRecord) addEntries(entries []recordEntry) {
 	r.entries = slices.CompactFunc(r.entries, func(a, b recordEntry) bool { return a.hourKey == b.hourKey })
 }
 
-func (r *noiseRecord) raiseFloor(floor hourIdentity) {
-	if floor.localStart > r.floor.localStart {
-		r.floor = floor
-	}
-}
-
-// findEnd returns the first hour from which none can have had a noisy count in r.
-func (r *noiseRecord) findEnd() hourIdentity {
-	end := noiseRecord{floor: r.floor}
-	for _, entry := range r.entries {
-		end.raiseFloor(entry.addHours(1))
-	}
-	return end.floor
-}
-
 // forgetOldHours keeps the last keptCount local hours that have an entry. It counts readings instead
 // of time, so a wrong clock cannot raise the floor.
 func (r *noiseRecord) forgetOldHours(keptCount int) {
@@ -61,7 +44,9 @@ func (r *noiseRecord) forgetOldHours(keptCount int) {
 	}
 	first := hours[len(hours)-keptCount]
 	r.entries = slices.DeleteFunc(r.entries, func(entry recordEntry) bool { return getHour(entry) < getHour(first) })
-	r.raiseFloor(first.hourIdentity)
+	if first.localStart > r.floor.localStart {
+		r.floor = first.hourIdentity
+	}
 }
 
 // recordLookup holds the noisy counts that a record has for the hours of a series.

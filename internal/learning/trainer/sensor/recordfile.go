@@ -107,11 +107,11 @@ type identityFields [5]int64
 
 const aliasFlag = 4
 
-// encode returns the floor, with stopID as its count, and then the entries. Each has its identityFields as
+// encode returns the floor, with a count of zero, and then the entries. Each has its identityFields as
 // varint differences from those of the previous one, and the big-endian float32 bits of its count.
 func (r *noiseRecord) encode() (data []byte) {
 	var previous identityFields
-	for _, entry := range append([]recordEntry{{hourIdentity: r.floor, count: r.stopID}}, r.entries...) {
+	for _, entry := range append([]recordEntry{{hourIdentity: r.floor}}, r.entries...) {
 		fields := identityFields{int64(entry.notation), entry.writtenStart, entry.localStart - entry.writtenStart, entry.utcStart - entry.writtenStart, int64(entry.occurrences)}
 		if entry.isAlias {
 			fields[4] |= aliasFlag
@@ -141,7 +141,7 @@ func (r *noiseRecord) decode(data []byte) error {
 		identity := hourIdentity{key, fields[1] + fields[2], fields[1] + fields[3]}
 		entries, data = append(entries, recordEntry{identity, math.Float32frombits(binary.BigEndian.Uint32(data)), fields[4]&aliasFlag != 0}), data[countSize:]
 	}
-	r.floor, r.stopID = entries[0].hourIdentity, entries[0].count
+	r.floor = entries[0].hourIdentity
 	r.addEntries(entries[1:])
 	return nil
 }

@@ -99,9 +99,6 @@ type rowReader struct {
 	writtenTotals, endTotals map[int64]float64
 	// writtenRowCounts holds the number of rows in each of writtenTotals.
 	writtenRowCounts map[int64]int
-	// firstStop is the first value of the stop column, and hasOtherStop tells that a reading has another.
-	firstStop    string
-	hasOtherStop bool
 	// rowCount omits the otherStopCount rows that Options.Stop does not select.
 	rowCount, otherStopCount     int
 	instantCount, localTimeCount int
@@ -273,8 +270,7 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 	r.recordSuspectRow(row, rowTime.zonedTime, identity, count, hour)
 	var stopHash uint64
 	if stop := row.Fields[stopColumn]; stop != "" {
-		stopHash, r.firstStop = maphash.String(r.hashSeed, stop), cmp.Or(r.firstStop, stop)
-		r.hasOtherStop = r.hasOtherStop || stop != r.firstStop
+		stopHash = maphash.String(r.hashSeed, stop)
 	}
 	if stopHash != 0 && r.options.Stop == "" {
 		hour.stopHash = cmp.Or(hour.stopHash, stopHash)
