@@ -7,8 +7,8 @@
 
 **Cause.** The store compared each answer with its current count, although a restore can only precede its start.
 
-**Fix.** It compares only the first answer of each depot, with the count that it started with, and reports no greater one to that depot before. So a process is taken for restored at most once. Other answers only raise its count to theirs.
+**Fix.** It compares only the first answer of each depot, with the count that it started with, and reports no greater one to that depot before. So a process is taken for restored at most once. Other answers only raise its count to theirs. A second model tester found that this maximum hid the first takeovers of a rebuilt store, so they are now added once to the remembered count.
 
-**Tests.** `TestGreaterTakeoverCountOfASuccessorIsNoRestore` and `TestFailedTakeoversDoNotHideARestore` fail without the fix.
+**Tests.** `TestGreaterTakeoverCountOfASuccessorIsNoRestore`, `TestFailedTakeoversDoNotHideARestore` and `TestFirstTakeoverOfARebuiltStoreRaisesTheRememberedCount` fail without the fix.
 
 **Limit.** The second case remains if the store restarts again before it reaches three depots. That needs four other depots to be unreachable or hostile, and an operator who skips the manual's step after a restore.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -151,6 +152,7 @@ func (r *Repairer) exchangeTakeoverCount(ctx context.Context, layout *placement)
 	var currentCount uint64
 	r.accessProgress(func(state *progress) { currentCount = state.siblings.TakeoverCount })
 	answeredDepots := r.restore.getAnsweredDepots()
+	var isRestored atomic.Bool
 	stores := slices.DeleteFunc(layout.listOtherStores(), func(store peers.Peer) bool { return !r.config.Peers.IsLive(store) })
 	rememberedCount := queryWeakQuorum(ctx, stores, func(ctx context.Context, store peers.Peer) uint64 {
 		if answeredDepots.Contains(store.DepotIndex) {
@@ -159,11 +161,15 @@ func (r *Repairer) exchangeTakeoverCount(ctx context.Context, layout *placement)
 		}
 		count, err := r.sendTakeoverReport(ctx, store, &TakeoverReport{StoreName: layout.self.name, Count: r.restore.startCount})
 		if err == nil && r.restore.recordFirstAnswer(store.DepotIndex, count) {
+			isRestored.Store(true)
 			r.accessProgress((*progress).awaitAllRounds)
 		}
 		return count
 	})
 	r.accessProgress(func(state *progress) {
+		if isRestored.Load() && rememberedCount > r.restore.startCount { // The takeovers of this process follow the remembered ones.
+			state.siblings.TakeoverCount += rememberedCount - r.restore.startCount
+		}
 		state.siblings.TakeoverCount = max(state.siblings.TakeoverCount, rememberedCount)
 	})
 }

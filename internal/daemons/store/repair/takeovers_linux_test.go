@@ -3,6 +3,7 @@ package repair_test
 import (
 	"math"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,13 +102,7 @@ func TestGreaterTakeoverCountOfASuccessorIsNoRestore(t *testing.T) {
 		c.CloseRound()
 		time.Sleep(2 * time.Second)
 		c.Nodes[0].Stop()
-		successor := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[0]})
-		defer successor.Close()
-		report := httpapi.FormatHeaderValue(&repair.TakeoverReport{StoreName: node.Store.Name, Count: 1000})
-		for _, other := range c.ListNodes(0b1110) {
-			target := transport.NewPinnedTarget(other.Store.Address, c.StoreKeys[other.DepotIndex].GetPublicKey())
-			testutil.RequireValue(successor.Fetch(t.Context(), target, transport.Request{Path: repair.PathTakeovers, Header: http.Header{repair.HeaderTakeovers: {report}}}, 9))
-		}
+		reportTakeoverCount(t, c, node, 1000)
 		time.Sleep(6 * time.Second)
 		testutil.RequireEqual(t, "readiness", isReady(node), true)
 		node.Stop()
@@ -131,5 +126,47 @@ func TestFailedTakeoversDoNotHideARestore(t *testing.T) {
 		c.StartDepots(0b1110)
 		time.Sleep(7 * time.Second)
 		testutil.RequireEqual(t, "awaited store", node.Daemon.GetStatus().AwaitedStoreName, c.Nodes[0].Store.Name)
+	})
+}
+
+// reportTakeoverCount reports count to depots 1 to 3 under the name of node, and returns their lowest answer.
+func reportTakeoverCount(t *testing.T, c *siblingCluster, node *teststores.Node, count uint64) uint64 {
+	client := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[node.DepotIndex]})
+	defer client.Close()
+	report := httpapi.FormatHeaderValue(&repair.TakeoverReport{StoreName: node.Store.Name, Count: count})
+	lowestCount := uint64(math.MaxUint64)
+	for _, other := range c.ListNodes(0b1110) {
+		target := transport.NewPinnedTarget(other.Store.Address, c.StoreKeys[other.DepotIndex].GetPublicKey())
+		request := transport.Request{Path: repair.PathTakeovers, Header: http.Header{repair.HeaderTakeovers: {report}}}
+		lowestCount = min(lowestCount, *testutil.RequireValue(transport.FetchValue[uint64](t.Context(), client, target, request, 9)))
+	}
+	return lowestCount
+}
+
+// The other depots answer only after the takeover. The previous disk has the count that they remember.
+func TestFirstTakeoverOfARebuiltStoreRaisesTheRememberedCount(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b1111, 2, time.Hour)
+		var isRefusing atomic.Bool
+		for _, other := range c.ListNodes(0b1110) {
+			other.WrapHandler = func(honest http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if request.URL.Path == repair.PathTakeovers && isRefusing.Load() {
+						writer.WriteHeader(http.StatusServiceUnavailable)
+						return
+					}
+					honest.ServeHTTP(writer, request)
+				})
+			}
+		}
+		node, _, _ := startAfterTakeover(t, c)
+		reportTakeoverCount(t, c, node, 1000)
+		isRefusing.Store(true)
+		rebuildStore(node)
+		waitForReadiness(t, c.Cluster, node)
+		isRefusing.Store(false)
+		time.Sleep(11 * time.Second)
+		testutil.RequireEqual(t, "remembered count has risen", reportTakeoverCount(t, c, node, 0) > 1000, true)
 	})
 }
