@@ -13,3 +13,5 @@ At first that needed the same readings. A model tester showed that a recounted e
 **Test.** `TestLinkToTheLatestExportKeepsOneRecord`.
 
 **Cost.** One small file per link. Subdirectories that an earlier release has left stay.
+
+**Still open.** If the next target has a subdirectory already and its counts are revised, the previous one is not merged, so another unit draws the hours between them again (`TestLinkToARecountedFileWithItsOwnRecordGivesNoSecondNoisyCount`, expected to fail). A model tester found that; merging was not tried. With a link for each unit, a few subdirectories still stay.

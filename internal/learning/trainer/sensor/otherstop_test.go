@@ -86,3 +86,25 @@ func TestStopGetsItsNoisyCountsBackAfterTheFileOfAnotherOne(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "noisy counts", loadNoisyCounts(t, source, newClock(200, "UTC")), expected)
 }
+
+// Both targets have a record, as after an upgrade from release 0.3.0.
+func TestLinkToARecountedFileWithItsOwnRecordGivesNoSecondNoisyCount(t *testing.T) {
+	source := newTestSource(t, formatStops(200, map[string]int{"a": 100}))
+	loadNoisyCounts(t, source, newClock(200, "UTC"))
+	linked, target := joinOtherNetwork(t, source, 2, Options{}), filepath.Join(t.TempDir(), "export.csv")
+	linked.Path = filepath.Join(t.TempDir(), "latest.csv")
+	writeFile(t, target, formatStops(203, map[string]int{"a": 100}))
+	testutil.RequireNoError(t, os.Symlink(target, linked.Path))
+	expected := loadNoisyCounts(t, linked, newClock(203, "UTC"))
+	writeFile(t, source.Path, formatStops(203, map[string]int{"a": 120}))
+	testutil.RequireNoError(t, errors.Join(os.Remove(linked.Path), os.Symlink(source.Path, linked.Path)))
+	source.Path = linked.Path
+	actual := loadNoisyCounts(t, source, newClock(203, "UTC"))
+	testutil.RequireEqual(t, "noisy counts of the common hours", actual[:200], expected[:200])
+	knownissue.ExpectFailure(t, "the record of a link's previous target is not merged into one that the next target has", func() error {
+		if !slices.Equal(actual, expected) {
+			return fmt.Errorf("the last hours have the noisy counts %v and %v", expected[200:], actual[200:])
+		}
+		return nil
+	})
+}
