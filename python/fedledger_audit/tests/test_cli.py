@@ -16,8 +16,8 @@ from conftest import (
     GOLDEN_V4_DIRECTORY,
     RunAudit,
 )
-from fedledger_audit.codec import decode
-from fedledger_audit.genesis_records import Config
+from fedledger_audit.codec import decode, decode_json
+from fedledger_audit.genesis_records import Config, GenesisFile
 from fedledger_audit.merkle import hash_value
 
 
@@ -192,12 +192,19 @@ def test_missing_archive_directory_is_a_usage_error(run_audit: RunAudit, archive
     archive.rename(archive.with_name("unmounted"))
     with pytest.raises(SystemExit, match="2"):
         run_audit()
+    archive.touch()
+    with pytest.raises(SystemExit, match="2"):
+        run_audit()
 
 
 def test_genesis_without_its_unit_list_is_a_usage_error(run_audit: RunAudit, archive: Path) -> None:
     path = archive.with_name("genesis.json")
     file = json.loads(path.read_text())
     file["genesis"]["units"], file["unit_list_hash"] = [], "01" * 32
+    path.write_text(json.dumps(file))
+    assert run_audit("--round", 2)[0] == 1  # The hash does not belong to network_id.
+    genesis = decode_json(GenesisFile, path.read_bytes()).genesis
+    file["network_id"] = hash_value((hash_value(genesis), bytes([1] * 32))).hex()
     path.write_text(json.dumps(file))
     exit_code, report = run_audit("--round", 2)
     assert exit_code == 2

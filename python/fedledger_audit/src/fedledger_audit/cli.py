@@ -84,7 +84,8 @@ def parse_arguments(argv: Sequence[str] | None) -> tuple[bytes, Options]:
         parser.error(f"--genesis: {error}")
     if arguments.archive and not arguments.archive.startswith(URL_PREFIXES):
         try:
-            Path(arguments.archive).stat()
+            if not Path(arguments.archive).is_dir():
+                parser.error(f"--archive: {arguments.archive} is no directory")
         except OSError as error:
             parser.error(f"--archive: {error}")
     return genesis_data, Options(

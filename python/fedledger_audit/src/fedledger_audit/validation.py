@@ -169,6 +169,8 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     for unit in genesis.units:
         check_unit(unit)
     if not genesis.units and file.unit_list_hash != ZERO:
+        network_id = hash_value((hash_value(genesis), file.unit_list_hash))
+        require_equal(file.network_id, network_id, "network_id")
         raise UsageError("the genesis file omits the unit list; an audit needs the complete file")
     if is_paged(UnitRegistry(genesis.units, ()), genesis.version):
         unit_list_hash = hash_value(genesis.units)
