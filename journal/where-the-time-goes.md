@@ -123,6 +123,8 @@ The rates are the better of the two runs of `BenchmarkRoofline`. It omits the do
 
 ## Not measured
 
+- The spread between runs, and the cost of `perf`, the sampler and the patch. The table is one run with all three.
+- Twice the sample on the disk.
 - Real links, separate disks and machines of different speeds. All depots are equal here, so this run cannot show a slow one.
 - Training, and a unit's own disk and link. Simulated units send random updates at once, and share signature checks.
 - When each depot served its last download, and which of the two admission conditions, the own disk or the holders' windows, held an upload back.
