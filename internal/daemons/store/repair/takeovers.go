@@ -167,8 +167,9 @@ func (r *Repairer) exchangeTakeoverCount(ctx context.Context, layout *placement)
 		return count
 	})
 	r.accessProgress(func(state *progress) {
-		if isRestored.Load() && rememberedCount > r.restore.startCount { // The takeovers of this process follow the remembered ones.
-			state.siblings.TakeoverCount += rememberedCount - r.restore.startCount
+		// The takeovers of this process follow the remembered ones. One more stands for those that an earlier process on this disk did not report.
+		if isRestored.Load() && rememberedCount > r.restore.startCount {
+			state.siblings.TakeoverCount += rememberedCount - r.restore.startCount + 1
 		}
 		state.siblings.TakeoverCount = max(state.siblings.TakeoverCount, rememberedCount)
 	})

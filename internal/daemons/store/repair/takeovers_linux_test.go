@@ -146,6 +146,15 @@ func reportTakeoverCount(t *testing.T, c *siblingCluster, node *teststores.Node,
 // The other depots answer only after the takeover. The previous disk has the count that they remember.
 func TestFirstTakeoverOfARebuiltStoreRaisesTheRememberedCount(t *testing.T) {
 	t.Parallel()
+	checkFirstTakeoverOfARebuiltStore(t, false)
+}
+
+func TestRestartDoesNotHideTheFirstTakeoverOfARebuiltStore(t *testing.T) {
+	t.Parallel()
+	checkFirstTakeoverOfARebuiltStore(t, true)
+}
+
+func checkFirstTakeoverOfARebuiltStore(t *testing.T, shouldRestart bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newSiblingCluster(t, 0b1111, 2, time.Hour)
 		var isRefusing atomic.Bool
@@ -165,6 +174,10 @@ func TestFirstTakeoverOfARebuiltStoreRaisesTheRememberedCount(t *testing.T) {
 		isRefusing.Store(true)
 		rebuildStore(node)
 		waitForReadiness(t, c.Cluster, node)
+		if shouldRestart {
+			node.Stop()
+			node.Start()
+		}
 		isRefusing.Store(false)
 		time.Sleep(11 * time.Second)
 		testutil.RequireEqual(t, "remembered count has risen", reportTakeoverCount(t, c, node, 0) > 1000, true)
