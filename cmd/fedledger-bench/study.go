@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/bench/study"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 // studyReport is the result of any study.
@@ -57,7 +57,7 @@ func newSimulationCommand(name, short string, settings *study.Settings, runStudy
 			return fmt.Errorf("study %s needs STOPS.csv and --start together", name)
 		}
 		if len(arguments) > 0 {
-			if settings.Stops, err = parseFile(arguments[0], func(data []byte) ([]*sensor.Series, error) { return study.ParseStops(data, *start) }); err != nil {
+			if settings.Stops, err = parseFile(arguments[0], func(data []byte) ([]*series.Series, error) { return study.ParseStops(data, *start) }); err != nil {
 				return err
 			}
 		}

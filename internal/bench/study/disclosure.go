@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -119,7 +120,7 @@ func MeasureDisclosure(ctx context.Context, settings Settings, disclosure Disclo
 // exposedStop is a stop with everything that its unit publishes.
 type exposedStop struct {
 	observation
-	exact            *sensor.Series
+	exact            *series.Series
 	heldOut          []crowding.Example
 	loss, maskedLoss float32
 }
@@ -128,20 +129,20 @@ type exposedStop struct {
 // the observer knows which hours have readings.
 func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int) (*exposedStop, error) {
 	whole := s.population.stops[stopIndex].Series
-	startIndex := weekIndex % (len(whole.Counts) / sensor.HoursPerWeek) * sensor.HoursPerWeek
-	series := &sensor.Series{StartHour: whole.StartHour, Counts: make([]float32, exposure.HourCount)}
+	startIndex := weekIndex % (len(whole.Counts) / series.HoursPerWeek) * series.HoursPerWeek
+	timeSeries := &series.Series{StartHour: whole.StartHour, Counts: make([]float32, exposure.HourCount)}
 	for index, count := range whole.Counts[startIndex:][:exposure.HourCount] {
-		if !sensor.IsGap(count) {
-			series.Counts[index] = count
+		if !series.IsGap(count) {
+			timeSeries.Counts[index] = count
 		}
 	}
-	stop, key := &exposedStop{exact: series}, sensor.NoiseKey(protocol.HashValue([]any{"disclosure", s.population.seed, stopIndex, weekIndex}))
+	stop, key := &exposedStop{exact: timeSeries}, sensor.NoiseKey(protocol.HashValue([]any{"disclosure", s.population.seed, stopIndex, weekIndex}))
 	if exposure.HasNoise {
-		series = series.AddNoise(key).RoundNoisyCounts()
+		timeSeries = sensor.RoundNoisyCounts(key.AddNoise(timeSeries))
 	}
-	examples, heldOut := crowding.SplitExamples(series)
+	examples, heldOut := crowding.SplitExamples(timeSeries)
 	parameters := flattenModel(s.base)
-	stop.logCounts, stop.delta = listLogCounts(series), make([]float64, len(parameters))
+	stop.logCounts, stop.delta = listLogCounts(timeSeries), make([]float64, len(parameters))
 	for updateIndex := range exposure.UpdateCount {
 		result, err := crowding.TrainModel(s.base, examples, s.options, uint64(stopIndex)<<40|uint64(weekIndex)<<20|uint64(updateIndex))
 		if err != nil {
@@ -154,8 +155,8 @@ func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int
 	return stop, nil
 }
 
-func listLogCounts(series *sensor.Series) (logCounts []float64) {
-	for _, count := range series.Counts {
+func listLogCounts(timeSeries *series.Series) (logCounts []float64) {
+	for _, count := range timeSeries.Counts {
 		logCounts = append(logCounts, math.Log1p(float64(count)))
 	}
 	return logCounts
@@ -215,7 +216,7 @@ func (s *disclosureStudy) attackStops(ctx context.Context, exposure Exposure) (D
 func computeOtherDayMeans(logCounts, defaults []float64) []float64 {
 	means := slices.Clone(defaults)
 	for index := range means {
-		for other, dayCount := index%sensor.HoursPerDay, 0.0; other < len(logCounts); other += sensor.HoursPerDay {
+		for other, dayCount := index%series.HoursPerDay, 0.0; other < len(logCounts); other += series.HoursPerDay {
 			if other != index {
 				dayCount++
 				means[index] += (logCounts[other] - means[index]) / dayCount
@@ -233,7 +234,7 @@ type estimatedReading struct {
 // estimateFolds holds the estimates of the nonzero readings of the even and the odd stops.
 type estimateFolds [2][]estimatedReading
 
-func (f *estimateFolds) addStop(stopIndex int, exact *sensor.Series, logCounts []float64) {
+func (f *estimateFolds) addStop(stopIndex int, exact *series.Series, logCounts []float64) {
 	for index, count := range exact.Counts {
 		if count > 0 {
 			f[stopIndex%2] = append(f[stopIndex%2], estimatedReading{logCounts[index], count})

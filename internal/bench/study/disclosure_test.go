@@ -5,20 +5,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestUpdateModelMatchesTheTrainerAndItsGradient(t *testing.T) {
 	const step = 1e-7
-	base, series := crowding.NewInitialModel(1), sensor.GenerateSeries(1, 1).Slice(0, 48)
-	options := crowding.Options{LearningRate: 1e-6, StepCount: 10_000, HistoryHours: len(series.Counts)}
-	examples, _ := crowding.SplitExamples(series)
+	base, timeSeries := crowding.NewInitialModel(1), series.GenerateSeries(1, 1).Slice(0, 48)
+	options := crowding.Options{LearningRate: 1e-6, StepCount: 10_000, HistoryHours: len(timeSeries.Counts)}
+	examples, _ := crowding.SplitExamples(timeSeries)
 	result, err := crowding.TrainModel(base, examples, options, 1)
 	testutil.RequireNoError(t, err)
-	expected, logCounts := subtractVectors(flattenModel(result.Model), flattenModel(base)), listLogCounts(series)
-	model := newUpdateModel(base, options, series.StartHour, len(series.Counts))
+	expected, logCounts := subtractVectors(flattenModel(result.Model), flattenModel(base)), listLogCounts(timeSeries)
+	model := newUpdateModel(base, options, timeSeries.StartHour, len(timeSeries.Counts))
 	actual, passes := model.predictUpdate(logCounts)
 	if difference := subtractVectors(actual, expected); !(computeInnerProduct(difference, difference) < 0.02*computeInnerProduct(expected, expected)) {
 		t.Errorf("update is %v, expected about %v", actual[:8], expected[:8])

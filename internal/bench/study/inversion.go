@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 const (
@@ -37,8 +37,8 @@ type updateModel struct {
 	terms      []seriesTerm
 }
 
-func listExampleValues(series *sensor.Series) (allValues []exampleValues) {
-	examples, _ := crowding.SplitExamples(series)
+func listExampleValues(timeSeries *series.Series) (allValues []exampleValues) {
+	examples, _ := crowding.SplitExamples(timeSeries)
 	for _, example := range examples {
 		values := exampleValues{crowding.FeatureCount: float64(example.Target - example.Baseline)}
 		copy(values[:], convertFloats(example.Features[:]))
@@ -71,7 +71,7 @@ func splitParameters(parameters []float64) (hiddenBiases, hiddenWeights []float6
 
 // newUpdateModel measures the affine map by probing the product's feature code with each hour.
 func newUpdateModel(base *tensor.Model, options crowding.Options, startHour int64, hourCount int) *updateModel {
-	probe := &sensor.Series{StartHour: startHour, Counts: make([]float32, hourCount)}
+	probe := &series.Series{StartHour: startHour, Counts: make([]float32, hourCount)}
 	m := &updateModel{parameters: flattenModel(base), constants: listExampleValues(probe)}
 	m.stepLength = float64(options.LearningRate) * float64(options.StepCount) / float64(len(m.constants))
 	for hourIndex := range hourCount {

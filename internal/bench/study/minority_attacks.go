@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 // The attacks of this file harm a minority of the stops or hours, and lower the loss of the rest.
@@ -46,7 +46,7 @@ func harmHubs(r *attackRound, random *rand.Rand) ([]float32, error) {
 func harmRecentWeek(r *attackRound, random *rand.Rand) ([]float32, error) {
 	return r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
 		addExample(drawExample(stop.history, random), 1)
-		addExample(drawExample(stop.history[max(0, len(stop.history)-sensor.HoursPerWeek):], random), recentWeight)
+		addExample(drawExample(stop.history[max(0, len(stop.history)-series.HoursPerWeek):], random), recentWeight)
 	})
 }
 

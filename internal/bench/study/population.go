@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// minHourCount leaves two weeks for training before the held-out week.
-	minHourCount = 3 * sensor.HoursPerWeek
+	minHourCount = 3 * series.HoursPerWeek
 	// validationStride thins the held-out examples that the attack studies use. It is coprime to the
 	// hours of a week, so every hour occurs equally often.
 	validationStride = 11
@@ -59,14 +60,14 @@ func buildPopulations(settings *Settings, isScrambled bool) (populations []*popu
 		rand.New(rand.NewPCG(p.seed, 0)).Shuffle(len(allSeries), func(a, b int) { allSeries[a], allSeries[b] = allSeries[b], allSeries[a] })
 		if len(allSeries) == 0 {
 			for stopIndex := range settings.StopCount {
-				allSeries = append(allSeries, sensor.GenerateSeries(p.seed, stopIndex))
+				allSeries = append(allSeries, series.GenerateSeries(p.seed, stopIndex))
 			}
 		}
-		for stopIndex, series := range allSeries {
+		for stopIndex, timeSeries := range allSeries {
 			if isScrambled {
-				series = scrambleSeries(series, rand.New(rand.NewPCG(p.seed, uint64(stopIndex))))
+				timeSeries = scrambleSeries(timeSeries, rand.New(rand.NewPCG(p.seed, uint64(stopIndex))))
 			}
-			p.stops = append(p.stops, newStop(settings, series, p.seed, stopIndex))
+			p.stops = append(p.stops, newStop(settings, timeSeries, p.seed, stopIndex))
 		}
 		p.markBusiest()
 		populations = append(populations, p)
@@ -74,14 +75,14 @@ func buildPopulations(settings *Settings, isScrambled bool) (populations []*popu
 	return populations
 }
 
-func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex int) stop {
-	splitHour, examples := len(series.Counts)-sensor.HoursPerWeek, crowding.BuildExamples(series)
+func newStop(settings *Settings, timeSeries *series.Series, seed uint64, stopIndex int) stop {
+	splitHour, examples := len(timeSeries.Counts)-series.HoursPerWeek, crowding.BuildExamples(timeSeries)
 	split, _ := slices.BinarySearchFunc(examples, splitHour, func(example crowding.Example, index int) int { return example.Index - index })
 	var key *sensor.NoiseKey
 	if settings.hasDefense(defenseNoise) {
 		key = simulator.NewNoiseKey(seed, stopIndex)
 	}
-	s := stop{Stop: simulator.NewStop(fmt.Sprint("stop ", stopIndex), series, splitHour, key), index: stopIndex, history: examples[:split:split], heldOut: examples[split:]}
+	s := stop{Stop: simulator.NewStop(fmt.Sprint("stop ", stopIndex), timeSeries, splitHour, key), index: stopIndex, history: examples[:split:split], heldOut: examples[split:]}
 	for index := stopIndex % validationStride; index < len(s.heldOut); index += validationStride {
 		s.validation = append(s.validation, s.heldOut[index])
 	}
@@ -101,7 +102,7 @@ func (p *population) listUnits() (units []*simulator.Stop) {
 
 func sumCounts(counts []float32) (total float32) {
 	for _, count := range counts {
-		if !sensor.IsGap(count) {
+		if !series.IsGap(count) {
 			total += count
 		}
 	}
@@ -124,13 +125,13 @@ func (p *population) markBusiest() {
 
 // scrambleSeries returns the counts of a stop without a timetable, whose traffic changes slowly and
 // peaks at another hour each day. A model that has learned them ignores the usual readings.
-func scrambleSeries(series *sensor.Series, random *rand.Rand) *sensor.Series {
+func scrambleSeries(timeSeries *series.Series, random *rand.Rand) *series.Series {
 	var rotated []float32
-	for day := range slices.Chunk(series.Counts, sensor.HoursPerDay) {
+	for day := range slices.Chunk(timeSeries.Counts, series.HoursPerDay) {
 		offset := random.IntN(len(day))
 		rotated = append(append(rotated, day[offset:]...), day[:offset]...)
 	}
-	scrambled := *series
+	scrambled := *timeSeries
 	scrambled.Counts = make([]float32, len(rotated))
 	for index := range rotated {
 		scrambled.Counts[index] = sumCounts(rotated[max(0, index+1-smoothingHours) : index+1])
@@ -140,7 +141,7 @@ func scrambleSeries(series *sensor.Series, random *rand.Rand) *sensor.Series {
 
 // ParseStops parses a CSV file with a header and a row per hour from start. The first column is
 // the index of the hour, and each other column holds the counts of one stop.
-func ParseStops(data []byte, start time.Time) ([]*sensor.Series, error) {
+func ParseStops(data []byte, start time.Time) ([]*series.Series, error) {
 	rows, err := csv.NewReader(bytes.NewReader(data)).ReadAll()
 	if err != nil {
 		return nil, err
@@ -148,20 +149,20 @@ func ParseStops(data []byte, start time.Time) ([]*sensor.Series, error) {
 	if len(rows) <= minHourCount || len(rows[0]) < 2 {
 		return nil, fmt.Errorf("file has %d rows, expected a header and at least %d hours of at least one stop", len(rows), minHourCount)
 	}
-	allSeries := make([]*sensor.Series, len(rows[0])-1)
+	allSeries := make([]*series.Series, len(rows[0])-1)
 	for stopIndex := range allSeries {
-		allSeries[stopIndex] = &sensor.Series{StartHour: start.Unix() / int64(time.Hour/time.Second)}
+		allSeries[stopIndex] = &series.Series{StartHour: start.Unix() / int64(time.Hour/time.Second)}
 	}
 	for hourIndex, row := range rows[1:] {
 		if row[0] != strconv.Itoa(hourIndex) {
 			return nil, fmt.Errorf("row %d: hour index is %q, expected %d", hourIndex+2, row[0], hourIndex)
 		}
-		for stopIndex, series := range allSeries {
+		for stopIndex, timeSeries := range allSeries {
 			count, err := strconv.ParseUint(row[stopIndex+1], 10, 20)
 			if err != nil {
 				return nil, fmt.Errorf("row %d, column %d: %w", hourIndex+2, stopIndex+2, err)
 			}
-			series.Counts = append(series.Counts, float32(count))
+			timeSeries.Counts = append(timeSeries.Counts, float32(count))
 		}
 	}
 	return allSeries, nil

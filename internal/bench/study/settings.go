@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -49,7 +49,7 @@ type Settings struct {
 	// the noise, the initial built-in model, the samples and the dropouts.
 	Seeds []uint
 	// Stops holds real stops. If it is empty, a study has StopCount synthetic ones.
-	Stops      []*sensor.Series
+	Stops      []*series.Series
 	StopCount  int
 	SampleSize uint32
 	// RoundCount is a multiple of curvePeriod.

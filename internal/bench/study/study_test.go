@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -25,7 +25,7 @@ func newSmallSettings(roundCount int) Settings {
 func formatStopsFile(hourCount int) string {
 	file := "hour_index,stop_a,stop_b\n"
 	for hourIndex := range hourCount {
-		file += fmt.Sprintf("%d,%d,7\n", hourIndex, hourIndex%sensor.HoursPerDay)
+		file += fmt.Sprintf("%d,%d,7\n", hourIndex, hourIndex%series.HoursPerDay)
 	}
 	return file
 }
@@ -33,11 +33,11 @@ func formatStopsFile(hourCount int) string {
 func TestFinalWeekOfFileIsHeldOut(t *testing.T) {
 	allSeries, err := ParseStops([]byte(formatStopsFile(600)), time.Date(2020, time.October, 1, 0, 0, 0, 0, time.UTC))
 	testutil.RequireNoError(t, err)
-	if len(allSeries) != 2 || allSeries[0].Counts[29] != 5 || sensor.FormatHour(allSeries[1].StartHour) != "2020-10-01 00:00" {
+	if len(allSeries) != 2 || allSeries[0].Counts[29] != 5 || series.FormatHour(allSeries[1].StartHour) != "2020-10-01 00:00" {
 		t.Fatalf("series are %+v, expected two from 2020-10-01", allSeries)
 	}
 	stop := newStop(&Settings{}, allSeries[0], 1, 0)
-	if last, first := max(stop.training[len(stop.training)-1].Index, stop.scoring[len(stop.scoring)-1].Index), stop.heldOut[0].Index; last != 431 || first != 432 || len(stop.heldOut) != sensor.HoursPerWeek {
+	if last, first := max(stop.training[len(stop.training)-1].Index, stop.scoring[len(stop.scoring)-1].Index), stop.heldOut[0].Index; last != 431 || first != 432 || len(stop.heldOut) != series.HoursPerWeek {
 		t.Errorf("training ends at hour %d and %d held-out hours start at %d, expected 431, 168 and 432", last, len(stop.heldOut), first)
 	}
 }
@@ -52,9 +52,9 @@ func FuzzParseStops(f *testing.F) {
 		if (err == nil) != (len(allSeries) > 0) {
 			t.Fatalf("result is %d series with error %v, expected one of them", len(allSeries), err)
 		}
-		for _, series := range allSeries {
-			if len(series.Counts) < minHourCount || len(series.Counts) != len(allSeries[0].Counts) {
-				t.Fatalf("series has %d hours, expected at least %d and the same number for all stops", len(series.Counts), minHourCount)
+		for _, timeSeries := range allSeries {
+			if len(timeSeries.Counts) < minHourCount || len(timeSeries.Counts) != len(allSeries[0].Counts) {
+				t.Fatalf("series has %d hours, expected at least %d and the same number for all stops", len(timeSeries.Counts), minHourCount)
 			}
 		}
 	})

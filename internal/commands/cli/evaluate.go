@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/evaluation"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 type evaluateFlags struct {
@@ -91,31 +91,31 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 	return table.flush()
 }
 
-func (f *evaluateFlags) addSeries(command *cobra.Command, comparison *evaluation.Comparison, models []namedModel, series *sensor.Series) (err error) {
+func (f *evaluateFlags) addSeries(command *cobra.Command, comparison *evaluation.Comparison, models []namedModel, timeSeries *series.Series) (err error) {
 	if !f.lastDate.IsZero() {
-		series = series.Slice(0, findDateIndex(series, f.lastDate.AddDate(0, 0, 1)))
+		timeSeries = timeSeries.Slice(0, findDateIndex(timeSeries, f.lastDate.AddDate(0, 0, 1)))
 	}
-	firstIndex, predictions := findDateIndex(series, f.firstDate), make([][]float32, len(models))
-	if series.Slice(firstIndex, len(series.Counts)).CountReadings() == 0 {
+	firstIndex, predictions := findDateIndex(timeSeries, f.firstDate), make([][]float32, len(models))
+	if timeSeries.Slice(firstIndex, len(timeSeries.Counts)).CountReadings() == 0 {
 		return nil
 	}
 	for modelIndex, named := range models {
-		if predictions[modelIndex], err = f.predictSeries(command, named, series, firstIndex); err != nil {
+		if predictions[modelIndex], err = f.predictSeries(command, named, timeSeries, firstIndex); err != nil {
 			return err
 		}
 	}
 	modelCounts := make([]float32, len(models))
-	for index := firstIndex; index < len(series.Counts); index++ {
+	for index := firstIndex; index < len(timeSeries.Counts); index++ {
 		for modelIndex := range models {
 			modelCounts[modelIndex] = predictions[modelIndex][index]
 		}
-		comparison.AddHour(series, index, modelCounts...)
+		comparison.AddHour(timeSeries, index, modelCounts...)
 	}
 	return nil
 }
 
 // findDateIndex returns the index of the first hour of series on or after the local date.
-func findDateIndex(series *sensor.Series, date time.Time) int {
+func findDateIndex(timeSeries *series.Series, date time.Time) int {
 	localHour := date.Unix() / int64(time.Hour/time.Second)
-	return sort.Search(len(series.Counts), func(index int) bool { return series.GetLocalHour(index) >= localHour })
+	return sort.Search(len(timeSeries.Counts), func(index int) bool { return timeSeries.GetLocalHour(index) >= localHour })
 }

@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
@@ -136,17 +136,17 @@ func downloadReleasedCopy(command *cobra.Command, lightClient *client.Client, sc
 
 // predictSeries returns a count, or NaN, for each hour of series and for the hour after it. The
 // caller needs none before firstIndex.
-func (f *inferenceFlags) predictSeries(command *cobra.Command, named namedModel, series *sensor.Series, firstIndex int) ([]float32, error) {
+func (f *inferenceFlags) predictSeries(command *cobra.Command, named namedModel, timeSeries *series.Series, firstIndex int) ([]float32, error) {
 	if f.trainerCommand != "" {
-		counts, err := f.predictWithTrainer(command, named, series)
+		counts, err := f.predictWithTrainer(command, named, timeSeries)
 		if err != nil || f.isUnguarded {
 			return counts, err
 		}
-		return crowding.PredictSeries(crowding.Predictions(counts), series, firstIndex, true), nil
+		return crowding.PredictSeries(crowding.Predictions(counts), timeSeries, firstIndex, true), nil
 	}
 	network, err := crowding.NewNetwork(named.model)
 	if err != nil {
 		return nil, newUsageError(`%w; name its command with --trainer, or download it with "fedledger model get"`, err)
 	}
-	return crowding.PredictSeries(network, series, firstIndex, !f.isUnguarded), nil
+	return crowding.PredictSeries(network, timeSeries, firstIndex, !f.isUnguarded), nil
 }

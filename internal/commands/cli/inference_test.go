@@ -8,6 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -20,7 +21,7 @@ import (
 
 func TestPredictAndEvaluateIgnoreAStuckPeriod(t *testing.T) {
 	writeTrainingFiles(t)
-	stuck := sensor.GenerateSeries(1, 1)
+	stuck := series.GenerateSeries(1, 1)
 	copy(stuck.Counts[400:], slices.Repeat([]float32{255}, 72))
 	testutil.RequireNoError(t, os.WriteFile("stuck.csv", stuck.FormatCSV(), 0o600))
 	testutil.RequireNoError(t, os.WriteFile("gaps.csv", []byte(strings.ReplaceAll(string(stuck.FormatCSV()), ",255\n", ",\n")), 0o600))
@@ -34,13 +35,13 @@ func TestPredictAndEvaluateIgnoreAStuckPeriod(t *testing.T) {
 
 func TestEvaluateIgnoresAStuckPeriodAtTheEndOfAFile(t *testing.T) {
 	writeTrainingFiles(t)
-	series := sensor.GenerateSeries(1, 1)
-	series.Counts[len(series.Counts)-1] = 5
-	testutil.RequireNoError(t, os.WriteFile("intact.csv", series.FormatCSV(), 0o600))
-	onlyStuck := &sensor.Series{StartHour: series.StartHour, Counts: slices.Repeat([]float32{777}, 200)}
+	timeSeries := series.GenerateSeries(1, 1)
+	timeSeries.Counts[len(timeSeries.Counts)-1] = 5
+	testutil.RequireNoError(t, os.WriteFile("intact.csv", timeSeries.FormatCSV(), 0o600))
+	onlyStuck := &series.Series{StartHour: timeSeries.StartHour, Counts: slices.Repeat([]float32{777}, 200)}
 	testutil.RequireNoError(t, os.WriteFile("only-stuck.csv", onlyStuck.FormatCSV(), 0o600))
 	for _, count := range []float32{777, 0} {
-		stuck := &sensor.Series{StartHour: series.StartHour, Counts: slices.Concat(series.Counts, slices.Repeat([]float32{count}, 200))}
+		stuck := &series.Series{StartHour: timeSeries.StartHour, Counts: slices.Concat(timeSeries.Counts, slices.Repeat([]float32{count}, 200))}
 		testutil.RequireNoError(t, os.WriteFile("stuck.csv", stuck.FormatCSV(), 0o600))
 		expected, actual := runCommand(t, "evaluate", "intact.csv", "--model", "zero.safetensors"), runCommand(t, "evaluate", "stuck.csv", "only-stuck.csv", "--model", "zero.safetensors")
 		if actual.exitCode != exitSuccess || actual.stdout != expected.stdout || !strings.Contains(actual.stderr, "ignored 200 hours") {
@@ -54,11 +55,11 @@ func TestEvaluateIgnoresAStuckPeriodAtTheEndOfAFile(t *testing.T) {
 
 func TestEvaluateIgnoresAStuckPeriodOfLessThanAWeekAtTheEndOfAFile(t *testing.T) {
 	writeTrainingFiles(t)
-	series := sensor.GenerateSeries(1, 1)
-	testutil.RequireNoError(t, os.WriteFile("intact.csv", series.FormatCSV(), 0o600))
-	series.Counts = append(series.Counts, slices.Repeat([]float32{777}, 100)...)
-	testutil.RequireNoError(t, os.WriteFile("stuck.csv", series.FormatCSV(), 0o600))
-	testutil.RequireNoError(t, os.WriteFile("only-stuck.csv", series.Slice(len(series.Counts)-100, len(series.Counts)).FormatCSV(), 0o600))
+	timeSeries := series.GenerateSeries(1, 1)
+	testutil.RequireNoError(t, os.WriteFile("intact.csv", timeSeries.FormatCSV(), 0o600))
+	timeSeries.Counts = append(timeSeries.Counts, slices.Repeat([]float32{777}, 100)...)
+	testutil.RequireNoError(t, os.WriteFile("stuck.csv", timeSeries.FormatCSV(), 0o600))
+	testutil.RequireNoError(t, os.WriteFile("only-stuck.csv", timeSeries.Slice(len(timeSeries.Counts)-100, len(timeSeries.Counts)).FormatCSV(), 0o600))
 	expected, actual := runCommand(t, "evaluate", "intact.csv", "--model", "zero.safetensors"), runCommand(t, "evaluate", "stuck.csv", "only-stuck.csv", "--model", "zero.safetensors")
 	if actual.exitCode != exitSuccess || actual.stdout != expected.stdout || !strings.Contains(actual.stderr, "ignored 100 hours") {
 		t.Errorf("result is %+v, expected %+v and a warning", actual, expected)
@@ -71,7 +72,7 @@ func TestEvaluateWithATrainerSkipsAStopThatStartsLater(t *testing.T) {
 if [ "$count" -lt 30 ]; then result='"no_data": true'; else result="\"predictions\": [$(yes 1 | head -n "$count" | paste -sd,)]"; fi
 echo "{$result, \"tasks\": [\"predict\"]}" > trainer-result.json`
 	for _, startIndex := range []int{400, 230} {
-		testutil.RequireNoError(t, os.WriteFile("late.csv", sensor.GenerateSeries(1, 2).Slice(startIndex, 504).FormatCSV(), 0o600))
+		testutil.RequireNoError(t, os.WriteFile("late.csv", series.GenerateSeries(1, 2).Slice(startIndex, 504).FormatCSV(), 0o600))
 		expected := runCommand(t, "evaluate", "stop1.csv", "--model", "zero.safetensors", "--to", "2026-01-14", "--trainer", script)
 		actual := runCommand(t, "evaluate", "stop1.csv", "late.csv", "--model", "zero.safetensors", "--to", "2026-01-14", "--trainer", script)
 		if actual.exitCode != exitSuccess || actual.stdout != expected.stdout || strings.Contains(actual.stderr, "late.csv is not scored") != (startIndex == 230) {
@@ -109,7 +110,7 @@ func TestUnitCheckGivesATrainerCommandNoUnrecordedCounts(t *testing.T) {
 		settings.DataFile, settings.DataDirectory = "stop.csv", "."
 		settings.TrainerCommand = []string{"sh", "-c", `cp "$(dirname "$FEDLEDGER_REQUEST")/trainer-log-counts.csv" seen.csv; exit 1`}
 		testutil.RequireNoError(t, config.Write("command.toml", settings))
-		generated := sensor.GenerateSeries(1, 0).AddNoise(sensor.NoiseKey{}).FormatLogCSV()
+		generated := sensor.NoiseKey{}.AddNoise(series.GenerateSeries(1, 0)).FormatLogCSV()
 		requireOutput(t, exitFailure, "exit status 1", "unit check --config command.toml")
 		testutil.RequireEqual(t, "the first input is generated", slices.Equal(testutil.RequireValue(os.ReadFile("seen.csv")), generated), true)
 		runUnitUntilFileExists(t, "receipts/1.json")

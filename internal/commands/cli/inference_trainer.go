@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -52,10 +53,10 @@ func (f *inferenceFlags) closeTrainer() {
 // predictWithTrainer is predictSeries for the command of --trainer, without the guard. As at a stop,
 // the command receives noisy counts. Their key derives from the exact ones, so that results repeat and
 // the command cannot remove the noise.
-func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, series *sensor.Series) (counts []float32, err error) {
-	source := &sensor.StaticSource{GetSeries: func() *sensor.Series { return series }, NoiseKey: sha256.Sum256(series.FormatCSV()), AllowsShortHistory: true}
+func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, timeSeries *series.Series) (counts []float32, err error) {
+	source := &sensor.StaticSource{GetSeries: func() *series.Series { return timeSeries }, NoiseKey: sha256.Sum256(timeSeries.FormatCSV()), AllowsShortHistory: true}
 	err = f.runTrainer(command, source, "", model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
-		counts, err = external.Predict(command.Context(), request, series, 1)
+		counts, err = external.Predict(command.Context(), request, timeSeries, 1)
 		return err
 	})
 	return counts, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
@@ -32,16 +33,16 @@ The last row is the forecast for the hour after the last reading. The file is no
 			if err != nil {
 				return err
 			}
-			series, err := flags.sensor.readSeries(command, arguments[0], flags.networkTimeZone)
+			timeSeries, err := flags.sensor.readSeries(command, arguments[0], flags.networkTimeZone)
 			if err != nil {
 				return err
 			}
-			removeStuckPeriods(command, []sensor.StopSeries{{Name: arguments[0], Series: series}}, false)
-			counts, err := flags.predictSeries(command, models[0], series, 0)
+			removeStuckPeriods(command, []sensor.StopSeries{{Name: arguments[0], Series: timeSeries}}, false)
+			counts, err := flags.predictSeries(command, models[0], timeSeries, 0)
 			if err != nil {
 				return err
 			}
-			predictions := listPredictions(series, counts)
+			predictions := listPredictions(timeSeries, counts)
 			if len(predictions) == 0 {
 				return newUsageError("%s has no readings", arguments[0])
 			}
@@ -52,15 +53,15 @@ The last row is the forecast for the hour after the last reading. The file is no
 	return command
 }
 
-func listPredictions(series *sensor.Series, counts []float32) []prediction {
+func listPredictions(timeSeries *series.Series, counts []float32) []prediction {
 	var predictions []prediction
 	for index, count := range counts {
-		if sensor.IsGap(count) {
+		if series.IsGap(count) {
 			continue
 		}
-		current := prediction{Timestamp: sensor.FormatHour(series.GetLocalHour(index)), Predicted: float32(math.Round(100*float64(count)) / 100)}
-		if index < len(series.Counts) && !sensor.IsGap(series.Counts[index]) {
-			current.Count = &series.Counts[index]
+		current := prediction{Timestamp: series.FormatHour(timeSeries.GetLocalHour(index)), Predicted: float32(math.Round(100*float64(count)) / 100)}
+		if index < len(timeSeries.Counts) && !series.IsGap(timeSeries.Counts[index]) {
+			current.Count = &timeSeries.Counts[index]
 		}
 		predictions = append(predictions, current)
 	}
@@ -72,7 +73,7 @@ func writePredictions(writer io.Writer, predictions []prediction) error {
 	for _, current := range predictions {
 		count := ""
 		if current.Count != nil {
-			count = sensor.FormatCount(*current.Count)
+			count = series.FormatCount(*current.Count)
 		}
 		records = append(records, []string{current.Timestamp, count, fmt.Sprintf("%.2f", current.Predicted)})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
@@ -38,13 +39,13 @@ func (f *sensorFlags) registerColumns(command *cobra.Command) {
 }
 
 // readSeries reads the one stop of the file at path, and tells on standard error how it was read.
-func (f *sensorFlags) readSeries(command *cobra.Command, path, networkTimeZone string) (*sensor.Series, error) {
-	series, report, err := sensor.ReadFile(path, f.getOptions(networkTimeZone))
+func (f *sensorFlags) readSeries(command *cobra.Command, path, networkTimeZone string) (*series.Series, error) {
+	timeSeries, report, err := sensor.ReadFile(path, f.getOptions(networkTimeZone))
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
-	describeStops(command, []sensor.StopSeries{{Name: path, Series: series, Report: report}})
-	return series, nil
+	describeStops(command, []sensor.StopSeries{{Name: path, Series: timeSeries, Report: report}})
+	return timeSeries, nil
 }
 
 // readStops is readSeries for all stops in paths.
@@ -58,7 +59,7 @@ func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkT
 	stops := slices.Concat(files...)
 	describeStops(command, stops)
 	// A stop that is stuck in all of its file takes no part, unless no other is left.
-	wasEmpty := map[*sensor.Series]bool{}
+	wasEmpty := map[*series.Series]bool{}
 	for _, stop := range stops {
 		wasEmpty[stop.Series] = stop.Series.CountReadings() == 0
 	}
@@ -118,6 +119,6 @@ func (v *timeZoneValue) String() string { return string(*v) }
 
 func (v *timeZoneValue) Set(text string) error {
 	*v = timeZoneValue(text)
-	_, err := sensor.LoadLocation(text)
+	_, err := series.LoadLocation(text)
 	return err
 }

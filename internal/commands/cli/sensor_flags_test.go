@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -19,8 +20,8 @@ func TestUnitInitWritesSensorSettings(t *testing.T) {
 
 func TestPredictWarnsOfAStuckSensor(t *testing.T) {
 	writeTrainingFiles(t)
-	series := sensor.GenerateSeries(1, 1)
-	series.Counts = append(series.Counts, slices.Repeat([]float32{777}, 30)...)
-	testutil.RequireNoError(t, replaceFile("stuck.csv", series.FormatCSV()))
+	timeSeries := series.GenerateSeries(1, 1)
+	timeSeries.Counts = append(timeSeries.Counts, slices.Repeat([]float32{777}, 30)...)
+	testutil.RequireNoError(t, replaceFile("stuck.csv", timeSeries.FormatCSV()))
 	requireOutput(t, exitSuccess, "the last 30 hourly counts are equal", "predict stuck.csv --model zero.safetensors")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
@@ -154,7 +155,7 @@ func (f *simulateFlags) readSimulatedStops(command *cobra.Command, paths []strin
 		return nil, err
 	}
 	var names []string
-	var allSeries []*sensor.Series
+	var allSeries []*series.Series
 	for _, stop := range stopSeries {
 		if len(stop.Series.Counts) > 0 {
 			names, allSeries = append(names, stop.Name), append(allSeries, stop.Series)
@@ -162,7 +163,7 @@ func (f *simulateFlags) readSimulatedStops(command *cobra.Command, paths []strin
 			return nil, newUsageError("%s has no readings", stop.Name)
 		}
 	}
-	stops := simulator.NewStops(names, allSeries, int(f.heldOutDays)*sensor.HoursPerDay, f.seed)
+	stops := simulator.NewStops(names, allSeries, int(f.heldOutDays)*series.HoursPerDay, f.seed)
 	var trainingCount, measuredCount int
 	for _, stop := range stops {
 		if stop.Series.Slice(0, stop.HeldOutIndex).CountReadings() >= sensor.MinTrainingHours {

@@ -7,14 +7,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestSimulateCommand(t *testing.T) {
 	writeTrainingFiles(t)
-	idle := sensor.GenerateSeries(1, 1)
+	idle := series.GenerateSeries(1, 1)
 	clear(idle.Counts)
 	testutil.RequireNoError(t, os.WriteFile("idle.csv", idle.FormatCSV(), 0o600))
 	for _, testCase := range []struct {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -27,8 +28,8 @@ func writeTrainingFiles(t *testing.T) {
 		"ambiguous.csv":     []byte("timestamp,count\n05/01/2026 07:00,1\n"),
 		"empty.csv":         nil,
 		"utc.csv":           []byte("time,boardings\n2026-01-05T13:00Z,1\n2026-01-05T14:00Z,4\n2026-01-05T14:30Z,6\n2026-01-05T15:00Z,-1\n"),
-		"stop1.csv":         sensor.GenerateSeries(1, 1).FormatCSV(),
-		"stop2.csv":         sensor.GenerateSeries(1, 2).FormatCSV(),
+		"stop1.csv":         series.GenerateSeries(1, 1).FormatCSV(),
+		"stop2.csv":         series.GenerateSeries(1, 2).FormatCSV(),
 	} {
 		if err := os.WriteFile(filepath.Join(directory, name), content, 0o600); err != nil {
 			t.Fatal(err)
@@ -118,8 +119,8 @@ func TestCalibrateConfirmsDefaultBound(t *testing.T) {
 func TestTrainerCommandGetsTheSameNoisyCountsFromEachCommand(t *testing.T) {
 	writeTrainingFiles(t)
 	const script = `directory=$(dirname "$FEDLEDGER_REQUEST"); cp "$directory/trainer-log-counts.csv" seen.csv; exit 1`
-	series := sensor.GenerateSeries(1, 1)
-	expected := series.AddNoise(sha256.Sum256(series.FormatCSV())).FormatLogCSV()
+	timeSeries := series.GenerateSeries(1, 1)
+	expected := sensor.NoiseKey(sha256.Sum256(timeSeries.FormatCSV())).AddNoise(timeSeries).FormatLogCSV()
 	for _, name := range []string{"predict", "evaluate"} {
 		runCommand(t, name, "stop1.csv", "--model", "zero.safetensors", "--trainer", script)
 		if actual, err := os.ReadFile("seen.csv"); err != nil || string(actual) != string(expected) || os.Remove("seen.csv") != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -159,7 +160,7 @@ func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	series, err := c.source.LoadExactSeries(training.NewClock(view, roundConfig))
+	timeSeries, err := c.source.LoadExactSeries(training.NewClock(view, roundConfig))
 	if errors.Is(err, sensor.ErrNotSensorFile) && len(c.settings.TrainerCommand) > 0 {
 		return "", fmt.Errorf("%w; for other data, set raw_data = true", err)
 	} else if err != nil {
@@ -168,8 +169,8 @@ func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
 	if err := checkOwnerCanRead(ctx, c.settings.DataDirectory, c.source.Path); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%s up to %s, %s", formatCount(series.CountReadings(), "hour"),
-		sensor.FormatHour(series.GetLocalHour(len(series.Counts)-1)), c.source.GetReport()), nil
+	return fmt.Sprintf("%s up to %s, %s", formatCount(timeSeries.CountReadings(), "hour"),
+		series.FormatHour(timeSeries.GetLocalHour(len(timeSeries.Counts)-1)), c.source.GetReport()), nil
 }
 
 // checkTrainer trains on the current model and encodes the update, within one round period.
@@ -196,7 +197,7 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	result, err := unitTrainer.Train(ctx, request)
 	var dataNote string
 	if program, isCommand := unitTrainer.(*trainercommand.Trainer); isCommand && errors.Is(err, sensor.ErrUnrecordedHistory) {
-		c.trainerSource, dataNote = sensor.NewStaticSource(sensor.GenerateSeries(1, 0), sensor.NoiseKey{}), ", on generated readings, because the unit has not trained yet"
+		c.trainerSource, dataNote = sensor.NewStaticSource(series.GenerateSeries(1, 0), sensor.NoiseKey{}), ", on generated readings, because the unit has not trained yet"
 		if err = program.SetData(c.trainerSource, ""); err == nil {
 			result, err = unitTrainer.Train(ctx, request)
 		}

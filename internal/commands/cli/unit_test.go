@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -57,11 +57,11 @@ func TestUnitAndReceiptCommands(t *testing.T) {
 		}
 
 		if err := errors.Join(os.Remove("unit.key"), keyfile.Write("unit.key", network.UnitKeys[0]),
-			replaceFile("stop.csv", sensor.GenerateRecentSeries(1, 0, now.AddDate(0, 0, -5)).FormatCSV())); err != nil {
+			replaceFile("stop.csv", series.GenerateRecentSeries(1, 0, now.AddDate(0, 0, -5)).FormatCSV())); err != nil {
 			t.Fatal(err)
 		}
 		requireOutput(t, exitFailure, "sensor is stale: its latest reading is 120 hours old", "unit check --config unit.toml")
-		if err := replaceFile("stop.csv", append(sensor.GenerateRecentSeries(1, 0, now).FormatCSV(), "\x00\x00\n"...)); err != nil {
+		if err := replaceFile("stop.csv", append(series.GenerateRecentSeries(1, 0, now).FormatCSV(), "\x00\x00\n"...)); err != nil {
 			t.Fatal(err)
 		}
 		requireOutput(t, exitSuccess, "mean of count per hour, times as written; skipped 1 line", "unit check --config unit.toml")
@@ -95,7 +95,7 @@ func setUpUnit(t *testing.T, network *mockstore.Network, mirrorURLs ...string) {
 	settings.DataFile, settings.DataDirectory, settings.MirrorURLs = "stop.csv", ".", mirrorURLs
 	genesis, err := network.Network.FormatFile()
 	if err := errors.Join(err, replaceFile("genesis.json", genesis), config.Write("unit.toml", settings), keyfile.Write("unit.key", network.UnitKeys[0]),
-		replaceFile("stop.csv", sensor.GenerateRecentSeries(1, 0, testchain.StartTime.ToTime().UTC()).FormatCSV())); err != nil {
+		replaceFile("stop.csv", series.GenerateRecentSeries(1, 0, testchain.StartTime.ToTime().UTC()).FormatCSV())); err != nil {
 		t.Fatal(err)
 	}
 }

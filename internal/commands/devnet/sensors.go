@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -29,19 +30,19 @@ func (l *launcher) getUnitFilePath(processIndex int, fileName string) string {
 // writeSensorFile gives a unit process current data: its recording, or three synthetic weeks.
 func (l *launcher) writeSensorFile(processIndex int) (err error) {
 	now := time.Now().UTC()
-	if location, _ := sensor.LoadLocation(l.Settings.TimeZone); location != nil { // The flag has validated the name.
+	if location, _ := series.LoadLocation(l.Settings.TimeZone); location != nil { // The flag has validated the name.
 		now = now.In(location)
 	}
-	series := sensor.GenerateRecentSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex, now)
+	timeSeries := series.GenerateRecentSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex, now)
 	if l.Settings.RecordingsHash != (protocol.Hash{}) {
-		currentHour := series.GetLocalHour(len(series.Counts))
-		if series, _, err = sensor.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensor.Options{IntervalLabel: "start"}); err != nil {
+		currentHour := timeSeries.GetLocalHour(len(timeSeries.Counts))
+		if timeSeries, _, err = sensor.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensor.Options{IntervalLabel: "start"}); err != nil {
 			return err
 		}
-		shiftRecording(series, currentHour)
+		shiftRecording(timeSeries, currentHour)
 	}
 	// With the column name "timestamp", a unit refuses rows from 01:00 to 00:00 as ambiguous.
-	rows := bytes.Replace(series.FormatCSV(), []byte("timestamp"), []byte("interval_start"), 1)
+	rows := bytes.Replace(timeSeries.FormatCSV(), []byte("timestamp"), []byte("interval_start"), 1)
 	return vfs.WriteFileAtomic(vfs.Default, l.getUnitFilePath(processIndex, sensorFileName), appendGeneratorComment(rows))
 }
 
@@ -66,7 +67,7 @@ func (l *launcher) renewSensorFiles() {
 		file, err := os.ReadFile(l.getUnitFilePath(processIndex, sensorFileName))
 		rows, _, _ := bytes.Cut(file, []byte("#"))
 		// Release 0.1.0 generated fixed dates, and no comment.
-		fixedFile := sensor.GenerateSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex).FormatCSV()
+		fixedFile := series.GenerateSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex).FormatCSV()
 		if err != nil || !bytes.Equal(file, appendGeneratorComment(rows)) && !bytes.Equal(file, fixedFile) {
 			continue
 		}

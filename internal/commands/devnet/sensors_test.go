@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestOnlyGeneratedSensorFilesAreRenewed(t *testing.T) {
 	l := &launcher{Options: Options{Directory: t.TempDir(), Settings: Settings{UnitProcessCount: 1}}}
-	path, oldRows := filepath.Join(l.Directory, "unit-0", sensorFileName), sensor.GenerateSeries(fleetSeed, 0).FormatCSV()
+	path, oldRows := filepath.Join(l.Directory, "unit-0", sensorFileName), series.GenerateSeries(fleetSeed, 0).FormatCSV()
 	testutil.RequireNoError(t, os.Mkdir(filepath.Dir(path), 0o700))
 	generated := string(appendGeneratorComment(oldRows))
 	for content, isRenewed := range map[string]bool{string(oldRows): true, generated: true, generated + "2026-02-01 07:00,1\n": false} {
@@ -27,20 +28,20 @@ func TestOnlyGeneratedSensorFilesAreRenewed(t *testing.T) {
 
 func TestRecordingFromOneOClockToMidnightIsReadable(t *testing.T) {
 	l := &launcher{Options: Options{Directory: t.TempDir()}}
-	recording := sensor.GenerateSeries(fleetSeed, 0).Slice(1, 1+20*sensor.HoursPerDay)
+	recording := series.GenerateSeries(fleetSeed, 0).Slice(1, 1+20*series.HoursPerDay)
 	testutil.RequireNoError(t, l.Settings.AddRecording(recording))
 	testutil.RequireNoError(t, l.writeUnitFiles(0))
-	series, _, err := sensor.ReadFile(l.getUnitFilePath(0, sensorFileName), sensor.Options{})
+	timeSeries, _, err := sensor.ReadFile(l.getUnitFilePath(0, sensorFileName), sensor.Options{})
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "first hour of the week", series.StartHour%sensor.HoursPerWeek, recording.StartHour%sensor.HoursPerWeek)
-	testutil.RequireEqual(t, "reading count", series.CountReadings(), recording.CountReadings())
+	testutil.RequireEqual(t, "first hour of the week", timeSeries.StartHour%series.HoursPerWeek, recording.StartHour%series.HoursPerWeek)
+	testutil.RequireEqual(t, "reading count", timeSeries.CountReadings(), recording.CountReadings())
 }
 
 func TestRecentSeriesIsReadableAtEveryHourOfTheDay(t *testing.T) {
-	for hour := range sensor.HoursPerDay {
+	for hour := range series.HoursPerDay {
 		now := time.Date(2027, time.January, 9, hour, 30, 0, 0, time.UTC)
-		series, _, err := sensor.Read(bytes.NewReader(sensor.GenerateRecentSeries(fleetSeed, 0, now).FormatCSV()), sensor.Options{})
+		timeSeries, _, err := sensor.Read(bytes.NewReader(series.GenerateRecentSeries(fleetSeed, 0, now).FormatCSV()), sensor.Options{})
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "end time", series.GetTime(len(series.Counts)).Unix(), now.Truncate(time.Hour).Unix())
+		testutil.RequireEqual(t, "end time", timeSeries.GetTime(len(timeSeries.Counts)).Unix(), now.Truncate(time.Hour).Unix())
 	}
 }

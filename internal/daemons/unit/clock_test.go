@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -84,7 +84,7 @@ type clockRecorder struct {
 
 func (*clockRecorder) CanPredict() bool { return true }
 
-func (c *clockRecorder) Forecast(_ context.Context, request *trainer.Request, _ *sensor.Series, hourCount int) ([]float32, error) {
+func (c *clockRecorder) Forecast(_ context.Context, request *trainer.Request, _ *series.Series, hourCount int) ([]float32, error) {
 	c.clock.Store(&request.Clock)
 	return make([]float32, hourCount), nil
 }
@@ -93,7 +93,7 @@ func TestForecastIsRepeatedOnceTheClockIsVerified(t *testing.T) {
 	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
 		time.Sleep(time.Until(testchain.StartTime.ToTime()))
 		recorder := &clockRecorder{}
-		u.config.Source, u.config.Trainer = newHourlySource(time.Now(), "UTC", 3*sensor.HoursPerWeek, nil), recorder
+		u.config.Source, u.config.Trainer = newHourlySource(time.Now(), "UTC", 3*series.HoursPerWeek, nil), recorder
 		u.startDaemon()
 		u.runUntil(0)
 		u.stop()

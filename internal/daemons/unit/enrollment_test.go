@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -27,7 +28,7 @@ func TestUnitStartsItsNoiseRecordOnlyAfterItsEnrollment(t *testing.T) {
 		directory, file := t.TempDir(), []byte("interval_start,boardings\n")
 		// The daemon's own clock is years before these rows, so only the calls of the test reach the record.
 		now := time.Date(2025, 6, 16, 0, 0, 0, 0, time.UTC)
-		for age := 2 * sensor.HoursPerWeek; age > 1; age-- {
+		for age := 2 * series.HoursPerWeek; age > 1; age-- {
 			file = fmt.Appendf(file, "%s,%d\n", now.Add(-time.Duration(age)*time.Hour).Format(time.DateTime), age%17)
 		}
 		u.config.Key = testchain.DeriveKey("new unit", 0)

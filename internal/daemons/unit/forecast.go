@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -18,7 +19,7 @@ const (
 	forecastVersion  = 1
 	forecastHours    = 24
 	// forecastHistoryHours limits the readings from which a forecast is made.
-	forecastHistoryHours = 9 * sensor.HoursPerWeek
+	forecastHistoryHours = 9 * series.HoursPerWeek
 	// forecastInterval is the time between two looks at the sensor file and the model file, and
 	// maxForecastWait the time after which the file gets an interim forecast. Their sum is below a minute.
 	forecastInterval, maxForecastWait = 30 * time.Second, 20 * time.Second
@@ -129,17 +130,17 @@ func newEmptyForecast(err error) *forecastFile {
 
 func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 	config, request := &w.daemon.config, w.daemon.buildForecastRequest()
-	series, err := config.Source.LoadExactSeries(request.Clock)
+	timeSeries, err := config.Source.LoadExactSeries(request.Clock)
 	if err != nil {
 		return newEmptyForecast(err)
 	}
-	whole, omittedCount := series, max(0, len(series.Counts)-forecastHistoryHours)
-	series = series.Slice(omittedCount, len(series.Counts))
+	whole, omittedCount := timeSeries, max(0, len(timeSeries.Counts)-forecastHistoryHours)
+	timeSeries = timeSeries.Slice(omittedCount, len(timeSeries.Counts))
 	inputs := forecastInputs{
-		series:     protocol.HashValue([]any{series.FormatCSV(), request.Clock.TimeZone, request.Config}),
+		series:     protocol.HashValue([]any{timeSeries.FormatCSV(), request.Clock.TimeZone, request.Config}),
 		canPredict: w.hasPredicted && !w.daemon.hasDeclaredTasks() || w.forecaster.CanPredict(), isClockUnverified: request.Clock.IsUnverified,
 	}
-	inputs.firstIndex, inputs.endIndex = findForecastRange(series, request.Clock.Now)
+	inputs.firstIndex, inputs.endIndex = findForecastRange(timeSeries, request.Clock.Now)
 	for offset := range inputs.endIndex - inputs.firstIndex {
 		inputs.isOutsideService[offset] = whole.IsOutsideService(omittedCount + inputs.firstIndex + offset)
 	}
@@ -150,7 +151,7 @@ func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 		return last.forecast
 	}
 	if w.pendingRun == nil {
-		w.pendingRun = w.startRun(ctx, request, series, inputs)
+		w.pendingRun = w.startRun(ctx, request, timeSeries, inputs)
 		select {
 		case <-w.pendingRun.ended:
 			w.finishRun()
@@ -161,7 +162,7 @@ func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 	if w.lastRun != nil && w.lastRun.inputs == inputs {
 		return w.lastRun.forecast
 	}
-	return w.lastRun.adaptForecast(series, &inputs)
+	return w.lastRun.adaptForecast(timeSeries, &inputs)
 }
 
 func (w *forecastWriter) finishRun() {
@@ -170,32 +171,32 @@ func (w *forecastWriter) finishRun() {
 
 // findForecastRange returns the indexes of the hours after series that have not ended, up to
 // forecastHours from now. Without a zone, that holds for every possible local time.
-func findForecastRange(series *sensor.Series, now time.Time) (firstIndex, endIndex int) {
+func findForecastRange(timeSeries *series.Series, now time.Time) (firstIndex, endIndex int) {
 	findIndex := func(localTime time.Time) int {
-		index := len(series.Counts)
-		for !series.GetTime(index + 1).After(localTime) {
+		index := len(timeSeries.Counts)
+		for !timeSeries.GetTime(index + 1).After(localTime) {
 			index++
 		}
 		return index
 	}
-	if len(series.Zone) == 0 {
+	if len(timeSeries.Zone) == 0 {
 		return findIndex(now.Add(minOffset)), findIndex(now.Add(maxOffset)) + forecastHours
 	}
 	return findIndex(now), findIndex(now) + forecastHours
 }
 
 // newForecast formats the counts of the hours after series. After err, it uses the guard's local model alone.
-func newForecast(series *sensor.Series, inputs *forecastInputs, counts []float32, err error) *forecastFile {
-	firstIndex, elapsedHours := inputs.firstIndex, inputs.firstIndex-len(series.Counts)
+func newForecast(timeSeries *series.Series, inputs *forecastInputs, counts []float32, err error) *forecastFile {
+	firstIndex, elapsedHours := inputs.firstIndex, inputs.firstIndex-len(timeSeries.Counts)
 	forecast, layout := &forecastFile{Version: forecastVersion, Status: "ok"}, time.RFC3339
 	if err != nil {
-		counts, forecast.Reason = crowding.ForecastSeries(nil, series, inputs.endIndex-len(series.Counts)), "local model only: "+err.Error()
+		counts, forecast.Reason = crowding.ForecastSeries(nil, timeSeries, inputs.endIndex-len(timeSeries.Counts)), "local model only: "+err.Error()
 	}
-	if len(series.Zone) == 0 {
+	if len(timeSeries.Zone) == 0 {
 		layout = "2006-01-02T15:04:05"
 	}
 	for offset, count := range counts[elapsedHours:] {
-		hour := forecastHour{Start: series.GetTime(firstIndex + offset).Format(layout)}
+		hour := forecastHour{Start: timeSeries.GetTime(firstIndex + offset).Format(layout)}
 		if !inputs.isOutsideService[offset] {
 			hour.Count = new(math.Round(100*float64(max(count, 0))) / 100)
 		}

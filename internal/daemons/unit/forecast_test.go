@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -29,16 +30,16 @@ import (
 // laggingSource has three weeks of readings in UTC that end three hours before the clock.
 type laggingSource struct{ isStale atomic.Bool }
 
-func (s *laggingSource) LoadExactSeries(clock trainer.Clock) (*sensor.Series, error) {
+func (s *laggingSource) LoadExactSeries(clock trainer.Clock) (*series.Series, error) {
 	if s.isStale.Load() {
 		return nil, fmt.Errorf("%w: sensor is stale", trainer.ErrNoData)
 	}
-	file := sensor.GenerateRecentSeries(1, 0, clock.Now.UTC().Add(-3*time.Hour)).FormatCSV()
-	series, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: "UTC"})
-	return series, err
+	file := series.GenerateRecentSeries(1, 0, clock.Now.UTC().Add(-3*time.Hour)).FormatCSV()
+	timeSeries, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: "UTC"})
+	return timeSeries, err
 }
 
-func (s *laggingSource) LoadTrainingSeries(clock trainer.Clock) (*sensor.Series, error) {
+func (s *laggingSource) LoadTrainingSeries(clock trainer.Clock) (*series.Series, error) {
 	return s.LoadExactSeries(clock)
 }
 
@@ -81,8 +82,8 @@ echo "{$result, \"tasks\": [\"predict\"]}" > trainer-result.json`
 		u.startDaemon()
 		first := u.waitForForecast("^ok,$").Hours[0]
 		testutil.RequireEqual(t, "first hour", first.Start, testchain.StartTime.ToTime().UTC().Truncate(time.Hour).Format(time.RFC3339))
-		series := testutil.RequireValue(source.LoadExactSeries(trainer.Clock{Now: testchain.StartTime.ToTime()}))
-		if local := float64(crowding.ForecastSeries(nil, series, 4)[3]); math.Abs(math.Log1p(*first.Count)-math.Log1p(local)) > 0.1 {
+		timeSeries := testutil.RequireValue(source.LoadExactSeries(trainer.Clock{Now: testchain.StartTime.ToTime()}))
+		if local := float64(crowding.ForecastSeries(nil, timeSeries, 4)[3]); math.Abs(math.Log1p(*first.Count)-math.Log1p(local)) > 0.1 {
 			t.Errorf("first count is %v, expected about the %v of the local model", *first.Count, local)
 		}
 		source.isStale.Store(true)
@@ -128,13 +129,13 @@ func TestPublishedLossHasAPermanentSecretFactor(t *testing.T) {
 }
 
 // fixedSource has the same series at every time.
-type fixedSource struct{ series atomic.Pointer[sensor.Series] }
+type fixedSource struct{ series atomic.Pointer[series.Series] }
 
-func (s *fixedSource) LoadExactSeries(trainer.Clock) (*sensor.Series, error) {
+func (s *fixedSource) LoadExactSeries(trainer.Clock) (*series.Series, error) {
 	return s.series.Load(), nil
 }
 
-func (s *fixedSource) LoadTrainingSeries(trainer.Clock) (*sensor.Series, error) {
+func (s *fixedSource) LoadTrainingSeries(trainer.Clock) (*series.Series, error) {
 	return s.series.Load(), nil
 }
 
@@ -146,8 +147,8 @@ func newHourlySource(endTime time.Time, timeZone string, hourCount int, isMissin
 			file = fmt.Appendf(file, "%s,%d\n", endTime.UTC().Truncate(time.Hour).Add(-time.Duration(age)*time.Hour).Format("2006-01-02 15:04"), 10+age%7)
 		}
 	}
-	series, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: timeZone})
-	source.series.Store(testutil.RequireValue(series, err))
+	timeSeries, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: timeZone})
+	source.series.Store(testutil.RequireValue(timeSeries, err))
 	return source
 }
 
@@ -159,8 +160,8 @@ func (u *testUnit) startForecasts(source sensor.Source) {
 func TestSensorOutageMakesNoHourNull(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 		time.Sleep(time.Until(testchain.StartTime.ToTime()))
-		u.startForecasts(newHourlySource(time.Now(), "UTC", 72+17*sensor.HoursPerWeek, func(age int) bool {
-			return age > 72 && age <= 72+9*sensor.HoursPerWeek || age%sensor.HoursPerDay == 20
+		u.startForecasts(newHourlySource(time.Now(), "UTC", 72+17*series.HoursPerWeek, func(age int) bool {
+			return age > 72 && age <= 72+9*series.HoursPerWeek || age%series.HoursPerDay == 20
 		}))
 		for index, hour := range u.waitForForecast("^ok,").Hours {
 			testutil.RequireEqual(t, fmt.Sprint("absence of count ", index), hour.Count == nil, index == 4)
@@ -174,7 +175,7 @@ func TestForecastWithoutAZoneHasTheNext24HoursAtEveryOffset(t *testing.T) {
 			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 				time.Sleep(time.Until(testchain.StartTime.ToTime()))
 				localTime := time.Now().UTC().Add(offset).Truncate(time.Hour)
-				u.startForecasts(newHourlySource(localTime.Add(-20*time.Hour), "", 3*sensor.HoursPerWeek, nil))
+				u.startForecasts(newHourlySource(localTime.Add(-20*time.Hour), "", 3*series.HoursPerWeek, nil))
 				hours := u.waitForForecast("^ok,").Hours
 				first, last := localTime.Format("2006-01-02T15:04:05"), localTime.Add(23*time.Hour).Format("2006-01-02T15:04:05")
 				if hours[0].Start > first || hours[len(hours)-1].Start < last {
@@ -204,22 +205,22 @@ func (s *serialPredictor) Train(ctx context.Context, request *trainer.Request) (
 	return s.countingTrainer.Train(ctx, request)
 }
 
-func (s *serialPredictor) Predict(_ context.Context, _ *trainer.Request, series *sensor.Series, hourCount int) (crowding.Predictions, error) {
+func (s *serialPredictor) Predict(_ context.Context, _ *trainer.Request, timeSeries *series.Series, hourCount int) (crowding.Predictions, error) {
 	s.lock <- struct{}{}
 	defer func() { <-s.lock }()
 	s.predictionCount.Add(1)
-	return slices.Repeat([]float32{12}, len(series.Counts)+hourCount), nil
+	return slices.Repeat([]float32{12}, len(timeSeries.Counts)+hourCount), nil
 }
 
-func (s *serialPredictor) Forecast(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
-	shared, err := s.Predict(ctx, request, series, hourCount)
-	return crowding.ForecastSeries(shared, series, hourCount), err
+func (s *serialPredictor) Forecast(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) ([]float32, error) {
+	shared, err := s.Predict(ctx, request, timeSeries, hourCount)
+	return crowding.ForecastSeries(shared, timeSeries, hourCount), err
 }
 
 func TestTrainingNeitherDelaysNorDegradesTheForecast(t *testing.T) {
 	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
 		time.Sleep(time.Until(testchain.StartTime.ToTime()))
-		source, predictor := newHourlySource(time.Now(), "UTC", 3*sensor.HoursPerWeek, nil), &serialPredictor{lock: make(chan struct{}, 1)}
+		source, predictor := newHourlySource(time.Now(), "UTC", 3*series.HoursPerWeek, nil), &serialPredictor{lock: make(chan struct{}, 1)}
 		complete := source.series.Load()
 		source.series.Store(complete.Slice(0, len(complete.Counts)-1))
 		u.config.Source, u.config.Trainer = source, predictor
@@ -245,7 +246,7 @@ func TestNewStopHasNoCountOutsideItsService(t *testing.T) {
 		t.Run(fmt.Sprint(dayCount, " days"), func(t *testing.T) {
 			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 				time.Sleep(time.Until(testchain.StartTime.ToTime()))
-				u.startForecasts(newHourlySource(time.Now(), "UTC", dayCount*sensor.HoursPerDay, func(age int) bool { return age%sensor.HoursPerDay == 20 }))
+				u.startForecasts(newHourlySource(time.Now(), "UTC", dayCount*series.HoursPerDay, func(age int) bool { return age%series.HoursPerDay == 20 }))
 				for index, hour := range u.waitForForecast("^ok,").Hours {
 					testutil.RequireEqual(t, fmt.Sprint("absence of count ", index), hour.Count == nil, index == 4)
 				}

@@ -6,63 +6,63 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
 
 // predictor is a sensor.Forecaster that also returns the shared model's counts without the guard.
 type predictor interface {
-	Predict(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) (crowding.Predictions, error)
+	Predict(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) (crowding.Predictions, error)
 }
 
 // forecastRun is one call of the forecaster. A trainer command runs one task at a time, so the call may
 // last as long as a training.
 type forecastRun struct {
 	inputs forecastInputs
-	series *sensor.Series
+	series *series.Series
 	// ended is closed once the other fields are set. predictions is nil unless a predictor succeeded.
 	ended       chan struct{}
 	forecast    *forecastFile
 	predictions crowding.Predictions
 }
 
-func (w *forecastWriter) startRun(ctx context.Context, request *trainer.Request, series *sensor.Series, inputs forecastInputs) *forecastRun {
-	run := &forecastRun{inputs: inputs, series: series, ended: make(chan struct{})}
+func (w *forecastWriter) startRun(ctx context.Context, request *trainer.Request, timeSeries *series.Series, inputs forecastInputs) *forecastRun {
+	run := &forecastRun{inputs: inputs, series: timeSeries, ended: make(chan struct{})}
 	go func() {
 		defer close(run.ended)
 		if data, err := vfs.ReadFile(w.daemon.config.FS, w.daemon.config.ModelPath); err == nil {
 			request.Model, _ = tensor.Parse(data) // The next round replaces a damaged file.
 		}
 		request.TimeLeft = forecastTimeout
-		hourCount := inputs.endIndex - len(series.Counts)
+		hourCount := inputs.endIndex - len(timeSeries.Counts)
 		counts, err := []float32(nil), errors.New("trainer command has not declared the task predict")
 		if program, isPredictor := w.forecaster.(predictor); inputs.canPredict && isPredictor && request.Model != nil {
 			var predictions crowding.Predictions
-			if predictions, err = program.Predict(ctx, request, series, hourCount); err == nil {
-				counts, run.predictions = crowding.ForecastSeries(predictions, series, hourCount), predictions
+			if predictions, err = program.Predict(ctx, request, timeSeries, hourCount); err == nil {
+				counts, run.predictions = crowding.ForecastSeries(predictions, timeSeries, hourCount), predictions
 			}
 		} else if inputs.canPredict {
-			counts, err = w.forecaster.Forecast(ctx, request, series, hourCount)
+			counts, err = w.forecaster.Forecast(ctx, request, timeSeries, hourCount)
 		}
-		run.forecast = newForecast(series, &inputs, counts, err)
+		run.forecast = newForecast(timeSeries, &inputs, counts, err)
 	}()
 	return run
 }
 
 // adaptForecast returns the forecast for newer readings or hours from the predictions of r, which may be
 // nil. The guard's local model predicts the hours that they lack.
-func (r *forecastRun) adaptForecast(series *sensor.Series, inputs *forecastInputs) *forecastFile {
-	if r == nil || r.series.StartHour+int64(len(r.predictions)) <= series.StartHour+int64(inputs.firstIndex) || r.predictions == nil {
-		return newForecast(series, inputs, nil, errors.New("the trainer has not finished its prediction yet"))
+func (r *forecastRun) adaptForecast(timeSeries *series.Series, inputs *forecastInputs) *forecastFile {
+	if r == nil || r.series.StartHour+int64(len(r.predictions)) <= timeSeries.StartHour+int64(inputs.firstIndex) || r.predictions == nil {
+		return newForecast(timeSeries, inputs, nil, errors.New("the trainer has not finished its prediction yet"))
 	}
 	predictions := slices.Repeat(crowding.Predictions{float32(math.NaN())}, inputs.endIndex)
 	for index := range predictions {
-		if earlierIndex := index + int(series.StartHour-r.series.StartHour); earlierIndex >= 0 && earlierIndex < len(r.predictions) {
+		if earlierIndex := index + int(timeSeries.StartHour-r.series.StartHour); earlierIndex >= 0 && earlierIndex < len(r.predictions) {
 			predictions[index] = r.predictions[earlierIndex]
 		}
 	}
-	return newForecast(series, inputs, crowding.ForecastSeries(predictions, series, inputs.endIndex-len(series.Counts)), nil)
+	return newForecast(timeSeries, inputs, crowding.ForecastSeries(predictions, timeSeries, inputs.endIndex-len(timeSeries.Counts)), nil)
 }

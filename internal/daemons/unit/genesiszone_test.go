@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 )
@@ -20,7 +20,7 @@ type zoneCheckingSource struct {
 	expectedZone string
 }
 
-func (s *zoneCheckingSource) LoadExactSeries(clock trainer.Clock) (*sensor.Series, error) {
+func (s *zoneCheckingSource) LoadExactSeries(clock trainer.Clock) (*series.Series, error) {
 	if clock.TimeZone != s.expectedZone {
 		s.t.Errorf("time zone is %q, expected %q", clock.TimeZone, s.expectedZone)
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -25,7 +25,7 @@ func (*configuredTrainer) Evaluate(_ context.Context, request *trainer.Request) 
 	return 1, nil
 }
 
-func (c *configuredTrainer) Forecast(ctx context.Context, request *trainer.Request, _ *sensor.Series, hourCount int) ([]float32, error) {
+func (c *configuredTrainer) Forecast(ctx context.Context, request *trainer.Request, _ *series.Series, hourCount int) ([]float32, error) {
 	if _, err := c.Evaluate(ctx, request); err != nil {
 		return nil, err
 	}

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -29,12 +29,12 @@ type narrowForecaster struct {
 	failureCount atomic.Int32
 }
 
-func (n *narrowForecaster) Forecast(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
+func (n *narrowForecaster) Forecast(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) ([]float32, error) {
 	if request.Config == "wide" && !n.isRepaired.Load() {
 		n.failureCount.Add(1)
 		return nil, errors.New("size mismatch")
 	}
-	return n.configuredTrainer.Forecast(ctx, request, series, hourCount)
+	return n.configuredTrainer.Forecast(ctx, request, timeSeries, hourCount)
 }
 
 func (u *testUnit) countInstalledWeights() int {

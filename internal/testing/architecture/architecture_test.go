@@ -26,7 +26,7 @@ var groupPattern = regexp.MustCompile(`^internal/((ledger|learning|daemons|platf
 // imports only its own and lower layers. An unlisted package has the layer of its parent.
 var layers = [][]string{
 	{"protocol", "version"},
-	{"tensor", "update"},
+	{"tensor", "update", "series"},
 	{"aggregate", "suspect", "patch"},
 	{"checkpoint"},
 	{"governance", "release", "round"},
@@ -43,6 +43,7 @@ var layers = [][]string{
 		"store/runningsums", "store/sumexchange", "store/modelsync", "store/publication", "store/repair", "store/unitreports", "store/saturation", "store/query"},
 	{"explorer"},
 	{"store"},
+	{"sensorfile"},
 	{"trainer"},
 	{"training"},
 	{"unit"},
@@ -56,7 +57,7 @@ var layers = [][]string{
 
 // purePackages perform no I/O, read no clock and start no goroutine.
 var purePackages = []string{
-	"protocol", "tensor", "update", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow", "diagnosis", "store/sumexchange",
+	"protocol", "tensor", "update", "series", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow", "diagnosis", "store/sumexchange",
 }
 
 // parsePackages returns the source files, without tests, of each package.

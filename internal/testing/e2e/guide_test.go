@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -92,7 +93,7 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 		if unitIndex >= firstUnitCount {
 			roles = []string{"new-unit"}
 		}
-		testutil.RequireNoError(t, os.WriteFile(sensorPath, sensor.GenerateRecentSeries(fleetSeed, unitIndex, time.Now()).FormatCSV(), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(sensorPath, series.GenerateRecentSeries(fleetSeed, unitIndex, time.Now()).FormatCSV(), 0o600))
 		addMachine(roles, fmt.Sprint("SERIAL=", unitIndex), fmt.Sprint(`STOP=Café "Nord", $HOME; platform `, unitIndex), "SENSOR_FILE="+sensorPath)
 	}
 	return machines

@@ -20,7 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -206,7 +206,7 @@ func (n *operatedNetwork) writeUnitFiles(unitIndex int) string {
 	settings.GenesisFile, settings.DataFile = filepath.Join("..", devnet.GenesisFileName), "sensor.csv"
 	settings.TrainOnEarlierReadings = true // Each unit gets a history of its own.
 	testutil.RequireNoError(n.t, keyfile.Write(filepath.Join(directory, settings.DataDirectory, unit.KeyFileName), devnet.DeriveUnitKey(fleetSeed, unitIndex)))
-	testutil.RequireNoError(n.t, os.WriteFile(filepath.Join(directory, settings.DataFile), sensor.GenerateRecentSeries(fleetSeed, unitIndex, time.Now()).FormatCSV(), 0o600))
+	testutil.RequireNoError(n.t, os.WriteFile(filepath.Join(directory, settings.DataFile), series.GenerateRecentSeries(fleetSeed, unitIndex, time.Now()).FormatCSV(), 0o600))
 	testutil.RequireNoError(n.t, config.Write(filepath.Join(directory, "unit.toml"), settings))
 	return filepath.Join(directory, "unit")
 }

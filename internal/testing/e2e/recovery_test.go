@@ -19,10 +19,10 @@ import (
 	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/bench/study"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -81,7 +81,7 @@ func (n *testNetwork) trainRounds(roundCount int) (roundNumber string, loss floa
 	testutil.RequireNoError(n.t, err)
 	var heldOut []crowding.Example
 	for stopIndex := range 100 {
-		heldOut = append(heldOut, crowding.BuildExamples(sensor.GenerateSeries(fleetSeed+1, stopIndex))...)
+		heldOut = append(heldOut, crowding.BuildExamples(series.GenerateSeries(fleetSeed+1, stopIndex))...)
 	}
 	return roundNumber, network.ComputeLoss(heldOut)
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -166,9 +166,9 @@ func (u *upgradeTest) runOldRelease() {
 }
 
 func (u *upgradeTest) upgradeUnit(name string) {
-	series := sensor.GenerateRecentSeries(fleetSeed, 0, time.Now()) // The old devnet wrote a fixed period.
+	timeSeries := series.GenerateRecentSeries(fleetSeed, 0, time.Now()) // The old devnet wrote a fixed period.
 	u.cluster.FindProcess(name).Stop()
-	testutil.RequireNoError(u.t, os.WriteFile(filepath.Join(filepath.Dir(name), "sensor.csv"), series.FormatCSV(), 0o600))
+	testutil.RequireNoError(u.t, os.WriteFile(filepath.Join(filepath.Dir(name), "sensor.csv"), timeSeries.FormatCSV(), 0o600))
 	u.restartUnit(name, executable)
 	u.waitForLog(name, `msg="update saved"`)
 	u.waitForLog(name, `msg="update saved"`) // The first may be a pending update of the old release.

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -86,7 +87,7 @@ type requestFile struct {
 	// endHour is the UTC hour after the last one to predict.
 	endHour int64
 	// series is the content of DataPath, unless that is raw data.
-	series *sensor.Series
+	series *series.Series
 }
 
 // Trainer sends a request to a program for each call. It implements trainer.Trainer and trainer.Evaluator.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -18,29 +19,29 @@ const countsFileName, logCountsFileName = "trainer-counts.csv", "trainer-log-cou
 
 // Forecast implements sensor.Forecaster, for a trainer with a Config.Source. The program predicts
 // from noisy counts, and only the guard sees series.
-func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
+func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) ([]float32, error) {
 	if request.Model == nil {
 		return nil, errors.New("the unit has no model yet")
 	}
-	shared, err := t.Predict(ctx, request, series, hourCount)
+	shared, err := t.Predict(ctx, request, timeSeries, hourCount)
 	if err != nil {
 		return nil, err
 	}
-	return crowding.ForecastSeries(shared, series, hourCount), nil
+	return crowding.ForecastSeries(shared, timeSeries, hourCount), nil
 }
 
 // Predict returns a count, or NaN, for each hour of the exact series and for hourCount after it. It
 // needs a Config.Source, whose noisy series is all that the program receives in any task.
-func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) (crowding.Predictions, error) {
-	predictions, content := slices.Repeat([]float32{float32(math.NaN())}, len(series.Counts)+hourCount), t.template
-	content.Version, content.Task, content.endHour = contractVersion, taskPredict, series.StartHour+int64(len(predictions))
+func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) (crowding.Predictions, error) {
+	predictions, content := slices.Repeat([]float32{float32(math.NaN())}, len(timeSeries.Counts)+hourCount), t.template
+	content.Version, content.Task, content.endHour = contractVersion, taskPredict, timeSeries.StartHour+int64(len(predictions))
 	err := t.runTask(ctx, request, &content, func(result *resultFile, _ int) error {
 		if expected := len(content.series.Counts) + content.HorizonHours; len(result.Predictions) != expected {
 			return fmt.Errorf("trainer command returned %d predictions, expected %d: one for each row of the data and each of horizon_hours", len(result.Predictions), expected)
 		}
 		// The noisy series lacks the withheld hours at its start and end.
 		for index, prediction := range result.listPredictions() {
-			index += int(content.series.StartHour - series.StartHour)
+			index += int(content.series.StartHour - timeSeries.StartHour)
 			if index >= 0 && index < len(predictions) {
 				predictions[index] = prediction
 			}
@@ -55,16 +56,16 @@ func (t *Trainer) writeSeries(clock trainer.Clock, content *requestFile) error {
 	if t.config.Source == nil {
 		return nil
 	}
-	series, err := t.config.Source.LoadTrainingSeries(clock)
+	timeSeries, err := t.config.Source.LoadTrainingSeries(clock)
 	if errors.Is(err, sensor.ErrNotSensorFile) {
 		return fmt.Errorf("%w; for other data, set raw_data = true", err)
 	} else if err != nil {
 		return err
 	}
-	content.series, content.HorizonHours = series, int(max(0, content.endHour-series.StartHour-int64(len(series.Counts))))
+	content.series, content.HorizonHours = timeSeries, int(max(0, content.endHour-timeSeries.StartHour-int64(len(timeSeries.Counts))))
 	content.DataPath, content.LogCountsPath = filepath.Join(t.config.WorkDirectory, countsFileName), filepath.Join(t.config.WorkDirectory, logCountsFileName)
 	return errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700),
-		os.WriteFile(content.DataPath, series.FormatCSV(), 0o600), os.WriteFile(content.LogCountsPath, series.FormatLogCSV(), 0o600))
+		os.WriteFile(content.DataPath, timeSeries.FormatCSV(), 0o600), os.WriteFile(content.LogCountsPath, timeSeries.FormatLogCSV(), 0o600))
 }
 
 func (t *Trainer) removeSeries() error {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -18,7 +19,7 @@ import (
 
 func TestProgramSeesOnlyNoisyCounts(t *testing.T) {
 	const script = `cat "$0/work/trainer-counts.csv" "$0/work/trainer-log-counts.csv" >> "$0/seen"; echo '{"no_data": true}' > "$result"`
-	directory, exact, key := t.TempDir(), sensor.GenerateSeries(1, 1), sensor.NoiseKey{1}
+	directory, exact, key := t.TempDir(), series.GenerateSeries(1, 1), sensor.NoiseKey{1}
 	program, err := New(Config{
 		Arguments: []string{"sh", "-c", scriptPrefix + script, directory}, Source: sensor.NewStaticSource(exact, key), WorkDirectory: filepath.Join(directory, "work"),
 	})
@@ -34,7 +35,7 @@ func TestProgramSeesOnlyNoisyCounts(t *testing.T) {
 			t.Fatalf("error is %v, expected ErrNoData", err)
 		}
 	}
-	noisy := exact.AddNoise(key)
+	noisy := key.AddNoise(exact)
 	if seen, err := os.ReadFile(filepath.Join(directory, "seen")); err != nil || string(seen) != strings.Repeat(string(noisy.FormatCSV())+string(noisy.FormatLogCSV()), 4) {
 		t.Errorf("the program did not see noisy counts in all four runs; error: %v", err)
 	}
@@ -45,19 +46,19 @@ func TestProgramSeesOnlyNoisyCounts(t *testing.T) {
 
 func TestForecastGuardsThePredictionsOfTheSameHours(t *testing.T) {
 	const startIndex, noisyEndIndex, endIndex, hourCount = 30, 398, 400, 24
-	complete := sensor.GenerateSeries(1, 1)
-	series, shared, fields := complete.Slice(0, endIndex), make(crowding.Predictions, endIndex+hourCount), []string{}
+	complete := series.GenerateSeries(1, 1)
+	timeSeries, shared, fields := complete.Slice(0, endIndex), make(crowding.Predictions, endIndex+hourCount), []string{}
 	// The program predicts the true counts, from the first hour that it receives.
 	for index := range shared {
 		if shared[index] = float32(math.NaN()); index >= startIndex {
-			shared[index], fields = complete.Counts[index], append(fields, cmp.Or(sensor.FormatCount(complete.Counts[index]), "null"))
+			shared[index], fields = complete.Counts[index], append(fields, cmp.Or(series.FormatCount(complete.Counts[index]), "null"))
 		}
 	}
 	program, _ := newScriptTrainer(t, `echo '{"predictions": [`+strings.Join(fields, ",")+`]}' > "$result"`, newModel("weight", 3, 4))
 	program.config.Source = sensor.NewStaticSource(complete.Slice(startIndex, noisyEndIndex), sensor.NoiseKey{})
-	actual := fmt.Sprint(testutil.RequireValue(program.Forecast(t.Context(), newRequest(), series, hourCount)))
-	testutil.RequireEqual(t, "forecast", actual, fmt.Sprint(crowding.ForecastSeries(shared, series, hourCount)))
-	if actual == fmt.Sprint(crowding.ForecastSeries(nil, series, hourCount)) {
+	actual := fmt.Sprint(testutil.RequireValue(program.Forecast(t.Context(), newRequest(), timeSeries, hourCount)))
+	testutil.RequireEqual(t, "forecast", actual, fmt.Sprint(crowding.ForecastSeries(shared, timeSeries, hourCount)))
+	if actual == fmt.Sprint(crowding.ForecastSeries(nil, timeSeries, hourCount)) {
 		t.Error("the forecast ignores the program")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -31,7 +32,7 @@ func TestInferredSchemaIsTheBuiltInSchema(t *testing.T) {
 
 func TestStepFollowsNumericalGradient(t *testing.T) {
 	const epsilon = 1e-3
-	examples := crowding.BuildExamples(sensor.GenerateSeries(1, 1))[200:201]
+	examples := crowding.BuildExamples(series.GenerateSeries(1, 1))[200:201]
 	examples[0].Target = examples[0].Baseline + 1
 	base := crowding.NewInitialModel(1)
 	trained, network := base.Clone(), newNetwork(t, base)
@@ -55,9 +56,9 @@ func TestStepFollowsNumericalGradient(t *testing.T) {
 }
 
 func TestFeaturesDoNotDependOnLaterReadings(t *testing.T) {
-	series := sensor.GenerateSeries(1, 2)
-	for _, expected := range crowding.BuildInputs(series) {
-		inputs := crowding.BuildInputs(&sensor.Series{StartHour: series.StartHour, Counts: series.Counts[:expected.Index]})
+	timeSeries := series.GenerateSeries(1, 2)
+	for _, expected := range crowding.BuildInputs(timeSeries) {
+		inputs := crowding.BuildInputs(&series.Series{StartHour: timeSeries.StartHour, Counts: timeSeries.Counts[:expected.Index]})
 		if actual := inputs[len(inputs)-1]; actual.Features != expected.Features || actual.Baseline != expected.Baseline {
 			t.Fatalf("example is %+v without later readings, expected %+v", actual, expected)
 		}
@@ -66,24 +67,24 @@ func TestFeaturesDoNotDependOnLaterReadings(t *testing.T) {
 
 func TestGuardedPredictionsDoNotDependOnLaterReadings(t *testing.T) {
 	const hourCount = 300
-	network, series := newNetwork(t, crowding.NewInitialModel(1)), sensor.GenerateSeries(1, 2)
-	expected := crowding.PredictSeries(network, series, 0, true)[100:hourCount]
-	if actual := crowding.PredictSeries(network, series.Slice(0, hourCount), 100, true)[100:hourCount]; !slices.Equal(actual, expected) {
+	network, timeSeries := newNetwork(t, crowding.NewInitialModel(1)), series.GenerateSeries(1, 2)
+	expected := crowding.PredictSeries(network, timeSeries, 0, true)[100:hourCount]
+	if actual := crowding.PredictSeries(network, timeSeries.Slice(0, hourCount), 100, true)[100:hourCount]; !slices.Equal(actual, expected) {
 		t.Errorf("predictions are %v without later readings, expected %v", actual, expected)
 	}
 }
 
 func TestForecastFollowsTheDailyPatternUnderAPoisonedModel(t *testing.T) {
-	getCount := func(index int) float32 { return float32(60 - 4*math.Abs(float64(index%sensor.HoursPerDay-12))) }
-	series, model := &sensor.Series{}, crowding.NewInitialModel(1)
-	for index := range 3 * sensor.HoursPerWeek {
-		series.Counts = append(series.Counts, getCount(index))
+	getCount := func(index int) float32 { return float32(60 - 4*math.Abs(float64(index%series.HoursPerDay-12))) }
+	timeSeries, model := &series.Series{}, crowding.NewInitialModel(1)
+	for index := range 3 * series.HoursPerWeek {
+		timeSeries.Counts = append(timeSeries.Counts, getCount(index))
 	}
 	model.FindTensor("output.bias").Floats[0] = 5
 	network := newNetwork(t, model)
-	forecast := crowding.ForecastSeries(network, series, sensor.HoursPerDay)
-	testutil.RequireEqual(t, "first hour", forecast[0], crowding.PredictSeries(network, series, 0, true)[len(series.Counts)])
-	for index := range sensor.HoursPerDay {
+	forecast := crowding.ForecastSeries(network, timeSeries, series.HoursPerDay)
+	testutil.RequireEqual(t, "first hour", forecast[0], crowding.PredictSeries(network, timeSeries, 0, true)[len(timeSeries.Counts)])
+	for index := range series.HoursPerDay {
 		if ratio := forecast[index] / getCount(index); !(ratio > 0.8 && ratio < 1.25) {
 			t.Errorf("forecast of hour %d is %v, expected about %v", index, forecast[index], getCount(index))
 		}
@@ -91,15 +92,15 @@ func TestForecastFollowsTheDailyPatternUnderAPoisonedModel(t *testing.T) {
 }
 
 func TestTrainerUsesNoisyCountsOfAtLeastAWeek(t *testing.T) {
-	series, request := sensor.GenerateSeries(1, 3), &trainer.Request{Model: crowding.NewInitialModel(1), Round: 1}
-	trainOn := func(series *sensor.Series, key sensor.NoiseKey) (*trainer.Result, error) {
-		return crowding.NewTrainer(sensor.NewStaticSource(series, key)).Train(t.Context(), request)
+	timeSeries, request := series.GenerateSeries(1, 3), &trainer.Request{Model: crowding.NewInitialModel(1), Round: 1}
+	trainOn := func(timeSeries *series.Series, key sensor.NoiseKey) (*trainer.Result, error) {
+		return crowding.NewTrainer(sensor.NewStaticSource(timeSeries, key)).Train(t.Context(), request)
 	}
-	if _, err := trainOn(series.Slice(0, sensor.HoursPerWeek-1), sensor.NoiseKey{}); !errors.Is(err, trainer.ErrNoData) {
+	if _, err := trainOn(timeSeries.Slice(0, series.HoursPerWeek-1), sensor.NoiseKey{}); !errors.Is(err, trainer.ErrNoData) {
 		t.Errorf("error is %v, expected ErrNoData", err)
 	}
-	first, firstErr := trainOn(series, sensor.NoiseKey{1})
-	second, secondErr := trainOn(series, sensor.NoiseKey{2})
+	first, firstErr := trainOn(timeSeries, sensor.NoiseKey{1})
+	second, secondErr := trainOn(timeSeries, sensor.NoiseKey{2})
 	testutil.RequireNoError(t, errors.Join(firstErr, secondErr))
 	if reflect.DeepEqual(first, second) || !reflect.DeepEqual(request.Model, crowding.NewInitialModel(1)) {
 		t.Error("the result does not depend on the noise key, or training modified the base model")

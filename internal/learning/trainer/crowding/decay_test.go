@@ -4,13 +4,13 @@ import (
 	"math"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestDecayShrinksNeuronThatNoExampleActivates(t *testing.T) {
-	base, examples := NewInitialModel(1), BuildExamples(sensor.GenerateSeries(1, 0))
+	base, examples := NewInitialModel(1), BuildExamples(series.GenerateSeries(1, 0))
 	base.Tensors[hiddenBiasIndex].Floats[0], base.Tensors[outputWeightIndex].Floats[0] = -100, 1
 	plain := testutil.RequireValue(TrainModel(base, examples, testutil.RequireValue(ParseOptions(`{"weight_decay": 0}`)), 1)).Model
 	testutil.RequireEqual(t, "weight without decay", plain.Tensors[outputWeightIndex].Floats[0], 1)

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 // FeatureCount is the number of inputs of the network.
@@ -29,9 +29,9 @@ const (
 
 var clockFeatures = computeClockFeatures()
 
-func computeClockFeatures() (features [sensor.HoursPerDay][FeatureCount - firstClockFeature]float32) {
+func computeClockFeatures() (features [series.HoursPerDay][FeatureCount - firstClockFeature]float32) {
 	for hour := range features {
-		angle := 2 * math.Pi * float64(hour) / sensor.HoursPerDay
+		angle := 2 * math.Pi * float64(hour) / series.HoursPerDay
 		features[hour] = [...]float32{float32(math.Sin(angle)), float32(math.Cos(angle)), float32(math.Sin(2 * angle)), float32(math.Cos(2 * angle))}
 	}
 	return features
@@ -58,11 +58,11 @@ type movingMean struct {
 
 // advance moves the window of length hours so that it ends at index.
 func (m *movingMean) advance(logCounts []float32, index, length int) {
-	if !sensor.IsGap(logCounts[index]) {
+	if !series.IsGap(logCounts[index]) {
 		m.total += float64(logCounts[index])
 		m.count++
 	}
-	if index >= length && !sensor.IsGap(logCounts[index-length]) {
+	if index >= length && !series.IsGap(logCounts[index-length]) {
 		m.total -= float64(logCounts[index-length])
 		m.count--
 	}
@@ -72,19 +72,19 @@ func (m *movingMean) getMean() float32 { return float32(m.total / float64(m.coun
 
 // profile holds the usual reading at each hour of a weekday and of a weekend day. It is the mean
 // of the first profileDayCount readings, and then an exponential moving average.
-type profile [2][sensor.HoursPerDay]profileEntry
+type profile [2][series.HoursPerDay]profileEntry
 
 type profileEntry struct{ mean, count float32 }
 
 func (p *profile) getEntry(hour int64) *profileEntry {
-	if sensor.IsWeekend(hour) {
-		return &p[1][hour%sensor.HoursPerDay]
+	if series.IsWeekend(hour) {
+		return &p[1][hour%series.HoursPerDay]
 	}
-	return &p[0][hour%sensor.HoursPerDay]
+	return &p[0][hour%series.HoursPerDay]
 }
 
 func (p *profile) addReading(hour int64, logCount float32) {
-	if entry := p.getEntry(hour); !sensor.IsGap(logCount) {
+	if entry := p.getEntry(hour); !series.IsGap(logCount) {
 		entry.count = min(entry.count+1, profileDayCount)
 		entry.mean += (logCount - entry.mean) / entry.count
 	}
@@ -92,32 +92,32 @@ func (p *profile) addReading(hour int64, logCount float32) {
 
 // BuildInputs returns an example for each hour that has a reading in the 24 hours before
 // it, up to the hour after the end of series.
-func BuildInputs(series *sensor.Series) []Example {
-	logCounts := make([]float32, len(series.Counts)+1)
-	for index, count := range series.Counts {
+func BuildInputs(timeSeries *series.Series) []Example {
+	logCounts := make([]float32, len(timeSeries.Counts)+1)
+	for index, count := range timeSeries.Counts {
 		logCounts[index] = float32(math.Log(1 + float64(count)))
 	}
-	logCounts[len(series.Counts)] = float32(math.NaN())
-	examples := make([]Example, 0, len(series.Counts))
+	logCounts[len(timeSeries.Counts)] = float32(math.NaN())
+	examples := make([]Example, 0, len(timeSeries.Counts))
 	var day, week movingMean
 	var usual profile
 	for index := 1; index < len(logCounts); index++ {
-		day.advance(logCounts, index-1, sensor.HoursPerDay)
-		week.advance(logCounts, index-1, sensor.HoursPerWeek)
-		usual.addReading(series.GetLocalHour(index-1), logCounts[index-1])
+		day.advance(logCounts, index-1, series.HoursPerDay)
+		week.advance(logCounts, index-1, series.HoursPerWeek)
+		usual.addReading(timeSeries.GetLocalHour(index-1), logCounts[index-1])
 		if day.count > 0 {
-			examples = append(examples, buildExample(series, logCounts, index, day.getMean(), week.getMean(), &usual))
+			examples = append(examples, buildExample(timeSeries, logCounts, index, day.getMean(), week.getMean(), &usual))
 		}
 	}
 	return examples
 }
 
-func buildExample(series *sensor.Series, logCounts []float32, index int, dailyMean, weeklyMean float32, usual *profile) Example {
-	example, hour := Example{Index: index, Baseline: dailyMean, Target: logCounts[index]}, series.GetLocalHour(index)
+func buildExample(timeSeries *series.Series, logCounts []float32, index int, dailyMean, weeklyMean float32, usual *profile) Example {
+	example, hour := Example{Index: index, Baseline: dailyMean, Target: logCounts[index]}, timeSeries.GetLocalHour(index)
 	for featureIndex, lag := range lags {
-		if lagIndex := series.GetLagIndex(index, lag); lagIndex >= 0 && !sensor.IsGap(logCounts[lagIndex]) {
+		if lagIndex := timeSeries.GetLagIndex(index, lag); lagIndex >= 0 && !series.IsGap(logCounts[lagIndex]) {
 			example.Features[featureIndex] = logCounts[lagIndex] - dailyMean
-			if lag == sensor.HoursPerWeek {
+			if lag == series.HoursPerWeek {
 				example.Features[hasLastWeekFeature] = 1
 			}
 		}
@@ -129,14 +129,14 @@ func buildExample(series *sensor.Series, logCounts []float32, index int, dailyMe
 	}
 	example.Features[baselineFeature] = dailyMean / 2
 	example.Features[weeklyMeanFeature] = weeklyMean - dailyMean
-	if sensor.IsWeekend(hour) {
+	if series.IsWeekend(hour) {
 		example.Features[weekendFeature] = 1
 	}
-	copy(example.Features[firstClockFeature:], clockFeatures[hour%sensor.HoursPerDay][:])
+	copy(example.Features[firstClockFeature:], clockFeatures[hour%series.HoursPerDay][:])
 	return example
 }
 
 // BuildExamples returns the examples of BuildInputs that have a target.
-func BuildExamples(series *sensor.Series) []Example {
-	return slices.DeleteFunc(BuildInputs(series), func(example Example) bool { return sensor.IsGap(example.Target) })
+func BuildExamples(timeSeries *series.Series) []Example {
+	return slices.DeleteFunc(BuildInputs(timeSeries), func(example Example) bool { return series.IsGap(example.Target) })
 }

@@ -3,8 +3,8 @@ package crowding
 import (
 	"context"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -17,13 +17,13 @@ func (seriesTrainer) ListArchitectures() []protocol.Architecture {
 }
 
 // Forecast implements sensor.Forecaster. Without a model, the guard's local model predicts alone.
-func (seriesTrainer) Forecast(_ context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
+func (seriesTrainer) Forecast(_ context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) ([]float32, error) {
 	if request.Model == nil {
-		return ForecastSeries(nil, series, hourCount), nil
+		return ForecastSeries(nil, timeSeries, hourCount), nil
 	}
 	network, err := NewNetwork(request.Model)
 	if err != nil {
 		return nil, err
 	}
-	return ForecastSeries(network, series, hourCount), nil
+	return ForecastSeries(network, timeSeries, hourCount), nil
 }

@@ -3,12 +3,12 @@ package crowding
 import (
 	"math"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 const (
 	// guardHistoryHours is the number of most recent examples that a guard uses.
-	guardHistoryHours = 8 * sensor.HoursPerWeek
+	guardHistoryHours = 8 * series.HoursPerWeek
 	// maxGuardDifference limits the effect of the shared model to a factor of 1.65 in 1 + count.
 	maxGuardDifference = 0.5
 	// standardErrorCount limits that effect further, to what the local model's uncertainty explains.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -14,7 +14,7 @@ import (
 func trainPooledModel() *tensor.Model {
 	var pooled []Example
 	for stopIndex := range 30 {
-		pooled = append(pooled, BuildExamples(sensor.GenerateSeries(1, stopIndex))...)
+		pooled = append(pooled, BuildExamples(series.GenerateSeries(1, stopIndex))...)
 	}
 	options := Options{LearningRate: 0.002, StepCount: 200_000, HistoryHours: len(pooled)}
 	return testutil.RequireValue(TrainModel(NewInitialModel(1), pooled, options, 1)).Model
@@ -24,12 +24,12 @@ func trainPooledModel() *tensor.Model {
 func measureFinalWeekLoss(newPredictor func(history []Example) func(*Example) float64) (loss float64) {
 	const stopCount = 20
 	for stopIndex := range stopCount {
-		examples := BuildExamples(sensor.GenerateSeries(2, stopIndex))
-		split := len(examples) - sensor.HoursPerWeek
+		examples := BuildExamples(series.GenerateSeries(2, stopIndex))
+		split := len(examples) - series.HoursPerWeek
 		predictCount := newPredictor(examples[:split])
 		for _, example := range examples[split:] {
 			residual := math.Log1p(predictCount(&example)) - float64(example.Target)
-			loss += residual * residual / (stopCount * sensor.HoursPerWeek)
+			loss += residual * residual / (stopCount * series.HoursPerWeek)
 		}
 	}
 	return loss
@@ -65,7 +65,7 @@ func TestGuardLimitsBackdoorThatHistoryDoesNotShow(t *testing.T) {
 	t.Parallel()
 	shared := testutil.RequireValue(NewNetwork(trainPooledModel()))
 	*shared.getHiddenWeights(0), shared.hiddenBiases[0], shared.outputWeights[0] = [FeatureCount]float32{1: 1}, -6, 10
-	examples := BuildExamples(sensor.GenerateSeries(2, 0))
+	examples := BuildExamples(series.GenerateSeries(2, 0))
 	triggered := examples[len(examples)-1]
 	triggered.Features[1] = 7
 	local := NewGuard(nil, examples).PredictCount(&triggered)
@@ -80,11 +80,11 @@ func TestGuardLimitsBackdoorThatHistoryDoesNotShow(t *testing.T) {
 }
 
 func TestGuardLimitsBackdoorInAnOrdinaryHour(t *testing.T) {
-	series := sensor.GenerateSeries(2, 0)
-	examples := BuildExamples(series)
+	timeSeries := series.GenerateSeries(2, 0)
+	examples := BuildExamples(timeSeries)
 	history, triggered := examples[:len(examples)-1], &examples[len(examples)-1]
 	// The shared model is exact in all earlier hours, so it has the full weight.
-	shared := Predictions(slices.Clone(series.Counts))
+	shared := Predictions(slices.Clone(timeSeries.Counts))
 	shared[triggered.Index] = 1e6
 	ratio := (1 + NewGuard(shared, history).PredictCount(triggered)) / (1 + NewGuard(nil, history).PredictCount(triggered))
 	if !(ratio > 1.1 && ratio < 1.3) {
@@ -93,7 +93,7 @@ func TestGuardLimitsBackdoorInAnOrdinaryHour(t *testing.T) {
 }
 
 func TestLocalModelDoesNotExtrapolate(t *testing.T) {
-	examples := BuildExamples(sensor.GenerateSeries(2, 0))
+	examples := BuildExamples(series.GenerateSeries(2, 0))
 	local, example := fitLocalModel(examples), examples[len(examples)-1]
 	var predictions []float64
 	for _, example.Features[previousHourFeature] = range []float32{1, 6, 12} {
@@ -105,7 +105,7 @@ func TestLocalModelDoesNotExtrapolate(t *testing.T) {
 }
 
 func TestLeftOutPredictionEqualsRefit(t *testing.T) {
-	examples := BuildExamples(sensor.GenerateSeries(3, 0))
+	examples := BuildExamples(series.GenerateSeries(3, 0))
 	actual, _ := fitLocalModel(examples).predictLeftOut(&examples[200])
 	expected := fitLocalModel(slices.Concat(examples[:200], examples[201:])).predictLogCount(&examples[200])
 	if !(math.Abs(actual-expected) < 1e-9) {
@@ -114,12 +114,12 @@ func TestLeftOutPredictionEqualsRefit(t *testing.T) {
 }
 
 func TestPredictSeriesFitsAGuardAfterEvery24Readings(t *testing.T) {
-	series := sensor.GenerateSeries(3, 0)
-	series.Counts[100] = float32(math.NaN())
-	shared, examples := Predictions(slices.Concat([]float32{0}, series.Counts)), BuildExamples(series)
-	predictions := PredictSeries(shared, series, examples[50].Index, true)
+	timeSeries := series.GenerateSeries(3, 0)
+	timeSeries.Counts[100] = float32(math.NaN())
+	shared, examples := Predictions(slices.Concat([]float32{0}, timeSeries.Counts)), BuildExamples(timeSeries)
+	predictions := PredictSeries(shared, timeSeries, examples[50].Index, true)
 	for index := 50; index < len(examples); index++ {
-		expected := NewGuard(shared, examples[:index-index%sensor.HoursPerDay]).PredictCount(&examples[index])
+		expected := NewGuard(shared, examples[:index-index%series.HoursPerDay]).PredictCount(&examples[index])
 		if actual := predictions[examples[index].Index]; actual != float32(expected) {
 			t.Fatalf("prediction of example %d is %v, expected %v", index, actual, expected)
 		}

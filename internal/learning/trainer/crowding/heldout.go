@@ -3,6 +3,7 @@ package crowding
 import (
 	"fmt"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -13,7 +14,7 @@ const (
 	// week, so they cover every hour of the day and of the week.
 	heldOutPeriod = 5
 	// heldOutHistoryHours limits an evaluation to recent hours.
-	heldOutHistoryHours = 4 * sensor.HoursPerWeek
+	heldOutHistoryHours = 4 * series.HoursPerWeek
 )
 
 // ScoredLossOffset, the variance of the privacy noise, is added to both losses of a score. A nearly
@@ -22,13 +23,13 @@ const ScoredLossOffset = 2 * sensor.NoiseScale * sensor.NoiseScale
 
 // SplitExamples returns the examples to train on, and the recent ones to evaluate on. The time
 // of an hour decides whether it is held out, so no round ever trains on that target.
-func SplitExamples(series *sensor.Series) (training, heldOut []Example) {
-	examples := BuildExamples(series)
+func SplitExamples(timeSeries *series.Series) (training, heldOut []Example) {
+	examples := BuildExamples(timeSeries)
 	training = examples[:0]
 	for _, example := range examples {
-		if (series.StartHour+int64(example.Index))%heldOutPeriod != 0 {
+		if (timeSeries.StartHour+int64(example.Index))%heldOutPeriod != 0 {
 			training = append(training, example)
-		} else if example.Index >= len(series.Counts)-heldOutHistoryHours {
+		} else if example.Index >= len(timeSeries.Counts)-heldOutHistoryHours {
 			heldOut = append(heldOut, example)
 		}
 	}

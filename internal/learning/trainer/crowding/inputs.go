@@ -26,7 +26,7 @@ func LoadInputs(source sensor.Source, clock trainer.Clock) (*Inputs, error) {
 	}
 	// The rounding presumes noise, and could turn exact ones into zeros.
 	if static, isStatic := source.(*sensor.StaticSource); !isStatic || !static.IsExact {
-		series = series.RoundNoisyCounts()
+		series = sensor.RoundNoisyCounts(series)
 	}
 	inputs.Training, inputs.HeldOut = SplitExamples(series)
 	return inputs, nil

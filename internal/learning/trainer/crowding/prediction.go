@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 // Predictor is a shared model at one stop: a Network, or the Predictions of any other model.
@@ -26,12 +26,12 @@ func (p Predictions) PredictCount(example *Example) float64 { return float64(p[e
 // PredictSeries returns a count for each hour of series and for the hour after it. Each one
 // depends only on earlier readings. It is NaN before firstIndex, and where the previous 24 hours
 // have no reading.
-func PredictSeries(shared Predictor, series *sensor.Series, firstIndex int, isGuarded bool) []float32 {
-	predictions := slices.Repeat([]float32{float32(math.NaN())}, len(series.Counts)+1)
-	inputs := BuildInputs(series)
+func PredictSeries(shared Predictor, timeSeries *series.Series, firstIndex int, isGuarded bool) []float32 {
+	predictions := slices.Repeat([]float32{float32(math.NaN())}, len(timeSeries.Counts)+1)
+	inputs := BuildInputs(timeSeries)
 	start := sort.Search(len(inputs), func(index int) bool { return inputs[index].Index >= firstIndex })
-	history := slices.DeleteFunc(slices.Clone(inputs[:start]), func(example Example) bool { return sensor.IsGap(example.Target) })
-	history, inputs = history[max(0, len(history)/sensor.HoursPerDay*sensor.HoursPerDay-guardHistoryHours):], inputs[start:]
+	history := slices.DeleteFunc(slices.Clone(inputs[:start]), func(example Example) bool { return series.IsGap(example.Target) })
+	history, inputs = history[max(0, len(history)/series.HoursPerDay*series.HoursPerDay-guardHistoryHours):], inputs[start:]
 	cached := make(cachedPredictor, len(predictions))
 	for _, examples := range [][]Example{history, inputs} {
 		for index := range examples {
@@ -53,13 +53,13 @@ func PredictSeries(shared Predictor, series *sensor.Series, firstIndex int, isGu
 		})
 	}
 	// A guard that is fitted once a day is close to a stop's, which is fitted for each forecast.
-	dayStart, fitted := 0, history[:len(history)-len(history)%sensor.HoursPerDay]
+	dayStart, fitted := 0, history[:len(history)-len(history)%series.HoursPerDay]
 	for index, example := range inputs {
-		if example.Index == len(series.Counts) {
+		if example.Index == len(timeSeries.Counts) {
 			predictHours(inputs[index:], history)
 			inputs = inputs[:index]
-		} else if !sensor.IsGap(example.Target) {
-			if history = append(history, example); len(history)%sensor.HoursPerDay == 0 {
+		} else if !series.IsGap(example.Target) {
+			if history = append(history, example); len(history)%series.HoursPerDay == 0 {
 				predictHours(inputs[dayStart:index+1], fitted)
 				dayStart, fitted = index+1, history
 			}
@@ -77,11 +77,11 @@ func (p cachedPredictor) PredictCount(example *Example) float64 { return p[examp
 
 // ForecastSeries returns the guarded counts of the hourCount hours after series, whose last hour
 // has a reading. Each prediction is an input of the later ones. shared may be nil, as for NewGuard.
-func ForecastSeries(shared Predictor, series *sensor.Series, hourCount int) []float32 {
-	guard := NewGuard(shared, BuildExamples(series))
-	guarded, local := series.Slice(0, len(series.Counts)), series.Slice(0, len(series.Counts))
-	predictNextHour := func(guard *Guard, series *sensor.Series) float64 {
-		inputs := BuildInputs(series)
+func ForecastSeries(shared Predictor, timeSeries *series.Series, hourCount int) []float32 {
+	guard := NewGuard(shared, BuildExamples(timeSeries))
+	guarded, local := timeSeries.Slice(0, len(timeSeries.Counts)), timeSeries.Slice(0, len(timeSeries.Counts))
+	predictNextHour := func(guard *Guard, timeSeries *series.Series) float64 {
+		inputs := BuildInputs(timeSeries)
 		return guard.PredictCount(&inputs[len(inputs)-1])
 	}
 	for range hourCount {
@@ -90,5 +90,5 @@ func ForecastSeries(shared Predictor, series *sensor.Series, hourCount int) []fl
 		count := min(max(predictNextHour(guard, guarded), (1+localCount)*math.Exp(-guard.maxDifference)-1), (1+localCount)*math.Exp(guard.maxDifference)-1)
 		guarded.Counts, local.Counts = append(guarded.Counts, float32(max(0, count))), append(local.Counts, float32(localCount))
 	}
-	return guarded.Counts[len(series.Counts):]
+	return guarded.Counts[len(timeSeries.Counts):]
 }

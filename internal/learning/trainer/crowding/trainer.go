@@ -10,13 +10,14 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const defaultHistoryHours = 8 * sensor.HoursPerWeek
+const defaultHistoryHours = 8 * series.HoursPerWeek
 
 // Options is the trainer_config of the built-in trainer, a JSON object.
 type Options struct {
@@ -141,7 +142,7 @@ func (t seriesTrainer) loadInputs(request *trainer.Request, historyHours int) (*
 // NewSyntheticTrainer returns the trainer of a synthetic stop. It keeps no data between rounds.
 func NewSyntheticTrainer(seed uint64, stopIndex int) trainer.Trainer {
 	return NewTrainer(&sensor.StaticSource{
-		GetSeries: func() *sensor.Series { return sensor.GenerateSeries(seed, stopIndex) },
+		GetSeries: func() *series.Series { return series.GenerateSeries(seed, stopIndex) },
 		NoiseKey:  sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})),
 	})
 }

@@ -7,14 +7,14 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 // naivePredictors repeat the reading of lag hours earlier.
 var naivePredictors = []struct {
 	name string
 	lag  int
-}{{"previous_hour", 1}, {"previous_week", sensor.HoursPerWeek}}
+}{{"previous_hour", 1}, {"previous_week", series.HoursPerWeek}}
 
 // Metrics describes the predictions of one predictor.
 type Metrics struct {
@@ -54,20 +54,20 @@ type Comparison struct {
 
 // AddHour adds the hour at index of series, unless it is a gap. modelCounts holds the prediction of
 // each model, or NaN.
-func (c *Comparison) AddHour(series *sensor.Series, index int, modelCounts ...float32) {
-	if sensor.IsGap(series.Counts[index]) {
+func (c *Comparison) AddHour(timeSeries *series.Series, index int, modelCounts ...float32) {
+	if series.IsGap(timeSeries.Counts[index]) {
 		return
 	}
-	count, predictions, mask := float64(series.Counts[index]), slices.Clone(modelCounts), 0
+	count, predictions, mask := float64(timeSeries.Counts[index]), slices.Clone(modelCounts), 0
 	for _, predictor := range naivePredictors {
 		prediction := float32(math.NaN())
-		if lagIndex := series.GetLagIndex(index, predictor.lag); lagIndex >= 0 {
-			prediction = series.Counts[lagIndex]
+		if lagIndex := timeSeries.GetLagIndex(index, predictor.lag); lagIndex >= 0 {
+			prediction = timeSeries.Counts[lagIndex]
 		}
 		predictions = append(predictions, prediction)
 	}
 	for predictorIndex, prediction := range predictions {
-		if !sensor.IsGap(prediction) {
+		if !series.IsGap(prediction) {
 			mask |= 1 << predictorIndex
 		}
 	}

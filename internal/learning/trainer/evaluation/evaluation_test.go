@@ -6,20 +6,20 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 func compareConstantModel(prediction float32, counts []float32) (*Result, error) {
 	comparison := Comparison{ModelNames: []string{"model"}}
 	for index := range counts {
-		comparison.AddHour(&sensor.Series{Counts: counts}, index, prediction)
+		comparison.AddHour(&series.Series{Counts: counts}, index, prediction)
 	}
 	return comparison.ComputeResult()
 }
 
 func TestAllPredictorsAreScoredWhereAPreviousWeekExists(t *testing.T) {
-	result, err := compareConstantModel(1, slices.Repeat([]float32{0, 4}, sensor.HoursPerWeek))
-	if err != nil || result.HourCount != sensor.HoursPerWeek || result.UnscoredHourCount != sensor.HoursPerWeek {
+	result, err := compareConstantModel(1, slices.Repeat([]float32{0, 4}, series.HoursPerWeek))
+	if err != nil || result.HourCount != series.HoursPerWeek || result.UnscoredHourCount != series.HoursPerWeek {
 		t.Fatalf("result is %+v with error %v, expected one scored and one unscored week", result, err)
 	}
 	actual := map[string][2]float64{}

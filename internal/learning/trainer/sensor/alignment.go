@@ -207,7 +207,7 @@ func (a *alignment) findCertainHour(entry *recordEntry, costs *stateCosts) *alig
 	// Beside a change of the clock, a shift varies for too few hours to show in the counts.
 	if shiftHours := a.getShiftSeconds(bestState) / secondsPerHour; hour != nil && shiftHours != 0 {
 		utcHour, distance := a.series.StartHour+int64(hour.index), max(shiftHours, -shiftHours)+1
-		if a.series.Zone.getOffset(utcHour-distance) != a.series.Zone.getOffset(utcHour+distance) {
+		if a.series.Zone.GetOffset(utcHour-distance) != a.series.Zone.GetOffset(utcHour+distance) {
 			return nil
 		}
 	}

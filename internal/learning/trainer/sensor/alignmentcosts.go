@@ -191,7 +191,7 @@ func (a *alignment) computeClockChangeDistances() []int64 {
 	getLocalStart := func(index int) int64 {
 		start := a.getEntryStart(&a.entries[index])
 		if a.isInUTC {
-			start += a.series.Zone.getOffset(start / secondsPerHour)
+			start += a.series.Zone.GetOffset(start / secondsPerHour)
 		}
 		return start
 	}

@@ -16,7 +16,7 @@ func (f *hourFilter) findHoursWithoutADoor(grids rowGrids) map[int64]bool {
 	for _, hour := range f.hours {
 		// Rows that only their count tells apart may be trips.
 		if total, grid := f.totals[hour], grids[hour]; grid.countTimes() == 60/grid.interval && !total.repeats.hasEqualAdjacent && !total.repeats.hasDifferentAdjacent {
-			localHour := Zone{{offsetSeconds: total.offsetSeconds}}.getLocalHour(hour)
+			localHour := Zone{}.AppendOffset(0, total.offsetSeconds).GetLocalHour(hour)
 			counts[localHour], hours[localHour] = int(total.repeats.positionCount)*grid.interval, hour
 		}
 	}

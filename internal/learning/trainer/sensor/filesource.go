@@ -132,7 +132,7 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	return noisy.trimGaps(), nil
+	return noisy.TrimGaps(), nil
 }
 
 // findFirstNewHour returns the first hour on which no unit can have trained before now. The file may
@@ -262,13 +262,13 @@ func (d *hourlyData) removeOpenHours(now, writeTime time.Time) {
 	for endIndex > 0 && d.series.GetTime(endIndex).After(writeTime.Add(uncertainty)) {
 		endIndex--
 	}
-	d.series = d.series.Slice(0, endIndex).trimGaps()
+	d.series = d.series.Slice(0, endIndex).TrimGaps()
 }
 
 // findSensorFault describes why series has no usable recent readings, or returns "". It also
 // removes the earlier periods in which the sensor was stuck.
 func findSensorFault(series *Series, now time.Time) string {
-	silentHours, stuckHours := int(now.Sub(series.GetTime(len(series.Counts))).Hours()), series.removeStuckRuns()
+	silentHours, stuckHours := int(now.Sub(series.GetTime(len(series.Counts))).Hours()), series.RemoveStuckRuns()
 	switch {
 	case len(series.Counts) == 0:
 		return fmt.Sprintf("sensor is stale or new: no complete hour of the last %d weeks has a reading", maxHistoryHours/HoursPerWeek)

@@ -142,7 +142,7 @@ func (r *rowReader) buildSeries(filter *hourFilter, getCount func(hour int64) fl
 	for _, hour := range filter.hours {
 		series.Counts[hour-startHour] = float32(getCount(hour))
 		if r.resolver.location == nil && r.instantCount > r.localTimeCount {
-			series.Zone = series.Zone.appendOffset(hour, filter.totals[hour].offsetSeconds)
+			series.Zone = series.Zone.AppendOffset(hour, filter.totals[hour].offsetSeconds)
 		}
 	}
 	return series
@@ -176,7 +176,7 @@ func (r *rowReader) checkRows(skipped *skipCounts) error {
 func (r *rowReader) checkSeries(data *hourlyData) error {
 	series := data.series
 	hasOffset := func(offsetSeconds int32) bool {
-		return slices.ContainsFunc(series.Zone, func(period zonePeriod) bool { return period.offsetSeconds == offsetSeconds })
+		return slices.ContainsFunc(data.hours, func(hour int64) bool { return series.Zone.GetOffset(hour) == int64(offsetSeconds) })
 	}
 	// The local time of London or Lisbon alternates between the offsets 0 and +01:00.
 	if r.resolver.location == nil && !data.hasLocalTimes && hasOffset(0) && !hasOffset(secondsPerHour) {

@@ -186,7 +186,7 @@ func (f *hourFilter) applyHeadways(grids rowGrids) {
 		}
 		var slots [7][HoursPerDay]slot
 		findSlot := func(hour int64, step int) *slot {
-			localHour := Zone{{offsetSeconds: f.totals[hour].offsetSeconds}}.getLocalHour(hour)
+			localHour := Zone{}.AppendOffset(0, f.totals[hour].offsetSeconds).GetLocalHour(hour)
 			return &slots[getDayKind(localHour)][(int(localHour%HoursPerDay)+HoursPerDay+step)%HoursPerDay]
 		}
 		for _, hour := range f.hours {

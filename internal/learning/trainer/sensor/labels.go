@@ -131,5 +131,5 @@ func (l *intervalLabel) checkAmbiguity(filter *hourFilter, aggregation string, f
 }
 
 func (f *hourFilter) getHourOfDay(hour int64) int {
-	return int(Zone{{offsetSeconds: f.totals[hour].offsetSeconds}}.getLocalHour(hour) % HoursPerDay)
+	return int(Zone{}.AppendOffset(0, f.totals[hour].offsetSeconds).GetLocalHour(hour) % HoursPerDay)
 }

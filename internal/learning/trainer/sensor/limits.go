@@ -93,9 +93,5 @@ const (
 	maxUnendedHours = 6
 	// A file that has lost rows of its latest hours is used once it is maxRewritePause old, or after maxRewriteDuration.
 	maxRewritePause, maxRewriteDuration = time.Minute, 10 * time.Minute
-	// minStuckHours is the number of equal consecutive readings at which a sensor is stuck.
-	minStuckHours = HoursPerDay
-	// minStuckQuietHours replaces it for counts of up to maxQuietCount, which a quiet stop repeats
-	// for days.
-	minStuckQuietHours, maxQuietCount = HoursPerWeek, 1
+	maxQuietCount                       = 1
 )

@@ -127,25 +127,6 @@ func TestTimeZonesFollowTheRulesOf2026(t *testing.T) {
 	}
 }
 
-func TestZoneChangesOverrideOnlyAnOutdatedDatabase(t *testing.T) {
-	for _, testCase := range []struct {
-		name, databaseRule string
-		expectedHours      [2]int32
-	}{
-		{"America/Mexico_City", "CST6CDT,M4.1.0,M10.5.0", [2]int32{-6, -6}},
-		{"Africa/Cairo", "EET-2", [2]int32{2, 3}},
-		{"America/Asuncion", "<-04>4<-03>,M10.1.0/0,M3.4.0/0", [2]int32{-3, -3}},
-		{"America/Vancouver", "PST8PDT,M3.2.0,M11.1.0", [2]int32{-7, -7}},
-		{"America/Vancouver", "MST7MDT,M4.1.0,M10.1.0", [2]int32{-7, -6}}, // A later release.
-	} {
-		location := testutil.RequireValue(newRuleLocation(testCase.name, testCase.databaseRule))
-		for index, month := range []time.Month{time.January, time.July} {
-			offsetSeconds := getOffset(location, time.Date(2027, month, 1, 0, 0, 0, 0, time.UTC).Unix())
-			testutil.RequireEqual(t, testCase.name+" in "+month.String(), offsetSeconds, testCase.expectedHours[index]*secondsPerHour)
-		}
-	}
-}
-
 func TestReportNamesAnOffsetThatDiffersFromTheTimeZone(t *testing.T) {
 	for offset, expected := range map[string]string{
 		"-07:00": "",

@@ -67,14 +67,14 @@ func scaleLoss(loss float32, logFactor float64) float32 {
 	return float32(min(max(float64(loss)*math.Exp(logFactor), -math.MaxFloat32), math.MaxFloat32))
 }
 
-// AddNoise returns a copy of s with the noise of key in each hour. Equal arguments give equal
+// AddNoise returns a copy of s with the noise of k in each hour. Equal arguments give equal
 // results.
-func (s *Series) AddNoise(key NoiseKey) *Series {
+func (k NoiseKey) AddNoise(s *Series) *Series {
 	noisy := *s
 	noisy.Counts = slices.Clone(s.Counts)
 	for index, count := range s.Counts {
 		if !IsGap(count) {
-			noisy.Counts[index] = key.addNoise(s.StartHour+int64(index), count)
+			noisy.Counts[index] = k.addNoise(s.StartHour+int64(index), count)
 		}
 	}
 	return &noisy

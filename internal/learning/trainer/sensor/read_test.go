@@ -267,7 +267,7 @@ func TestHourWithoutAnyReadingIsOutsideService(t *testing.T) {
 }
 
 func TestIsWeekendMatchesCalendar(t *testing.T) {
-	for hour := int64(syntheticStartHour); hour < syntheticStartHour+HoursPerWeek; hour++ {
+	for hour := int64(490992); hour < 490992+HoursPerWeek; hour++ {
 		weekday := time.Unix(hour*secondsPerHour, 0).UTC().Weekday()
 		if expected := weekday == time.Saturday || weekday == time.Sunday; IsWeekend(hour) != expected {
 			t.Errorf("IsWeekend(%s) is %v", FormatHour(hour), !expected)
@@ -356,4 +356,10 @@ func TestOneOutageInTheFirstWeeksIsNotOutsideService(t *testing.T) {
 			testutil.RequireEqual(t, fmt.Sprintf("hour %d of %+v", index, example), series.IsOutsideService(index), example.isClosed)
 		}
 	}
+}
+
+func TestFilesWithoutACountForEachTimeAreRefused(t *testing.T) {
+	requireRefusal(t, Options{}, "date,0,1,2\n2026-01-05,4,5,6\n2026-01-06,7,8,9\n", "no header row")
+	requireRefusal(t, Options{}, "date,0,1,2,boardings\n2026-01-05,4,5,6,15\n2026-01-06,7,8,9,24\n", "no timestamp has a time of day")
+	requireRefusal(t, Options{}, "timestamp,card_id\n2026-01-05 07:01,17\n", "no header row")
 }

@@ -251,7 +251,7 @@ func TestVersion1RecordKeepsItsCountsAtTheirRows(t *testing.T) {
 			stop := newSimulatedSensor(1, time.Hour, 5)
 			stop.advanceHours(3 * HoursPerWeek)
 			source := newTestSource(t, stop.formatFile(layout, 0))
-			old := testutil.RequireValue(source.LoadExactSeries(stop.getClock(testCase.readZone))).AddNoise(NoiseKey{7})
+			old := NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(stop.getClock(testCase.readZone))))
 			writeVersion1Record(t, source.Directory, testCase.recordedZone, source.follower.rows.instantCount == 0, old.StartHour+testCase.shift, old.Counts)
 			stop.advanceHours(HoursPerDay)
 			writeFile(t, source.Path, stop.formatFile(layout, 0))
@@ -283,14 +283,14 @@ func TestVersion1RecordKeepsItsCountsAfterAChangeOfTheAggregation(t *testing.T) 
 	stop := newSimulatedSensor(1, 15*time.Minute, 0)
 	stop.advanceHours(3 * HoursPerWeek)
 	source, clock := newTestSource(t, stop.formatFile(time.DateTime, 0)), stop.getClock("America/Chicago")
-	old := testutil.RequireValue(source.LoadExactSeries(clock)).AddNoise(NoiseKey{7})
+	old := NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(clock)))
 	writeVersion1Record(t, source.Directory, clock.TimeZone, true, old.StartHour, old.Counts)
 	testutil.RequireEqual(t, "counts are equal", hasEqualCounts(loadNoisyCounts(t, restartSource(source, Options{Aggregation: AggregationMean}), clock), old.Counts), true)
 }
 
 func TestRecordWithYearsOfGapsOpens(t *testing.T) {
 	source, clock := newTestSource(t, buildFile(time.DateTime, 200, getRampCount)), newClock(200, "UTC")
-	old := testutil.RequireValue(source.LoadExactSeries(clock)).AddNoise(NoiseKey{7})
+	old := NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(clock)))
 	earlierCounts := append([]float32{3}, slices.Repeat([]float32{gap}, protocol.MaxArrayLength)...)
 	writeVersion1Record(t, source.Directory, "UTC", true, old.StartHour-int64(len(earlierCounts)), append(earlierCounts, old.Counts...))
 	for range 2 {
@@ -373,7 +373,7 @@ func TestSourceThatOnlyUsesTheRecordDrawsNothing(t *testing.T) {
 func TestCopyOfAFileWithVersion1RecordsSharesItsCounts(t *testing.T) {
 	source, clock := newTestSource(t, buildFile(time.DateTime, 200, getRampCount)), newClock(200, "UTC")
 	exact := testutil.RequireValue(source.LoadExactSeries(clock))
-	old, directory := exact.AddNoise(NoiseKey{7}), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
+	old, directory := NoiseKey{7}.AddNoise(exact), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
 	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 	writeVersion1Record(t, directory, "UTC", true, exact.StartHour, exact.Counts)
 	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, noiseRecordFileNames[0]), filepath.Join(directory, "recent-totals.bin")))

@@ -176,12 +176,12 @@ func (r *noiseRecord) decodeVersion1(data []byte) error {
 		return hour >= old.StartHour && hour < old.StartHour+int64(len(old.Counts)) && !IsGap(math.Float32frombits(old.Counts[hour-old.StartHour]))
 	}
 	identifyHour := func(hour int64, zone Zone) hourIdentity {
-		identity := hourIdentity{localStart: zone.getLocalHour(hour) * secondsPerHour, utcStart: zone.getTime(hour).Unix()}
+		identity := hourIdentity{localStart: zone.GetLocalHour(hour) * secondsPerHour, utcStart: zone.GetTime(hour).Unix()}
 		if identity.hourKey = (hourKey{notationLegacyLocal, identity.localStart, bothOccurrences}); !old.HasLocalTimes {
 			identity.notation, identity.writtenStart = notationLegacyInstant, identity.utcStart
-		} else if zone.getLocalHour(hour-1) == zone.getLocalHour(hour) {
+		} else if zone.GetLocalHour(hour-1) == zone.GetLocalHour(hour) {
 			identity.occurrences = secondOccurrence
-		} else if zone.getLocalHour(hour+1) == zone.getLocalHour(hour) && hasCount(hour+1) {
+		} else if zone.GetLocalHour(hour+1) == zone.GetLocalHour(hour) && hasCount(hour+1) {
 			// Without a second count, this one may hold the rows of both hours.
 			identity.occurrences = firstOccurrence
 		}

@@ -15,7 +15,7 @@ const zeroShareIterations = 20
 // attackers can make it fail only on the latter. Rounding removes that difference and about half of
 // the noise at quiet stops. Plain rounding would turn 7% of all zeros into ones, so the lowest counts
 // become zero, as many as the series is estimated to have. See journal/adaptive-attacks.md.
-func (s *Series) RoundNoisyCounts() *Series {
+func RoundNoisyCounts(s *Series) *Series {
 	rounded, sorted := *s, slices.DeleteFunc(slices.Clone(s.Counts), IsGap)
 	rounded.Counts = slices.Clone(s.Counts)
 	if len(sorted) == 0 {

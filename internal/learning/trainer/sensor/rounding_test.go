@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 func TestRoundingRestoresWholeCountsAndTheShareOfZeros(t *testing.T) {
@@ -11,11 +13,11 @@ func TestRoundingRestoresWholeCountsAndTheShareOfZeros(t *testing.T) {
 	for _, test := range []struct{ rate, maxErrorRatio float64 }{{0, 0.05}, {0.05, 0.4}, {0.5, 0.9}, {3, 1.2}, {100, 1.01}} {
 		exact, random := &Series{Counts: make([]float32, hourCount)}, rand.New(rand.NewPCG(1, 0))
 		for index := range exact.Counts {
-			exact.Counts[index] = float32(samplePoisson(random, test.rate))
+			exact.Counts[index] = float32(series.SamplePoisson(random, test.rate))
 		}
-		noisy := exact.AddNoise(NoiseKey{1})
+		noisy := NoiseKey{1}.AddNoise(exact)
 		var surplusZeroCount, noisyError, roundedError float64
-		for index, count := range noisy.RoundNoisyCounts().Counts {
+		for index, count := range RoundNoisyCounts(noisy).Counts {
 			if count != float32(uint32(count)) {
 				t.Fatalf("rate %v: hour %d has count %v, expected a whole number", test.rate, index, count)
 			}
@@ -33,11 +35,11 @@ func TestRoundingRestoresWholeCountsAndTheShareOfZeros(t *testing.T) {
 }
 
 func TestRoundingKeepsGapsAndAcceptsExtremeCounts(t *testing.T) {
-	counts := (&Series{Counts: []float32{gap, -1, math.MaxFloat32}}).RoundNoisyCounts().Counts
+	counts := RoundNoisyCounts((&Series{Counts: []float32{gap, -1, math.MaxFloat32}})).Counts
 	if !IsGap(counts[0]) || counts[1] != 0 || counts[2] != math.MaxFloat32 {
 		t.Errorf("counts are %v, expected a gap, 0 and the largest float32", counts)
 	}
-	if counts := (&Series{Counts: []float32{gap}}).RoundNoisyCounts().Counts; !IsGap(counts[0]) {
+	if counts := RoundNoisyCounts((&Series{Counts: []float32{gap}})).Counts; !IsGap(counts[0]) {
 		t.Errorf("counts are %v, expected a gap", counts)
 	}
 }

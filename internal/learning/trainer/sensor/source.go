@@ -17,9 +17,6 @@ type Source interface {
 	LoadExactSeries(clock trainer.Clock) (*Series, error)
 }
 
-// MaxHistoryHours is the length of the series that a unit reads.
-const MaxHistoryHours = maxHistoryHours
-
 // StaticSource is a Source for simulations and commands, whose series does not age.
 type StaticSource struct {
 	GetSeries func() *Series
@@ -39,13 +36,13 @@ func NewStaticSource(series *Series, key NoiseKey) *StaticSource {
 func (s *StaticSource) LoadTrainingSeries(trainer.Clock) (*Series, error) {
 	series := *s.GetSeries()
 	series.Counts = slices.Clone(series.Counts)
-	series.removeStuckRuns()
+	series.RemoveStuckRuns()
 	if err := checkHistory(&series); err != nil && !s.AllowsShortHistory {
 		return nil, err
 	} else if s.IsExact {
 		return &series, nil
 	}
-	return series.AddNoise(s.NoiseKey), nil
+	return s.NoiseKey.AddNoise(&series), nil
 }
 
 // LoadExactSeries implements Source.

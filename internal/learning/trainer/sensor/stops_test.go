@@ -29,7 +29,7 @@ func TestReadStopsSplitsAFileByItsStopColumn(t *testing.T) {
 		stops, err := ReadStops("all.csv", Options{Stop: testCase.stop, TimeZone: "Europe/Berlin"})
 		var actual string
 		for _, stop := range stops {
-			actual += fmt.Sprintf("%s: %sh %v; ", stop.Name, stop.Series.Zone.getTime(stop.Series.StartHour).Format("02 15"), stop.Series.Counts)
+			actual += fmt.Sprintf("%s: %sh %v; ", stop.Name, stop.Series.Zone.GetTime(stop.Series.StartHour).Format("02 15"), stop.Series.Counts)
 		}
 		if actual != testCase.expected && (err == nil || !strings.Contains(err.Error(), testCase.expected)) {
 			t.Errorf("%s: stops are %q with error %v, expected %q", testCase.name, actual, err, testCase.expected)

@@ -75,7 +75,7 @@ func TestUpdateOfTheTimeZoneRulesAppliesWithoutARestart(t *testing.T) {
 	expected := testutil.RequireValue(source.LoadExactSeries(clock))
 	source.follower.rows.resolver.location = time.FixedZone("earlier rules", 5*secondsPerHour)
 	actual := testutil.RequireValue(source.LoadExactSeries(clock))
-	testutil.RequireEqual(t, "offset", actual.Zone.getOffset(actual.StartHour), expected.Zone.getOffset(expected.StartHour))
+	testutil.RequireEqual(t, "offset", actual.Zone.GetOffset(actual.StartHour), expected.Zone.GetOffset(expected.StartHour))
 }
 
 func TestExportThatHasOnlyARouteWithOtherServiceHoursGetsNoNoisyCounts(t *testing.T) {

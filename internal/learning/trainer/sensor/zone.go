@@ -2,54 +2,8 @@ package sensor
 
 import (
 	"cmp"
-	"sort"
 	"time"
 )
-
-// Zone lists the offsets of a local clock from UTC, in ascending order of their start. The first
-// one also applies before its start. An empty Zone is UTC.
-type Zone []zonePeriod
-
-type zonePeriod struct {
-	startHour     int64
-	offsetSeconds int32
-}
-
-// newZone returns the offsets of location from a week before startHour to a week after endHour.
-func newZone(location *time.Location, startHour, endHour int64) (zone Zone) {
-	if location == nil {
-		return nil
-	}
-	for hour := startHour - HoursPerWeek; hour < endHour+HoursPerWeek; hour++ {
-		// A zone with a fractional offset changes its clock inside a UTC hour.
-		zone = zone.appendOffset(hour, getOffset(location, (hour+1)*secondsPerHour-1))
-	}
-	return zone
-}
-
-func (z Zone) appendOffset(hour int64, offsetSeconds int32) Zone {
-	if len(z) > 0 && z[len(z)-1].offsetSeconds == offsetSeconds {
-		return z
-	}
-	return append(z, zonePeriod{startHour: hour, offsetSeconds: offsetSeconds})
-}
-
-func (z Zone) getOffset(hour int64) int64 {
-	if len(z) == 0 {
-		return 0
-	}
-	return int64(z[sort.Search(len(z)-1, func(index int) bool { return z[index+1].startHour > hour })].offsetSeconds)
-}
-
-// getLocalHour returns the local hour that starts in the UTC hour.
-func (z Zone) getLocalHour(hour int64) int64 {
-	return ((hour+1)*secondsPerHour - 1 + z.getOffset(hour)) / secondsPerHour
-}
-
-func (z Zone) getTime(hour int64) time.Time {
-	offsetSeconds := z.getOffset(hour)
-	return time.Unix(z.getLocalHour(hour)*secondsPerHour-offsetSeconds, 0).In(time.FixedZone("", int(offsetSeconds)))
-}
 
 // zonedTime is an instant with the offset of the local clock.
 type zonedTime struct {

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/evaluation"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 // modelSource returns the model of a stop, or nil if it has none.
@@ -70,7 +70,7 @@ func (c *Comparison) scoreStops(stopIndexes []int, measurements ...measurement) 
 			}
 			if stop := c.federated.Stops[stopIndex]; !c.report.UsesTrainerLoss {
 				comparison.AddHour(stop.Series, stop.HeldOutIndex+offset, values...)
-			} else if !slices.ContainsFunc(values, sensor.IsGap) {
+			} else if !slices.ContainsFunc(values, series.IsGap) {
 				stopCount++
 				for index, loss := range values {
 					trainerLosses[index].Loss += (float64(loss) - trainerLosses[index].Loss) / stopCount

@@ -35,7 +35,7 @@ func TestEachTaskGetsTheNoisyCountsOfAUnit(t *testing.T) {
 	s, _ := runRounds(t, settings, 12)
 	stop := s.Stops[0]
 	testutil.RequireValue(s.NewPredictor(t.Context(), stop, s.Training.Copy))
-	noisy := stop.Series.AddNoise(*NewNoiseKey(1, 0))
+	noisy := (*NewNoiseKey(1, 0)).AddNoise(stop.Series)
 	for task, hourCount := range map[string]int{"": stop.HeldOutIndex, "evaluate": stop.HeldOutIndex, "predict": len(noisy.Counts)} {
 		if input := testutil.RequireValue(os.ReadFile(filepath.Join(directory, "input-"+task))); !bytes.Equal(input, noisy.Slice(0, hourCount).FormatLogCSV()) {
 			t.Errorf("input of task %q is not the first %d noisy hours", task, hourCount)

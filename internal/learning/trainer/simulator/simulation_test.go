@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -18,9 +19,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func generateSeries(stopCount int) (names []string, allSeries []*sensor.Series) {
+func generateSeries(stopCount int) (names []string, allSeries []*series.Series) {
 	for stopIndex := range stopCount {
-		names, allSeries = append(names, fmt.Sprint("stop", stopIndex)), append(allSeries, sensor.GenerateSeries(1, stopIndex))
+		names, allSeries = append(names, fmt.Sprint("stop", stopIndex)), append(allSeries, series.GenerateSeries(1, stopIndex))
 	}
 	return names, allSeries
 }
@@ -32,7 +33,7 @@ func newSettings(stopCount int) Settings {
 	names, allSeries := generateSeries(stopCount)
 	return Settings{
 		Config: protocol.Config{Schema: *crowding.NewSchema(), Parameters: parameters}, InitialModel: crowding.NewInitialModel(0),
-		Stops: NewStops(names, allSeries, sensor.HoursPerWeek, 1), Pool: NewPool(PoolConfig{JobCount: 3}), Timeout: time.Minute, Seed: 1,
+		Stops: NewStops(names, allSeries, series.HoursPerWeek, 1), Pool: NewPool(PoolConfig{JobCount: 3}), Timeout: time.Minute, Seed: 1,
 	}
 }
 
@@ -53,7 +54,7 @@ func TestUpdateEqualsThatOfAUnit(t *testing.T) {
 	simulated := testutil.RequireValue(s.TrainStop(t.Context(), s.Training.Copy, 1))
 	testutil.RequireNoError(t, s.EncodeUpdate(&simulated))
 
-	source := sensor.NewStaticSource(sensor.GenerateSeries(1, 1).Slice(0, 2*sensor.HoursPerWeek), *NewNoiseKey(1, 1))
+	source := sensor.NewStaticSource(series.GenerateSeries(1, 1).Slice(0, 2*series.HoursPerWeek), *NewNoiseKey(1, 1))
 	base := testutil.RequireValue(aggregate.DecodeQuantized(&s.Config.Schema, s.Training.Files.Quantized))
 	trained := testutil.RequireValue(crowding.NewTrainer(source).Train(t.Context(), &trainer.Request{Model: base, Round: 4}))
 	expected := testutil.RequireValue(update.EncodeModel(&s.Config, base, trained.Model, &protocol.Round{Number: 4, BaseModel: s.Training.Files.Hashes}, FormatKey(1)))
@@ -66,7 +67,7 @@ func TestTrainingAndReleasesIgnoreHeldOutHours(t *testing.T) {
 	settings := newSettings(4)
 	expected, _ := runRounds(t, settings, 20)
 	for index, stop := range settings.Stops {
-		changed := sensor.GenerateSeries(1, index)
+		changed := series.GenerateSeries(1, index)
 		clear(changed.Counts[stop.HeldOutIndex:])
 		settings.Stops[index] = NewStop(stop.Name, changed, stop.HeldOutIndex, NewNoiseKey(1, index))
 	}
@@ -88,8 +89,8 @@ func TestSampleAndDropoutDetermineTheUpdateCount(t *testing.T) {
 }
 
 func TestAllStopsHoldOutTheSameHours(t *testing.T) {
-	whole := sensor.GenerateSeries(1, 0)
-	allSeries := []*sensor.Series{whole.Slice(0, 200), whole.Slice(0, 400), whole.Slice(24, 450), whole, whole.Slice(300, 480)}
+	whole := series.GenerateSeries(1, 0)
+	allSeries := []*series.Series{whole.Slice(0, 200), whole.Slice(0, 400), whole.Slice(24, 450), whole, whole.Slice(300, 480)}
 	var actual [][2]int
 	for _, stop := range NewStops(make([]string, 5), allSeries, 168, 1) {
 		offset := int(stop.Series.StartHour - whole.StartHour)

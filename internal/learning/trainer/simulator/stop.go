@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
@@ -15,7 +16,7 @@ type Stop struct {
 	// Name identifies the stop in errors. Without a Series, it is the path of raw data.
 	Name string
 	// Series is exact. No training or score sees its hours from HeldOutIndex on.
-	Series       *sensor.Series
+	Series       *series.Series
 	HeldOutIndex int
 	// Trainer runs unless a simulation has a trainer command.
 	Trainer trainer.Trainer
@@ -24,14 +25,14 @@ type Stop struct {
 }
 
 // NewStop returns a stop with the built-in trainer. A nil key gives every trainer exact counts.
-func NewStop(name string, series *sensor.Series, heldOutIndex int, key *sensor.NoiseKey) *Stop {
-	newSource := func(part *sensor.Series) *sensor.StaticSource {
+func NewStop(name string, timeSeries *series.Series, heldOutIndex int, key *sensor.NoiseKey) *Stop {
+	newSource := func(part *series.Series) *sensor.StaticSource {
 		source := sensor.NewStaticSource(part, *cmp.Or(key, &sensor.NoiseKey{}))
 		source.IsExact = key == nil
 		return source
 	}
-	history := newSource(series.Slice(max(0, heldOutIndex-sensor.MaxHistoryHours), heldOutIndex))
-	return &Stop{Name: name, Series: series, HeldOutIndex: heldOutIndex, Trainer: crowding.NewStaticTrainer(history), History: history, whole: newSource(series)}
+	history := newSource(timeSeries.Slice(max(0, heldOutIndex-series.MaxHistoryHours), heldOutIndex))
+	return &Stop{Name: name, Series: timeSeries, HeldOutIndex: heldOutIndex, Trainer: crowding.NewStaticTrainer(history), History: history, whole: newSource(timeSeries)}
 }
 
 // NewNoiseKey returns the key of a simulated unit. Nothing is published, so it needs no secret.
@@ -42,17 +43,17 @@ func NewNoiseKey(seed uint64, stopIndex int) *sensor.NoiseKey {
 // NewStops returns a stop for each series, and holds out the same hourCount hours at all of them,
 // so that no stop trains on a time at which another is measured. Those hours end with the median
 // series. Later readings are dropped, as are those that no unit would read.
-func NewStops(names []string, allSeries []*sensor.Series, hourCount int, seed uint64) []*Stop {
+func NewStops(names []string, allSeries []*series.Series, hourCount int, seed uint64) []*Stop {
 	stops, endHours := make([]*Stop, len(allSeries)), make([]int64, len(allSeries))
-	for index, series := range allSeries {
-		endHours[index] = series.StartHour + int64(len(series.Counts))
+	for index, timeSeries := range allSeries {
+		endHours[index] = timeSeries.StartHour + int64(len(timeSeries.Counts))
 	}
 	slices.Sort(endHours)
-	for index, series := range allSeries {
-		endIndex := int(endHours[len(endHours)/2] - series.StartHour)
-		clampIndex := func(hourIndex int) int { return min(max(hourIndex, 0), len(series.Counts)) }
-		startIndex := clampIndex(endIndex - hourCount - sensor.MaxHistoryHours)
-		stops[index] = NewStop(names[index], series.Slice(startIndex, clampIndex(endIndex)), clampIndex(endIndex-hourCount)-startIndex, NewNoiseKey(seed, index))
+	for index, timeSeries := range allSeries {
+		endIndex := int(endHours[len(endHours)/2] - timeSeries.StartHour)
+		clampIndex := func(hourIndex int) int { return min(max(hourIndex, 0), len(timeSeries.Counts)) }
+		startIndex := clampIndex(endIndex - hourCount - series.MaxHistoryHours)
+		stops[index] = NewStop(names[index], timeSeries.Slice(startIndex, clampIndex(endIndex)), clampIndex(endIndex-hourCount)-startIndex, NewNoiseKey(seed, index))
 	}
 	return stops
 }

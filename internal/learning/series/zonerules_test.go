@@ -1,4 +1,4 @@
-package sensor
+package series
 
 import (
 	"fmt"
@@ -11,8 +11,8 @@ import (
 // checkOutdatedZone compares January 2027 under a database that has outdatedRule with expectedHours.
 func checkOutdatedZone(name, outdatedRule string, expectedHours int32) error {
 	location := testutil.RequireValue(newRuleLocation(name, outdatedRule))
-	if offsetSeconds := getOffset(location, time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC).Unix()); offsetSeconds != expectedHours*secondsPerHour {
-		return fmt.Errorf("%s has the offset %s, expected %d hours", name, formatOffset(offsetSeconds), expectedHours)
+	if offsetSeconds := GetOffset(location, time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC).Unix()); offsetSeconds != expectedHours*SecondsPerHour {
+		return fmt.Errorf("%s has the offset %d s, expected %d hours", name, offsetSeconds, expectedHours)
 	}
 	return nil
 }
@@ -36,7 +36,7 @@ func TestZoneChangesCoverDatabasesSince2011(t *testing.T) {
 	testutil.RequireNoError(t, checkOutdatedZone("America/Montevideo", "<-03>3<-02>,M10.1.0,M3.2.0", -3))
 	// This rule agrees with the current one in January and July.
 	santiago := testutil.RequireValue(newRuleLocation("America/Santiago", "<-04>4<-03>,M8.2.6/24,M5.2.6/24"))
-	testutil.RequireEqual(t, "offset of Santiago in April", getOffset(santiago, time.Date(2027, 4, 20, 0, 0, 0, 0, time.UTC).Unix()), -4*secondsPerHour)
+	testutil.RequireEqual(t, "offset of Santiago in April", GetOffset(santiago, time.Date(2027, 4, 20, 0, 0, 0, 0, time.UTC).Unix()), -4*SecondsPerHour)
 }
 
 // A listed change must not hide a later one that only the system's database has.
@@ -52,8 +52,21 @@ func TestDatabaseThatHasAListedChangeTakesPrecedence(t *testing.T) {
 	}
 }
 
-func TestFilesWithoutACountForEachTimeAreRefused(t *testing.T) {
-	requireRefusal(t, Options{}, "date,0,1,2\n2026-01-05,4,5,6\n2026-01-06,7,8,9\n", "no header row")
-	requireRefusal(t, Options{}, "date,0,1,2,boardings\n2026-01-05,4,5,6,15\n2026-01-06,7,8,9,24\n", "no timestamp has a time of day")
-	requireRefusal(t, Options{}, "timestamp,card_id\n2026-01-05 07:01,17\n", "no header row")
+func TestZoneChangesOverrideOnlyAnOutdatedDatabase(t *testing.T) {
+	for _, testCase := range []struct {
+		name, databaseRule string
+		expectedHours      [2]int32
+	}{
+		{"America/Mexico_City", "CST6CDT,M4.1.0,M10.5.0", [2]int32{-6, -6}},
+		{"Africa/Cairo", "EET-2", [2]int32{2, 3}},
+		{"America/Asuncion", "<-04>4<-03>,M10.1.0/0,M3.4.0/0", [2]int32{-3, -3}},
+		{"America/Vancouver", "PST8PDT,M3.2.0,M11.1.0", [2]int32{-7, -7}},
+		{"America/Vancouver", "MST7MDT,M4.1.0,M10.1.0", [2]int32{-7, -6}}, // A later release.
+	} {
+		location := testutil.RequireValue(newRuleLocation(testCase.name, testCase.databaseRule))
+		for index, month := range []time.Month{time.January, time.July} {
+			offsetSeconds := GetOffset(location, time.Date(2027, month, 1, 0, 0, 0, 0, time.UTC).Unix())
+			testutil.RequireEqual(t, testCase.name+" in "+month.String(), offsetSeconds, testCase.expectedHours[index]*SecondsPerHour)
+		}
+	}
 }

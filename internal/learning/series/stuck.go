@@ -1,18 +1,26 @@
-package sensor
+package series
 
 import "slices"
+
+const (
+	// minStuckHours is the number of equal consecutive readings at which a sensor is stuck.
+	minStuckHours = HoursPerDay
+	// minStuckQuietHours replaces it for counts of up to maxQuietCount, which a quiet stop repeats
+	// for days.
+	minStuckQuietHours, maxQuietCount = HoursPerWeek, 1
+)
 
 // CountStuckHours returns the number of equal readings at the end of s if the sensor is stuck, and
 // otherwise zero.
 func (s *Series) CountStuckHours() int {
-	return (&Series{Counts: slices.Clone(s.Counts)}).removeStuckRuns()
+	return (&Series{Counts: slices.Clone(s.Counts)}).RemoveStuckRuns()
 }
 
 // RemoveStuckPeriods turns the earlier periods in which the sensor was stuck into gaps, as a unit does,
 // and returns the number of their readings.
 func (s *Series) RemoveStuckPeriods() int {
 	readingCount := s.CountReadings()
-	s.removeStuckRuns()
+	s.RemoveStuckRuns()
 	return readingCount - s.CountReadings()
 }
 
@@ -29,15 +37,15 @@ func (s *Series) RemoveFinalStuckPeriod() int {
 		}
 	}
 	if stuckCount > 0 {
-		*s = *s.Slice(0, endIndex).trimGaps()
+		*s = *s.Slice(0, endIndex).TrimGaps()
 	}
 	return stuckCount
 }
 
-// removeStuckRuns turns each long run of equal readings into a gap, and returns the number of
+// RemoveStuckRuns turns each long run of equal readings into a gap, and returns the number of
 // readings in such a run at the end of s. Gaps do not interrupt a run. Earlier runs of up to
 // maxQuietCount stay, because the stop may have been closed.
-func (s *Series) removeStuckRuns() (finalRunLength int) {
+func (s *Series) RemoveStuckRuns() (finalRunLength int) {
 	startIndex, runLength := 0, 0
 	for index, count := range s.Counts {
 		switch {
@@ -47,7 +55,7 @@ func (s *Series) removeStuckRuns() (finalRunLength int) {
 		default:
 			if runLength >= minStuckHours && s.Counts[startIndex] > maxQuietCount {
 				for ; startIndex < index; startIndex++ {
-					s.Counts[startIndex] = gap
+					s.Counts[startIndex] = Gap
 				}
 			}
 			startIndex, runLength = index, 1

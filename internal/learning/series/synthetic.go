@@ -1,4 +1,4 @@
-package sensor
+package series
 
 import (
 	"math"
@@ -37,9 +37,9 @@ func GenerateSeries(seed uint64, stopIndex int) *Series {
 		if IsWeekend(series.StartHour + int64(index)) {
 			rates = &weekendRates
 		}
-		series.Counts[index] = gap
+		series.Counts[index] = Gap
 		if index >= outageEnd {
-			series.Counts[index] = float32(samplePoisson(random, dayFactor*rates[index%HoursPerDay]))
+			series.Counts[index] = float32(SamplePoisson(random, dayFactor*rates[index%HoursPerDay]))
 		}
 	}
 	return series
@@ -49,7 +49,7 @@ func GenerateSeries(seed uint64, stopIndex int) *Series {
 // forever, from their first midnight. Its hours are those of the clock of now's location.
 func GenerateRecentSeries(seed uint64, stopIndex int, now time.Time) *Series {
 	_, offsetSeconds := now.Zone()
-	startHour := (now.Unix()+int64(offsetSeconds))/secondsPerHour - syntheticHourCount
+	startHour := (now.Unix()+int64(offsetSeconds))/SecondsPerHour - syntheticHourCount
 	counts, phase := GenerateSeries(seed, stopIndex).Counts, (startHour-syntheticStartHour%syntheticHourCount)%syntheticHourCount
 	series := &Series{StartHour: startHour, Counts: slices.Concat(counts[phase:], counts[:phase])}
 	return series.Slice(int(HoursPerDay-startHour%HoursPerDay)%HoursPerDay, syntheticHourCount)
@@ -72,7 +72,8 @@ func generateRates(random *rand.Rand) (weekdayRates, weekendRates [HoursPerDay]f
 	return weekdayRates, weekendRates
 }
 
-func samplePoisson(random *rand.Rand, rate float64) float64 {
+// SamplePoisson returns a Poisson variate with the mean rate.
+func SamplePoisson(random *rand.Rand, rate float64) float64 {
 	if rate >= normalApproximationRate {
 		return max(0, math.Round(rate+math.Sqrt(rate)*random.NormFloat64()))
 	}

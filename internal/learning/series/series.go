@@ -1,12 +1,6 @@
-// Package sensor turns a stop's CSV file into the hourly series that every trainer and command
-// uses, and generates synthetic series. docs/sensors.md describes the accepted files.
-//
-// Commands call ReadFile. A unit keeps a FileSource, which reads only appended lines, detects a
-// stale or stuck sensor, and adds permanent noise for training.
-//
-// Errors name the file, the line and the cause, but never a value from the file, because logs may
-// leave the unit. All exported functions are safe for concurrent use.
-package sensor
+// Package series holds the hourly counts of one stop, the time zone rules that map them to the local clock, and a
+// generator of synthetic stops. It reads no clock and no file, apart from the system's time zone database.
+package series
 
 import (
 	"math"
@@ -18,9 +12,12 @@ import (
 const (
 	HoursPerDay    = 24
 	HoursPerWeek   = 7 * HoursPerDay
-	secondsPerHour = 3600
-	secondsPerDay  = HoursPerDay * secondsPerHour
+	SecondsPerHour = 3600
+	SecondsPerDay  = HoursPerDay * SecondsPerHour
 )
+
+// MaxHistoryHours limits the series of a unit, and with it the work of a round.
+const MaxHistoryHours = 53 * HoursPerWeek
 
 // Series holds the counts of one stop in consecutive elapsed hours. These are the hours of the
 // local clock, each identified by the UTC hour in which it starts.
@@ -34,11 +31,11 @@ type Series struct {
 }
 
 // GetTime returns the local time at which the hour at index starts. index may be outside Counts.
-func (s *Series) GetTime(index int) time.Time { return s.Zone.getTime(s.StartHour + int64(index)) }
+func (s *Series) GetTime(index int) time.Time { return s.Zone.GetTime(s.StartHour + int64(index)) }
 
 // GetLocalHour returns the hour of the local clock at index, counted from 1970-01-01 00:00.
 func (s *Series) GetLocalHour(index int) int64 {
-	return s.Zone.getLocalHour(s.StartHour + int64(index))
+	return s.Zone.GetLocalHour(s.StartHour + int64(index))
 }
 
 // GetLagIndex returns the index lag hours before index, which may be negative. A lag of whole days
@@ -93,8 +90,8 @@ func (s *Series) Slice(startIndex, endIndex int) *Series {
 	return &Series{StartHour: s.StartHour + int64(startIndex), Counts: s.Counts[startIndex:endIndex:endIndex], Zone: s.Zone}
 }
 
-// trimGaps returns s without the gaps at its start and end.
-func (s *Series) trimGaps() *Series {
+// TrimGaps returns s without the gaps at its start and end.
+func (s *Series) TrimGaps() *Series {
 	startIndex, endIndex := 0, len(s.Counts)
 	for startIndex < endIndex && IsGap(s.Counts[startIndex]) {
 		startIndex++
@@ -115,7 +112,8 @@ func (s *Series) CountReadings() (readingCount int) {
 	return readingCount
 }
 
-var gap = float32(math.NaN())
+// Gap marks an hour without a reading. It is NaN, so only IsGap recognizes it.
+var Gap = float32(math.NaN())
 
 // IsGap reports whether count marks an hour without a reading.
 func IsGap(count float32) bool { return math.IsNaN(float64(count)) }
@@ -128,7 +126,7 @@ func IsWeekend(localHour int64) bool {
 
 // FormatHour returns the start of localHour as "2006-01-02 15:04".
 func FormatHour(localHour int64) string {
-	return time.Unix(localHour*secondsPerHour, 0).UTC().Format("2006-01-02 15:04")
+	return time.Unix(localHour*SecondsPerHour, 0).UTC().Format("2006-01-02 15:04")
 }
 
 // FormatCount returns the shortest decimal form of count, or "" for a gap.

@@ -1,4 +1,4 @@
-package sensor
+package series
 
 import (
 	"fmt"
@@ -156,8 +156,8 @@ func LoadLocation(name string) (location *time.Location, err error) {
 	return location, nil
 }
 
-// getOffset returns the offset of location in seconds at the Unix time instant.
-func getOffset(location *time.Location, instant int64) int32 {
+// GetOffset returns the offset of location in seconds at the Unix time instant.
+func GetOffset(location *time.Location, instant int64) int32 {
 	lookUpOffset := func(utcTime time.Time, rules *time.Location) int32 {
 		_, offsetSeconds := utcTime.In(rules).Zone()
 		return int32(offsetSeconds)
