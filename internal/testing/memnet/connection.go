@@ -1,12 +1,10 @@
 package memnet
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -15,41 +13,9 @@ import (
 // has closed the connection, Write fails there with EPIPE.
 const BufferSize = 256 << 10
 
-// stream is one direction of a connection.
-type stream struct {
-	// changed.L guards the other fields.
-	changed                        *sync.Cond
-	buffer                         bytes.Buffer
-	readDeadline, writeDeadline    time.Time
-	isReaderClosed, isWriterClosed bool
-}
-
-func (s *stream) applyChange(change func()) {
-	s.changed.L.Lock()
-	defer s.changed.L.Unlock()
-	change()
-	s.changed.Broadcast()
-}
-
-// waitForChange also returns at deadline, unless that is zero. The caller holds the lock.
-func (s *stream) waitForChange(deadline time.Time) {
-	if !deadline.IsZero() {
-		defer time.AfterFunc(time.Until(deadline), func() { s.applyChange(func() {}) }).Stop()
-	}
-	s.changed.Wait()
-}
-
-func hasExpired(deadline time.Time) bool { return !deadline.IsZero() && time.Until(deadline) <= 0 }
-
 type connection struct {
 	incoming, outgoing          *stream
 	localAddress, remoteAddress net.Addr
-}
-
-func newConnectionPair(clientAddress, serverAddress net.Addr) (client, server net.Conn) {
-	requests, responses := &stream{changed: sync.NewCond(new(sync.Mutex))}, &stream{changed: sync.NewCond(new(sync.Mutex))}
-	return &connection{incoming: responses, outgoing: requests, localAddress: clientAddress, remoteAddress: serverAddress},
-		&connection{incoming: requests, outgoing: responses, localAddress: serverAddress, remoteAddress: clientAddress}
 }
 
 func (c *connection) LocalAddr() net.Addr  { return c.localAddress }
@@ -64,18 +30,23 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	s.changed.L.Lock()
 	defer s.changed.L.Unlock()
 	for {
+		nextEventTime := s.receiveSegments()
 		switch {
 		case s.isReaderClosed:
 			return 0, c.wrapError("read", net.ErrClosed)
 		case hasExpired(s.readDeadline):
 			return 0, c.wrapError("read", os.ErrDeadlineExceeded)
-		case s.buffer.Len() > 0 || len(buffer) == 0:
+		case s.receivedSize > 0 || len(buffer) == 0:
+			size := copy(buffer, s.buffer.Next(min(len(buffer), s.receivedSize)))
+			s.receivedSize -= size
 			s.changed.Broadcast()
-			return s.buffer.Read(buffer)
-		case s.isWriterClosed:
+			return size, nil
+		case s.isWriterClosed && len(s.segments) == 0:
 			return 0, io.EOF
+		case nextEventTime.IsZero() || !s.readDeadline.IsZero() && s.readDeadline.Before(nextEventTime):
+			nextEventTime = s.readDeadline
 		}
-		s.waitForChange(s.readDeadline)
+		waitForChange(s.changed, nextEventTime)
 	}
 }
 
@@ -95,23 +66,33 @@ func (c *connection) Write(data []byte) (writtenSize int, _ error) {
 			partSize := min(len(data)-writtenSize, BufferSize-s.buffer.Len())
 			s.buffer.Write(data[writtenSize:][:partSize])
 			writtenSize += partSize
+			s.sendSegment(partSize)
 			s.changed.Broadcast()
-		case s.isReaderClosed:
+		case s.isReaderClosed && !s.destination.isSilent.Load():
 			return writtenSize, c.wrapError("write", syscall.EPIPE)
 		default:
-			s.waitForChange(s.writeDeadline)
+			waitForChange(s.changed, s.writeDeadline)
 		}
 	}
 }
 
 // CloseWrite makes the peer read io.EOF after the buffered bytes.
 func (c *connection) CloseWrite() error {
-	c.outgoing.applyChange(func() { c.outgoing.isWriterClosed = true })
+	applyChange(c.outgoing.changed, func() {
+		if !c.outgoing.isWriterClosed {
+			c.outgoing.isWriterClosed = true
+			c.outgoing.sendSegment(0)
+		}
+	})
 	return nil
 }
 
 func (c *connection) Close() error {
-	c.incoming.applyChange(func() { c.incoming.isReaderClosed = true })
+	host := c.outgoing.source
+	host.network.mutex.Lock()
+	delete(host.sockets, c)
+	host.network.mutex.Unlock()
+	applyChange(c.incoming.changed, func() { c.incoming.isReaderClosed = true })
 	return c.CloseWrite()
 }
 
@@ -120,11 +101,11 @@ func (c *connection) SetDeadline(deadline time.Time) error {
 }
 
 func (c *connection) SetReadDeadline(deadline time.Time) error {
-	c.incoming.applyChange(func() { c.incoming.readDeadline = deadline })
+	applyChange(c.incoming.changed, func() { c.incoming.readDeadline = deadline })
 	return nil
 }
 
 func (c *connection) SetWriteDeadline(deadline time.Time) error {
-	c.outgoing.applyChange(func() { c.outgoing.writeDeadline = deadline })
+	applyChange(c.outgoing.changed, func() { c.outgoing.writeDeadline = deadline })
 	return nil
 }

@@ -1,14 +1,19 @@
-// Package memnet connects clients and listeners in memory. A goroutine that waits for one of its
-// connections is durably blocked, so servers and clients can run in a testing/synctest bubble.
+// Package memnet connects clients and listeners in memory, with streams and datagrams. A goroutine that
+// waits for one of its sockets is durably blocked, so servers and clients can run in a testing/synctest bubble.
+//
+// The methods of Network suffice for a perfect network. For faults, each process gets a Host, which can be
+// paused or killed, and Network.SetConditions adds delay, loss and partitions between hosts.
 //
 // It imports no other package of the module. All methods are safe for concurrent use.
 package memnet
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
-	"strconv"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -16,63 +21,54 @@ import (
 const firstDynamicPort, dynamicPortCount = 49152, 16384
 
 // Network is a set of listeners. The zero value has none. Its methods fit transport.Stack.Listen,
-// transport.Stack.Dial and http.Transport.DialContext.
+// transport.Stack.Dial and http.Transport.DialContext, and act for a Host with the address 127.0.0.1.
 type Network struct {
+	// mutex is never acquired while the lock of a stream is held.
 	mutex             sync.Mutex
 	listeners         map[string]*listener
+	packetSockets     map[string]*packetSocket
 	assignedPortCount int
+	loopback          *Host
+
+	getConditions atomic.Pointer[func(source, destination *Host) Conditions]
+	randomMutex   sync.Mutex
+	randomSource  rand.PCG
 }
 
-// OpenListener listens on host:port, where host is any name. Port 0 selects a dynamic port.
-// The address is available again after Close.
-func (n *Network) OpenListener(_ context.Context, network, address string) (net.Listener, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
+func (n *Network) getLoopback() *Host {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if port == "0" {
-		address = net.JoinHostPort(host, strconv.Itoa(n.assignPort()))
+	if n.loopback == nil {
+		n.loopback = n.NewHost(netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 	}
-	if n.listeners[address] != nil {
-		return nil, &net.OpError{Op: "listen", Net: network, Addr: listenAddress(address), Err: syscall.EADDRINUSE}
-	}
-	if n.listeners == nil {
-		n.listeners = map[string]*listener{}
-	}
-	n.listeners[address] = &listener{network: n, address: address, changed: sync.NewCond(&n.mutex)}
-	return n.listeners[address], nil
+	return n.loopback
 }
 
-// OpenConnection connects from a dynamic port of 127.0.0.1 to the listener at address, without
-// waiting for Accept. It fails with ECONNREFUSED if there is none.
+// OpenListener calls Host.OpenListener.
+func (n *Network) OpenListener(ctx context.Context, network, address string) (net.Listener, error) {
+	return n.getLoopback().OpenListener(ctx, network, address)
+}
+
+// OpenPacketListener calls Host.OpenPacketListener.
+func (n *Network) OpenPacketListener(ctx context.Context, network, address string) (net.PacketConn, error) {
+	return n.getLoopback().OpenPacketListener(ctx, network, address)
+}
+
+// OpenConnection calls Host.OpenConnection.
 func (n *Network) OpenConnection(ctx context.Context, network, address string) (net.Conn, error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	target, err := n.listeners[address], ctx.Err()
-	if err == nil && target == nil {
-		err = syscall.ECONNREFUSED
-	}
-	if err != nil {
-		return nil, &net.OpError{Op: "dial", Net: network, Addr: listenAddress(address), Err: err}
-	}
-	client, server := newConnectionPair(&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: n.assignPort()}, target.Addr())
-	target.backlog = append(target.backlog, server)
-	target.changed.Signal()
-	return client, nil
+	return n.getLoopback().OpenConnection(ctx, network, address)
 }
 
-func (n *Network) assignPort() int {
+func (n *Network) assignPort() uint16 {
 	n.assignedPortCount++
-	return firstDynamicPort + n.assignedPortCount%dynamicPortCount
+	return uint16(firstDynamicPort + n.assignedPortCount%dynamicPortCount)
 }
 
 type listener struct {
-	network *Network
+	host    *Host
 	address string
 
-	// The mutex of network guards these fields.
+	// The mutex of the network guards these fields.
 	changed  *sync.Cond
 	backlog  []net.Conn
 	isClosed bool
@@ -80,9 +76,26 @@ type listener struct {
 
 func (l *listener) Addr() net.Addr { return listenAddress(l.address) }
 
+// connectClient returns the client's end of a new connection.
+func (l *listener) connectClient(source *Host) (net.Conn, error) {
+	l.changed.L.Lock()
+	defer l.changed.L.Unlock()
+	if l.isClosed || l.host.isClosed || source.isClosed {
+		return nil, syscall.ECONNREFUSED
+	}
+	sourceAddress := net.TCPAddrFromAddrPort(netip.AddrPortFrom(source.address, source.network.assignPort()))
+	requests, responses := newStream(source, l.host), newStream(l.host, source)
+	client := &connection{incoming: responses, outgoing: requests, localAddress: sourceAddress, remoteAddress: l.Addr()}
+	server := &connection{incoming: requests, outgoing: responses, localAddress: l.Addr(), remoteAddress: sourceAddress}
+	source.sockets[client], l.host.sockets[server] = struct{}{}, struct{}{}
+	l.backlog = append(l.backlog, server)
+	l.changed.Signal()
+	return client, nil
+}
+
 func (l *listener) Accept() (net.Conn, error) {
-	l.network.mutex.Lock()
-	defer l.network.mutex.Unlock()
+	l.changed.L.Lock()
+	defer l.changed.L.Unlock()
 	for len(l.backlog) == 0 {
 		if l.isClosed {
 			return nil, net.ErrClosed
@@ -96,18 +109,19 @@ func (l *listener) Accept() (net.Conn, error) {
 
 // Close also closes the connections that Accept has not returned.
 func (l *listener) Close() error {
-	l.network.mutex.Lock()
-	defer l.network.mutex.Unlock()
-	if l.isClosed {
-		return net.ErrClosed
-	}
-	for _, pending := range l.backlog {
+	var backlog []net.Conn
+	err := net.ErrClosed
+	applyChange(l.changed, func() {
+		if !l.isClosed {
+			backlog, l.backlog, l.isClosed, err = l.backlog, nil, true, nil
+			delete(l.host.network.listeners, l.address)
+			delete(l.host.sockets, l)
+		}
+	})
+	for _, pending := range backlog {
 		_ = pending.Close() // It cannot fail.
 	}
-	l.backlog, l.isClosed = nil, true
-	delete(l.network.listeners, l.address)
-	l.changed.Broadcast()
-	return nil
+	return err
 }
 
 type listenAddress string
