@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -44,7 +44,7 @@ type DisclosureSettings struct {
 func NewDisclosureSettings() DisclosureSettings {
 	settings := DisclosureSettings{TargetCount: 120, ShadowCount: 3000}
 	for _, updateCount := range []int{1, updatesPerDay} {
-		for _, hourCount := range []int{shortHistoryHours, sensor.MinTrainingHours} {
+		for _, hourCount := range []int{shortHistoryHours, privacy.MinTrainingHours} {
 			settings.Exposures = append(settings.Exposures, Exposure{hourCount, false, updateCount}, Exposure{hourCount, true, updateCount})
 		}
 	}
@@ -136,9 +136,9 @@ func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int
 			timeSeries.Counts[index] = count
 		}
 	}
-	stop, key := &exposedStop{exact: timeSeries}, sensor.NoiseKey(protocol.HashValue([]any{"disclosure", s.population.seed, stopIndex, weekIndex}))
+	stop, key := &exposedStop{exact: timeSeries}, privacy.NoiseKey(protocol.HashValue([]any{"disclosure", s.population.seed, stopIndex, weekIndex}))
 	if exposure.HasNoise {
-		timeSeries = sensor.RoundNoisyCounts(key.AddNoise(timeSeries))
+		timeSeries = privacy.RoundNoisyCounts(key.AddNoise(timeSeries))
 	}
 	examples, heldOut := crowding.SplitExamples(timeSeries)
 	parameters := flattenModel(s.base)

@@ -15,10 +15,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
@@ -78,7 +78,7 @@ func buildPopulations(settings *Settings, isScrambled bool) (populations []*popu
 func newStop(settings *Settings, timeSeries *series.Series, seed uint64, stopIndex int) stop {
 	splitHour, examples := len(timeSeries.Counts)-series.HoursPerWeek, crowding.BuildExamples(timeSeries)
 	split, _ := slices.BinarySearchFunc(examples, splitHour, func(example crowding.Example, index int) int { return example.Index - index })
-	var key *sensor.NoiseKey
+	var key *privacy.NoiseKey
 	if settings.hasDefense(defenseNoise) {
 		key = simulator.NewNoiseKey(seed, stopIndex)
 	}

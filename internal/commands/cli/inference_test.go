@@ -8,9 +8,9 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
@@ -110,7 +110,7 @@ func TestUnitCheckGivesATrainerCommandNoUnrecordedCounts(t *testing.T) {
 		settings.DataFile, settings.DataDirectory = "stop.csv", "."
 		settings.TrainerCommand = []string{"sh", "-c", `cp "$(dirname "$FEDLEDGER_REQUEST")/trainer-log-counts.csv" seen.csv; exit 1`}
 		testutil.RequireNoError(t, config.Write("command.toml", settings))
-		generated := sensor.NoiseKey{}.AddNoise(series.GenerateSeries(1, 0)).FormatLogCSV()
+		generated := privacy.NoiseKey{}.AddNoise(series.GenerateSeries(1, 0)).FormatLogCSV()
 		requireOutput(t, exitFailure, "exit status 1", "unit check --config command.toml")
 		testutil.RequireEqual(t, "the first input is generated", slices.Equal(testutil.RequireValue(os.ReadFile("seen.csv")), generated), true)
 		runUnitUntilFileExists(t, "receipts/1.json")

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 // inferenceTimeout limits one run of the command of --trainer.
@@ -20,7 +20,7 @@ const inferenceTimeout = time.Hour
 
 // runTrainer calls runTask with the command of --trainer, on source or else on the raw data at
 // dataPath. The command may stay running until closeTrainer.
-func (f *inferenceFlags) runTrainer(command *cobra.Command, source sensor.Source, dataPath string, model namedModel,
+func (f *inferenceFlags) runTrainer(command *cobra.Command, source privacy.Source, dataPath string, model namedModel,
 	runTask func(*trainercommand.Trainer, *trainer.Request) error,
 ) (err error) {
 	if f.external == nil {
@@ -54,7 +54,7 @@ func (f *inferenceFlags) closeTrainer() {
 // the command receives noisy counts. Their key derives from the exact ones, so that results repeat and
 // the command cannot remove the noise.
 func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, timeSeries *series.Series) (counts []float32, err error) {
-	source := &sensor.StaticSource{GetSeries: func() *series.Series { return timeSeries }, NoiseKey: sha256.Sum256(timeSeries.FormatCSV()), AllowsShortHistory: true}
+	source := &privacy.StaticSource{GetSeries: func() *series.Series { return timeSeries }, NoiseKey: sha256.Sum256(timeSeries.FormatCSV()), AllowsShortHistory: true}
 	err = f.runTrainer(command, source, "", model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
 		counts, err = external.Predict(command.Context(), request, timeSeries, 1)
 		return err

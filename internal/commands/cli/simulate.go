@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
@@ -166,7 +166,7 @@ func (f *simulateFlags) readSimulatedStops(command *cobra.Command, paths []strin
 	stops := simulator.NewStops(names, allSeries, int(f.heldOutDays)*series.HoursPerDay, f.seed)
 	var trainingCount, measuredCount int
 	for _, stop := range stops {
-		if stop.Series.Slice(0, stop.HeldOutIndex).CountReadings() >= sensor.MinTrainingHours {
+		if stop.Series.Slice(0, stop.HeldOutIndex).CountReadings() >= privacy.MinTrainingHours {
 			trainingCount++
 		}
 		if stop.HeldOutIndex < len(stop.Series.Counts) {
@@ -175,7 +175,7 @@ func (f *simulateFlags) readSimulatedStops(command *cobra.Command, paths []strin
 	}
 	if trainingCount == 0 {
 		return nil, newUsageError("no stop has the %d hourly readings that training needs before the last %s, which are held out; see --held-out-days",
-			sensor.MinTrainingHours, formatCount(int(f.heldOutDays), "day"))
+			privacy.MinTrainingHours, formatCount(int(f.heldOutDays), "day"))
 	}
 	printLine(command.ErrOrStderr(), "%d of %s have enough readings to train, and %d have readings in the last %s, which are held out",
 		trainingCount, formatCount(len(stopSeries), "stop"), measuredCount, formatCount(int(f.heldOutDays), "day"))

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
@@ -120,7 +120,7 @@ func TestTrainerCommandGetsTheSameNoisyCountsFromEachCommand(t *testing.T) {
 	writeTrainingFiles(t)
 	const script = `directory=$(dirname "$FEDLEDGER_REQUEST"); cp "$directory/trainer-log-counts.csv" seen.csv; exit 1`
 	timeSeries := series.GenerateSeries(1, 1)
-	expected := sensor.NoiseKey(sha256.Sum256(timeSeries.FormatCSV())).AddNoise(timeSeries).FormatLogCSV()
+	expected := privacy.NoiseKey(sha256.Sum256(timeSeries.FormatCSV())).AddNoise(timeSeries).FormatLogCSV()
 	for _, name := range []string{"predict", "evaluate"} {
 		runCommand(t, name, "stop1.csv", "--model", "zero.safetensors", "--trainer", script)
 		if actual, err := os.ReadFile("seen.csv"); err != nil || string(actual) != string(expected) || os.Remove("seen.csv") != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
@@ -39,7 +40,7 @@ type unitChecker struct {
 	// source is nil if the unit reads no sensor file.
 	source *sensor.FileSource
 	// trainerSource is source, or a generated series if a trainer command would get unrecorded noisy counts.
-	trainerSource sensor.Source
+	trainerSource privacy.Source
 	// workDirectory is that of trainer, which is nil unless it has trained.
 	workDirectory string
 	trainer       trainer.Trainer
@@ -197,7 +198,7 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	result, err := unitTrainer.Train(ctx, request)
 	var dataNote string
 	if program, isCommand := unitTrainer.(*trainercommand.Trainer); isCommand && errors.Is(err, sensor.ErrUnrecordedHistory) {
-		c.trainerSource, dataNote = sensor.NewStaticSource(series.GenerateSeries(1, 0), sensor.NoiseKey{}), ", on generated readings, because the unit has not trained yet"
+		c.trainerSource, dataNote = privacy.NewStaticSource(series.GenerateSeries(1, 0), privacy.NoiseKey{}), ", on generated readings, because the unit has not trained yet"
 		if err = program.SetData(c.trainerSource, ""); err == nil {
 			result, err = unitTrainer.Train(ctx, request)
 		}

@@ -35,6 +35,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
@@ -58,8 +59,8 @@ type Config struct {
 	Key     *protocol.PrivateKey
 	Trainer trainer.Trainer
 	// Source is that of Trainer, or nil if its data is no sensor file. With a source, the unit
-	// masks its loss, and keeps a forecast at ForecastPath if Trainer is a sensor.Forecaster.
-	Source       sensor.Source
+	// masks its loss, and keeps a forecast at ForecastPath if Trainer is a trainer.Forecaster.
+	Source       privacy.Source
 	ForecastPath string
 
 	// Mirrors, PreferredDepots and DialContext are passed to the light client.

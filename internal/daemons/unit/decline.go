@@ -8,7 +8,6 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -54,7 +53,7 @@ func (d *Daemon) recordDeclaredTasks() {
 	if d.hasDeclaredTasks() {
 		_, canEvaluate := d.scorer.GetEvaluator()
 		d.state.Comparison.CanEvaluate, d.state.Comparison.LacksEvaluation = canEvaluate, !canEvaluate
-		forecaster, isForecaster := d.config.Trainer.(sensor.Forecaster)
+		forecaster, isForecaster := d.config.Trainer.(trainer.Forecaster)
 		d.state.CanPredict = isForecaster && forecaster.CanPredict()
 		architectures := trainer.ListArchitectures(d.config.Trainer)
 		d.state.Architectures = architectures[:min(len(architectures), len(protocol.UnitReportExtension{}.Architectures))]

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/series"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -58,7 +58,7 @@ type forecastInputs struct {
 // forecasts also while its link is down.
 type forecastWriter struct {
 	daemon     *Daemon
-	forecaster sensor.Forecaster
+	forecaster trainer.Forecaster
 	// hasPredicted tells that the forecaster could predict before a restart. A trainer command
 	// declares its tasks only when it runs.
 	hasPredicted bool
@@ -69,7 +69,7 @@ type forecastWriter struct {
 
 // writeForecasts runs until ctx ends. couldPredict is the stored state.CanPredict, which release 0.3.0 did not write.
 func (d *Daemon) writeForecasts(ctx context.Context, couldPredict bool) {
-	forecaster, isForecaster := d.config.Trainer.(sensor.Forecaster)
+	forecaster, isForecaster := d.config.Trainer.(trainer.Forecaster)
 	if !isForecaster || d.config.Source == nil {
 		return
 	}

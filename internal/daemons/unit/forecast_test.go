@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
@@ -113,7 +114,7 @@ func TestPublishedLossHasAPermanentSecretFactor(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 		u.config.Source = &laggingSource{}
 		u.startDaemon()
-		expected := sensor.DeriveNoiseKey(u.config.Key).MaskLoss(1)
+		expected := privacy.DeriveNoiseKey(u.config.Key).MaskLoss(1)
 		for round := uint64(1); round <= 2; round++ {
 			u.waitForLog(fmt.Sprintf(`"update saved" round=%d`, round))
 			var receipt protocol.Receipt
@@ -152,7 +153,7 @@ func newHourlySource(endTime time.Time, timeZone string, hourCount int, isMissin
 	return source
 }
 
-func (u *testUnit) startForecasts(source sensor.Source) {
+func (u *testUnit) startForecasts(source privacy.Source) {
 	u.config.Source, u.config.Trainer = source, crowding.NewTrainer(source)
 	u.startDaemon()
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
 
-// predictor is a sensor.Forecaster that also returns the shared model's counts without the guard.
+// predictor is a trainer.Forecaster that also returns the shared model's counts without the guard.
 type predictor interface {
 	Predict(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) (crowding.Predictions, error)
 }

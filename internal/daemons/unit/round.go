@@ -12,9 +12,9 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
@@ -177,7 +177,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *pro
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
 	if d.config.Source != nil {
-		key := sensor.DeriveNoiseKey(d.config.Key)
+		key := privacy.DeriveNoiseKey(d.config.Key)
 		result.Loss = key.PerturbLoss(key.MaskLoss(result.Loss), round)
 	}
 	debug.FreeOSMemory()

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
@@ -20,8 +20,8 @@ var errCannotRun = errors.New("the trainer cannot run the model")
 
 // TryForecast computes a forecast with the model of request, and discards it. isSupported is false
 // if there is no source, or if unitTrainer is not known to predict.
-func TryForecast(ctx context.Context, unitTrainer trainer.Trainer, source sensor.Source, request *trainer.Request) (isSupported bool, err error) {
-	forecaster, isForecaster := unitTrainer.(sensor.Forecaster)
+func TryForecast(ctx context.Context, unitTrainer trainer.Trainer, source privacy.Source, request *trainer.Request) (isSupported bool, err error) {
+	forecaster, isForecaster := unitTrainer.(trainer.Forecaster)
 	if !isForecaster || source == nil || !forecaster.CanPredict() {
 		return false, nil
 	}

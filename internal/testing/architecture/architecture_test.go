@@ -44,7 +44,7 @@ var layers = [][]string{
 	{"explorer"},
 	{"store"},
 	{"sensorfile"},
-	{"trainer"},
+	{"trainer", "privacy"},
 	{"training"},
 	{"unit"},
 	{"config", "daemon", "flagcheck"},

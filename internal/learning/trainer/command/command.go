@@ -25,10 +25,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -55,7 +55,7 @@ type Config struct {
 	ProgramDirectory string
 	// Source provides the series that the program receives. It always has noise, also for results
 	// that stay at the stop, because a program may keep data between its runs.
-	Source sensor.Source
+	Source privacy.Source
 	// DataPath replaces a nil Source, for data that is no sensor file. It is passed to the program
 	// as an absolute path, and may be empty.
 	DataPath string

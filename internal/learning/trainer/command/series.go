@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -17,7 +18,7 @@ import (
 
 const countsFileName, logCountsFileName = "trainer-counts.csv", "trainer-log-counts.csv"
 
-// Forecast implements sensor.Forecaster, for a trainer with a Config.Source. The program predicts
+// Forecast implements trainer.Forecaster, for a trainer with a Config.Source. The program predicts
 // from noisy counts, and only the guard sees series.
 func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) ([]float32, error) {
 	if request.Model == nil {
@@ -75,7 +76,7 @@ func (t *Trainer) removeSeries() error {
 
 // SetData replaces Config.Source and Config.DataPath, so that one program serves many stops. No
 // other call may be in progress.
-func (t *Trainer) SetData(source sensor.Source, dataPath string) (err error) {
+func (t *Trainer) SetData(source privacy.Source, dataPath string) (err error) {
 	t.config.Source = source
 	t.template.DataPath, err = filepath.Abs(dataPath)
 	return err

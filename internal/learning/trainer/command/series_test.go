@@ -10,18 +10,18 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestProgramSeesOnlyNoisyCounts(t *testing.T) {
 	const script = `cat "$0/work/trainer-counts.csv" "$0/work/trainer-log-counts.csv" >> "$0/seen"; echo '{"no_data": true}' > "$result"`
-	directory, exact, key := t.TempDir(), series.GenerateSeries(1, 1), sensor.NoiseKey{1}
+	directory, exact, key := t.TempDir(), series.GenerateSeries(1, 1), privacy.NoiseKey{1}
 	program, err := New(Config{
-		Arguments: []string{"sh", "-c", scriptPrefix + script, directory}, Source: sensor.NewStaticSource(exact, key), WorkDirectory: filepath.Join(directory, "work"),
+		Arguments: []string{"sh", "-c", scriptPrefix + script, directory}, Source: privacy.NewStaticSource(exact, key), WorkDirectory: filepath.Join(directory, "work"),
 	})
 	testutil.RequireNoError(t, err)
 	_, trainErr := program.Train(t.Context(), newRequest())
@@ -55,7 +55,7 @@ func TestForecastGuardsThePredictionsOfTheSameHours(t *testing.T) {
 		}
 	}
 	program, _ := newScriptTrainer(t, `echo '{"predictions": [`+strings.Join(fields, ",")+`]}' > "$result"`, newModel("weight", 3, 4))
-	program.config.Source = sensor.NewStaticSource(complete.Slice(startIndex, noisyEndIndex), sensor.NoiseKey{})
+	program.config.Source = privacy.NewStaticSource(complete.Slice(startIndex, noisyEndIndex), privacy.NoiseKey{})
 	actual := fmt.Sprint(testutil.RequireValue(program.Forecast(t.Context(), newRequest(), timeSeries, hourCount)))
 	testutil.RequireEqual(t, "forecast", actual, fmt.Sprint(crowding.ForecastSeries(shared, timeSeries, hourCount)))
 	if actual == fmt.Sprint(crowding.ForecastSeries(nil, timeSeries, hourCount)) {

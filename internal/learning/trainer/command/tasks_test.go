@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -47,7 +47,7 @@ func TestEvaluationResults(t *testing.T) {
 
 func TestPredictionReturnsCounts(t *testing.T) {
 	scriptTrainer, directory := newScriptTrainer(t, `cp "$FEDLEDGER_REQUEST" "$0/request"; echo '{"predictions": [null, 2.5, -1]}' > "$result"`, newModel("weight", 3, 4))
-	scriptTrainer.config.Source = &sensor.StaticSource{GetSeries: func() *series.Series { return &series.Series{} }, AllowsShortHistory: true}
+	scriptTrainer.config.Source = &privacy.StaticSource{GetSeries: func() *series.Series { return &series.Series{} }, AllowsShortHistory: true}
 	if actual, expected := fmt.Sprint(scriptTrainer.Predict(t.Context(), newRequest(), &series.Series{}, 3)), "[NaN 2.5 0] <nil>"; actual != expected {
 		t.Errorf("result is %q, expected %q", actual, expected)
 	}

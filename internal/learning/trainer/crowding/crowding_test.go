@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -93,14 +93,14 @@ func TestForecastFollowsTheDailyPatternUnderAPoisonedModel(t *testing.T) {
 
 func TestTrainerUsesNoisyCountsOfAtLeastAWeek(t *testing.T) {
 	timeSeries, request := series.GenerateSeries(1, 3), &trainer.Request{Model: crowding.NewInitialModel(1), Round: 1}
-	trainOn := func(timeSeries *series.Series, key sensor.NoiseKey) (*trainer.Result, error) {
-		return crowding.NewTrainer(sensor.NewStaticSource(timeSeries, key)).Train(t.Context(), request)
+	trainOn := func(timeSeries *series.Series, key privacy.NoiseKey) (*trainer.Result, error) {
+		return crowding.NewTrainer(privacy.NewStaticSource(timeSeries, key)).Train(t.Context(), request)
 	}
-	if _, err := trainOn(timeSeries.Slice(0, series.HoursPerWeek-1), sensor.NoiseKey{}); !errors.Is(err, trainer.ErrNoData) {
+	if _, err := trainOn(timeSeries.Slice(0, series.HoursPerWeek-1), privacy.NoiseKey{}); !errors.Is(err, trainer.ErrNoData) {
 		t.Errorf("error is %v, expected ErrNoData", err)
 	}
-	first, firstErr := trainOn(timeSeries, sensor.NoiseKey{1})
-	second, secondErr := trainOn(timeSeries, sensor.NoiseKey{2})
+	first, firstErr := trainOn(timeSeries, privacy.NoiseKey{1})
+	second, secondErr := trainOn(timeSeries, privacy.NoiseKey{2})
 	testutil.RequireNoError(t, errors.Join(firstErr, secondErr))
 	if reflect.DeepEqual(first, second) || !reflect.DeepEqual(request.Model, crowding.NewInitialModel(1)) {
 		t.Error("the result does not depend on the noise key, or training modified the base model")

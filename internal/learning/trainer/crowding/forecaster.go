@@ -8,7 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// CanPredict implements sensor.Forecaster.
+// CanPredict implements trainer.Forecaster.
 func (seriesTrainer) CanPredict() bool { return true }
 
 // ListArchitectures implements trainer.ArchitectureLister.
@@ -16,7 +16,7 @@ func (seriesTrainer) ListArchitectures() []protocol.Architecture {
 	return []protocol.Architecture{NewSchema().GetArchitecture()}
 }
 
-// Forecast implements sensor.Forecaster. Without a model, the guard's local model predicts alone.
+// Forecast implements trainer.Forecaster. Without a model, the guard's local model predicts alone.
 func (seriesTrainer) Forecast(_ context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) ([]float32, error) {
 	if request.Model == nil {
 		return ForecastSeries(nil, timeSeries, hourCount), nil

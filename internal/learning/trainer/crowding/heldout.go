@@ -3,10 +3,10 @@ package crowding
 import (
 	"fmt"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 
 // ScoredLossOffset, the variance of the privacy noise, is added to both losses of a score. A nearly
 // empty stop has almost no loss, so the smallest change would otherwise be a large ratio there.
-const ScoredLossOffset = 2 * sensor.NoiseScale * sensor.NoiseScale
+const ScoredLossOffset = 2 * privacy.NoiseScale * privacy.NoiseScale
 
 // SplitExamples returns the examples to train on, and the recent ones to evaluate on. The time
 // of an hour decides whether it is held out, so no round ever trains on that target.

@@ -1,8 +1,8 @@
 package crowding
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -15,7 +15,7 @@ type Inputs struct {
 }
 
 // LoadInputs returns the examples from which updates and scores derive.
-func LoadInputs(source sensor.Source, clock trainer.Clock) (*Inputs, error) {
+func LoadInputs(source privacy.Source, clock trainer.Clock) (*Inputs, error) {
 	series, err := source.LoadTrainingSeries(clock)
 	if err != nil {
 		return nil, err
@@ -25,15 +25,15 @@ func LoadInputs(source sensor.Source, clock trainer.Clock) (*Inputs, error) {
 		inputs.seed = 31*inputs.seed + uint64(protocol.NewFloat32(count))
 	}
 	// The rounding presumes noise, and could turn exact ones into zeros.
-	if static, isStatic := source.(*sensor.StaticSource); !isStatic || !static.IsExact {
-		series = sensor.RoundNoisyCounts(series)
+	if static, isStatic := source.(*privacy.StaticSource); !isStatic || !static.IsExact {
+		series = privacy.RoundNoisyCounts(series)
 	}
 	inputs.Training, inputs.HeldOut = SplitExamples(series)
 	return inputs, nil
 }
 
 // loadLocalInputs returns the held-out examples without noise.
-func loadLocalInputs(source sensor.Source, clock trainer.Clock) (*Inputs, error) {
+func loadLocalInputs(source privacy.Source, clock trainer.Clock) (*Inputs, error) {
 	series, err := source.LoadExactSeries(clock)
 	if err != nil {
 		return nil, err

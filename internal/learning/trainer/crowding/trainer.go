@@ -10,10 +10,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -104,17 +104,17 @@ func FitModel(base *tensor.Model, examples []Example, seed uint64) (*tensor.Mode
 }
 
 type seriesTrainer struct {
-	source sensor.Source
+	source privacy.Source
 	// getInputs and getLocalInputs are nil unless the series never changes.
 	getInputs, getLocalInputs func() (*Inputs, error)
 }
 
 // NewTrainer returns the trainer of the stop that source reads.
-func NewTrainer(source sensor.Source) trainer.Trainer { return seriesTrainer{source: source} }
+func NewTrainer(source privacy.Source) trainer.Trainer { return seriesTrainer{source: source} }
 
 // NewStaticTrainer is NewTrainer for a series that never changes, so it prepares its inputs once.
 // It keeps only the last defaultHistoryHours training examples, a sixth of the memory of a year.
-func NewStaticTrainer(source *sensor.StaticSource) trainer.Trainer {
+func NewStaticTrainer(source *privacy.StaticSource) trainer.Trainer {
 	getInputs := sync.OnceValues(func() (*Inputs, error) {
 		inputs, err := LoadInputs(source, trainer.Clock{})
 		if err == nil {
@@ -141,9 +141,9 @@ func (t seriesTrainer) loadInputs(request *trainer.Request, historyHours int) (*
 
 // NewSyntheticTrainer returns the trainer of a synthetic stop. It keeps no data between rounds.
 func NewSyntheticTrainer(seed uint64, stopIndex int) trainer.Trainer {
-	return NewTrainer(&sensor.StaticSource{
+	return NewTrainer(&privacy.StaticSource{
 		GetSeries: func() *series.Series { return series.GenerateSeries(seed, stopIndex) },
-		NoiseKey:  sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})),
+		NoiseKey:  privacy.NoiseKey(protocol.HashValue([]any{seed, stopIndex})),
 	})
 }
 

@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"math"
 	"slices"
 	"sort"
@@ -22,7 +24,7 @@ const (
 	clockChangeCost = 5
 	// minExclusionCost is the additional cost at which a state is ruled out.
 	minExclusionCost = 9
-	// coarseScale replaces NoiseScale for counts that have only most of their rows in common.
+	// coarseScale replaces privacy.NoiseScale for counts that have only most of their rows in common.
 	coarseScale = 0.7
 )
 
@@ -78,7 +80,7 @@ func (a *alignment) applyTransitions(c *stateCosts, clockChangeDistance int64) {
 // computeExactCosts returns the result of smoothCosts for entries that have the same rows as their hours, and
 // factor times their counts.
 func (a *alignment) computeExactCosts(factor float64) []stateCosts {
-	return a.smoothCosts(firstShiftCost, a.computeEntryCosts(factor, NoiseScale, unexplainedCost))
+	return a.smoothCosts(firstShiftCost, a.computeEntryCosts(factor, privacy.NoiseScale, unexplainedCost))
 }
 
 // computeCoarseCosts returns the result of smoothCosts for entries with another aggregation or another division of
@@ -86,7 +88,7 @@ func (a *alignment) computeExactCosts(factor float64) []stateCosts {
 func (a *alignment) computeCoarseCosts() []stateCosts {
 	factor, count := a.estimateFactor(a.entries)
 	var shiftCost float32
-	if count >= MinTrainingHours {
+	if count >= privacy.MinTrainingHours {
 		shiftCost = firstShiftCost
 	}
 	return a.smoothCosts(shiftCost, a.computeEntryCosts(factor, coarseScale, shiftChangeCost))

@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -200,7 +202,7 @@ func TestCopyOfAFileWithVersion1RecordsIsRecognizedWithAnotherLabel(t *testing.T
 			stop.advanceHours(12 * HoursPerDay)
 			source, clock := newTestSource(t, stop.formatFile(time.DateTime, 0)), stop.getClock("America/Chicago")
 			exact := testutil.RequireValue(restartSource(source, Options{IntervalLabel: labels[0]}).LoadExactSeries(clock))
-			old, directory := NoiseKey{7}.AddNoise(exact), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
+			old, directory := privacy.NoiseKey{7}.AddNoise(exact), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
 			testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 			writeVersion1Record(t, directory, clock.TimeZone, true, exact.StartHour, exact.Counts)
 			testutil.RequireNoError(t, os.Rename(filepath.Join(directory, noiseRecordFileNames[0]), filepath.Join(directory, "recent-totals.bin")))

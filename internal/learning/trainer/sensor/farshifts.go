@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"math"
 	"slices"
 )
@@ -76,7 +78,7 @@ func (a *alignment) findWorstRun(entries []recordEntry) (worst []recordEntry) {
 	firstIndex, excess, maxExcess := 0, 0.0, float64(minExclusionCost)
 	for index := range entries {
 		if hour := a.findHour(&entries[index], unexplainedState); hour != nil {
-			excess += computeLogCost(math.Log1p(float64(entries[index].count)), math.Log1p(float64(a.series.Counts[hour.index])), NoiseScale) - unexplainedCost
+			excess += computeLogCost(math.Log1p(float64(entries[index].count)), math.Log1p(float64(a.series.Counts[hour.index])), privacy.NoiseScale) - unexplainedCost
 		}
 		if excess < 0 {
 			firstIndex, excess = index+1, 0
@@ -111,7 +113,7 @@ func (a *alignment) newShiftSearch(entries []recordEntry) *shiftSearch {
 	}
 	medianLog := slices.Sorted(slices.Values(s.entryLogs))[len(entries)/2]
 	for _, entryLog := range s.entryLogs {
-		s.constantCost += computeLogCost(entryLog, medianLog, NoiseScale)
+		s.constantCost += computeLogCost(entryLog, medianLog, privacy.NoiseScale)
 	}
 	return s
 }
@@ -132,7 +134,7 @@ func (s *shiftSearch) computeHourLogs(factor, fraction float64) []float64 {
 func (s *shiftSearch) computeCost(hourLogs []float64, shiftHours int, missingCost, maxCost float64) (cost float64) {
 	for index := 0; index < len(s.entryLogs) && cost < maxCost; index++ {
 		if hourIndex := s.entryIndexes[index] + shiftHours; hourIndex >= 0 && hourIndex < len(hourLogs) && !math.IsNaN(hourLogs[hourIndex]) {
-			cost += computeLogCost(s.entryLogs[index], hourLogs[hourIndex], NoiseScale)
+			cost += computeLogCost(s.entryLogs[index], hourLogs[hourIndex], privacy.NoiseScale)
 		} else {
 			cost += missingCost
 		}

@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"cmp"
 	"context"
 	"errors"
@@ -150,7 +152,7 @@ func (s *FileSource) applyNoise(record, snapshot *noiseRecord, data *hourlyData,
 		return nil, err
 	}
 	// Until the first training, a correction of the file or of the options still takes effect.
-	if err := checkHistory(data.series); err != nil {
+	if err := privacy.CheckHistory(data.series); err != nil {
 		return nil, err
 	}
 	if s.isBeingRewritten(data, snapshot, clock.Now) {
@@ -159,22 +161,22 @@ func (s *FileSource) applyNoise(record, snapshot *noiseRecord, data *hourlyData,
 	data.move = data.findMove(snapshot)
 	data.move.isUnmoved, data.move.revision = record.hasUnmovedRows(snapshot, data), snapshot.floor.notation.getRevision()
 	lookup := record.lookUpCounts(data)
-	if err := checkHistory(lookup.buildSeries(func(int) float32 { return 0 })); err != nil {
+	if err := privacy.CheckHistory(lookup.buildSeries(func(int) float32 { return 0 })); err != nil {
 		return nil, fmt.Errorf("%w: %w", err, ErrWithheldHistory)
 	}
 	if s.UsesOnlyRecord {
 		recorded := lookup.buildSeries(func(int) float32 { return gap })
-		if err := checkHistory(recorded); err != nil {
+		if err := privacy.CheckHistory(recorded); err != nil {
 			return nil, ErrUnrecordedHistory
 		}
 		return recorded, nil
 	}
 	if clock.IsUnverified {
-		if lookup.withholdLastHours(); checkHistory(lookup.buildSeries(func(int) float32 { return 0 })) != nil {
+		if lookup.withholdLastHours(); privacy.CheckHistory(lookup.buildSeries(func(int) float32 { return 0 })) != nil {
 			return nil, fmt.Errorf("%w: the latest hours may be incomplete, and the unit has no verified time yet", trainer.ErrNoData)
 		}
 	}
-	noisy := record.drawMissingCounts(lookup, DeriveNoiseKey(key))
+	noisy := record.drawMissingCounts(lookup, privacy.DeriveNoiseKey(key))
 	data.updateSnapshot(snapshot, record, lookup.revision)
 	return noisy, nil
 }

@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"bytes"
 	"cmp"
 	"errors"
@@ -123,8 +125,8 @@ func TestFaultySensorGivesNoDataWithItsCause(t *testing.T) {
 		if _, err := source.LoadTrainingSeries(newClock(testCase.nowIndex, "UTC")); !errors.Is(err, trainer.ErrNoData) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected ErrNoData with %q", err, expected)
 		}
-		writeFile(t, source.Path, buildFile(time.DateTime, MinTrainingHours, getRampCount))
-		testutil.RequireEqual(t, "hours after the repair", len(loadNoisyCounts(t, source, newClock(MinTrainingHours, "UTC"))), MinTrainingHours)
+		writeFile(t, source.Path, buildFile(time.DateTime, privacy.MinTrainingHours, getRampCount))
+		testutil.RequireEqual(t, "hours after the repair", len(loadNoisyCounts(t, source, newClock(privacy.MinTrainingHours, "UTC"))), privacy.MinTrainingHours)
 	}
 }
 
@@ -221,7 +223,7 @@ func TestForgottenHoursAreNotUsedAgain(t *testing.T) {
 	for _, count := range []int{5, 6} {
 		rows := testutil.RequireValue(newRowReader(bytes.NewReader(buildFile(time.DateTime, maxHistoryHours+10, func(int) int { return count })), Options{}, false))
 		testutil.RequireNoError(t, rows.readRows())
-		series := record.drawMissingCounts(record.lookUpCounts(testutil.RequireValue(rows.buildHourlyData(math.MaxInt64))), NoiseKey{})
+		series := record.drawMissingCounts(record.lookUpCounts(testutil.RequireValue(rows.buildHourlyData(math.MaxInt64))), privacy.NoiseKey{})
 		testutil.RequireEqual(t, "first hour is a gap", IsGap(series.Counts[0]), count == 6)
 		testutil.RequireEqual(t, "recorded hours", len(record.entries), maxHistoryHours)
 	}
@@ -232,23 +234,6 @@ func TestNoiseIsWithheldIfItCannotBeRecorded(t *testing.T) {
 	source.Directory = filepath.Join(source.Directory, "missing")
 	if _, err := source.LoadTrainingSeries(newClock(200, "UTC")); err == nil || !strings.Contains(err.Error(), "record the noisy counts") {
 		t.Errorf("error is %v, expected a failure to record", err)
-	}
-}
-
-func TestNoiseIsLaplaceAndDependsOnKeyAndCount(t *testing.T) {
-	const hourCount = 40_000
-	computeNoise := func(key NoiseKey, hour int64, count float32) float64 {
-		return (math.Log1p(float64(key.addNoise(hour, count))) - math.Log1p(float64(count))) / NoiseScale
-	}
-	var actual [5]float64
-	for hour := range int64(hourCount) {
-		noise := computeNoise(NoiseKey{1}, hour, 0)
-		for index, value := range []float64{noise, math.Abs(noise), noise * noise, noise * computeNoise(NoiseKey{2}, hour, 0), noise * computeNoise(NoiseKey{1}, hour, 1)} {
-			actual[index] += value / hourCount
-		}
-	}
-	if expected := []float64{0, 1, 2, 0, 0}; !slices.EqualFunc(actual[:], expected, func(a, b float64) bool { return math.Abs(a-b) < 0.06 }) {
-		t.Errorf("mean, mean magnitude, variance and two covariances are %v, expected %v", actual, expected)
 	}
 }
 

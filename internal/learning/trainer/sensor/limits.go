@@ -78,9 +78,6 @@ const (
 	maxRevisionCount = 16
 	// maxHistoryHours limits the series of a unit, and with it the work of a round.
 	maxHistoryHours = 53 * HoursPerWeek
-	// MinTrainingHours is the number of complete hours with a reading that a unit needs to train.
-	// An update from fewer would reveal them.
-	MinTrainingHours = HoursPerWeek
 	// maxSilentHours is the age of the latest reading at which a sensor is stale. It allows for a
 	// weekend without service, or for daily exports of which one fails.
 	maxSilentHours = 3 * HoursPerDay

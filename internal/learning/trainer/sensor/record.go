@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"cmp"
 	"slices"
 )
@@ -203,7 +205,7 @@ func (l *recordLookup) buildSeries(getNewCount func(index int) float32) *Series 
 }
 
 // drawMissingCounts returns the noisy series of lookup, and records its new counts.
-func (r *noiseRecord) drawMissingCounts(lookup *recordLookup, key NoiseKey) *Series {
+func (r *noiseRecord) drawMissingCounts(lookup *recordLookup, key privacy.NoiseKey) *Series {
 	isHourUsed := map[int64]bool{}
 	for _, entry := range r.entries {
 		isHourUsed[entry.utcStart/secondsPerHour] = true
@@ -214,7 +216,7 @@ func (r *noiseRecord) drawMissingCounts(lookup *recordLookup, key NoiseKey) *Ser
 			// Other rows had this UTC hour under another time zone. Equal noise would reveal that their counts are equal.
 			label = lookup.rows[index].writtenStart + int64(lookup.revision)
 		}
-		count := key.addNoise(label, lookup.series.Counts[index])
+		count := key.DrawCount(label, lookup.series.Counts[index])
 		lookup.newEntries = append(lookup.newEntries, recordEntry{lookup.rows[index].hourIdentity, count, false})
 		if other := lookup.getOtherRows(index); other != nil {
 			lookup.newEntries = append(lookup.newEntries, recordEntry{other.hourIdentity, withheld, false})

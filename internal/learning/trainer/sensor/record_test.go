@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -83,9 +85,9 @@ func listRowsOfHour(totals map[int64]*hourTotal, hour int64, firstRow int) (rows
 
 // isOwnDraw reports whether source derives count for hour, which can equal the count of other rows by chance.
 func isOwnDraw(source *FileSource, clock trainer.Clock, hour int64, count float32) bool {
-	exact, key := testutil.RequireValue(source.LoadExactSeries(clock)), DeriveNoiseKey(testutil.RequireValue(source.LoadKey()))
+	exact, key := testutil.RequireValue(source.LoadExactSeries(clock)), privacy.DeriveNoiseKey(testutil.RequireValue(source.LoadKey()))
 	return slices.ContainsFunc([]int64{hour, source.follower.rows.hours[hour].written.writtenStart}, func(label int64) bool {
-		return key.addNoise(label, exact.Counts[hour-exact.StartHour]) == count
+		return key.DrawCount(label, exact.Counts[hour-exact.StartHour]) == count
 	})
 }
 
@@ -251,7 +253,7 @@ func TestVersion1RecordKeepsItsCountsAtTheirRows(t *testing.T) {
 			stop := newSimulatedSensor(1, time.Hour, 5)
 			stop.advanceHours(3 * HoursPerWeek)
 			source := newTestSource(t, stop.formatFile(layout, 0))
-			old := NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(stop.getClock(testCase.readZone))))
+			old := privacy.NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(stop.getClock(testCase.readZone))))
 			writeVersion1Record(t, source.Directory, testCase.recordedZone, source.follower.rows.instantCount == 0, old.StartHour+testCase.shift, old.Counts)
 			stop.advanceHours(HoursPerDay)
 			writeFile(t, source.Path, stop.formatFile(layout, 0))
@@ -283,14 +285,14 @@ func TestVersion1RecordKeepsItsCountsAfterAChangeOfTheAggregation(t *testing.T) 
 	stop := newSimulatedSensor(1, 15*time.Minute, 0)
 	stop.advanceHours(3 * HoursPerWeek)
 	source, clock := newTestSource(t, stop.formatFile(time.DateTime, 0)), stop.getClock("America/Chicago")
-	old := NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(clock)))
+	old := privacy.NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(clock)))
 	writeVersion1Record(t, source.Directory, clock.TimeZone, true, old.StartHour, old.Counts)
 	testutil.RequireEqual(t, "counts are equal", hasEqualCounts(loadNoisyCounts(t, restartSource(source, Options{Aggregation: AggregationMean}), clock), old.Counts), true)
 }
 
 func TestRecordWithYearsOfGapsOpens(t *testing.T) {
 	source, clock := newTestSource(t, buildFile(time.DateTime, 200, getRampCount)), newClock(200, "UTC")
-	old := NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(clock)))
+	old := privacy.NoiseKey{7}.AddNoise(testutil.RequireValue(source.LoadExactSeries(clock)))
 	earlierCounts := append([]float32{3}, slices.Repeat([]float32{gap}, protocol.MaxArrayLength)...)
 	writeVersion1Record(t, source.Directory, "UTC", true, old.StartHour-int64(len(earlierCounts)), append(earlierCounts, old.Counts...))
 	for range 2 {
@@ -342,7 +344,7 @@ func TestGoldenNoiseRecordsOpenWhole(t *testing.T) {
 		for _, entry := range migrated.entries {
 			actual = append(actual, entry.count)
 		}
-		if expected = slices.DeleteFunc(expected, IsGap); len(actual) < MinTrainingHours || !slices.Equal(actual, expected) {
+		if expected = slices.DeleteFunc(expected, IsGap); len(actual) < privacy.MinTrainingHours || !slices.Equal(actual, expected) {
 			t.Errorf("%s has %d counts after the migration, expected the same %d", name, len(actual), len(expected))
 		}
 	}
@@ -373,7 +375,7 @@ func TestSourceThatOnlyUsesTheRecordDrawsNothing(t *testing.T) {
 func TestCopyOfAFileWithVersion1RecordsSharesItsCounts(t *testing.T) {
 	source, clock := newTestSource(t, buildFile(time.DateTime, 200, getRampCount)), newClock(200, "UTC")
 	exact := testutil.RequireValue(source.LoadExactSeries(clock))
-	old, directory := NoiseKey{7}.AddNoise(exact), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
+	old, directory := privacy.NoiseKey{7}.AddNoise(exact), filepath.Join(source.DeviceDirectory, protocol.Hash{1}.String())
 	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 	writeVersion1Record(t, directory, "UTC", true, exact.StartHour, exact.Counts)
 	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, noiseRecordFileNames[0]), filepath.Join(directory, "recent-totals.bin")))

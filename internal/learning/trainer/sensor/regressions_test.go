@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+
 	"fmt"
 	"math"
 	"os"
@@ -37,7 +39,7 @@ func TestVersion1RecordOfACopyIsMigratedSoThatItsUnitDrawsNoMore(t *testing.T) {
 	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 	writeVersion1Record(t, directory, "UTC", true, exact.StartHour, exact.Counts)
 	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, noiseRecordFileNames[0]), filepath.Join(directory, "recent-totals.bin")))
-	writeVersion1Record(t, directory, "UTC", true, exact.StartHour, NoiseKey{7}.AddNoise(exact).Counts)
+	writeVersion1Record(t, directory, "UTC", true, exact.StartHour, privacy.NoiseKey{7}.AddNoise(exact).Counts)
 	loadNoisyCounts(t, source, clock)
 	const lastVersionByte = 39
 	testutil.RequireEqual(t, "version", testutil.RequireValue(os.ReadFile(filepath.Join(directory, noiseRecordFileNames[0])))[lastVersionByte], noiseRecordVersion)

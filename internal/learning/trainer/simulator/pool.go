@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 // Pool runs the trainers of any number of stops and simulations, a limited number at a time.
@@ -114,7 +114,7 @@ func (p *Pool) releaseWorker(w *worker, hasFailed bool) error {
 
 // runTrainer passes the trainer of stop to runTask. A trainer command reads source. Every input of
 // every trainer in a simulation goes through here, and then through the code of a unit.
-func (p *Pool) runTrainer(ctx context.Context, stop *Stop, source sensor.Source, runTask func(trainer.Trainer) error) error {
+func (p *Pool) runTrainer(ctx context.Context, stop *Stop, source privacy.Source, runTask func(trainer.Trainer) error) error {
 	if err := p.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -54,7 +54,7 @@ func TestUpdateEqualsThatOfAUnit(t *testing.T) {
 	simulated := testutil.RequireValue(s.TrainStop(t.Context(), s.Training.Copy, 1))
 	testutil.RequireNoError(t, s.EncodeUpdate(&simulated))
 
-	source := sensor.NewStaticSource(series.GenerateSeries(1, 1).Slice(0, 2*series.HoursPerWeek), *NewNoiseKey(1, 1))
+	source := privacy.NewStaticSource(series.GenerateSeries(1, 1).Slice(0, 2*series.HoursPerWeek), *NewNoiseKey(1, 1))
 	base := testutil.RequireValue(aggregate.DecodeQuantized(&s.Config.Schema, s.Training.Files.Quantized))
 	trained := testutil.RequireValue(crowding.NewTrainer(source).Train(t.Context(), &trainer.Request{Model: base, Round: 4}))
 	expected := testutil.RequireValue(update.EncodeModel(&s.Config, base, trained.Model, &protocol.Round{Number: 4, BaseModel: s.Training.Files.Hashes}, FormatKey(1)))

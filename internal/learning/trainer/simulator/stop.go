@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -21,13 +21,13 @@ type Stop struct {
 	// Trainer runs unless a simulation has a trainer command.
 	Trainer trainer.Trainer
 	// History provides the hours before HeldOutIndex, and whole all of them.
-	History, whole sensor.Source
+	History, whole privacy.Source
 }
 
 // NewStop returns a stop with the built-in trainer. A nil key gives every trainer exact counts.
-func NewStop(name string, timeSeries *series.Series, heldOutIndex int, key *sensor.NoiseKey) *Stop {
-	newSource := func(part *series.Series) *sensor.StaticSource {
-		source := sensor.NewStaticSource(part, *cmp.Or(key, &sensor.NoiseKey{}))
+func NewStop(name string, timeSeries *series.Series, heldOutIndex int, key *privacy.NoiseKey) *Stop {
+	newSource := func(part *series.Series) *privacy.StaticSource {
+		source := privacy.NewStaticSource(part, *cmp.Or(key, &privacy.NoiseKey{}))
 		source.IsExact = key == nil
 		return source
 	}
@@ -36,8 +36,8 @@ func NewStop(name string, timeSeries *series.Series, heldOutIndex int, key *sens
 }
 
 // NewNoiseKey returns the key of a simulated unit. Nothing is published, so it needs no secret.
-func NewNoiseKey(seed uint64, stopIndex int) *sensor.NoiseKey {
-	return new(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
+func NewNoiseKey(seed uint64, stopIndex int) *privacy.NoiseKey {
+	return new(privacy.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
 }
 
 // NewStops returns a stop for each series, and holds out the same hourCount hours at all of them,

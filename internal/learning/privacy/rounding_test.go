@@ -1,4 +1,4 @@
-package sensor
+package privacy
 
 import (
 	"math"
@@ -11,7 +11,7 @@ import (
 func TestRoundingRestoresWholeCountsAndTheShareOfZeros(t *testing.T) {
 	const hourCount = 4000
 	for _, test := range []struct{ rate, maxErrorRatio float64 }{{0, 0.05}, {0.05, 0.4}, {0.5, 0.9}, {3, 1.2}, {100, 1.01}} {
-		exact, random := &Series{Counts: make([]float32, hourCount)}, rand.New(rand.NewPCG(1, 0))
+		exact, random := &series.Series{Counts: make([]float32, hourCount)}, rand.New(rand.NewPCG(1, 0))
 		for index := range exact.Counts {
 			exact.Counts[index] = float32(series.SamplePoisson(random, test.rate))
 		}
@@ -35,11 +35,11 @@ func TestRoundingRestoresWholeCountsAndTheShareOfZeros(t *testing.T) {
 }
 
 func TestRoundingKeepsGapsAndAcceptsExtremeCounts(t *testing.T) {
-	counts := RoundNoisyCounts((&Series{Counts: []float32{gap, -1, math.MaxFloat32}})).Counts
-	if !IsGap(counts[0]) || counts[1] != 0 || counts[2] != math.MaxFloat32 {
+	counts := RoundNoisyCounts((&series.Series{Counts: []float32{series.Gap, -1, math.MaxFloat32}})).Counts
+	if !series.IsGap(counts[0]) || counts[1] != 0 || counts[2] != math.MaxFloat32 {
 		t.Errorf("counts are %v, expected a gap, 0 and the largest float32", counts)
 	}
-	if counts := RoundNoisyCounts((&Series{Counts: []float32{gap}})).Counts; !IsGap(counts[0]) {
+	if counts := RoundNoisyCounts((&series.Series{Counts: []float32{series.Gap}})).Counts; !series.IsGap(counts[0]) {
 		t.Errorf("counts are %v, expected a gap", counts)
 	}
 }

@@ -1,4 +1,4 @@
-package sensor
+package privacy
 
 import (
 	"crypto/hmac"
@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,12 +31,12 @@ func DeriveNoiseKey(key *protocol.PrivateKey) NoiseKey {
 	return NoiseKey(function.Sum(nil))
 }
 
-// addNoise returns the noisy value of count in the UTC hour. It is above -1, and negative for
+// DrawCount returns the noisy value of count in the UTC hour. It is above -1, and negative for
 // half of the zeros, because clamping would bias quiet stops upward.
 //
 // The noise also depends on count. If it did not, two values of one hour would reveal the exact
 // ratio of their counts.
-func (k NoiseKey) addNoise(hour int64, count float32) float32 {
+func (k NoiseKey) DrawCount(hour int64, count float32) float32 {
 	noise := k.drawLaplace(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(hour)), math.Float32bits(count)))
 	return float32(math.Expm1(math.Log1p(float64(count)) + float64(NoiseScale*noise)))
 }
@@ -69,12 +70,12 @@ func scaleLoss(loss float32, logFactor float64) float32 {
 
 // AddNoise returns a copy of s with the noise of k in each hour. Equal arguments give equal
 // results.
-func (k NoiseKey) AddNoise(s *Series) *Series {
+func (k NoiseKey) AddNoise(s *series.Series) *series.Series {
 	noisy := *s
 	noisy.Counts = slices.Clone(s.Counts)
 	for index, count := range s.Counts {
-		if !IsGap(count) {
-			noisy.Counts[index] = k.addNoise(s.StartHour+int64(index), count)
+		if !series.IsGap(count) {
+			noisy.Counts[index] = k.DrawCount(s.StartHour+int64(index), count)
 		}
 	}
 	return &noisy

@@ -1,8 +1,10 @@
-package sensor
+package privacy
 
 import (
 	"math"
 	"slices"
+
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 // zeroShareIterations is the number of steps of estimateZeroShare.
@@ -15,8 +17,8 @@ const zeroShareIterations = 20
 // attackers can make it fail only on the latter. Rounding removes that difference and about half of
 // the noise at quiet stops. Plain rounding would turn 7% of all zeros into ones, so the lowest counts
 // become zero, as many as the series is estimated to have. See journal/adaptive-attacks.md.
-func RoundNoisyCounts(s *Series) *Series {
-	rounded, sorted := *s, slices.DeleteFunc(slices.Clone(s.Counts), IsGap)
+func RoundNoisyCounts(s *series.Series) *series.Series {
+	rounded, sorted := *s, slices.DeleteFunc(slices.Clone(s.Counts), series.IsGap)
 	rounded.Counts = slices.Clone(s.Counts)
 	if len(sorted) == 0 {
 		return &rounded
@@ -26,7 +28,7 @@ func RoundNoisyCounts(s *Series) *Series {
 	for index, count := range s.Counts {
 		if zeroCount > 0 && count <= sorted[zeroCount-1] {
 			rounded.Counts[index] = 0
-		} else if !IsGap(count) {
+		} else if !series.IsGap(count) {
 			rounded.Counts[index] = max(1, float32(math.Round(float64(count))))
 		}
 	}

@@ -1,0 +1,40 @@
+package privacy
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestPerturbedLossHidesTheTrendOfAUnitButNotOfTheFleet(t *testing.T) {
+	var logRatios []float64
+	for unitIndex := range fullLossNoiseSampleSize {
+		key := NoiseKey(protocol.HashValue(unitIndex))
+		first := key.PerturbLoss(1, &protocol.Round{Number: 1, SampledCount: fullLossNoiseSampleSize})
+		second := key.PerturbLoss(0.5, &protocol.Round{Number: 2, SampledCount: fullLossNoiseSampleSize})
+		logRatios = append(logRatios, math.Log(float64(second/first)))
+	}
+	slices.Sort(logRatios)
+	if median, upper := logRatios[len(logRatios)/2], logRatios[len(logRatios)*2/3]; math.Abs(median+math.Ln2) > 0.25 || upper < 0 {
+		t.Errorf("the median log ratio is %v and its upper tercile %v, expected about -0.69 and above 0", median, upper)
+	}
+}
+
+func TestNoiseIsLaplaceAndDependsOnKeyAndCount(t *testing.T) {
+	const hourCount = 40_000
+	computeNoise := func(key NoiseKey, hour int64, count float32) float64 {
+		return (math.Log1p(float64(key.DrawCount(hour, count))) - math.Log1p(float64(count))) / NoiseScale
+	}
+	var actual [5]float64
+	for hour := range int64(hourCount) {
+		noise := computeNoise(NoiseKey{1}, hour, 0)
+		for index, value := range []float64{noise, math.Abs(noise), noise * noise, noise * computeNoise(NoiseKey{2}, hour, 0), noise * computeNoise(NoiseKey{1}, hour, 1)} {
+			actual[index] += value / hourCount
+		}
+	}
+	if expected := []float64{0, 1, 2, 0, 0}; !slices.EqualFunc(actual[:], expected, func(a, b float64) bool { return math.Abs(a-b) < 0.06 }) {
+		t.Errorf("mean, mean magnitude, variance and two covariances are %v, expected %v", actual, expected)
+	}
+}
