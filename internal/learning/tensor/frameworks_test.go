@@ -100,3 +100,27 @@ func TestOnlyFrozenTensorsHoldInfinities(t *testing.T) {
 	schema.Tensors[1].Group = 0
 	checkError(t, schema.Validate(), "not frozen")
 }
+
+func TestFrozenPatternsMatchNamesOfAnyDepth(t *testing.T) {
+	model := &Model{}
+	for _, name := range []string{"encoder/block_0/kernel", "encoder/table", "head/kernel", "layers[0].bias", "scale"} {
+		model.Tensors = append(model.Tensors, newFloatTensor(name, 1))
+	}
+	for pattern, expected := range map[string][]string{
+		"encoder/*":       {"encoder/block_0/kernel", "encoder/table"},
+		"encoder/**":      {"encoder/block_0/kernel", "encoder/table"},
+		"encoder*":        {"encoder/block_0/kernel", "encoder/table"},
+		"*/kernel":        {"encoder/block_0/kernel", "head/kernel"},
+		"head?kernel":     {"head/kernel"},
+		"*/block_[0-3]/*": {"encoder/block_0/kernel"},
+		"layers[0].bias":  {"layers[0].bias"},
+	} {
+		var frozenNames []string
+		for _, spec := range testutil.RequireValue(InferSchema(model, SchemaOptions{FrozenPatterns: []string{pattern}})).Tensors {
+			if spec.Group == protocol.FrozenGroup {
+				frozenNames = append(frozenNames, spec.Name)
+			}
+		}
+		testutil.RequireEqual(t, "frozen tensors of "+pattern, frozenNames, expected)
+	}
+}

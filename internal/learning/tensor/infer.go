@@ -3,6 +3,7 @@ package tensor
 import (
 	"path"
 	"regexp"
+	"strings"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -22,7 +23,7 @@ var (
 
 // SchemaOptions controls InferSchema.
 type SchemaOptions struct {
-	// FrozenPatterns holds path.Match patterns of the tensors that updates do not change.
+	// FrozenPatterns holds the patterns, as in matchName, of the tensors that updates do not change.
 	// Each pattern must match a tensor.
 	FrozenPatterns []string
 }
@@ -74,7 +75,7 @@ func matchPatterns(specs []protocol.TensorSpec, patterns []string) ([]bool, erro
 	for _, pattern := range patterns {
 		matchCount := 0
 		for index := range specs {
-			isMatch, err := path.Match(pattern, specs[index].Name)
+			isMatch, err := matchName(pattern, specs[index].Name)
 			if err != nil {
 				return nil, protocol.Errorf(protocol.CodeInvalidValue, "frozen pattern %q: %v", pattern, err)
 			}
@@ -88,6 +89,16 @@ func matchPatterns(specs []protocol.TensorSpec, patterns []string) ([]bool, erro
 		}
 	}
 	return isMatched, nil
+}
+
+// matchName is path.Match, except that wildcards also match "/", which Keras and Flax use where
+// PyTorch uses ".", and that a name matches itself even if it has brackets.
+func matchName(pattern, name string) (bool, error) {
+	if pattern == name {
+		return true, nil
+	}
+	// No tensor name has a control character.
+	return path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))
 }
 
 func selectGroup(spec *protocol.TensorSpec) protocol.GroupSpec {
