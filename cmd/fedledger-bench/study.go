@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/bench/study"
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/tensor"
 )
 
 // studyReport is the result of any study.
@@ -104,7 +104,7 @@ func newEncodingsCommand() *cobra.Command {
 func addTrainerFlags(command *cobra.Command, settings *study.Settings) *cobra.Command {
 	flags := command.Flags()
 	flags.Func("model", "safetensors `FILE` of the initial model (default: the built-in network)", func(path string) (err error) {
-		settings.Model, err = parseFile(path, tensor.Parse)
+		settings.Model, err = modelfile.Read(path)
 		return err
 	})
 	flags.StringVar(&settings.TrainerCommand, "trainer", "", "shell `COMMAND` that trains, evaluates and predicts with --model")

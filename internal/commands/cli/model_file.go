@@ -1,8 +1,7 @@
 package cli
 
 import (
-	"os"
-
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 )
@@ -13,14 +12,9 @@ func readModel(path string) (*tensor.Model, error) {
 	if path == "" {
 		return crowding.NewInitialModel(0), nil
 	}
-	file, err := os.Open(path)
+	model, err := modelfile.Read(path)
 	if err != nil {
 		return nil, newUsageError("%w", err)
-	}
-	defer file.Close()
-	model, err := tensor.Read(file)
-	if err != nil {
-		return nil, newUsageError("%s: %w", path, err)
 	}
 	return model, nil
 }

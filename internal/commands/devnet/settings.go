@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/update"
@@ -148,7 +149,7 @@ func (s *Settings) chooseRoundPeriod(coreCount int) time.Duration {
 func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	model, schema, bounds, err := s.loadModel()
 	if err != nil {
-		return nil, nil, fmt.Errorf("--model %s: %w", s.ModelFile, err)
+		return nil, nil, fmt.Errorf("--model: %w", err)
 	}
 	if s.L2Bound != 0 {
 		bounds[0] = protocol.NewFloat32(s.L2Bound)
@@ -180,12 +181,7 @@ func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Floa
 	if s.ModelFile == "" {
 		return crowding.NewInitialModel(fleetSeed), crowding.NewSchema(), builtInBounds, nil
 	}
-	file, err := os.Open(s.ModelFile)
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	defer file.Close()
-	model, err := tensor.Read(file)
+	model, err := modelfile.Read(s.ModelFile)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -44,7 +44,7 @@ var layers = [][]string{
 	{"explorer"},
 	{"store"},
 	{"sensorfile"},
-	{"trainer", "privacy"},
+	{"trainer", "privacy", "modelfile"},
 	{"training"},
 	{"unit"},
 	{"config", "daemon", "flagcheck"},
