@@ -43,6 +43,7 @@ func runProcessGroup(ctx context.Context, process *exec.Cmd) error {
 	if process.Process != nil {
 		// The usual result is ESRCH, because the group is already empty.
 		_ = killGroup()
+		removeOpenMPRegistrations(process.Process.Pid)
 	}
 	switch {
 	case ctx.Err() != nil:

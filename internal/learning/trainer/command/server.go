@@ -75,6 +75,7 @@ func (t *Trainer) waitForServer(ctx context.Context) error {
 	cancelKill := context.AfterFunc(ctx, t.server.kill)
 	_, err := t.server.readiness.Read(make([]byte, 1))
 	if cancelKill() && err == nil {
+		removeOpenMPRegistrations(noGroupID)
 		return nil
 	}
 	exitErr := t.stopServer()
