@@ -5,6 +5,7 @@ import os
 import time
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 from unittest.mock import ANY
 
 import pytest
@@ -81,3 +82,30 @@ def test_config_is_a_json_object(request_path: Path) -> None:
     assert replace(request, config="").parse_config() == {}
     with pytest.raises(ValueError, match="expected an object"):
         replace(request, config="[1]").parse_config()
+
+
+@pytest.mark.parametrize(
+    ("task", "result", "expected_message"),
+    [
+        ("train", {"loss": 0.5}, "train_model has the type dict, expected one number"),
+        ("train", torch.zeros(3), r"train_model has the type Tensor with the shape \[3\]"),
+        ("evaluate", (0.5, 0.9), "evaluate_model has the type tuple, expected one number"),
+        ("predict", {0: 1.5}, "predict_counts has the type dict, expected a sequence"),
+        ("predict", 1.5, "predict_counts has the type float, expected a sequence"),
+        ("predict", [[1.5, 2.5]], "element from predict_counts has the type list"),
+    ],
+)
+def test_result_of_a_wrong_type_names_the_function(
+    request_path: Path, tmp_path: Path, task: str, result: object, expected_message: str
+) -> None:
+    request_path.write_text(json.dumps(json.loads(request_path.read_text()) | {"task": task}))
+    save_model(nn.Linear(2, 1), tmp_path / "base.safetensors")
+
+    def get_result(model: nn.Module, request: Request) -> Any:  # noqa: ANN401
+        return result
+
+    with pytest.raises(TypeError, match=expected_message):
+        run_trainer(
+            nn.Linear(2, 1), get_result, [], evaluate_model=get_result, predict_counts=get_result
+        )
+    assert not (tmp_path / "result.json").exists()

@@ -5,7 +5,7 @@ import json
 import math
 import os
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import SupportsFloat
 
@@ -66,18 +66,17 @@ def run_trainer(
         result: dict[str, object] = {"no_data": True}
         if request.task == "train":
             if (loss := train_model(model, request)) is not None:
+                result = {"loss": _convert_number(loss, "the result of train_model")}
                 save_model(model, request.trained_model_path, tensor_names)
-                result = {"loss": float(loss)}
         elif request.task == "evaluate" and evaluate_model is not None:
             with torch.no_grad():
                 if (loss := evaluate_model(model.eval(), request)) is not None:
-                    is_finite = math.isfinite(loss)
-                    result = {"held_out_loss": float(loss)} if is_finite else {"diverged": True}
+                    loss = _convert_number(loss, "the result of evaluate_model")
+                    result = {"held_out_loss": loss} if math.isfinite(loss) else {"diverged": True}
         elif request.task == "predict" and predict_counts is not None:
             with torch.no_grad():
                 if (counts := predict_counts(model.eval(), request)) is not None:
-                    values = [float(count) if math.isfinite(count) else None for count in counts]
-                    result = {"predictions": values}
+                    result = {"predictions": _convert_counts(counts)}
         else:
             parser.error(f"task is {request.task}, but run_trainer received no function for it")
         functions = {"evaluate": evaluate_model, "predict": predict_counts}
@@ -94,3 +93,24 @@ def run_trainer(
         serve_requests(handle_request)
     else:
         handle_request()
+
+
+def _convert_number(value: SupportsFloat, description: str) -> float:
+    try:
+        return float(value)
+    except (TypeError, ValueError, RuntimeError):
+        # The message omits the value, which may hold readings.
+        shape = f" with the shape {list(value.shape)}" if hasattr(value, "shape") else ""
+        raise TypeError(
+            f"{description} has the type {type(value).__name__}{shape}, expected one number"
+        ) from None
+
+
+def _convert_counts(counts: Iterable[SupportsFloat]) -> list[float | None]:
+    if isinstance(counts, Mapping) or not isinstance(counts, Iterable):
+        raise TypeError(
+            f"the result of predict_counts has the type {type(counts).__name__}, "
+            "expected a sequence of numbers"
+        )
+    values = (_convert_number(count, "an element from predict_counts") for count in counts)
+    return [value if math.isfinite(value) else None for value in values]
