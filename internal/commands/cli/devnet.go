@@ -37,6 +37,12 @@ func newDevnetCommand() *cobra.Command {
 			if len(paths) > 0 && settingsFlags.Changed("unit-processes") {
 				return newUsageError("--unit-processes conflicts with CSV files, each of which gets one unit process")
 			}
+			if options.OutputPath != "" && options.RoundCount == 0 {
+				return newUsageError("--output needs --rounds; while a devnet runs, use fedledger model get")
+			}
+			if err := checkModelOutputPath(options.OutputPath); err != nil {
+				return err
+			}
 			for _, path := range paths {
 				series, err := sensor.readSeries(command, path, options.Settings.TimeZone)
 				if err != nil {
@@ -58,6 +64,8 @@ func newDevnetCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&options.Directory, "directory", "", "keep the network in `DIR`, or resume the one that it holds")
 	command.Flags().UintVar(&options.RoundCount, "rounds", 0, "train and audit `N` more rounds, then exit; 0 runs until interrupted")
+	command.Flags().StringVar(&options.OutputPath, "output", "",
+		"with --rounds, write the trained model to `FILE` (default: "+devnet.TrainedModelFileName+" in --directory)")
 	command.Flags().AddFlagSet(settingsFlags)
 	sensor.registerColumns(command)
 	command.AddCommand(newSimulatorCommand())

@@ -39,14 +39,8 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 			if outputPath == "" {
 				return newUsageError("flag --output is required")
 			}
-			if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() {
-				return newUsageError("--output %s exists and is not a regular file", outputPath)
-			}
-			if outputPath == "-" {
-				return newUsageError("--output is -, expected the path of a file")
-			}
-			if _, err := os.Stat(filepath.Dir(outputPath)); err != nil {
-				return newUsageError("directory of --output: %w", err)
+			if err := checkModelOutputPath(outputPath); err != nil {
+				return err
 			}
 			lightClient, err := flags.openClient(command, "")
 			if err != nil {
@@ -77,6 +71,19 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 	registerTrainingFlag(command)
 	command.Flags().StringVar(&outputPath, "output", "", "safetensors `FILE` to write (required)")
 	return command
+}
+
+func checkModelOutputPath(outputPath string) error {
+	if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() {
+		return newUsageError("--output %s exists and is not a regular file", outputPath)
+	}
+	if outputPath == "-" {
+		return newUsageError("--output is -, expected the path of a file")
+	}
+	if _, err := os.Stat(filepath.Dir(outputPath)); err != nil {
+		return newUsageError("directory of --output: %w", err)
+	}
+	return nil
 }
 
 // registerTrainingFlag adds the alternative to --round that downloadModel reads.

@@ -7,6 +7,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -42,6 +43,7 @@ func newRootCommand() *cobra.Command {
 	root.Version = version.Get()
 	root.SilenceErrors = true
 	root.SilenceUsage = true
+	root.SetFlagErrorFunc(explainFlagError)
 	return root
 }
 
@@ -65,6 +67,14 @@ func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Co
 	}
 	group.AddCommand(subcommands...)
 	return group
+}
+
+// explainFlagError prefers the error for an unknown subcommand, whose flags its parent cannot know.
+func explainFlagError(command *cobra.Command, flagErr error) error {
+	if !command.HasSubCommands() {
+		return flagErr
+	}
+	return cmp.Or(command.ValidateArgs(command.Flags().Args()), flagErr)
 }
 
 func rejectUnknownSubcommand(command *cobra.Command, arguments []string) error {

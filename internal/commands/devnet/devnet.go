@@ -7,6 +7,7 @@
 //	devnet.json, devnet.lock    Settings, and the lock of the launcher
 //	genesis.json                written last, so it marks a complete directory
 //	initial-model.safetensors
+//	trained-model.safetensors   the model after the last run with a number of rounds
 //	depot-I/                    operator.key, validator.key and store.key, and for each
 //	                            node NAME.toml, NAME.log, NAME.pid and NAME-data/
 //	unit-I/                     the same for a unit process, and its sensor.csv
@@ -33,6 +34,9 @@ import (
 
 const lockFileName = "devnet.lock"
 
+// TrainedModelFileName is the default of Options.OutputPath in Options.Directory.
+const TrainedModelFileName = "trained-model.safetensors"
+
 // ErrInvalidDirectory means that Options.Directory holds unrelated files.
 var ErrInvalidDirectory = errors.New("invalid directory")
 
@@ -43,6 +47,8 @@ type Options struct {
 	Directory string
 	// RoundCount is the number of rounds to train and audit. Zero runs until cancellation.
 	RoundCount uint
+	// OutputPath receives the model after RoundCount rounds. A temporary directory has no default.
+	OutputPath string
 	// Settings comes from ReadSettings, or has been completed for a new devnet.
 	Settings Settings
 	// Executable is the fedledger binary.
@@ -70,6 +76,8 @@ func Run(ctx context.Context, options Options) (err error) {
 				err = errors.Join(err, os.RemoveAll(options.Directory))
 			}
 		}()
+	} else if options.OutputPath == "" {
+		options.OutputPath = filepath.Join(options.Directory, TrainedModelFileName)
 	}
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return err
@@ -182,7 +190,10 @@ func (l *launcher) runNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.auditRounds(ctx, reader, summaries)
+	if err := l.auditRounds(ctx, reader, summaries); err != nil {
+		return err
+	}
+	return l.saveModel(ctx, reader, &summaries[len(summaries)-1])
 }
 
 func (l *launcher) printIntroduction(store Node) {

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -150,5 +151,22 @@ func (l *launcher) auditRounds(ctx context.Context, reader *client.Client, summa
 	if modelCount == 0 {
 		return errors.New("no round produced a model; the logs of the units in " + l.Directory + " name the cause")
 	}
+	return nil
+}
+
+// saveModel writes the model after the round of summary to OutputPath, if that is set.
+func (l *launcher) saveModel(ctx context.Context, reader *client.Client, summary *protocol.Summary) error {
+	if l.OutputPath == "" {
+		l.PrintLine("the network is deleted; --output FILE keeps its model, and --directory DIR all of it")
+		return nil
+	}
+	data, err := reader.GetModel(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config})
+	if err == nil {
+		err = durable.WriteFile(durable.OS, l.OutputPath, data)
+	}
+	if err != nil {
+		return fmt.Errorf("save the model after round %d: %w", summary.Round, err)
+	}
+	l.PrintLine("wrote the model after round %d to %s", summary.Round, l.OutputPath)
 	return nil
 }

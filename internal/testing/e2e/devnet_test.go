@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // smallFleetFlags select two unit processes and 20 simulated units, of which one is
@@ -133,7 +134,13 @@ func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
 
 func TestDevnetTrainsAndAuditsRequestedRounds(t *testing.T) {
 	t.Parallel()
-	requireNoLostRound(t, requireCommand(t, 0, "audit passed", append([]string{"devnet", "--rounds", "3", "--min-updates", "2"}, smallFleetFlags...)...))
+	modelPath := filepath.Join(t.TempDir(), "model.safetensors")
+	arguments := append([]string{"devnet", "--rounds", "3", "--min-updates", "2", "--output", modelPath}, smallFleetFlags...)
+	output := requireCommand(t, 0, "audit passed", arguments...)
+	requireNoLostRound(t, output)
+	printedModels := regexp.MustCompile(`  model (\w{8})`).FindAllStringSubmatch(output, -1)
+	savedModel := protocol.HashBytes(testutil.RequireValue(os.ReadFile(modelPath)))
+	testutil.RequireEqual(t, "hash of the saved model", savedModel.String()[:8], printedModels[len(printedModels)-1][1])
 }
 
 func TestDevnetRefusesDirectoryWithOtherFiles(t *testing.T) {
