@@ -2,8 +2,10 @@ package byzantine
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +15,9 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
+
+// pageSize is the unit in which unsynced bytes reach the disk.
+const pageSize = 4096
 
 // VolatileDisk wraps the filesystem of the operating system, and can undo what a power loss may
 // lose: bytes appended since a file's last fsync, and names added since their directory's last
@@ -41,18 +46,62 @@ func NewVolatileDisk() *VolatileDisk {
 // LosePower drops the unsynced changes. Every later change blocks, so the caller ends the process.
 func (d *VolatileDisk) LosePower() error {
 	d.mutex.Lock()
+	return d.dropChanges(func(path string) string { return path }, 0, rand.New(new(rand.PCG)))
+}
+
+// CopyAfterCrash writes to destination what the directory source, which holds all files of d, would be after
+// a crash. Each unsynced name and page survives with survivalRate, so 1 is a kill and 0 is LosePower.
+func (d *VolatileDisk) CopyAfterCrash(source, destination string, survivalRate float64, random *rand.Rand) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isAbsent(source) {
+		return nil
+	}
+	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
+		return err
+	}
+	return d.dropChanges(func(path string) string { return destination + strings.TrimPrefix(path, source) }, survivalRate, random)
+}
+
+// dropChanges undoes unsynced changes in the files at the results of locate.
+func (d *VolatileDisk) dropChanges(locate func(path string) string, survivalRate float64, random *rand.Rand) error {
+	isLost := func() bool { return random.Float64() >= survivalRate }
 	var errs []error
 	for path, size := range d.syncedSizes {
-		errs = append(errs, os.Truncate(path, *size))
+		errs = append(errs, dropPages(locate(path), *size, isLost))
 	}
 	for path, origin := range d.unsyncedNames {
+		if !isLost() {
+			continue
+		}
 		if origin.previousPath == "" {
-			errs = append(errs, os.RemoveAll(path))
-		} else if err := os.Rename(path, origin.previousPath); !errors.Is(err, fs.ErrNotExist) {
+			errs = append(errs, os.RemoveAll(locate(path)))
+		} else if err := os.Rename(locate(path), locate(origin.previousPath)); !errors.Is(err, fs.ErrNotExist) {
 			errs = append(errs, err) // A file is absent if its new directory was dropped first.
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// dropPages zeroes the lost pages after syncedSize, and ends the file with the last page that survives.
+func dropPages(path string, syncedSize int64, isLost func() bool) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	newSize := syncedSize
+	for start := syncedSize; start < size && err == nil; {
+		end := min(size, start-start%pageSize+pageSize)
+		if isLost() {
+			_, err = file.WriteAt(make([]byte, end-start), start)
+		} else {
+			newSize = end
+		}
+		start = end
+	}
+	return errors.Join(err, file.Truncate(newSize))
 }
 
 func (d *VolatileDisk) isAbsent(path string) bool {

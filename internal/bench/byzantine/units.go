@@ -56,7 +56,7 @@ type attempt struct {
 
 // RunUnits attacks every round that has config.Config and checks its manifest, until ctx ends.
 func RunUnits(ctx context.Context, config UnitConfig) error {
-	reader, err := client.Open(config.Network, client.Options{})
+	reader, err := client.Open(config.Network, client.Options{DialContext: config.Stack.Dial})
 	if err != nil {
 		return err
 	}

@@ -82,6 +82,8 @@ type Config struct {
 	SourceAddresses []netip.Addr
 	// DialContext optionally replaces the dialer, and then SourceAddresses has no effect.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// NewDialer optionally replaces DialContext for the units, with one of SourceAddresses.
+	NewDialer func(source netip.Addr) dialFunc
 	// Predecessor optionally supplies the first view, as if the fleet had been running beside it.
 	Predecessor *client.Client
 	// LastRound is the last round in which the units take part. Zero is no limit.

@@ -37,7 +37,9 @@ type linkFault struct {
 
 func newUnitLink(config *Config, unitIndex int, link Link) *unitLink {
 	dial := config.DialContext
-	if dial == nil {
+	if addresses := config.SourceAddresses; config.NewDialer != nil && len(addresses) > 0 {
+		dial = config.NewDialer(addresses[unitIndex%len(addresses)])
+	} else if dial == nil {
 		dialer := transport.NewDialer()
 		if addresses := config.SourceAddresses; len(addresses) > 0 {
 			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(addresses[unitIndex%len(addresses)], 0))

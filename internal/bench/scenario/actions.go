@@ -142,8 +142,7 @@ func (t *timeline) getCopyDirectory(faultIndex int, node devnet.Node) string {
 func (t *timeline) copyDataDirectories(faultIndex int) (err error) {
 	fault := &t.Faults[faultIndex]
 	if fault.isRandom {
-		t.randomMutex.Lock()
-		defer t.randomMutex.Unlock()
+		defer acquireLock(t.randomMutex, 1)()
 	}
 	for _, node := range t.selectNodes(fault, fault.Depots) {
 		process := t.cluster.FindProcess(node.String())

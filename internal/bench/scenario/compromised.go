@@ -1,8 +1,8 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
-	"net"
 	"net/netip"
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
@@ -26,15 +26,11 @@ func (l *loadShard) runCompromisedUnits(ctx context.Context, sourceAddresses []n
 	if l.shard.Index > 0 || l.Compromised.UnitCount == 0 {
 		return nil
 	}
-	dialer := transport.NewDialer()
-	if len(sourceAddresses) > 0 {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(sourceAddresses[0], 0))
-	}
 	var activations byzantine.Activations
 	defer func() { l.log.record(Event{Activations: activations.GetCounts()}) }()
 	return byzantine.RunUnits(ctx, byzantine.UnitConfig{
 		Network: l.network, Config: l.buildConfig(), Keys: l.listCompromisedKeys(), Behaviors: l.Compromised.Behaviors,
-		Stack: transport.Stack{Dial: dialer.DialContext}, Activations: &activations,
+		Stack: transport.Stack{Dial: l.Runtime.newDialer(cmp.Or(sourceAddresses...))}, Activations: &activations,
 		OnViolation: func(err error) { l.log.recordViolation("%v", err) },
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -78,7 +77,10 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 		config.ValidatorKeys[depotIndex] = keys.DeriveKey(devnet.RoleValidator, depotIndex)
 	}
 	disk := byzantine.NewVolatileDisk()
-	if slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Action == ActionPowerLoss }) {
+	losePower := func() { exitWithPowerLoss(disk) }
+	if d.Runtime.isSimulated() {
+		losePower = d.Runtime.LosePower
+	} else if slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Action == ActionPowerLoss }) {
 		environment.FS = disk // It serializes writes, so other scenarios do without it.
 	}
 	faulty := byzantine.NewNode(config)
@@ -92,15 +94,14 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 			faulty.SetConditions(conditions.Conditions)
 			link.SetRate(conditions.LinkMbits)
 			if conditions.IsPowerLost {
-				exitWithPowerLoss(disk)
+				losePower()
 			}
 		}
 	}
-	changes := make(chan os.Signal, 1)
-	signal.Notify(changes, conditionsSignal) // The first read covers all earlier signals.
+	changes, unsubscribe := d.Runtime.subscribeToConditions() // The first read covers all earlier signals.
 	applyConditions()
 	go func() {
-		defer signal.Stop(changes)
+		defer unsubscribe()
 		for {
 			select {
 			case <-ctx.Done():

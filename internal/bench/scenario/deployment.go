@@ -25,6 +25,7 @@ type Deployment struct {
 	EventDirectory string
 	// Executable is the fedledger-bench binary.
 	Executable string
+	Runtime    Runtime
 	// emulator is nil unless this process connects the others through emulated links.
 	emulator *emulator.Network
 	// cores is where this process runs its children.
@@ -48,7 +49,7 @@ func (d *Deployment) buildNetwork() (*devnet.Plan, *protocol.Network, error) {
 	plan.Name, plan.Layout, plan.Config = "benchmark", d.Layout, *d.buildConfig()
 	plan.Version, plan.Config.Parameters = d.ProtocolVersion, d.buildSetupParameters()
 	plan.Model = d.buildInitialModel().Encode()
-	plan.Units = devnet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount)
+	plan.Units = devnet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount+d.DaemonCount)
 	plan.Retention = d.buildRetention()
 	network, err := plan.BuildNetwork()
 	return plan, network, err

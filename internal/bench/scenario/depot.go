@@ -55,8 +55,7 @@ func (d *Deployment) runMachine(ctx context.Context, name string, nodes []devnet
 	if err != nil {
 		return err
 	}
-	cluster := &devnet.Cluster{Layout: d.Layout, BuildArguments: d.buildNodeArguments}
-	cluster.Directory = d.Directory
+	cluster := d.newCluster()
 	cluster.OnExit = func(process *devnet.Process) {
 		if err := process.Wait(context.Background()); err != nil {
 			log.recordViolation("%v", err)

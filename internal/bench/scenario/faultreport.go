@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -42,10 +43,10 @@ func (r *FaultReport) addActivations(counts map[byzantine.Behavior]uint64) {
 	}
 }
 
-// countCompromisedUnits returns the number of compromised units in the sample of round.
+// countCompromisedUnits returns the number of compromised units and daemons in the sample of round.
 func (s *Scenario) countCompromisedUnits(round *protocol.Round) (count int) {
-	for _, key := range s.listCompromisedKeys() {
-		if round.IsSampled(key.GetPublicKey()) {
+	for index := range s.Compromised.UnitCount + s.DaemonCount {
+		if round.IsSampled(devnet.DeriveUnitKey(s.Seed, s.Fleet.UnitCount+index).GetPublicKey()) {
 			count++
 		}
 	}

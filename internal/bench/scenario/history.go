@@ -69,6 +69,7 @@ func (o *observer) recordHistory(ctx context.Context, recorder *history.Recorder
 	recorder.Append(history.Event{Kind: history.KindGenesis, Body: genesisFile})
 	// The checker verifies all content against the genesis file, so the certificate is irrelevant.
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, MaxIdleConnsPerHost: maxIdleProbeConnections}
+	transport.DialContext = o.Runtime.Stack.Dial
 	defer transport.CloseIdleConnections()
 	stores, finalStores := o.listStores(func(*Fault) bool { return false }), o.listStores((*Fault).isBeyondRecovery)
 	if len(finalStores) == 0 {
@@ -104,7 +105,7 @@ func (o *observer) runRestartingReader(ctx context.Context, recorder *history.Re
 	defer func() { err = errors.Join(err, os.RemoveAll(stateDirectory)) }()
 	var downloadedRound uint64
 	for index := 0; notify.WaitForDuration(ctx, readerRestartInterval) == nil; index++ {
-		reader, err := client.Open(o.network, client.Options{StateDirectory: stateDirectory, Mirrors: []string{stores[index%len(stores)].URL}})
+		reader, err := o.openClient(o.network, client.Options{StateDirectory: stateDirectory, Mirrors: []string{stores[index%len(stores)].URL}})
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net/netip"
-	"os"
 	"strings"
 	"sync"
 
@@ -46,7 +45,7 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 		return err
 	}
 	network.Genesis.Units = nil // Each garbage collection would scan the list, which no unit needs.
-	reader, err := client.Open(network, client.Options{})
+	reader, err := d.openClient(network, client.Options{})
 	if err != nil {
 		return err
 	}
@@ -156,7 +155,8 @@ func (l *loadShard) buildShardConfig(unitCount int, clientPrefix string) fleet.C
 	fleetConfig := l.buildFleetConfig()
 	fleetConfig.Network, fleetConfig.PastCopies = l.network, l.pastCopies
 	fleetConfig.FirstUnit, fleetConfig.UnitCount = l.shard.GetUnitRange(unitCount)
-	fleetConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	fleetConfig.Logger = slog.New(slog.NewTextHandler(l.Runtime.getLogOutput(), nil))
+	fleetConfig.DialContext, fleetConfig.NewDialer = l.Runtime.Stack.Dial, l.Runtime.NewDialer
 	fleetConfig.Observer = l.newUnitObserver(l.recorder, clientPrefix)
 	fleetConfig.OnEvent = func(event fleet.Event) { l.log.record(Event{Unit: &event}) }
 	if strings.HasPrefix(l.Layout.Machines[0].Host, "127.") {

@@ -60,10 +60,15 @@ func RunLocally(ctx context.Context, scenario *Scenario, options LocalOptions) (
 		EventDirectory: filepath.Join(directory, "events"),
 		Executable:     options.Executable,
 	}
-	if err := deployment.runAllProcesses(ctx, options); err != nil {
+	return deployment.RunAll(ctx, options)
+}
+
+// RunAll runs all processes of d as children of this one. It uses the Progress and Emulation of options.
+func (d *Deployment) RunAll(ctx context.Context, options LocalOptions) (*Report, error) {
+	if err := d.runAllProcesses(ctx, options); err != nil {
 		return nil, err
 	}
-	return BuildReport(scenario, deployment.EventDirectory)
+	return BuildReport(d.Scenario, d.EventDirectory)
 }
 
 func (d *Deployment) runAllProcesses(ctx context.Context, options LocalOptions) (err error) {

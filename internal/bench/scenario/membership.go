@@ -131,9 +131,7 @@ func (p *proposer) checkHandover(ctx context.Context, depotIndex int) error {
 
 // restartNodes calls change for each of nodes, which belong to one depot, while all are stopped.
 func (t *timeline) restartNodes(ctx context.Context, nodes []devnet.Node, change func(devnet.Node) error) error {
-	depotMutex := &t.depotMutexes[nodes[0].DepotIndex]
-	depotMutex.Lock()
-	defer depotMutex.Unlock()
+	defer acquireLock(t.depotMutexes[nodes[0].DepotIndex], exclusiveWeight)()
 	var processes []*devnet.Process
 	var runningNodes []devnet.Node
 	for _, node := range nodes {
@@ -157,11 +155,11 @@ func (t *timeline) deferRestarts(fault *activeFault) (release func()) {
 		depots = fault.depots
 	}
 	for depotIndex := range depots.All() {
-		t.depotMutexes[depotIndex].RLock()
+		acquireLock(t.depotMutexes[depotIndex], 1)
 	}
 	return func() {
 		for depotIndex := range depots.All() {
-			t.depotMutexes[depotIndex].RUnlock()
+			t.depotMutexes[depotIndex].Release(1)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,7 +21,7 @@ const foreignRequestsMetric = "fedledger_validator_foreign_requests_total"
 func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 	link := shaping.NewLink(d.Depots.RoundTrip.ToDuration() / 2)
 	link.SetRate(d.getLinkMbits(node))
-	environment := daemon.NewEnvironment(os.Stderr)
+	environment := d.Runtime.newEnvironment()
 	environment.Stack = link.WrapStack(environment.Stack)
 	activations, err := d.injectFaults(ctx, node, &environment, link)
 	if err != nil {

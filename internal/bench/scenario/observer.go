@@ -40,7 +40,7 @@ func (d *Deployment) RunObserver(ctx context.Context, output io.Writer) (err err
 		return err
 	}
 	for _, reader := range []**client.Client{&observer.reader, &observer.auditor} {
-		if *reader, err = client.Open(observer.network, client.Options{}); err != nil {
+		if *reader, err = d.openClient(observer.network, client.Options{}); err != nil {
 			return err
 		}
 		defer (*reader).Close()

@@ -137,7 +137,7 @@ type proposer struct {
 }
 
 func (t *timeline) executeProposal(ctx context.Context, fault *activeFault) error {
-	lightClient, err := client.Open(t.network, client.Options{})
+	lightClient, err := t.openClient(t.network, client.Options{})
 	if err != nil {
 		return err
 	}

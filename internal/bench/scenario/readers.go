@@ -84,7 +84,7 @@ func (l *loadShard) runReaders(ctx context.Context) error {
 		for _, store := range peers.ConvertRoster(&l.network.Genesis.Depots) {
 			for index := firstReader; index < firstReader+readerCount && !l.isDepotStopped(store.DepotIndex); index++ {
 				getPath := func() string { return readerResources[resources[index%len(resources)]](target.Load()) }
-				readers.Go(func() { byteCount.Add(repeatRead(ctx, store.GetTarget(), getPath)) })
+				readers.Go(func() { byteCount.Add(l.repeatRead(ctx, store.GetTarget(), getPath)) })
 			}
 		}
 	})
@@ -95,7 +95,7 @@ func (l *loadShard) runReaders(ctx context.Context) error {
 
 // followReaderTarget calls onChange for each round until ctx ends.
 func (l *loadShard) followReaderTarget(ctx context.Context, onChange func(*readerTarget)) error {
-	watcher, err := client.Open(l.network, client.Options{})
+	watcher, err := l.openClient(l.network, client.Options{})
 	if err != nil {
 		return err
 	}
@@ -120,8 +120,8 @@ func (l *loadShard) followReaderTarget(ctx context.Context, onChange func(*reade
 }
 
 // repeatRead is one reader with its own connection.
-func repeatRead(ctx context.Context, store transport.Target, getPath func() string) (byteCount int64) {
-	connection := transport.Stack{}.NewClient(transport.ClientOptions{})
+func (l *loadShard) repeatRead(ctx context.Context, store transport.Target, getPath func() string) (byteCount int64) {
+	connection := l.Runtime.Stack.NewClient(transport.ClientOptions{})
 	defer connection.Close()
 	for ctx.Err() == nil {
 		response, err := connection.Send(ctx, store, transport.Request{Path: getPath()})

@@ -43,7 +43,7 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	ctx, cancel := context.WithDeadline(ctx, endTime.Add(fault.MaxRecovery.ToDuration()))
 	defer cancel()
 	// The reader of the schedule must be the only one to advance its view.
-	reader, err := client.Open(t.network, client.Options{})
+	reader, err := t.openClient(t.network, client.Options{})
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (t *timeline) checkAgreement(ctx context.Context) error {
 		if slices.ContainsFunc(t.listActiveActions(node.String()), func(action Action) bool { return action != ActionCorruptBlobs }) {
 			continue
 		}
-		reader, err := client.Open(t.network, client.Options{Mirrors: []string{t.Layout.GetPlainURL(node)}})
+		reader, err := t.openClient(t.network, client.Options{Mirrors: []string{t.Layout.GetPlainURL(node)}})
 		if err != nil {
 			return err
 		}
@@ -177,7 +177,7 @@ func (t *timeline) checkStoppedPairs(ctx context.Context) error {
 // readAllBlobs reads and verifies the blobs of manifests with a new client, without retries
 // beyond those of the client.
 func (t *timeline) readAllBlobs(ctx context.Context, manifests []*protocol.Manifest) (blobCount int, _ error) {
-	reader, err := client.Open(t.network, client.Options{})
+	reader, err := t.openClient(t.network, client.Options{})
 	if err != nil {
 		return 0, err
 	}

@@ -59,6 +59,8 @@ type Scenario struct {
 	Faults       []Fault             `toml:"faults"`
 	RandomFaults RandomFaultSettings `toml:"random_faults"`
 	Compromised  CompromisedSettings `toml:"compromised"`
+	// DaemonCount units follow the compromised ones in the genesis. The caller runs and checks them.
+	DaemonCount int `toml:"-"`
 }
 
 // RoundSettings holds the length of the run and the ledger parameters.

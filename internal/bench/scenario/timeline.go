@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
@@ -20,6 +22,14 @@ import (
 )
 
 const leaderMetric = "fedledger_validator_leader"
+
+// exclusiveWeight locks one of timeline.depotMutexes exclusively, and weight 1 shares it.
+const exclusiveWeight = 1 << 32
+
+func acquireLock(lock *semaphore.Weighted, weight int64) (release func()) {
+	_ = lock.Acquire(context.Background(), weight) // It fails only when its context ends.
+	return func() { lock.Release(weight) }
+}
 
 // FaultEvent records that one machine executed a fault on its nodes.
 type FaultEvent struct {
@@ -47,9 +57,9 @@ type timeline struct {
 	http   *transport.Client
 	// randomMutex lets a random fault start only after the previous one has recovered, which
 	// keeps a soak within the fault model.
-	randomMutex sync.Mutex
+	randomMutex *semaphore.Weighted
 	// depotMutexes separates the restart of a depot with new keys or disks from its outages.
-	depotMutexes [protocol.DepotCount]sync.RWMutex
+	depotMutexes [protocol.DepotCount]*semaphore.Weighted
 	// completions holds, for each fault, a channel that is closed at its end.
 	completions []chan struct{}
 	// lastStoppingFaults maps a devnet.Node to the latest *activeFault that stopped its process.
@@ -70,12 +80,16 @@ func (m *machine) runWithTimeline(ctx context.Context, run func(context.Context,
 		}
 		return run(ctx, m)
 	}
-	reader, err := client.Open(m.network, client.Options{})
+	reader, err := m.openClient(m.network, client.Options{})
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	t := &timeline{machine: m, reader: reader, http: transport.Stack{}.NewClient(transport.ClientOptions{})}
+	t := &timeline{machine: m, reader: reader, http: m.Runtime.Stack.NewClient(transport.ClientOptions{})}
+	t.randomMutex = semaphore.NewWeighted(1)
+	for index := range t.depotMutexes {
+		t.depotMutexes[index] = semaphore.NewWeighted(exclusiveWeight)
+	}
 	defer t.http.Close()
 	reportExit := m.cluster.OnExit
 	m.cluster.OnExit = func(process *devnet.Process) {
@@ -164,8 +178,7 @@ func (t *timeline) executeFault(ctx context.Context, index int, state *protocol.
 		return err
 	}
 	if fault.isRandom {
-		t.randomMutex.Lock()
-		defer t.randomMutex.Unlock()
+		defer acquireLock(t.randomMutex, 1)()
 	}
 	t.resolveTargets(ctx, fault)
 	allowRestarts := sync.OnceFunc(t.deferRestarts(fault))

@@ -46,16 +46,16 @@ func (d *Deployment) runWithEventLog(processName string, completeUsage func(*Usa
 	}
 	sampling, stopSampling := context.WithCancel(context.Background())
 	samplingErrors := make(chan error, 1)
-	go func() { samplingErrors <- recordUsage(sampling, log, profiles, processName, completeUsage) }()
+	go func() { samplingErrors <- d.recordUsage(sampling, log, profiles, processName, completeUsage) }()
 	err = run(log)
 	stopSampling()
 	return errors.Join(err, <-samplingErrors, log.close())
 }
 
-func recordUsage(ctx context.Context, log *eventLog, profiles *profiler, processName string, completeUsage func(*UsageEvent)) error {
+func (d *Deployment) recordUsage(ctx context.Context, log *eventLog, profiles *profiler, processName string, completeUsage func(*UsageEvent)) error {
 	for isLast := false; !isLast; {
 		isLast = notify.WaitForDuration(ctx, usageInterval) != nil
-		usage, err := sampleUsage(processName)
+		usage, err := d.sampleUsage(processName)
 		if err := errors.Join(err, profiles.writeProfiles()); err != nil {
 			return err
 		}
@@ -67,7 +67,10 @@ func recordUsage(ctx context.Context, log *eventLog, profiles *profiler, process
 	return nil
 }
 
-func sampleUsage(processName string) (*UsageEvent, error) {
+func (d *Deployment) sampleUsage(processName string) (*UsageEvent, error) {
+	if d.Runtime.isSimulated() {
+		return &UsageEvent{Name: processName, ProcessID: d.Runtime.ProcessID, Time: time.Now()}, nil
+	}
 	process, err := procfs.Self()
 	if err != nil {
 		return nil, err

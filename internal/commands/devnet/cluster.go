@@ -14,6 +14,8 @@ import (
 type Cluster struct {
 	Supervisor
 	Layout *Layout
+	// Stack reaches the monitoring listeners.
+	Stack transport.Stack
 	// BuildArguments returns the command line of node.
 	BuildArguments func(node Node) []string
 }
@@ -53,7 +55,7 @@ func (c *Cluster) SpawnNode(node Node) (*Process, error) {
 
 // WaitForListeners waits until process, which runs node, has opened its listeners.
 func (c *Cluster) WaitForListeners(ctx context.Context, node Node, process *Process) error {
-	httpClient := transport.Stack{}.NewClient(transport.ClientOptions{})
+	httpClient := c.Stack.NewClient(transport.ClientOptions{})
 	defer httpClient.Close()
 	target := transport.Target{URL: "http://" + c.Layout.GetMonitoringAddress(node)}
 	return process.WaitUntilReady(ctx, func(ctx context.Context) bool {

@@ -208,7 +208,7 @@ func (l *launcher) printIntroduction(store Node) {
 
 func (l *launcher) printExit(process *Process) {
 	l.PrintLine("%s exited (%v) and stays down; see %s. To restart it: %s",
-		process.Name, process.command.ProcessState, process.logPath, formatCommandLine(process.command.Args))
+		process.Name, process.describeStatus(), process.logPath, formatCommandLine(process.arguments))
 }
 
 var shellWordPattern = regexp.MustCompile(`^[\w./=:-]+$`)

@@ -32,12 +32,24 @@ type ProcessSpec struct {
 	Stdout io.Writer
 }
 
+// Child is a running program, as the operating system presents it.
+type Child interface {
+	Signal(os.Signal) error
+	// Wait waits for the exit, and returns an error unless the exit code is 0.
+	Wait() error
+}
+
+type systemChild struct{ *exec.Cmd }
+
+func (c systemChild) Signal(signal os.Signal) error { return c.Process.Signal(signal) }
+
 // Process is a child process. Its methods are safe for concurrent use.
 type Process struct {
 	// Name is ProcessSpec.Name.
-	Name    string
-	command *exec.Cmd
-	logPath string
+	Name      string
+	arguments []string
+	child     Child
+	logPath   string
 	// isExitRequested is set before Kill or Stop sends a signal.
 	isExitRequested atomic.Bool
 	// exitError is valid once exited is closed.
@@ -54,6 +66,8 @@ type Supervisor struct {
 	OnExit func(*Process)
 	// TimerSlack, if set, lets the kernel delay the timers of each process by so much.
 	TimerSlack time.Duration
+	// StartChild, if set, replaces the operating system.
+	StartChild func(ProcessSpec) (Child, error)
 
 	mutex     sync.Mutex
 	processes []*Process
@@ -62,10 +76,18 @@ type Supervisor struct {
 // Start starts a process.
 func (s *Supervisor) Start(spec ProcessSpec) (*Process, error) {
 	pathPrefix := filepath.Join(s.Directory, spec.Name)
+	process := &Process{Name: spec.Name, arguments: spec.Arguments, logPath: pathPrefix + ".log", exited: make(chan struct{})}
+	if s.StartChild != nil {
+		if err := s.addProcess(process, func() (Child, error) { return s.StartChild(spec) }); err != nil {
+			return nil, err
+		}
+		go s.waitForExit(process, func() {})
+		return process, nil
+	}
 	if err := os.MkdirAll(filepath.Dir(pathPrefix), 0o700); err != nil {
 		return nil, err
 	}
-	logFile, err := os.OpenFile(pathPrefix+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	logFile, err := os.OpenFile(process.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -76,33 +98,41 @@ func (s *Supervisor) Start(spec ProcessSpec) (*Process, error) {
 	if spec.Stdout != nil {
 		command.Stdout = spec.Stdout
 	}
-	process := &Process{Name: spec.Name, command: command, logPath: logFile.Name(), exited: make(chan struct{})}
 	startErrors := make(chan error)
-	go s.runProcess(process, pathPrefix+".pid", startErrors)
+	go s.runProcess(process, command, pathPrefix+".pid", startErrors)
 	if err := <-startErrors; err != nil {
 		return nil, fmt.Errorf("start %s: %w", spec.Name, err)
 	}
 	return process, nil
 }
 
-func (s *Supervisor) runProcess(process *Process, pidPath string, startErrors chan<- error) {
+func (s *Supervisor) runProcess(process *Process, command *exec.Cmd, pidPath string, startErrors chan<- error) {
 	// The parent-death signal is sent when the starting thread exits, so that thread is
 	// kept until the process has exited.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	setTimerSlack(s.TimerSlack)
-	s.mutex.Lock() // FindProcess returns every process that is already running.
-	if err := process.command.Start(); err != nil {
-		s.mutex.Unlock()
+	if err := s.addProcess(process, func() (Child, error) { return systemChild{command}, command.Start() }); err != nil {
 		startErrors <- err
 		return
 	}
-	s.processes = append(s.processes, process)
-	s.mutex.Unlock()
-	startErrors <- os.WriteFile(pidPath, []byte(strconv.Itoa(process.command.Process.Pid)+"\n"), 0o644)
+	startErrors <- os.WriteFile(pidPath, []byte(strconv.Itoa(command.Process.Pid)+"\n"), 0o644)
+	s.waitForExit(process, func() { _ = os.Remove(pidPath) }) // The next start overwrites a file that remains.
+}
 
-	process.exitError = process.command.Wait()
-	_ = os.Remove(pidPath) // The next start overwrites a file that remains.
+// addProcess holds the mutex during start, so FindProcess returns every process that is already running.
+func (s *Supervisor) addProcess(process *Process, start func() (Child, error)) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if process.child, err = start(); err == nil {
+		s.processes = append(s.processes, process)
+	}
+	return err
+}
+
+func (s *Supervisor) waitForExit(process *Process, cleanUp func()) {
+	process.exitError = process.child.Wait()
+	cleanUp()
 	close(process.exited)
 	if s.OnExit != nil && !process.isExitRequested.Load() {
 		s.OnExit(process)
@@ -140,7 +170,7 @@ func StopProcesses(processes []*Process) {
 
 // Signal sends signal, unless the process has exited.
 func (p *Process) Signal(signal syscall.Signal) {
-	_ = p.command.Process.Signal(signal) // Signalling a child fails only after its exit.
+	_ = p.child.Signal(signal) // Signalling a child fails only after its exit.
 }
 
 // Kill sends SIGKILL and waits for the exit.
@@ -207,7 +237,14 @@ func (p *Process) WaitUntilReady(ctx context.Context, isReady func(context.Conte
 
 // DescribeExit returns the status of an exited process with the end of its log.
 func (p *Process) DescribeExit() error {
-	return fmt.Errorf("%s exited (%v); %s ends with:\n%s", p.Name, p.command.ProcessState, p.logPath, readLogTail(p.logPath))
+	return fmt.Errorf("%s exited (%v); %s ends with:\n%s", p.Name, p.describeStatus(), p.logPath, readLogTail(p.logPath))
+}
+
+func (p *Process) describeStatus() string {
+	if p.exitError == nil {
+		return "exit status 0"
+	}
+	return p.exitError.Error()
 }
 
 func readLogTail(path string) string {

@@ -2,7 +2,7 @@
 // the three share: the logger, the limits of the Go runtime, the private monitoring
 // listener and graceful shutdown.
 //
-// A process calls one Run function, once, because these change process-wide settings.
+// A process calls one Run function, once, unless Environment.IsProcessShared is set.
 // Each returns nil after its context is cancelled and the daemon has stopped.
 package daemon
 
@@ -36,6 +36,10 @@ type Environment struct {
 	FS vfs.FS
 	// Stack carries the traffic of a validator or store, except monitoring. A unit uses its Dial.
 	Stack transport.Stack
+	// MonitoringStack opens the monitoring listener.
+	MonitoringStack transport.Stack
+	// IsProcessShared makes the daemon neither limit nor measure its process, which runs others too.
+	IsProcessShared bool
 	// Interceptor sees a validator's outgoing messages. It may be nil.
 	Interceptor validator.Interceptor
 	// GetTimeShift, unless nil, is added to a validator's time_offset_seconds.
@@ -70,6 +74,9 @@ func runService(ctx context.Context, role string, settings *config.Common, envir
 		return err
 	}
 	logger = logger.With("role", role)
+	if environment.IsProcessShared {
+		settings.MemoryLimitMiB = 0
+	}
 	if settings.MemoryLimitMiB > 0 {
 		debug.SetMemoryLimit(int64(settings.MemoryLimitMiB) << 20)
 	}
@@ -96,7 +103,9 @@ func runService(ctx context.Context, role string, settings *config.Common, envir
 	}
 	if settings.MonitoringAddress != "" {
 		handler := newMonitoringHandler(environment.Registry, daemon.checkReadiness)
-		group.Go(func() error { return serveMonitoring(groupContext, settings.MonitoringAddress, handler, logger) })
+		group.Go(func() error {
+			return serveMonitoring(groupContext, environment.MonitoringStack, settings.MonitoringAddress, handler, logger)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		logger.Error("stopped", "error", err)

@@ -45,8 +45,9 @@ func newProbeHandler(check func() error) http.HandlerFunc {
 	}
 }
 
-func serveMonitoring(ctx context.Context, address string, handler http.Handler, logger *slog.Logger) error {
-	var stack transport.Stack
+func serveMonitoring(ctx context.Context, stack transport.Stack, address string, handler http.Handler,
+	logger *slog.Logger,
+) error {
 	listener, err := stack.OpenListener(ctx, address)
 	if err != nil {
 		return fmt.Errorf("monitoring_address: %w", err)

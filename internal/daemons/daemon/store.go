@@ -28,13 +28,15 @@ func RunStore(ctx context.Context, settings *config.Store, environment Environme
 			MirrorURLs:           settings.MirrorURLs,
 			DiskReserveBytes:     uint64(settings.DiskReserveMiB) << 20,
 			RepairBytesPerSecond: uint64(settings.RepairMiBPerSecond) << 20,
-			ProcessProbes:        saturation.NewProcessProbes(int64(settings.MemoryLimitMiB) << 20),
 			Version:              version.Get(),
 			FS:                   environment.FS,
 			Stack:                environment.Stack,
 			Now:                  environment.Now,
 			Logger:               logger,
 			Registerer:           environment.Registry,
+		}
+		if !environment.IsProcessShared {
+			storeConfig.ProcessProbes = saturation.NewProcessProbes(int64(settings.MemoryLimitMiB) << 20)
 		}
 		if err := readStoreKeys(settings, &storeConfig); err != nil {
 			return nil, err

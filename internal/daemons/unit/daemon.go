@@ -67,6 +67,8 @@ type Config struct {
 	Mirrors         []string
 	PreferredDepots []int
 	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
+	// Observer, unless nil, receives the events of the light client.
+	Observer func(client.Event)
 
 	// ModelPath is the safetensors file that holds the released model. By default its
 	// weights are those of the 8-bit copy, which units have scored.
@@ -201,6 +203,9 @@ func (d *Daemon) loadState() (err error) {
 func (d *Daemon) GetPublicKey() protocol.PublicKey { return d.config.Key.GetPublicKey() }
 
 func (d *Daemon) observeEvent(event client.Event) {
+	if d.config.Observer != nil {
+		d.config.Observer(event)
+	}
 	if event.Kind == client.EventRepair {
 		d.reportDamage(event.Err)
 		return
