@@ -1,0 +1,36 @@
+package wholesystem
+
+import (
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// watchVirtualClock prints the goroutines that wait for a mutex once tickCount has stood still for a minute.
+// Such a wait is not durable, so it stops the virtual clock for good if the holder waits for that clock.
+// The test then fails at its timeout; a machine that is only slow fails nothing.
+func watchVirtualClock(name string, tickCount *atomic.Int64) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for previousCount := int64(-1); previousCount != tickCount.Load(); {
+			previousCount = tickCount.Load()
+			select {
+			case <-stopped:
+				return
+			case <-time.After(time.Minute):
+			}
+		}
+		var profile strings.Builder
+		_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A strings.Builder never fails.
+		fmt.Fprintf(os.Stderr, "the virtual clock of %s has stood still for a minute; these goroutines wait for a mutex:\n", name)
+		for stack := range strings.SplitSeq(profile.String(), "\n\n") {
+			if strings.Contains(stack, "Mutex).Lock") || strings.Contains(stack, "Mutex).RLock") {
+				fmt.Fprintf(os.Stderr, "%s\n\n", stack)
+			}
+		}
+	}()
+	return func() { close(stopped) }
+}

@@ -1,0 +1,57 @@
+package wholesystem_test
+
+import (
+	"flag"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/testing/wholesystem"
+)
+
+var (
+	scenarioPath = flag.String("scenario", "", "absolute path of the file that TestScenarioFile runs")
+	isHostile    = flag.Bool("hostile", false, "add hostileOptions to TestScenarioFile")
+)
+
+// hostileOptions adds what no scenario file can describe.
+var hostileOptions = wholesystem.Options{
+	Conditions:    memnet.Conditions{Delay: 5 * time.Millisecond, LossRate: 0.001},
+	HasTornWrites: true, DaemonCount: 6,
+}
+
+func requireNoViolation(t *testing.T, text []byte, options wholesystem.Options) *wholesystem.Result {
+	t.Helper()
+	result := wholesystem.Run(t, text, options)
+	if result.ViolationCount > 0 {
+		t.Fatalf("report has %d violations", result.ViolationCount)
+	}
+	return result
+}
+
+func TestUnitDaemonsSaveUpdatesBesideFaults(t *testing.T) {
+	result := requireNoViolation(t, testutil.RequireValue(os.ReadFile("testdata/daemons.toml")), hostileOptions)
+	t.Logf("unit daemons: %+v", result.Daemons)
+	receiptCount, restartCount := 0, 0
+	for _, daemon := range result.Daemons {
+		receiptCount, restartCount = receiptCount+len(daemon.ReceiptRounds), restartCount+daemon.StartCount-1
+	}
+	// About 40 updates are due, of which the faults cost a few.
+	if receiptCount < 20 || restartCount == 0 {
+		t.Fatalf("the daemons have %d receipts and %d restarts, expected at least 20 and 1", receiptCount, restartCount)
+	}
+}
+
+func TestScenarioFile(t *testing.T) {
+	if *scenarioPath == "" {
+		t.Skip("-scenario is not set")
+	}
+	var options wholesystem.Options
+	if *isHostile {
+		options = hostileOptions
+	}
+	result := requireNoViolation(t, testutil.RequireValue(os.ReadFile(*scenarioPath)), options)
+	t.Logf("unit daemons: %+v", result.Daemons)
+}
