@@ -268,7 +268,7 @@ func (s *Store) Run(ctx context.Context) error {
 	c, handler := &s.config, server.NewRouter(s.peers, s.pacer, s.admission, s.buildRouteGroups()...)
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
-			Handler: handler, Key: c.Key, PlainPath: httpapi.PathHead, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
+			Handler: handler, Key: c.Key, PlainPaths: []string{httpapi.PathHead}, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
 			AdmitHandshake: s.admission.WaitForHandshake,
 		})
 	})

@@ -54,7 +54,7 @@ func startLimitedServer(t *testing.T) *limitedServer {
 		WriteBody(writer, "text/plain", CacheNever, body)
 	})
 	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-		return Stack{}.Serve(ctx, listener, ServerOptions{Handler: handler, Key: testchain.DeriveKey("server", 0), PlainPath: "/plain"})
+		return Stack{}.Serve(ctx, listener, ServerOptions{Handler: handler, Key: testchain.DeriveKey("server", 0), PlainPaths: []string{"/plain"}})
 	})
 	return s
 }

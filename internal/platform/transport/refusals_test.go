@@ -31,7 +31,7 @@ func TestEvictedHandshakeFailsAsOverloaded(t *testing.T) {
 	waitingHandshakes := make(chan struct{}, 2)
 	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
 		return Stack{}.Serve(ctx, listener, ServerOptions{
-			Handler: http.NotFoundHandler(), Key: testchain.DeriveKey("server", 0), PlainPath: "/plain", MaxConnections: 1,
+			Handler: http.NotFoundHandler(), Key: testchain.DeriveKey("server", 0), PlainPaths: []string{"/plain"}, MaxConnections: 1,
 			AdmitHandshake: func(ctx context.Context) error {
 				waitingHandshakes <- struct{}{}
 				<-ctx.Done()
@@ -96,7 +96,7 @@ func TestDeferrableHandshakesDelayNoOtherAndAreAllServed(t *testing.T) {
 		listener := testutil.RequireValue(network.OpenListener(t.Context(), "tcp", "127.0.0.1:0"))
 		testutil.RunUntilCleanup(t, func(ctx context.Context) error {
 			return stack.Serve(ctx, listener, ServerOptions{
-				Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Key: testchain.DeriveKey("server", 0), PlainPath: "/plain",
+				Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Key: testchain.DeriveKey("server", 0), PlainPaths: []string{"/plain"},
 				AdmitHandshake: func(context.Context) error { time.Sleep(handshakeDuration); return nil },
 			})
 		})

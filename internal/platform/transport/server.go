@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -21,8 +23,8 @@ type ServerOptions struct {
 	Handler http.Handler
 	// Key is the key that clients pin. If it is nil, the server speaks plain HTTP.
 	Key *protocol.PrivateKey
-	// PlainPath, unless empty, is the one path that a server with Key also serves without TLS.
-	PlainPath string
+	// PlainPaths holds the paths that a server with Key also serves without TLS. One that ends with a slash is a prefix.
+	PlainPaths []string
 	// WebCertificate is presented to clients that do not pin. If it is nil, a self-signed
 	// P-256 certificate is generated.
 	WebCertificate *tls.Certificate
@@ -150,7 +152,7 @@ func wrapListener(listener *limitedListener, options *ServerOptions, parking *pa
 	if err != nil {
 		return nil, err
 	}
-	if options.PlainPath != "" {
+	if len(options.PlainPaths) > 0 {
 		return &sniffingListener{limitedListener: listener, config: config, parking: parking}, nil
 	}
 	return tls.NewListener(listener, config), nil
@@ -218,8 +220,9 @@ func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.R
 		state.connection.hasReadBody.Store(true)
 		state.body = newStallReader(writer, request)
 	}
-	if o.Key != nil && request.TLS == nil && request.URL.Path != o.PlainPath {
-		WriteError(writer, protocol.Errorf(protocol.CodeForbidden, "this port serves only %s without TLS; use https", o.PlainPath))
+	if o.Key != nil && request.TLS == nil && !o.isPlainPath(request.URL.Path) {
+		WriteError(writer, protocol.Errorf(protocol.CodeForbidden, "this port serves only %s without TLS; use https",
+			strings.Join(o.PlainPaths, ", ")))
 		return
 	}
 	var err error
@@ -247,4 +250,10 @@ func (o *ServerOptions) logPanic(request *http.Request) {
 		o.Logger.Error("handler panicked", "path", SanitizeText(request.URL.Path), "value", value, "stack", string(debug.Stack()))
 	}
 	panic(http.ErrAbortHandler)
+}
+
+func (o *ServerOptions) isPlainPath(path string) bool {
+	return slices.ContainsFunc(o.PlainPaths, func(plain string) bool {
+		return path == plain || strings.HasSuffix(plain, "/") && strings.HasPrefix(path, plain)
+	})
 }

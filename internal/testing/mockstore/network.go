@@ -144,7 +144,7 @@ func startStore(scope Scope, history *History, listener *socket, key *protocol.P
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, PlainPath: httpapi.PathHead, Logger: slog.New(slog.DiscardHandler)}))
+		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, PlainPaths: []string{httpapi.PathHead}, Logger: slog.New(slog.DiscardHandler)}))
 	})
 	store.Stop = func() {
 		cancel()
