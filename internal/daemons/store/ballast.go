@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// ballast is an empty file with allocated disk space. The ledgers and other programs can take the last
+// ballast is a file that only reserves disk space. The ledgers and other programs can take the last
 // free byte of a disk, and then neither daemon can open its database. The store deletes the file only
 // for what ends that state: its own start, a proposal that frees the disk, and the file of its successors.
 type ballast struct {
@@ -21,6 +21,8 @@ type ballast struct {
 
 	mutex       sync.Mutex
 	isAllocated bool
+	// hasFailed limits the warnings to one for consecutive failures.
+	hasFailed bool
 	// freeBytesAtRelease is the free space before the last release, until the file is allocated again.
 	freeBytesAtRelease *uint64
 	// proposalTime is when a proposal that may need the space was last pending.
@@ -69,14 +71,11 @@ func (b *ballast) allocate() {
 	}
 	b.freeBytesAtRelease = nil
 	size := min(fullSize, freeBytes-remainingBytes)
-	file, err := b.config.FS.OpenReadWrite(b.path, vfs.Category)
-	if err == nil {
-		err = errors.Join(file.Preallocate(0, int64(size)), file.Close())
+	err := vfs.ReserveSpace(b.config.FS, b.path, int64(size))
+	if err != nil && !b.hasFailed {
+		b.config.Logger.Warn("ballast file was not allocated", "path", b.path, "error", err)
 	}
-	if err != nil {
-		b.config.Logger.Debug("ballast file was not allocated", "path", b.path, "error", err)
-	}
-	b.isAllocated = err == nil && size == fullSize
+	b.isAllocated, b.hasFailed = err == nil && size == fullSize, err != nil
 }
 
 // maintain allocates the ballast and enlarges it when the disk has space, until ctx is done.

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"fmt"
+	"os"
 	"syscall"
 )
 
@@ -14,4 +15,13 @@ func GetFileID(fs FS, path string) string {
 		}
 	}
 	return ""
+}
+
+// getAllocatedSize returns the disk space that the file of info occupies.
+func getAllocatedSize(info os.FileInfo) (size int64, isKnown bool) {
+	const blockSize = 512 // The unit of st_blocks on every filesystem.
+	if status, isKnown := info.Sys().(*syscall.Stat_t); isKnown {
+		return status.Blocks * blockSize, true
+	}
+	return 0, false
 }
