@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // listTwoValues returns two values that flag accepts, which differ at least in their text.
@@ -46,4 +51,43 @@ func TestNoCommandDropsARepeatedFlag(t *testing.T) {
 	if checkedCount < 100 {
 		t.Errorf("checked %d flags, expected at least 100", checkedCount)
 	}
+}
+
+func TestNoCommandTakesAURLForALocalPath(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const url = "s3://bucket/name"
+	checkedCount := 0
+	requireRefusal := func(arguments ...string) {
+		actual := runCommand(t, arguments...)
+		if checkedCount++; actual.exitCode != exitUsage || !strings.Contains(actual.stderr, "only a local path") {
+			t.Errorf("arguments %q: result is %+v, expected a usage error for the URL", arguments, actual)
+		}
+	}
+	var checkCommand func(*cobra.Command)
+	checkCommand = func(command *cobra.Command) {
+		for _, subcommand := range command.Commands() {
+			checkCommand(subcommand)
+		}
+		arguments := strings.Fields(command.CommandPath())[1:]
+		for count := 0; count < 9 && command.ValidateArgs(make([]string, count)) != nil; count++ {
+			arguments = append(arguments, "argument")
+		}
+		if arguments := slices.Clone(arguments); slices.Contains(arguments, "argument") {
+			arguments[len(arguments)-1] = url
+			requireRefusal(arguments...)
+		}
+		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			if regexp.MustCompile(`^(output|state|genesis|config|plot|.*directory|.*-file)$`).MatchString(flag.Name) {
+				requireRefusal(append(slices.Clone(arguments), "--"+flag.Name, url)...)
+			}
+		})
+	}
+	checkCommand(newRootCommand())
+	testutil.RequireEqual(t, "at least 50 paths were checked", checkedCount >= 50, true)
+
+	testutil.RequireNoError(t, os.WriteFile("store.toml", []byte("version = 1\ndata_directory = '"+url+"'\n"), 0o600))
+	if actual := runCommand(t, "store"); !strings.Contains(actual.stderr, "data_directory is the URL") {
+		t.Errorf("result is %+v, expected an error for data_directory", actual)
+	}
+	testutil.RequireEqual(t, "file count", len(testutil.RequireValue(os.ReadDir("."))), 1)
 }

@@ -14,7 +14,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -80,7 +82,24 @@ func Decode(fileName string, data []byte, destination any) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", fileName, err)
 	}
-	return nil
+	var table map[string]any
+	_ = toml.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &table) // The syntax is valid.
+	return checkLocalPaths(fileName+": ", table)
+}
+
+// checkLocalPaths refuses a URL as the value of each key of table whose name ends in "_file" or "_directory".
+func checkLocalPaths(prefix string, table map[string]any) (err error) {
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		switch value := table[key].(type) {
+		case map[string]any:
+			err = errors.Join(err, checkLocalPaths(prefix+key+".", value))
+		case string:
+			if strings.HasSuffix(key, "_file") || strings.HasSuffix(key, "_directory") {
+				err = errors.Join(err, durable.CheckLocalPath(prefix+key, value))
+			}
+		}
+	}
+	return err
 }
 
 func formatDecodeError(fileName string, decodeError *toml.DecodeError, message string) error {

@@ -37,6 +37,9 @@ func (d *Directory) GetFilePath(urlPath string) string {
 
 // Lock creates the directory if needed, and excludes other writers until the result is closed.
 func (d *Directory) Lock() (io.Closer, error) {
+	if err := durable.CheckLocalPath("archive directory", d.Path); err != nil {
+		return nil, err
+	}
 	if err := d.makeDirectory(filepath.Clean(d.Path)); err != nil {
 		return nil, err
 	}

@@ -34,6 +34,9 @@ type marker struct {
 // another role, network or format version. It replaces the damaged marker of a client,
 // which verifies its other files against the network anyway.
 func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock io.Closer, err error) {
+	if err := CheckLocalPath("data directory", path); err != nil {
+		return nil, err
+	}
 	if err := MakeDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
