@@ -29,6 +29,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -82,7 +83,7 @@ type Options struct {
 	FailoverTimeout time.Duration
 	// RetryDuration is how long a read repeats requests that fail with a retryable error.
 	// The default is 10 s. A read continues while three depots are overloaded, and without
-	// UnitKey for about five minutes while all mirrors are.
+	// UnitKey for about five minutes while all mirrors are. Without UnitKey, a single mirror is never too slow.
 	RetryDuration time.Duration
 }
 
@@ -100,6 +101,7 @@ type Client struct {
 	failoverTimeout time.Duration
 
 	transport *transport.Client
+	archives  archive.Adapter
 	sources   *sourceSet
 	blobQueue hedge.Queue[source]
 	traffic   trafficCounter
@@ -165,7 +167,8 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		viewLock:        semaphore.NewWeighted(1),
 	}
 	c.acceptsSingleHead = options.AcceptSingleHead || len(options.Mirrors) > 0
-	c.transport = c.newTransport(options.DialContext, len(options.Mirrors) > 0)
+	c.transport = c.newTransport(options.DialContext)
+	c.archives = archive.Adapter{Next: c.sendToMirror, MarkInvalid: markInvalid, MarkInterrupted: markInterrupted}
 	c.config.Store(&cachedConfig{hash: protocol.HashValue(&network.Genesis.Config), config: &network.Genesis.Config})
 	if options.StateDirectory != "" {
 		if c.storage, c.storageLock, err = openDirectoryStorage(options.StateDirectory, network.ID); err != nil {

@@ -45,7 +45,7 @@ func (c *Client) FetchOptionalFile(ctx context.Context, mirrorURL, path string, 
 	}
 	mirror := c.sources.mirrors[index]
 	body, _, err := c.requestResponse(ctx, mirror, c.newTimeouts(), transport.Request{Path: path}, maxSize)
-	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && archive.IsMissingStatus(refusal.Status) {
+	if archive.IsMissing(err) {
 		return nil, nil
 	} else if err != nil {
 		body, err = c.fetchFrom(ctx, []source{mirror}, path, maxSize, func([]byte) error { return nil })
@@ -203,7 +203,7 @@ func (p *retryPolicy) recordFailure(failed source, failureIndex int, err error) 
 	hasNoAlternative := p.client.unitKey == nil && len(overloaded) > 0 && len(overloaded) == len(p.client.sources.mirrors)
 	hasTime := !p.isLate.Load() || countGroups(overloaded) >= protocol.WeakQuorum || hasNoAlternative && time.Since(p.startTime) < maxMirrorOverloadDuration
 	switch delay := computeRetryDelay(failureIndex, time.Since(p.startTime)); {
-	case hasTime && isRetryable(err):
+	case hasTime && isRetryable(err) || p.client.mustResume(failureIndex, err):
 		return delay, true
 	case errors.Is(err, ErrVerification) || errors.Is(err, errInterrupted): // It could waste bytes again.
 		return hedge.NoRetry, false

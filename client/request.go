@@ -22,11 +22,14 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	request.StallTimeout = max(request.StallTimeout, limits.stall)
-	response, err := c.transport.Send(ctx, source.target, request)
+	response, err := c.sendRequest(ctx, source, request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if c.hasSingleSource() {
+		return consume(response, response.Body)
+	}
 	body := &minRateReader{Reader: response.Body, timeout: slowBodyFactor * limits.stall}
 	body.timer = notify.StartActiveTimer(body.timeout, func() { cancel(transport.ErrStalled) })
 	defer body.timer.Stop()
@@ -44,8 +47,8 @@ func (c *Client) requestResponse(ctx context.Context, source source, limits *tim
 ) (data []byte, header http.Header, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	err = c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) (err error) {
-		if maxSize <= httpapi.MaxProofSize {
+	consume := func(response *http.Response, body io.Reader) (err error) {
+		if maxSize <= httpapi.MaxProofSize && !c.hasSingleSource() {
 			// Only a proxy drops the length. Reading up to the limit would cost two TLS records.
 			if response.ContentLength < 0 && source.depotIndex >= 0 {
 				return markInvalid(errors.New("response of a store has no Content-Length"))
@@ -55,8 +58,12 @@ func (c *Client) requestResponse(ctx context.Context, source source, limits *tim
 		header = response.Header
 		data, err = readBody(response, body, maxSize)
 		return err
-	})
-	return data, header, err
+	}
+	for failureIndex := 0; ; failureIndex++ {
+		if err = c.streamResponse(ctx, source, limits, request, consume); ctx.Err() != nil || !c.mustResume(failureIndex, err) {
+			return data, header, err
+		}
+	}
 }
 
 func readBody(response *http.Response, body io.Reader, maxSize int64) ([]byte, error) {

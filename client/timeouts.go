@@ -31,7 +31,12 @@ func (c *Client) getRedialBackoff() flow.Backoff {
 	return flow.Backoff{Min: c.getDelayedRaceConfig().HedgeDelay, Max: c.getFailoverTimeout()}
 }
 
-func (c *Client) newTimeouts() *timeouts { return &timeouts{stall: c.getFailoverTimeout()} }
+func (c *Client) newTimeouts() *timeouts {
+	if c.hasSingleSource() { // A short round period is no reason to give up the only source early.
+		return &timeouts{stall: cmp.Or(c.failoverTimeout, maxFailoverTimeout)}
+	}
+	return &timeouts{stall: c.getFailoverTimeout()}
+}
 
 // recordFailure doubles the stall timeout from the third timeout, because the client's own link, or
 // the whole network, is then the cause.

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -41,8 +40,8 @@ type trafficCounter struct{ sentBytes, receivedBytes, requestCount, abandonedByt
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// newTransport returns an HTTP client that counts its traffic and also reads file URLs and archives.
-func (c *Client) newTransport(dial dialFunc, hasMirrors bool) *transport.Client {
+// newTransport returns an HTTP client that counts its traffic and also reads file URLs.
+func (c *Client) newTransport(dial dialFunc) *transport.Client {
 	counter := &c.traffic
 	options := transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
 	if c.unitKey != nil { // Other clients are few, and open many connections at once.
@@ -60,11 +59,7 @@ func (c *Client) newTransport(dial dialFunc, hasMirrors bool) *transport.Client 
 			return &countingConnection{Conn: connection, counter: counter}, nil
 		},
 		WrapRoundTripper: func(next http.RoundTripper) http.RoundTripper {
-			next = &mirrorRoundTripper{next: next, counter: counter}
-			if hasMirrors {
-				return &archive.Transport{Next: next, MarkInvalid: markInvalid}
-			}
-			return next
+			return &mirrorRoundTripper{next: next, counter: counter}
 		},
 	}
 	return stack.NewClient(options)

@@ -6,7 +6,8 @@ info:
   description: |
     The public API of every store. protocol.md defines the named CBOR types and frames, and how
     to verify them against the genesis file. A successful response is immutable unless its
-    summary says otherwise. The JSON under /v1/explorer/ is unverified, cacheable for 1 s, and
+    summary says otherwise. If its path has no content hash, it is cacheable beyond 1 s only with
+    the query network=TAG, the first 16 hexadecimal digits of the network ID. The JSON under /v1/explorer/ is unverified, cacheable for 1 s, and
     may change with the explorer.
 servers:
   - url: https://{host}:7701
@@ -125,7 +126,7 @@ paths:
   /v1/models/{hash}:
     get:
       operationId: getModelFile
-      summary: A model, its 8-bit or dithered copy, or an optimizer state; not cacheable with a query
+      summary: A model, its 8-bit or dithered copy, or an optimizer state; not cacheable with the query segment or base
       parameters:
         - {name: segment, in: query, description: Serves the frames from this index instead of the plain file, schema: {type: integer}}
         - {name: segment_count, in: query, description: Limits the number of those frames, schema: {type: integer}}

@@ -1,6 +1,10 @@
 package archive
 
-import "sync"
+import (
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
 
 // fileCache keeps the latest decoded files, up to maxCachedBytes but at least minCachedFileCount.
 // The zero value is ready, and is safe for concurrent use.
@@ -14,7 +18,7 @@ type fileCache struct {
 
 // cachedFile is locked during its download, so that concurrent requests share it.
 type cachedFile struct {
-	sync.Mutex
+	lock  *semaphore.Weighted
 	value any
 }
 
@@ -31,7 +35,7 @@ func (c *fileCache) getFile(path string) *cachedFile {
 		c.files = map[string]*cachedFile{}
 	}
 	if c.files[path] == nil {
-		c.files[path] = &cachedFile{}
+		c.files[path] = &cachedFile{lock: semaphore.NewWeighted(1)}
 	}
 	return c.files[path]
 }

@@ -1,7 +1,7 @@
 // Package archive writes and reads continuous archives, which grow by a few files per round.
 //
 // A static file cannot hold a proof in a log that keeps growing. Such an archive therefore holds
-// the log's hashes, and Transport derives the responses of the public HTTP API from them. The
+// the log's hashes, and Adapter derives the responses of the public HTTP API from them. The
 // reader trusts nothing in it: a client verifies those responses like any others.
 //
 //	/v1/index            Index; replacing it commits a round
@@ -27,7 +27,7 @@ import (
 const (
 	// PathIndex exists only in a continuous archive.
 	PathIndex = "/v1/index"
-	// PathRounds lists the rounds of an archive. It is a file of a complete export, and Transport derives it.
+	// PathRounds lists the rounds of an archive. It is a file of a complete export, and Adapter derives it.
 	PathRounds = "/v1/archive"
 )
 

@@ -16,7 +16,7 @@ const (
 	maxRecordSize = 1 << 20
 	// maxSummaryCount keeps a position among the summaries within an int.
 	maxSummaryCount = 1<<31 - 1
-	// maxCachedBytes limits the segments that a Transport keeps for one archive, and likewise the other files.
+	// maxCachedBytes limits the segments that an Adapter keeps for one archive, and likewise the other files.
 	maxCachedBytes = 64 << 20
 	// minCachedFileCount takes precedence. An audit reads the blocks of a segment while it checks the previous
 	// one, and the last header of a round is in the next one.

@@ -29,8 +29,10 @@ func loadFile[T any](ctx context.Context, r *reader, path string, maxSize int) (
 		cache = &r.segments
 	}
 	file := cache.getFile(path)
-	file.Lock()
-	defer file.Unlock()
+	if err := file.lock.Acquire(ctx, 1); err != nil {
+		return value, err
+	}
+	defer file.lock.Release(1)
 	if value, isLoaded := file.value.(T); isLoaded {
 		return value, nil
 	}

@@ -2,8 +2,8 @@
 // interfaces of stores and validators. It performs no I/O.
 //
 // Unless a comment says otherwise, a body is the canonical encoding of the named
-// type, and a successful response is immutable and cacheable forever. A failed request
-// has a protocol.Error as its JSON body and the code in HeaderErrorCode.
+// type, and a successful response is immutable; QueryNetwork says how long it is cacheable.
+// A failed request has a protocol.Error as its JSON body and the code in HeaderErrorCode.
 package httpapi
 
 import (
@@ -67,7 +67,13 @@ const (
 	QueryKnownSize = "known_size"
 	// QueryFromHeight is the first height of a feed.
 	QueryFromHeight = "from_height"
+	// QueryNetwork holds FormatNetworkTag of the reader's network. An immutable response is cacheable forever
+	// if its path has a content hash or this tag matches, and otherwise for one second.
+	QueryNetwork = "network"
 )
+
+// FormatNetworkTag returns the first 16 hexadecimal digits of networkID. The tag only separates cache entries.
+func FormatNetworkTag(networkID protocol.Hash) string { return networkID.String()[:16] }
 
 // FormatFeedPath returns PathFeed for the blocks from fromHeight.
 func FormatFeedPath(fromHeight uint64) string {

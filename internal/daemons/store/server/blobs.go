@@ -55,7 +55,8 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	}
 	disableQueueTimeout(writer) // The other depots are probably as busy.
 	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
-	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, transport.CacheImmutable, key, content) }
+	cacheControl := selectLedgerCacheControl(request, h.options.Mirror)
+	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, cacheControl, key, content) }
 	chargePartialRead(request, round.blobSize) // The whole blob is verified or fetched.
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()

@@ -120,16 +120,16 @@ func (h *LedgerHandlers) serveTile(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	writeTrackedBody(writer, request, contentTypeBinary, transport.CacheImmutable, data)
+	writeTrackedBody(writer, request, contentTypeBinary, selectLedgerCacheControl(request, h.mirror), data)
 	return nil
 }
 
-func (h *LedgerHandlers) serveGenesis(writer http.ResponseWriter, _ *http.Request) error {
+func (h *LedgerHandlers) serveGenesis(writer http.ResponseWriter, request *http.Request) error {
 	data, err := h.formatGenesisFile()
 	if err != nil {
 		return err
 	}
-	transport.WriteBody(writer, "application/json", transport.CacheImmutable, data)
+	transport.WriteBody(writer, "application/json", selectLedgerCacheControl(request, h.mirror), data)
 	return nil
 }
 
@@ -142,7 +142,7 @@ func (h *LedgerHandlers) serveHeaderProof(writer http.ResponseWriter, request *h
 		return err
 	}
 	proof, err := h.db.BuildHeaderProof(height, size)
-	return writeImmutableValue(writer, proof, err)
+	return h.writeImmutableValue(writer, request, proof, err)
 }
 
 func (h *LedgerHandlers) serveConsistencyProof(writer http.ResponseWriter, request *http.Request) error {
@@ -154,7 +154,7 @@ func (h *LedgerHandlers) serveConsistencyProof(writer http.ResponseWriter, reque
 		return err
 	}
 	proof, err := checkpoint.ProveConsistency(oldSize, newSize, h.db)
-	return writeImmutableValue(writer, proof, err)
+	return h.writeImmutableValue(writer, request, proof, err)
 }
 
 func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *http.Request) error {
@@ -166,7 +166,7 @@ func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *ht
 		return protocol.Errorf(protocol.CodeNotFound, "epoch 0 has no transition; its validators are in the genesis file")
 	}
 	transition, err := h.transitions.getValue(request.Context(), epoch, maxCachedTransitions, func() (*protocol.Transition, error) { return h.db.BuildTransition(epoch) })
-	return writeImmutableValue(writer, transition, convertNotFound(err))
+	return h.writeImmutableValue(writer, request, transition, convertNotFound(err))
 }
 
 func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *http.Request) error {
@@ -182,7 +182,8 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 		slices.Reverse(summaries)
 	}
 	if err == nil {
-		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, selectCacheControl(request, transport.CacheImmutable), protocol.Encode(summaries))
+		cacheControl := selectCacheControl(request, selectLedgerCacheControl(request, h.mirror))
+		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, cacheControl, protocol.Encode(summaries))
 	}
 	return err
 }
@@ -196,7 +197,7 @@ func (h *LedgerHandlers) serveRound(writer http.ResponseWriter, request *http.Re
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "round %d has no summary; the current round of this store is %d", round, current)
 	}
 	summary, err := h.db.FindSummary(round)
-	return writeImmutableValue(writer, summary, err)
+	return h.writeImmutableValue(writer, request, summary, err)
 }
 
 // serveObject may answer before the checkpoint does. The reader already holds the hash, so
@@ -230,7 +231,7 @@ func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.R
 	if err := checkCovered(h.mirror.GetHead(), end); err != nil {
 		return err
 	}
-	return h.writeBlocks(writer, request, transport.CacheImmutable, start, end)
+	return h.writeBlocks(writer, request, selectLedgerCacheControl(request, h.mirror), start, end)
 }
 
 // serveCommits does not wait for a checkpoint, which validators that have lost these blocks cannot sign.
@@ -275,9 +276,10 @@ func writeTrackedBody(writer http.ResponseWriter, request *http.Request, content
 }
 
 // writeImmutableValue writes value, unless computing it failed with err.
-func writeImmutableValue(writer http.ResponseWriter, value any, err error) error {
+func (h *LedgerHandlers) writeImmutableValue(writer http.ResponseWriter, request *http.Request, value any, err error,
+) error {
 	if err == nil {
-		transport.WriteValue(writer, transport.CacheImmutable, value)
+		transport.WriteValue(writer, selectLedgerCacheControl(request, h.mirror), value)
 	}
 	return err
 }

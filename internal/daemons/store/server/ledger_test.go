@@ -96,7 +96,13 @@ func TestLedgerResponsesMatchTheChain(t *testing.T) {
 			httpapi.FormatObjectPath(summary.Manifest): f.Objects[summary.Manifest],
 			httpapi.FormatBlocksPath(2, 4):             protocol.AppendFrame(protocol.AppendFrame(nil, protocol.Encode(f.Blocks[2])), protocol.Encode(f.Blocks[3])),
 		} {
-			f.checkResponse(t, path, transport.CacheImmutable, expected)
+			f.checkResponse(t, path+"?network="+f.Ledger.Network.ID.String()[:16], transport.CacheImmutable, expected)
+			untaggedCacheControl := transport.CacheOneSecond
+			if path == httpapi.FormatObjectPath(summary.Manifest) {
+				untaggedCacheControl = transport.CacheImmutable
+			}
+			f.checkResponse(t, path, untaggedCacheControl, expected)
+			f.checkResponse(t, path+"?network=0123456789abcdef", untaggedCacheControl, expected)
 		}
 		head := f.GetHead(f.size)
 		f.checkResponse(t, httpapi.PathHead, transport.CacheOneSecond, protocol.Encode(head))

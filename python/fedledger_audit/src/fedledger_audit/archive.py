@@ -1,6 +1,7 @@
 """The section "Continuous archives" of protocol.md: responses derived from an archive's files."""
 
 import functools
+import time
 from bisect import bisect_right
 from collections.abc import Generator
 from contextlib import suppress
@@ -11,8 +12,16 @@ from fedledger_audit.codec import I64, U64, Hash, decode, decode_json, encode
 from fedledger_audit.errors import AuditError, UnavailableError, VerificationError, require
 from fedledger_audit.ledger_records import ArchiveIndex, Head, HeaderProof, Summary
 from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
-from fedledger_audit.sources import MAX_TIMEOUT_SECONDS, Sources
-from fedledger_audit.transfer import Budget, open_file, read_prefix
+from fedledger_audit.sources import ATTEMPT_COUNT, RETRY_DELAY_SECONDS, TIMEOUT_FACTOR, Sources
+from fedledger_audit.transfer import (
+    URL_PREFIXES,
+    Budget,
+    DeadlineError,
+    MissingFileError,
+    RetryableError,
+    open_file,
+    read_prefix,
+)
 
 PAGE_LENGTH = 256
 TILE_LENGTH = 4096
@@ -75,10 +84,10 @@ def decode_index(data: bytes) -> Index:
 class ContinuousArchive(Sources):
     """Answers like a store. Its responses are as unverified as those of any other source."""
 
-    def __init__(self, location: str) -> None:
-        super().__init__([[location]], follows_redirects=True)
+    def __init__(self, location: str, network_id: bytes) -> None:
+        super().__init__([[location]], follows_redirects=True, network_id=network_id)
         self.location = location
-        self.files = Sources.from_mirrors([location])
+        self.files = Sources.from_mirrors([location], network_id)
         self.load_file = functools.lru_cache(CACHED_FILE_COUNT)(self._fetch_file)
         self.index = self.files.fetch_value("/v1/index", MAX_RECORD_SIZE, decode_index)
         self.subtrees: dict[tuple[int, int], bytes] = {
@@ -120,12 +129,22 @@ class ContinuousArchive(Sources):
             pack.close()
 
     def _read_pack(self, round_number: str, blob_size: int) -> Generator[bytes, None, None]:
-        address, budget = f"{self.location.rstrip('/')}/v1/packs/{round_number}", Budget()
-        budget.allow_body(MAX_TIMEOUT_SECONDS, blob_size)
-        with open_file(address, budget, follows_redirects=True) as stream:
-            while True:
-                yield read_prefix(stream, blob_size)
-                budget.allow_body(MAX_TIMEOUT_SECONDS, blob_size)
+        """Resumes after the last whole blob. Only failures without a new blob end the attempts."""
+        address = self.format_address(self.location, f"/v1/packs/{round_number}")
+        budget, offset, failure_count = Budget(is_per_read=True), 0, 0
+        while True:
+            budget.allow_body(self.timeout * TIMEOUT_FACTOR**failure_count, blob_size)
+            try:
+                with open_file(address, budget, follows_redirects=True, offset=offset) as stream:
+                    while True:
+                        yield read_prefix(stream, blob_size)
+                        offset, failure_count = offset + blob_size, 0
+                        budget.allow_body(budget.timeout, blob_size)
+            except (RetryableError, DeadlineError) as error:
+                failure_count += 1
+                if failure_count == ATTEMPT_COUNT or not address.startswith(URL_PREFIXES):
+                    raise UnavailableError(str(error)) from error
+                time.sleep(failure_count * RETRY_DELAY_SECONDS)
 
     def _fetch_file(self, value_type: Any, path: str, max_size: int) -> Any:  # noqa: ANN401
         return self.files.fetch_value(path, max_size, functools.partial(decode_file, value_type))
@@ -177,12 +196,12 @@ class ContinuousArchive(Sources):
         return root
 
 
-def open_archive(location: str) -> Sources:
+def open_archive(location: str, network_id: bytes) -> Sources:
     """Returns the source for an archive of either kind. Only a continuous one has an index."""
-    export = Sources.from_mirrors([location])
+    export = Sources.from_mirrors([location], network_id)
     try:
-        return ContinuousArchive(location)
-    except UnavailableError:
+        return ContinuousArchive(location, network_id)
+    except MissingFileError:
         return export
     except VerificationError:  # Some web servers answer every unknown path with a page.
         parse = functools.partial(decode_json, ArchiveIndex)

@@ -80,9 +80,9 @@ class Auditor:
 
     def _open_reader(self, log: Log) -> Reader:
         if self.options.is_archive:
-            return Reader(open_archive(self.options.locations[0]), log)
+            return Reader(open_archive(self.options.locations[0], log.network_id), log)
         if self.options.locations:
-            return Reader(Sources.from_mirrors(self.options.locations), log)
+            return Reader(Sources.from_mirrors(self.options.locations, log.network_id), log)
         roster = tuple(self.genesis.depots)
         reader = Reader(Sources.from_roster(roster), log)
         while reader.state.roster != hash_value(roster):  # Each repetition has a later head.

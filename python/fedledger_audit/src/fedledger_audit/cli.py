@@ -82,6 +82,9 @@ def parse_arguments(argv: Sequence[str] | None) -> tuple[bytes, Options]:
         genesis_data = arguments.genesis.read_bytes()
     except OSError as error:
         parser.error(f"--genesis: {error}")
+    for location in arguments.store:
+        if "://" in location and not location.startswith(URL_PREFIXES):
+            parser.error(f"--store: {location} is neither an http or https URL nor a directory")
     if arguments.archive and not arguments.archive.startswith(URL_PREFIXES):
         try:
             if not Path(arguments.archive).is_dir():

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from fedledger_audit.errors import AuditError, FaultyCopyError, UnavailableError, VerificationError
 from fedledger_audit.genesis_records import Roster
-from fedledger_audit.transfer import DeadlineError, RetryableError, read_file
+from fedledger_audit.transfer import URL_PREFIXES, DeadlineError, RetryableError, read_file
 
 # The timeout of a whole response grows by TIMEOUT_FACTOR when most groups exceed it.
 INITIAL_TIMEOUT_SECONDS = 10.0
@@ -47,9 +47,13 @@ def summarize_errors(errors: dict[tuple[Group, str], AuditError]) -> AuditError:
 class Sources:
     """Asks the group with the lowest cost first."""
 
-    def __init__(self, groups: Sequence[Sequence[str]], follows_redirects: bool) -> None:
+    def __init__(
+        self, groups: Sequence[Sequence[str]], follows_redirects: bool, network_id: bytes = b""
+    ) -> None:
         self.groups = [Group([*g], index * COST_STEP_SECONDS) for index, g in enumerate(groups)]
         self.follows_redirects = follows_redirects
+        # A cache can outlive a network, so the URLs of a mirror name theirs.
+        self.query = f"?network={network_id[:8].hex()}" if network_id else ""
         self.timeout = INITIAL_TIMEOUT_SECONDS
         self.reported_locations: set[str] = set()
 
@@ -64,8 +68,8 @@ class Sources:
         return cls(groups, follows_redirects=False)
 
     @classmethod
-    def from_mirrors(cls, locations: Sequence[str]) -> "Sources":
-        return cls([[location] for location in locations], follows_redirects=True)
+    def from_mirrors(cls, locations: Sequence[str], network_id: bytes = b"") -> "Sources":
+        return cls([[name] for name in locations], follows_redirects=True, network_id=network_id)
 
     def fetch_value(self, path: str, max_size: int, verify: Callable[[bytes], T]) -> T:
         """Returns the result of verify for the first copy of path that it accepts."""
@@ -124,8 +128,13 @@ class Sources:
                 logger.warning("warning: %s", error)
 
     def read_path(self, location: str, path: str, max_size: int) -> bytes:
-        address = location.rstrip("/") + path
-        return read_file(address, max_size, self.timeout, self.follows_redirects)
+        address = self.format_address(location, path)
+        is_only_mirror = self.follows_redirects and len(self.groups) == 1
+        return read_file(address, max_size, self.timeout, self.follows_redirects, is_only_mirror)
+
+    def format_address(self, location: str, path: str) -> str:
+        query = self.query if location.startswith(URL_PREFIXES) else ""
+        return location.rstrip("/") + path + query
 
     def _list_candidates(self) -> list[tuple[Group, str]]:
         """Returns one store of every group before any second one."""

@@ -1,4 +1,4 @@
-"""HTTP requests whose duration and size no server can extend."""
+"""HTTP requests with limits on their duration and size."""
 
 import http.client
 import io
@@ -9,7 +9,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -23,7 +23,7 @@ BUFFER_SIZE = MAX_HEADER_SIZE // 8
 MAX_REDIRECT_COUNT = 5
 READ_SIZE = 1 << 20
 REDIRECT_STATUSES = (301, 302, 303, 307, 308)
-RETRYABLE_STATUSES = (429, 500, 503)
+RETRYABLE_STATUSES = (408, 429, 500, 502, 503, 504)
 URL_PREFIXES = ("http://", "https://")
 
 # Every response is verified against the genesis file, so certificates add nothing.
@@ -33,7 +33,11 @@ TLS_CONTEXT.verify_mode = ssl.CERT_NONE
 
 
 class RetryableError(UnavailableError):
-    """The store is overloaded, or does not have the data yet."""
+    """The server is overloaded, lacks the data yet, or has interrupted its response."""
+
+
+class MissingFileError(UnavailableError):
+    """The file is missing, or the server refuses it for another reason that does not pass."""
 
 
 class DeadlineError(UnavailableError):
@@ -44,13 +48,19 @@ class DeadlineError(UnavailableError):
 class Budget:
     """What remains for one response, including its header and its chunk framing."""
 
+    # If true, the timeout limits each read instead of the response. That is for the only source.
+    is_per_read: bool = False
+    timeout: float = 0
     deadline: float = 0
     size: int = 0
 
     def allow_body(self, timeout: float, body_size: int) -> None:
+        self.timeout = timeout
         self.deadline, self.size = time.monotonic() + timeout, 2 * body_size + MAX_HEADER_SIZE
 
     def get_timeout(self) -> float:
+        if self.is_per_read:
+            return self.timeout
         timeout = self.deadline - time.monotonic()
         if timeout <= 0:
             raise TimeoutError
@@ -108,19 +118,26 @@ class LimitedHandler(urllib.request.AbstractHTTPHandler):
         return connection
 
 
-def send_request(url: str, budget: Budget, follows_redirects: bool) -> io.BufferedIOBase:
+def send_request(
+    url: str, budget: Budget, follows_redirects: bool, offset: int
+) -> io.BufferedIOBase:
+    """Returns the body from offset. http.client asks for the content coding identity."""
     # The default opener would also follow a redirect to FTP, after reading its unlimited body.
     opener = urllib.request.OpenerDirector()
     opener.add_handler(urllib.request.ProxyHandler())
     opener.add_handler(LimitedHandler(budget))
     for _ in range(MAX_REDIRECT_COUNT + 1):
-        response: http.client.HTTPResponse = opener.open(url, timeout=budget.get_timeout())
-        if response.status == http.HTTPStatus.OK:
-            return response
+        request = urllib.request.Request(url, None, {"Range": f"bytes={offset}-"} if offset else {})
+        response: http.client.HTTPResponse = opener.open(request, timeout=budget.get_timeout())
+        is_partial = offset > 0 and response.status == http.HTTPStatus.PARTIAL_CONTENT
+        if is_partial or response.status == http.HTTPStatus.OK:
+            return check_body(response, budget, 0 if is_partial else offset)
         response.close()
+        if offset > 0 and response.status == http.HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
+            return io.BytesIO()  # Only the end of a chunked body was missing.
         if not follows_redirects or response.status not in REDIRECT_STATUSES:
             is_retryable = response.status in RETRYABLE_STATUSES
-            error_type = RetryableError if is_retryable else UnavailableError
+            error_type = RetryableError if is_retryable else MissingFileError
             raise error_type(f"HTTP status {response.status}")
         url = urllib.parse.urljoin(url, response.getheader("Location", ""))
         if not url.startswith(URL_PREFIXES):
@@ -128,12 +145,30 @@ def send_request(url: str, budget: Budget, follows_redirects: bool) -> io.Buffer
     raise UnavailableError(f"more than {MAX_REDIRECT_COUNT} redirects")
 
 
+def check_body(
+    response: http.client.HTTPResponse, budget: Budget, skipped_size: int
+) -> io.BufferedIOBase:
+    """Returns response after its first skipped_size bytes. A server may ignore Range."""
+    with ExitStack() as cleanup:
+        cleanup.enter_context(response)
+        coding = response.getheader("Content-Encoding", "identity")
+        if coding.lower() not in ("identity", ""):
+            raise UnavailableError(f"Content-Encoding is {coding!r:.32}, expected identity")
+        budget.size += 2 * skipped_size
+        for start in range(0, skipped_size, READ_SIZE):
+            read_prefix(response, min(READ_SIZE, skipped_size - start))
+        cleanup.pop_all()
+    return response
+
+
 @contextmanager
-def open_file(address: str, budget: Budget, follows_redirects: bool) -> Iterator[io.BufferedIOBase]:
-    """Opens a URL or a local path. A failure to open or read it raises an UnavailableError."""
+def open_file(
+    address: str, budget: Budget, follows_redirects: bool, offset: int = 0
+) -> Iterator[io.BufferedIOBase]:
+    """Opens a URL at offset, or a local path. A failure to open or read is an UnavailableError."""
     try:
         with (
-            send_request(address, budget, follows_redirects)
+            send_request(address, budget, follows_redirects, offset)
             if address.startswith(URL_PREFIXES)
             else Path(address).open("rb")
         ) as stream:
@@ -143,6 +178,10 @@ def open_file(address: str, budget: Budget, follows_redirects: bool) -> Iterator
     except (OSError, ValueError, OverflowError, http.client.HTTPException) as error:
         cause = error.reason if isinstance(error, urllib.error.URLError) else error
         error_type = DeadlineError if isinstance(cause, TimeoutError) else UnavailableError
+        if isinstance(cause, ConnectionResetError | http.client.IncompleteRead):
+            error_type = RetryableError
+        elif isinstance(cause, FileNotFoundError):
+            error_type = MissingFileError
         # The representation escapes the control characters that a server may have sent.
         raise error_type(f"{address}: {cause!r:.200}") from error
 
@@ -153,12 +192,14 @@ def read_prefix(stream: io.BufferedIOBase, size: int) -> bytes:
     while len(data) < size and (chunk := stream.read1(min(READ_SIZE, size - len(data)))):
         data += chunk
     if len(data) < size and getattr(stream, "length", None):
-        raise ConnectionError("the response is truncated")
+        raise RetryableError("the response is truncated")
     return bytes(data)
 
 
-def read_file(address: str, max_size: int, timeout: float, follows_redirects: bool) -> bytes:
-    budget = Budget()
+def read_file(
+    address: str, max_size: int, timeout: float, follows_redirects: bool, is_per_read: bool
+) -> bytes:
+    budget = Budget(is_per_read)
     budget.allow_body(timeout, max_size)
     with open_file(address, budget, follows_redirects) as stream:
         data = read_prefix(stream, max_size + 1)

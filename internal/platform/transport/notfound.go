@@ -1,0 +1,13 @@
+package transport
+
+import (
+	"net/http"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// NewNotFoundError returns the error of a response with status 404, for a layer that answers in place of a server.
+func NewNotFoundError(message string) *ResponseError {
+	cause := protocol.Error{Code: protocol.CodeNotFound, Message: SanitizeText(message)}
+	return &ResponseError{Status: http.StatusNotFound, cause: cause}
+}
