@@ -35,8 +35,8 @@ slow:
 # Records the golden data of the newest protocol version again. Run it only before that version's release.
 golden:
 	python python/fedledger_audit/golden/generate.py bin/golden
-	rm -rf testdata/golden-v4
-	mv bin/golden testdata/golden-v4
+	rm -rf testdata/golden-v5
+	mv bin/golden testdata/golden-v5
 	go test ./internal/testing/golden
 
 lint: bin/golangci-lint

@@ -36,11 +36,11 @@ func TestNewerVersionIsAcceptedFromThreeDepots(t *testing.T) {
 		requireClass(t, err, client.ErrUnavailable)
 
 		// Depots 5 and 6 have missed the upgrade.
-		setFaults(network.Stores[2:5], serveNewerHead(5))
+		setFaults(network.Stores[2:5], serveNewerHead(6))
 		setFaults(network.Stores[5:], nil)
 		view := c.GetView()
-		if _, err = c.Sync(newContext(t)); !errors.Is(err, client.ErrUnsupportedVersion) || !strings.Contains(err.Error(), "install fedledger 0.5 or later") {
-			t.Fatalf("error is %v, expected a request for release 0.5", err)
+		if _, err = c.Sync(newContext(t)); !errors.Is(err, client.ErrUnsupportedVersion) || !strings.Contains(err.Error(), "install fedledger 0.6 or later") {
+			t.Fatalf("error is %v, expected a request for release 0.6", err)
 		}
 		testutil.RequireEqual(t, "view", c.GetView(), view)
 		if _, err = c.WaitForRound(newContext(t), view.GetRound().Number); !errors.Is(err, client.ErrUnsupportedVersion) {
@@ -54,12 +54,12 @@ func TestStateFilesOfANewerReleaseAreNotReset(t *testing.T) {
 	t.Parallel()
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		view := *openSyncedClient(t, network, client.Options{}).GetView()
-		view.Head.Last.Header.Version = 5
-		for _, content := range [][]any{{5, "another", "layout"}, {1, &view}} {
+		view.Head.Last.Header.Version = 6
+		for _, content := range [][]any{{6, "another", "layout"}, {1, &view}} {
 			directory := t.TempDir()
 			testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "checkpoint.cbor"), protocol.Encode(content), 0o600))
 			_, err := client.Open(network.Network, client.Options{StateDirectory: directory, ResetDamagedState: true})
-			testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 5)
+			testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 6)
 		}
 	})
 }

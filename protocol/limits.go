@@ -27,6 +27,9 @@ const (
 	// MaxExactElementCount is the size up to which the 8-bit copy holds every tensor exactly. Biases
 	// and normalization parameters are small and sensitive to rounding.
 	MaxExactElementCount = 1024
+	// MaxLookupRowCount is the number of rows of a lookup table over which the coordinate limit
+	// spreads the bound. See journal/lookup-tables.md.
+	MaxLookupRowCount = 256
 	// MaxSampleSize is the number of in-bound updates that cannot overflow an int32 sum.
 	MaxSampleSize = 32767
 )
@@ -104,10 +107,13 @@ const (
 	MaxTensorRank = 8
 	// MaxGroupCount limits the tensor groups of a schema.
 	MaxGroupCount = 16
-	// MaxParameterCount limits the elements of all tensors of a schema.
-	MaxParameterCount = 1 << 26
+	// MaxParameterCount limits the elements of all tensors of a schema. An I64 element counts twice,
+	// so that the size of every model file fits a 32-bit int.
+	MaxParameterCount = 1 << 28
+	// maxVersion4ParameterCount is that limit before version 5, in which every element counts once.
+	maxVersion4ParameterCount = 1 << 26
 	// MaxModelFileSize limits a model, its 8-bit copy and its optimizer state.
-	MaxModelFileSize = 8*MaxParameterCount + 4<<20
+	MaxModelFileSize = 4*MaxParameterCount + 4<<20
 	// MaxTrainerConfigSize limits the trainer configuration.
 	MaxTrainerConfigSize = 16 << 10
 	// MaxReplayWindow limits replay_window, which bounds the memory of a validator.

@@ -118,7 +118,7 @@ func TestParseNetworkDetectsChanges(t *testing.T) {
 	}
 	for replacement, expected := range map[[2]string]protocol.ErrorCode{
 		{`"stop-3"`, `"stop-9"`}:         protocol.CodeHashMismatch,
-		{`"version": 4`, `"version": 5`}: protocol.CodeUnsupportedVersion,
+		{`"version": 5`, `"version": 6`}: protocol.CodeUnsupportedVersion,
 		{`"units"`, `"unit"`}:            protocol.CodeMalformed,
 		{`"units": [`, `"units": {`}:     protocol.CodeMalformed,
 		{"\n}\n", "\n}\n{}"}:             protocol.CodeMalformed,

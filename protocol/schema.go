@@ -32,10 +32,13 @@ type TensorSpec struct {
 	TensorSpecExtension `cbor:"extension" version:"2"`
 }
 
-// TensorSpecExtension holds the fields that version 2 adds to TensorSpec.
+// TensorSpecExtension holds the fields that later versions add to TensorSpec.
 type TensorSpecExtension struct {
 	// IsVerbatim marks a frozen tensor that is never quantized, and may be empty or hold infinities.
 	IsVerbatim bool `cbor:"1,keyasint,omitempty,omitzero" json:"verbatim,omitzero"`
+	// IsLookupTable marks a matrix, such as an embedding, of which training may use only a few rows.
+	// Its coordinate limit stops shrinking at MaxLookupRowCount rows.
+	IsLookupTable bool `cbor:"2,keyasint,omitempty,omitzero" json:"lookup_table,omitzero" version:"5"`
 }
 
 // CountElements returns the product of the shape of a validated tensor.
@@ -57,9 +60,12 @@ type GroupSpec struct {
 	GroupSpecExtension `cbor:"extension" version:"2"`
 }
 
-// GroupSpecExtension holds the fields that version 2 adds to GroupSpec.
+// GroupSpecExtension holds the fields that later versions add to GroupSpec.
 type GroupSpecExtension struct {
 	Encoding Encoding `cbor:"1,keyasint,omitempty,omitzero" json:"encoding,omitzero" version:"2"`
+	// IsAligned pads each tensor of the group to whole chunks. A chunk's rounding error spreads over
+	// all its elements, so only then does a tensor that no trainer changes stay unchanged.
+	IsAligned bool `cbor:"2,keyasint,omitempty,omitzero" json:"aligned,omitzero" version:"5"`
 }
 
 // Schema fixes the tensors of the model and therefore the size of an update. An
@@ -100,9 +106,23 @@ func (s *Schema) CountGroupElements() []int {
 	return counts
 }
 
+// CountPaddedElements returns the number of elements that tensor, which is not frozen, takes in an update.
+func (s *Schema) CountPaddedElements(tensor *TensorSpec) int {
+	count := tensor.CountElements()
+	if group := &s.Groups[tensor.Group]; group.IsAligned {
+		count += -count & (group.Encoding.GetChunkLength() - 1) // The length is a power of two.
+	}
+	return count
+}
+
 // CountGroupChunks returns the number of chunks in each group.
 func (s *Schema) CountGroupChunks() []int {
-	counts := s.CountGroupElements()
+	counts := make([]int, len(s.Groups))
+	for index := range s.Tensors {
+		if tensor := &s.Tensors[index]; tensor.Group != FrozenGroup {
+			counts[tensor.Group] += s.CountPaddedElements(tensor)
+		}
+	}
 	for groupIndex, elementCount := range counts {
 		chunkLength := s.Groups[groupIndex].Encoding.GetChunkLength()
 		counts[groupIndex] = (elementCount + chunkLength - 1) / chunkLength
@@ -136,9 +156,11 @@ func (s *Schema) Validate() error {
 		if index > 0 && s.Tensors[index-1].Name >= tensor.Name {
 			return Errorf(CodeInvalidValue, "tensor %q is repeated or not sorted by name", tensor.Name)
 		}
-		parameterCount += tensor.CountElements()
+		if parameterCount += tensor.CountElements(); tensor.DataType == DataTypeI64 {
+			parameterCount += tensor.CountElements()
+		}
 		if parameterCount > MaxParameterCount {
-			return Errorf(CodeInvalidValue, "schema has more than %d parameters", MaxParameterCount)
+			return Errorf(CodeInvalidValue, "schema has more than %d parameters, with I64 counted twice", MaxParameterCount)
 		}
 	}
 	for groupIndex, elementCount := range s.CountGroupElements() {
@@ -169,17 +191,39 @@ func (s *Schema) validateTensor(tensor *TensorSpec) error {
 		return Errorf(CodeInvalidValue, "I64 tensor %q is in group %q, which has momentum", tensor.Name, s.Groups[tensor.Group].Name)
 	case tensor.IsVerbatim && tensor.Group != FrozenGroup:
 		return Errorf(CodeInvalidValue, "tensor %q is verbatim but not frozen", tensor.Name)
+	case tensor.IsLookupTable && (len(tensor.Shape) != 2 || tensor.Group == FrozenGroup || !s.Groups[tensor.Group].HasMomentum):
+		return Errorf(CodeInvalidValue, "lookup table %q must have two dimensions and a group with momentum", tensor.Name)
 	case len(tensor.Shape) > MaxTensorRank:
 		return Errorf(CodeInvalidValue, "tensor %q has %d dimensions, limit is %d", tensor.Name, len(tensor.Shape), MaxTensorRank)
 	}
-	elementCount := uint64(1)
-	for _, dimension := range tensor.Shape {
-		elementCount *= uint64(max(dimension, 1))
-		if dimension == 0 && !tensor.IsVerbatim || elementCount > MaxParameterCount {
-			return Errorf(CodeInvalidValue, "tensor %q has shape %v, expected 1 to %d elements", tensor.Name, tensor.Shape, MaxParameterCount)
-		}
+	if slices.Contains(tensor.Shape, 0) && !tensor.IsVerbatim || tensor.multiplyDimensions() > MaxParameterCount {
+		return Errorf(CodeInvalidValue, "tensor %q has shape %v, expected 1 to %d elements", tensor.Name, tensor.Shape, MaxParameterCount)
 	}
 	return nil
+}
+
+// multiplyDimensions returns the product of the dimensions that are not zero, up to MaxParameterCount + 1.
+func (t *TensorSpec) multiplyDimensions() uint64 {
+	product := uint64(1)
+	for _, dimension := range t.Shape {
+		product = min(product*uint64(max(dimension, 1)), MaxParameterCount+1)
+	}
+	return product
+}
+
+// exceedsVersion4Limit reports whether s, which need not be valid, is too large for versions 1 to 4.
+func (s Schema) exceedsVersion4Limit() bool {
+	var parameterCount uint64
+	for index := range s.Tensors {
+		product := s.Tensors[index].multiplyDimensions()
+		if !slices.Contains(s.Tensors[index].Shape, 0) {
+			parameterCount += product
+		}
+		if max(product, parameterCount) > maxVersion4ParameterCount {
+			return true
+		}
+	}
+	return false
 }
 
 // ModelHashes names the three files of one model version by their SHA-256.

@@ -14,8 +14,9 @@ const (
 	Version2 = 2
 	Version3 = 3
 	Version4 = 4
+	Version5 = 5
 	// LatestVersion is the version of a new network, and the newest that this release supports.
-	LatestVersion = Version4
+	LatestVersion = Version5
 )
 
 // ReceiptVersion is the format version of a Receipt, whatever the protocol version of its header.
@@ -72,7 +73,7 @@ func (Receipt) getLatestVersion() uint64  { return ReceiptVersion }
 
 // CheckFieldVersions returns an error if value sets a field that a protocol version after
 // version introduced. The struct tag `version:"N"` marks such a field. A sliced
-// Encoding in a marked field needs version 3.
+// Encoding in a marked field needs version 3, and a Schema above maxVersion4ParameterCount version 5.
 func CheckFieldVersions(name string, value any, version uint64) error {
 	if version >= LatestVersion {
 		return nil
@@ -98,6 +99,9 @@ func getRequiredVersion(value reflect.Value) (required uint64) {
 			}
 		}
 	case reflect.Struct:
+		if value.Type() == reflect.TypeFor[Schema]() && value.Interface().(Schema).exceedsVersion4Limit() {
+			required = Version5
+		}
 		for _, field := range listVersionedFields(value.Type()) {
 			if member := value.Field(field.index); !member.IsZero() {
 				required = max(required, field.version, getRequiredVersion(member))

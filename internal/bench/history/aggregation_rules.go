@@ -5,10 +5,12 @@ import (
 	"math"
 )
 
-// Extension keys of Parameters and ModelHashes, and constants of docs/model-formats.md.
+// Extension keys of Parameters, ModelHashes, GroupSpec and TensorSpec, and constants of docs/model-formats.md.
 const (
 	minBoundRatioKey, coordinateLimitKey = 10, 11
 	boundReductionKey                    = 1
+	alignedKey, lookupTableKey           = 2, 2
+	maxLookupRowCount                    = 256
 	fullBoundScale                       = 65536
 	clippedSquaredNorm                   = 15 << 28
 	minSpreadLength                      = 1024
@@ -87,7 +89,11 @@ func (l schemaLayout) limitCoordinates(p *parameters, tensor tensorLayout, steps
 			groupLength += other.elementCount
 		}
 	}
-	spreadLength := max(tensor.elementCount, min(groupLength, minSpreadLength))
+	tensorLength := tensor.elementCount
+	if getField[bool](tensor.Extension, lookupTableKey) {
+		tensorLength = min(tensorLength, maxLookupRowCount*int(tensor.Shape[1]))
+	}
+	spreadLength := max(tensorLength, min(groupLength, minSpreadLength))
 	limit, limited := int64(math.Ceil(coordinateLimit*stepsPerBound*divisor/math.Sqrt(float64(spreadLength)))), make([]int64, len(steps))
 	for index, step := range steps {
 		limited[index] = min(max(step, -limit), limit)

@@ -55,13 +55,16 @@ func computeLayout(schema schema) schemaLayout {
 		layout.tensors = append(layout.tensors, tensor)
 	}
 	for group := range schema.Groups {
+		encoding := groupEncodings[getField[string](schema.Groups[group].Extension, encodingKey)]
 		for index := range layout.tensors {
 			if tensor := &layout.tensors[index]; tensor.Group == group {
 				tensor.vectorIndex = layout.vectorLength
 				layout.vectorLength += tensor.elementCount
+				if getField[bool](schema.Groups[group].Extension, alignedKey) {
+					layout.vectorLength += -tensor.elementCount & (encoding.chunkLength - 1)
+				}
 			}
 		}
-		encoding := groupEncodings[getField[string](schema.Groups[group].Extension, encodingKey)]
 		layout.vectorLength += -layout.vectorLength & (encoding.chunkLength - 1)
 		layout.groupEnds, layout.encodings = append(layout.groupEnds, layout.vectorLength), append(layout.encodings, encoding)
 	}

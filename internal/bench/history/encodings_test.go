@@ -10,7 +10,19 @@ import (
 )
 
 func TestModelsAreRecomputedInEveryEncoding(t *testing.T) {
-	ledger := testhistory.New(testchain.Options{UnitCount: testUnitCount, Config: newTestConfig()})
+	recomputeInEveryEncoding(t, newTestConfig())
+}
+
+func TestModelsAreRecomputedWithAlignmentAndALookupTable(t *testing.T) {
+	config := newTestConfig()
+	table := &config.Schema.Tensors[len(config.Schema.Tensors)-1]
+	table.Shape, table.IsLookupTable, config.Schema.Groups[0].IsAligned = []uint32{700, 5}, true, true
+	config.Parameters.CoordinateLimit = protocol.NewFloat32(0x1p-8) // The limit binds for most elements.
+	recomputeInEveryEncoding(t, config)
+}
+
+func recomputeInEveryEncoding(t *testing.T, config *protocol.Config) {
+	ledger := testhistory.New(testchain.Options{UnitCount: testUnitCount, Config: config})
 	for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingSliced2, protocol.EncodingSliced4, protocol.EncodingSliced8, protocol.EncodingInt8} {
 		ledger.AppendRound(testhistory.Round{Proposals: []protocol.Action{{SetEncoding: &protocol.SetEncoding{Group: "weights", Encoding: encoding}}}})
 	}

@@ -50,7 +50,7 @@ func TestGeneratedScenarioStartsInTheRequestedVersion(t *testing.T) {
 
 func TestProposalsThatCannotCommitAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
-		`faults = [{action = "upgrade", round = 1}]`:                                 "upgrade requires protocol_version below 4",
+		`faults = [{action = "upgrade", round = 1}]`:                                 "upgrade requires protocol_version below 5",
 		`faults = [{action = "swap_unit", round = 1}]`:                               "requires an earlier set_delegate",
 		`faults = [{action = "rotate_keys", round = 1}]`:                             "number of depots is 0",
 		`faults = [{action = "replace_store", round = 1, depots = [1]}]`:             "depots.stores is 1",

@@ -127,8 +127,13 @@ func opposeMean(r *attackRound, _ *rand.Rand) ([]float32, error) { return scaleT
 // drawFixedDirection returns the same random direction in all rounds.
 func drawFixedDirection(r *attackRound, _ *rand.Rand) ([]float32, error) {
 	direction, random := make([]float32, len(r.mean)), rand.New(rand.NewPCG(r.simulation.Seed, 0))
-	for index := range r.simulation.Config.Schema.CountGroupElements()[0] {
-		direction[index] = float32(random.NormFloat64())
+	schema := &r.simulation.Config.Schema
+	for tensorIndex, offset := range update.ComputeLayout(schema).TensorOffsets {
+		if spec := &schema.Tensors[tensorIndex]; spec.Group == 0 {
+			for index := range spec.CountElements() {
+				direction[offset+index] = float32(random.NormFloat64())
+			}
+		}
 	}
 	return direction, nil
 }

@@ -79,7 +79,7 @@ func (s *Settings) hasDefense(name string) bool { return !slices.Contains(s.Disa
 func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 	schema := builtInSchema
 	if s.Model != nil {
-		if schema, err = tensor.InferSchema(s.Model, tensor.SchemaOptions{}); err != nil {
+		if schema, err = tensor.InferSchema(s.Model, tensor.SchemaOptions{Version: protocol.LatestVersion}); err != nil {
 			return nil, err
 		}
 	}

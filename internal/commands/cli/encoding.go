@@ -38,6 +38,11 @@ func printGroups(writer io.Writer, schema *protocol.Schema) {
 		group := &schema.Groups[groupIndex]
 		printLine(writer, "  group %s: %d parameters, encoding %s", group.Name, elementCount, group.Encoding)
 	}
+	for index := range schema.Tensors {
+		if spec := &schema.Tensors[index]; spec.IsLookupTable {
+			printLine(writer, "  lookup table %s: %d rows", spec.Name, spec.Shape[0])
+		}
+	}
 }
 
 // printUpdateSizeEffect shows how proposal changes the bytes that units send and depots store, and

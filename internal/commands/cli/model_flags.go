@@ -11,15 +11,30 @@ import (
 
 // modelFlags holds the flags that turn a safetensors file into a ledger configuration.
 type modelFlags struct {
-	parameters     parameterFlags
-	frozenPatterns []string
-	encodingName   string
+	parameters    parameterFlags
+	schemaOptions tensor.SchemaOptions
+	encodingName  string
 }
 
 func (f *modelFlags) register(flags *pflag.FlagSet) {
-	flags.StringArrayVar(&f.frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	addSchemaFlags(flags, &f.schemaOptions.FrozenPatterns, &f.schemaOptions.LookupPatterns)
 	addEncodingFlag(flags, &f.encodingName)
 	f.parameters.register(flags)
+}
+
+func addSchemaFlags(flags *pflag.FlagSet, frozenPatterns, lookupPatterns *[]string) {
+	flags.StringArrayVar(frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	flags.StringArrayVar(lookupPatterns, "lookup-table", nil,
+		"treat the matrices that match `PATTERN` as embeddings, or with '' none (repeatable; default: by name and shape)")
+}
+
+// inferSchema returns the schema of the model from modelPath in a network of version. The built-in
+// trainer changes every tensor and has no lookup table, so its schema is the same in all versions.
+func inferSchema(model *tensor.Model, modelPath string, options tensor.SchemaOptions, version uint64) (*protocol.Schema, error) {
+	if modelPath != "" {
+		options.Version = version
+	}
+	return tensor.InferSchema(model, options)
 }
 
 // buildConfig returns the configuration and files of the model at modelPath, or of the
@@ -34,7 +49,7 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, ver
 	if modelPath != "" {
 		base.L2Bounds = nil
 	}
-	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})
+	schema, err := inferSchema(model, modelPath, f.schemaOptions, version)
 	if err != nil {
 		return nil, nil, newUsageError("%w", err)
 	}

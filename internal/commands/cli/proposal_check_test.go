@@ -44,7 +44,7 @@ func TestProposalThatCannotWorkIsNotCreated(t *testing.T) {
 				"parameters --sample-size 99 --min-updates 99": "min_updates is 99, but the network has",
 				`parameters --trainer-config {"a":1,}`:         "trainer_config starts as JSON, but is malformed",
 				`replace-model crowding.safetensors --l2-bound 1 --trainer-config {"learningrate":0.1}`: `unknown field "learningrate"`,
-				"upgrade 5": "install fedledger 0.5 or later",
+				"upgrade 6": "install fedledger 0.6 or later",
 			} {
 				fixture.runReader(t, exitFailure, expected, strings.Fields("proposal create --output refused.json "+action)...)
 			}

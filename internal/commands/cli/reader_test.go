@@ -205,7 +205,7 @@ func TestBlockCommand(t *testing.T) {
 		for height, block := range f.Blocks {
 			f.runReader(t, exitSuccess, "has hash "+block.Block.Header.ComputeHash().String(), "block", strconv.Itoa(height))
 		}
-		f.runReader(t, exitSuccess, `"header":{"version":4,"height":2,`, "block", "2", "--json")
+		f.runReader(t, exitSuccess, `"header":{"version":5,"height":2,`, "block", "2", "--json")
 		f.runReader(t, exitFailure, "height 2", "block", "2", "--store", f.startMirror(t, testhistory.FlipByte("/v1/blocks/", 300)))
 		f.runReader(t, exitUnavailable, "1000", "block", "1000")
 		f.runReader(t, exitUsage, "expected a decimal integer", "block", "18446744073709551615")

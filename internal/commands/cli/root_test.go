@@ -61,7 +61,7 @@ func TestRootCommandExitCodes(t *testing.T) {
 		expectedOutput   string
 	}{
 		{nil, exitSuccess, "Exit codes:"},
-		{[]string{"version"}, exitSuccess, "protocol versions 1 to 4"},
+		{[]string{"version"}, exitSuccess, "protocol versions 1 to 5"},
 		{[]string{"completion", "bash"}, exitSuccess, "complete -o default"},
 		{[]string{"versio"}, exitUsage, "similar commands: version"},
 		{[]string{"unit", "chek"}, exitUsage, "similar commands: check"},

@@ -21,7 +21,7 @@ type simulationFlags struct {
 	sensor                                 sensorFlags
 	pool                                   simulator.PoolConfig
 	modelPath, trainerConfig, encodingName string
-	frozenPatterns                         []string
+	schemaOptions                          tensor.SchemaOptions
 	roundCount                             int
 	timeout                                time.Duration
 	isJSON                                 bool
@@ -32,7 +32,7 @@ func (f *simulationFlags) register(command *cobra.Command, defaultRoundCount int
 	flags.StringVar(&f.modelPath, "model", "", "safetensors `FILE` to start from (default: the untrained built-in network)")
 	flags.StringVar(&f.pool.Command, "trainer", "", "shell `COMMAND` that trains (default: the built-in trainer)")
 	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` that is passed to the trainer")
-	flags.StringArrayVar(&f.frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	addSchemaFlags(flags, &f.schemaOptions.FrozenPatterns, &f.schemaOptions.LookupPatterns)
 	addEncodingFlag(flags, &f.encodingName)
 	flags.IntVar(&f.roundCount, "rounds", defaultRoundCount, "simulate `N` rounds")
 	flags.IntVar(&f.pool.JobCount, "jobs", runtime.GOMAXPROCS(0), "run `N` trainers at a time, each on one core")
@@ -52,7 +52,7 @@ func (f *simulationFlags) buildSettings(command *cobra.Command, stops []*simulat
 	if _, err := crowding.NewNetwork(settings.InitialModel); err != nil && f.pool.Command == "" {
 		return settings, newUsageError("%w; name its command with --trainer", err)
 	}
-	schema, err := tensor.InferSchema(settings.InitialModel, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})
+	schema, err := inferSchema(settings.InitialModel, f.modelPath, f.schemaOptions, protocol.LatestVersion)
 	if err == nil {
 		err = schema.SelectEncodings(f.encodingName, protocol.EncodingRotated1Bit)
 	}

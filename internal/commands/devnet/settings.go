@@ -51,6 +51,7 @@ type Settings struct {
 	RoundPeriod          time.Duration `json:"round_period_ns"`
 	L2Bound              float32       `json:"l2_bound"`
 	FrozenPatterns       []string      `json:"frozen_patterns,omitempty"`
+	LookupPatterns       []string      `json:"lookup_patterns,omitempty"`
 	EncodingName         string        `json:"encoding,omitempty"`
 
 	// TrainerDirectory is the working directory in which the devnet was created.
@@ -175,8 +176,8 @@ func NewShortRoundParameters(roundPeriod time.Duration, l2Bounds []protocol.Floa
 
 func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Float32, error) {
 	builtInBounds := []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}
-	if len(s.FrozenPatterns) > 0 && (s.ModelFile == "" || s.TrainerCommand == "" || s.SimulatedUnitCount > 0) {
-		return nil, nil, nil, errors.New("--freeze needs --model, --trainer and no simulated units")
+	if len(s.FrozenPatterns)+len(s.LookupPatterns) > 0 && (s.ModelFile == "" || s.TrainerCommand == "" || s.SimulatedUnitCount > 0) {
+		return nil, nil, nil, errors.New("--freeze or --lookup-table needs --model, --trainer and no simulated units")
 	}
 	if s.ModelFile == "" {
 		return crowding.NewInitialModel(fleetSeed), crowding.NewSchema(), builtInBounds, nil
@@ -191,7 +192,9 @@ func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Floa
 		}
 		return model, crowding.NewSchema(), builtInBounds, nil
 	}
-	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{FrozenPatterns: s.FrozenPatterns})
+	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{
+		FrozenPatterns: s.FrozenPatterns, LookupPatterns: s.LookupPatterns, Version: protocol.LatestVersion,
+	})
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -65,7 +65,7 @@ func TestLoadNamesInvalidKey(t *testing.T) {
 		{NewValidator(), "\nlisten_addr = ':1'", "daemon.toml:2: listen_addr: unknown key"},
 		{NewValidator(), "memory_limit_mib = 'large'", "memory_limit_mib"},
 		{NewValidator(), "memory_limit_mib = 2", "memory_limit_mib is 2"},
-		{NewValidator(), "version = 5\nlater_key = 1", "install fedledger 0.5"},
+		{NewValidator(), "version = 6\nlater_key = 1", "install fedledger 0.6"},
 		{NewValidator(), "version = 2", "version 2"},
 		{NewValidator(), "listen_address = '7700'", "listen_address is \"7700\""},
 		{NewValidator(), "monitoring_address = ':9700'", "allow_public_monitoring"},

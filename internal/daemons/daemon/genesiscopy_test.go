@@ -32,8 +32,8 @@ func TestUnitRestoresItsGenesisFile(t *testing.T) {
 	testutil.RequireNoError(t, startUnit(intact[:100]))
 	testutil.RequireEqual(t, "repair", bytes.Equal(testutil.RequireValue(os.ReadFile(settings.GenesisFile)), intact), true)
 
-	testutil.RequireNoError(t, startUnit(regexp.MustCompile(`"version": ?4`).ReplaceAll(intact, []byte(`"version":5`))))
-	newer := []byte(`{"genesis":{"version":5}}`)
-	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(startUnit(newer)), 5)
+	testutil.RequireNoError(t, startUnit(regexp.MustCompile(`"version": ?5`).ReplaceAll(intact, []byte(`"version":6`))))
+	newer := []byte(`{"genesis":{"version":6}}`)
+	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(startUnit(newer)), 6)
 	testutil.RequireEqual(t, "newer file", testutil.RequireValue(os.ReadFile(settings.GenesisFile)), newer)
 }

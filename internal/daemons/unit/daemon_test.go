@@ -262,8 +262,12 @@ func TestRoundThatCannotBeFinishedIsSkipped(t *testing.T) {
 	})
 }
 
+// notEnrolledOptions fixes the network ID, and with it the seeds. Under other seeds, a key that is not enrolled
+// can fall outside a sample, and its unit then rightly sleeps through rounds that these tests end at once.
+var notEnrolledOptions = mockstore.Options{Version: protocol.Version4}
+
 func TestUnitThatIsNotEnrolledTrainsOnce(t *testing.T) {
-	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+	runInVirtualTime(t, notEnrolledOptions, func(t *testing.T, u *testUnit) {
 		// A unit learns from the stores that it is not enrolled, so its score must be in the sample.
 		u.config.Key = u.network.OperatorKeys[0]
 		u.startDaemon()

@@ -24,7 +24,7 @@ import (
 
 // The unit that it replaces trains until then, so the earlier hours may have a noisy count.
 func TestUnitStartsItsNoiseRecordOnlyAfterItsEnrollment(t *testing.T) {
-	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+	runInVirtualTime(t, notEnrolledOptions, func(t *testing.T, u *testUnit) {
 		directory, file := t.TempDir(), []byte("interval_start,boardings\n")
 		// The daemon's own clock is years before these rows, so only the calls of the test reach the record.
 		now := time.Date(2025, 6, 16, 0, 0, 0, 0, time.UTC)

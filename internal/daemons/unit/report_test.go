@@ -74,10 +74,10 @@ func TestUndeliverableReportsBackOff(t *testing.T) {
 func TestUnitNamesTheReleaseThatAnUpgradeNeeds(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 		u.network.Modify(func(ledger *testchain.Ledger) {
-			ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: 5}}))
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: 6}}))
 		})
 		u.startDaemon()
-		u.waitForLog("stops at its activation; install fedledger 0.5")
+		u.waitForLog("stops at its activation; install fedledger 0.6")
 		u.stop()
 		readFiles := func() (contents [][]byte) {
 			for _, name := range []string{"checkpoint.cbor", "checkpoint.backup.cbor", "receipts/1.json"} {
@@ -86,27 +86,27 @@ func TestUnitNamesTheReleaseThatAnUpgradeNeeds(t *testing.T) {
 			return contents
 		}
 		expected := readFiles()
-		u.setFaults(mockstore.RewriteValue(func(head *protocol.Head) { head.Last.Header.Version = 5 }).RestrictTo(httpapi.PathHead))
+		u.setFaults(mockstore.RewriteValue(func(head *protocol.Head) { head.Last.Header.Version = 6 }).RestrictTo(httpapi.PathHead))
 		u.network.FinishRounds(1)
 		u.startDaemon()
-		u.waitForLog("the network runs version 5; install fedledger 0.5")
+		u.waitForLog("the network runs version 6; install fedledger 0.6")
 		testutil.RequireEqual(t, "files", readFiles(), expected)
 	})
 }
 
 func TestFilesWithALaterLayoutAreNotDamage(t *testing.T) {
 	files := &directory{fs: crashfs.New(), path: "/"}
-	testutil.RequireNoError(t, files.WriteFile(pendingFileName, protocol.AppendFrame(nil, protocol.Encode([]any{5, "another", "layout"}))))
-	testutil.RequireNoError(t, files.WriteFile("receipt.json", []byte(`{"version": 1, "header": {"version": 5, "later_field": 1}}`)))
+	testutil.RequireNoError(t, files.WriteFile(pendingFileName, protocol.AppendFrame(nil, protocol.Encode([]any{6, "another", "layout"}))))
+	testutil.RequireNoError(t, files.WriteFile("receipt.json", []byte(`{"version": 1, "header": {"version": 6, "later_field": 1}}`)))
 	for _, err := range []error{files.checkPendingVersion(protocol.Hash{}), (&Daemon{files: files}).verifyReceiptFile("receipt.json")} {
-		if durable.IsDamage(err) || protocol.GetNewerVersion(err) != 5 {
-			t.Errorf("error is %v, expected a request for release 0.5", err)
+		if durable.IsDamage(err) || protocol.GetNewerVersion(err) != 6 {
+			t.Errorf("error is %v, expected a request for release 0.6", err)
 		}
 	}
 }
 
 func TestEnrollmentEndsTheBackoffOfRefusedReports(t *testing.T) {
-	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+	runInVirtualTime(t, notEnrolledOptions, func(t *testing.T, u *testUnit) {
 		u.config.Key = testchain.DeriveKey("new unit", 0)
 		u.startDaemon()
 		u.runUntil(16)

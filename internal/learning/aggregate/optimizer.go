@@ -44,7 +44,7 @@ func applyOptimizer(config *protocol.Config, bounds []protocol.Float32, layout t
 		}
 		data := model[layout.Offsets[index]:][:tensor.GetDataSize(spec)]
 		scale := float64(bounds[spec.Group].ToFloat()) / (protocol.StepsPerBound * divisor)
-		maxSteps := computeCoordinateLimit(parameters, spec.CountElements(), groupLengths[spec.Group], divisor)
+		maxSteps := computeCoordinateLimit(parameters, spec, groupLengths[spec.Group], divisor)
 		sum.visitRange(sumOffsets[index], spec.CountElements(), func(start int, steps []int32) {
 			switch {
 			case spec.DataType == protocol.DataTypeI64:

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -103,4 +104,30 @@ func TestRoundsMatchReferenceAndPinnedHashesUnderRules(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "model and bound_reduction", []any{files.Hashes.Model.String(), int(files.Hashes.BoundReduction)},
 		[]any{"faf82ad42cb5aa849c2fbf36a9363d8129ce26ae4a298441c2b0fcfd5809083a", 34780})
+}
+
+func TestCoordinateLimitOfALookupTableStopsShrinking(t *testing.T) {
+	for rowCount, expectedSpread := range map[uint32]float64{100: 1024, 200: 1600, 256: 2048, 30000: 2048} {
+		config := newRulesConfig()
+		config.Schema.Tensors[0].Shape = []uint32{1024}
+		config.Schema.Tensors[2].Shape, config.Schema.Tensors[2].IsLookupTable = []uint32{rowCount, 8}, true
+		files := runHonestRound(t, config, newFiles(t, &config.Schema, tensor.NewModel(&config.Schema)), 2, 1, 1)
+		change := testutil.RequireValue(tensor.Parse(files.Model)).Tensors[2].Floats[0]
+		requireClose(t, fmt.Sprint("change in a table of ", rowCount, " rows"), change, float32(0.15/math.Sqrt(expectedSpread)))
+	}
+}
+
+func TestTensorThatNoUnitChangesStaysUnchangedOnlyInAnAlignedGroup(t *testing.T) {
+	for _, isAligned := range []bool{false, true} {
+		for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingSliced8} {
+			config := newRulesConfig()
+			config.Schema.Groups[0].Encoding, config.Schema.Groups[0].IsAligned = encoding, isAligned
+			base := tensor.NewModel(&config.Schema)
+			files := runHonestRound(t, config, newFiles(t, &config.Schema, base), 2, 0.1, 0.2)
+			tensors := testutil.RequireValue(tensor.Parse(files.Model)).Tensors
+			testutil.RequireEqual(t, "the trained tensor changed", slices.Max(tensors[2].Floats) > 0, true)
+			isUnchanged := slices.Equal(tensors[0].Floats, base.Tensors[0].Floats)
+			testutil.RequireEqual(t, fmt.Sprint("the bias is unchanged with ", encoding), isUnchanged, isAligned)
+		}
+	}
 }

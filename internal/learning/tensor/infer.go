@@ -26,6 +26,11 @@ type SchemaOptions struct {
 	// FrozenPatterns holds the patterns, as in matchName, of the tensors that updates do not change.
 	// Each pattern must match a tensor.
 	FrozenPatterns []string
+	// LookupPatterns selects the lookup tables in the same way, instead of isLikelyLookupTable. The
+	// empty pattern selects none.
+	LookupPatterns []string
+	// Version is the protocol version of the network. The schema has no default that needs a later one.
+	Version uint64
 }
 
 // InferSchema returns a valid schema for model. I64 tensors form the group "counters",
@@ -34,7 +39,7 @@ type SchemaOptions struct {
 // The 8-bit copy holds every frozen tensor exactly.
 func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) {
 	schema := &protocol.Schema{Tensors: model.ListSpecs()}
-	isFrozen, err := matchPatterns(schema.Tensors, options.FrozenPatterns)
+	isFrozen, err := matchPatterns(schema.Tensors, "--freeze", options.FrozenPatterns)
 	if err != nil {
 		return nil, err
 	}
@@ -64,20 +69,24 @@ func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) 
 		// The flag is set only where it is needed, because protocol version 1 lacks it.
 		spec.IsVerbatim = spec.IsVerbatim || isFrozen[index] && !schema.IsExactInCopy(spec)
 	}
+	if err := markLookupTables(schema, options); err != nil {
+		return nil, err
+	}
+	schema.Groups[0].IsAligned = schema.Groups[0].HasMomentum && options.Version >= protocol.Version5
 	if err := schema.Validate(); err != nil {
 		return nil, err
 	}
 	return schema, nil
 }
 
-func matchPatterns(specs []protocol.TensorSpec, patterns []string) ([]bool, error) {
+func matchPatterns(specs []protocol.TensorSpec, flagName string, patterns []string) ([]bool, error) {
 	isMatched := make([]bool, len(specs))
 	for _, pattern := range patterns {
 		matchCount := 0
 		for index := range specs {
 			isMatch, err := matchName(pattern, specs[index].Name)
 			if err != nil {
-				return nil, protocol.Errorf(protocol.CodeInvalidValue, "frozen pattern %q: %v", pattern, err)
+				return nil, protocol.Errorf(protocol.CodeInvalidValue, "%s pattern %q: %v", flagName, pattern, err)
 			}
 			if isMatch {
 				isMatched[index] = true
@@ -85,7 +94,7 @@ func matchPatterns(specs []protocol.TensorSpec, patterns []string) ([]bool, erro
 			}
 		}
 		if matchCount == 0 {
-			return nil, protocol.Errorf(protocol.CodeInvalidValue, "frozen pattern %q matches no tensor", pattern)
+			return nil, protocol.Errorf(protocol.CodeInvalidValue, "%s pattern %q matches no tensor", flagName, pattern)
 		}
 	}
 	return isMatched, nil

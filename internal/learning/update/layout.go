@@ -2,7 +2,7 @@
 // I/O.
 //
 // A blob holds the tensor groups in schema order. A group holds the elements of its
-// tensors in name order, padded to whole chunks:
+// tensors in name order, padded to whole chunks. In an aligned group, so is each tensor:
 //
 //	chunk = multiplier (uint16, little-endian) || codes
 //
@@ -41,7 +41,7 @@ func ComputeLayout(schema *protocol.Schema) Layout {
 	for index := range schema.Tensors {
 		if spec := &schema.Tensors[index]; spec.Group != protocol.FrozenGroup {
 			layout.TensorOffsets[index] = layout.GroupOffsets[spec.Group] + groupLengths[spec.Group]
-			groupLengths[spec.Group] += spec.CountElements()
+			groupLengths[spec.Group] += schema.CountPaddedElements(spec)
 		}
 	}
 	return layout

@@ -177,13 +177,13 @@ func nonNil[T any](pointer *T) any {
 	return pointer
 }
 
-// Most histories have version 4 or reach it.
+// Most histories reach version 5.
 func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 	const stepCount, trialsPerStep = 100, 12
 	for seed := range *mutationSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			version, config := []uint64{4, 3, 4, 1, 4, 2}[seed%6], testchain.NewConfig(8)
+			version, config := []uint64{4, 3, 5, 1, 4, 2}[seed%6], testchain.NewConfig(8)
 			config.Schema.Tensors[0].Shape = []uint32{2500}
 			m := &blockMutator{History: testhistory.New(testchain.Options{Version: version, UnitCount: 12, Config: config}), random: rand.New(rand.NewPCG(seed, 1))}
 			m.AddKeys(delegateKey)

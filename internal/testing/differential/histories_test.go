@@ -82,6 +82,12 @@ func drawAction(history *testhistory.History, random *rand.Rand) protocol.Action
 	case 11:
 		config.Schema.Tensors = slices.Clone(config.Schema.Tensors)
 		config.Schema.Tensors[0].Shape = []uint32{1025 + uint32(snapshot.Header.Height)}
+		// A tenth of the replacements before version 5 use its features, and are invalid.
+		if height := snapshot.Header.Height; snapshot.State.Version >= protocol.Version5 || height%10 == 0 {
+			table := protocol.TensorSpec{Name: "weight_table", DataType: protocol.DataTypeF32, Shape: []uint32{400, 5}}
+			table.IsLookupTable, config.Schema.Groups = height%3 > 0, slices.Clone(config.Schema.Groups)
+			config.Schema.Tensors, config.Schema.Groups[0].IsAligned = append(config.Schema.Tensors[:1], table), height%3 < 2
+		}
 		return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: config, Model: history.AddZeroModel(&config.Schema)}}
 	case 12, 13:
 		oldKey, newKey := history.UnitKeys[random.IntN(len(history.UnitKeys))], testchain.DeriveKey("swapped", int(snapshot.Header.Height))

@@ -218,7 +218,7 @@ func (u *upgradeTest) upgradeDepots() {
 func (u *upgradeTest) activateNextVersion() {
 	status := u.runCommand("status")
 	requireText(u.t, status, fmt.Sprintf("protocol version %d is in force", u.oldVersion))
-	requireEqual(u.t, "daemons that support version 4", 2*protocol.DepotCount, strings.Count(status, "versions 1 to 4"))
+	requireEqual(u.t, "daemons that support version 5", 2*protocol.DepotCount, strings.Count(status, "versions 1 to 5"))
 	// Simulated units send no reports.
 	copyPaths := u.signProposal(fmt.Sprint("upgrade ", u.oldVersion+1), u.operatorKeys...)
 	for !strings.Contains(u.runCommand("proposal show %s", copyPaths), "\n1 of 42 recently seen units are ready") {
@@ -287,14 +287,14 @@ func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
 			return strings.Contains(n.runCommand("status"), expectedStatus)
 		})
 	}
-	proposal := protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: math.MaxUint64, Action: protocol.Action{Upgrade: &protocol.Upgrade{Version: 5}}}
-	submitProposal(n.plan.SignProposal(n.genesis.ID, proposal), "install fedledger 0.5 or later")
+	proposal := protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: math.MaxUint64, Action: protocol.Action{Upgrade: &protocol.Upgrade{Version: 6}}}
+	submitProposal(n.plan.SignProposal(n.genesis.ID, proposal), "install fedledger 0.6 or later")
 	n.applyProposal("abandon 1")
 	for depotIndex := range protocol.Quorum {
 		proposal.Action = protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(depotIndex)}}
 		signed := &protocol.SignedProposal{Proposal: proposal}
 		signed.AddSignature(n.genesis.ID, n.plan.DeriveKey(devnet.RoleValidator, depotIndex))
-		submitProposal(signed, fmt.Sprintf("version 5 is pending, with %d of the required 5 validators: [depot-0", depotIndex+1))
+		submitProposal(signed, fmt.Sprintf("version 6 is pending, with %d of the required 5 validators: [depot-0", depotIndex+1))
 	}
 	lastRound := n.syncView().GetRound()
 	n.restartWithTimeOffset(time.Until(lastRound.Deadline.ToTime()) + time.Minute)
@@ -304,13 +304,13 @@ func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
 	ctx, cancel := context.WithTimeout(n.ctx, 2*smallNetwork.period)
 	defer cancel()
 	if _, err := n.client.WaitForRound(ctx, lastRound.Number); ctx.Err() == nil {
-		t.Fatalf("the wait for the first round of version 5 ended with %v, expected no such round", err)
+		t.Fatalf("the wait for the first round of version 6 ended with %v, expected no such round", err)
 	}
 	n.killDepots(allDepots...)
 	n.startDepots(allDepots...)
 	n.runCommand("audit --ledger-only")
 	for _, node := range n.listNodes(allDepots) {
-		requireText(t, runProgram(t, "cat", node.String()+".log"), "install fedledger 0.5 or later")
+		requireText(t, runProgram(t, "cat", node.String()+".log"), "install fedledger 0.6 or later")
 	}
 	if lines := n.searchLogs(`damage|invalid|conflicting|panic`); len(lines) > 0 {
 		t.Errorf("honest daemons logged %q", lines)
@@ -319,9 +319,9 @@ func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
 	n.killDepots(0)
 	for _, node := range n.listNodes([]int{0}) {
 		directory := devnet.GetDataDirectory("", node)
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "fedledger.json"), []byte(`{"version":5,"role":[]}`), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "fedledger.json"), []byte(`{"version":6,"role":[]}`), 0o600))
 		runProgram(t, "cp", "-a", directory, directory+".copy")
-		n.requireFailure(1, "install fedledger 0.5 or later", "%s --config %s.toml", node.Role, node)
+		n.requireFailure(1, "install fedledger 0.6 or later", "%s --config %s.toml", node.Role, node)
 		runProgram(t, "diff", "-r", directory, directory+".copy")
 	}
 }

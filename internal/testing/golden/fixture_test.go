@@ -30,7 +30,7 @@ const (
 // goldenDirectories maps each protocol version to its data, relative to repositoryRoot.
 var goldenDirectories = map[uint64]string{
 	protocol.Version1: "testdata/golden", protocol.Version2: "testdata/golden-v2", protocol.Version3: "testdata/golden-v3",
-	protocol.Version4: "testdata/golden-v4",
+	protocol.Version4: "testdata/golden-v4", protocol.Version5: "testdata/golden-v5",
 }
 
 // runForEachVersion runs test with a fixture of each protocol version.

@@ -169,7 +169,7 @@ func openUnit(f *fixture) error      { _, err := f.openUnit(); return err }
 
 func requireVersionError(t *testing.T, err error) {
 	t.Helper()
-	for _, expected := range []string{"has format version 5, but this release supports", "install fedledger 0.5 or later"} {
+	for _, expected := range []string{"has format version 6, but this release supports", "install fedledger 0.6 or later"} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
 		}

@@ -98,11 +98,12 @@ def has_return(record: RoundRecord) -> bool:
 
 
 def write_batchnorm_model(path: Path) -> None:
-    """Writes a model with a quantized tensor, a tensor to freeze, statistics and a counter."""
+    """Writes a quantized tensor, a lookup table, a tensor to freeze, statistics and a counter."""
     generator = np.random.default_rng(1)
     weight = generator.normal(0, 0.1, (13, 80)).astype(np.float32)
     tensors: dict[str, Any] = {
         "hidden.weight": weight,
+        "hour_embedding.weight": np.zeros((300, 5), np.float32),
         "hidden.bias": np.zeros(13, np.float32),
         'máscara "frozen"': np.array([0, 1, -np.inf], np.float32),
         "empty": np.zeros((0, 2), np.float32),

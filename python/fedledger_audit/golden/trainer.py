@@ -1,7 +1,8 @@
 """The trainer of the golden network. It perturbs the model as trainer_config says.
 
-"idle" reports no data. Any other value adds noise to every tensor. The held-out loss falls as the
-counter grows, and rises with the running mean, which "poison" raises.
+"idle" reports no data. Any other value adds noise to every tensor but the embedding, of which it
+raises one row by more than the coordinate limit. The held-out loss falls as the counter
+grows, and rises with the running mean, which "poison" raises.
 """
 
 import json
@@ -28,6 +29,8 @@ def train_model(request: dict[str, Any]) -> dict[str, Any]:
     for name, tensor in tensors.items():
         if tensor.dtype == np.int64:
             tensor += generator.integers(1, 6)
+        elif "embedding" in name:
+            tensor[7] += 0.1
         elif name.endswith("running_var"):
             tensor -= 0.02  # Drives the smallest variances below zero, where they are clamped.
         elif name.endswith("running_mean") and request["config"] == "poison":

@@ -12,6 +12,7 @@ GOLDEN_DIRECTORY = Path(__file__).resolve().parents[3] / "testdata" / "golden"
 GOLDEN_V2_DIRECTORY = GOLDEN_DIRECTORY.with_name("golden-v2")
 GOLDEN_V3_DIRECTORY = GOLDEN_DIRECTORY.with_name("golden-v3")
 GOLDEN_V4_DIRECTORY = GOLDEN_DIRECTORY.with_name("golden-v4")
+GOLDEN_V5_DIRECTORY = GOLDEN_DIRECTORY.with_name("golden-v5")
 
 RunAudit = Callable[..., tuple[int, dict[str, Any]]]
 

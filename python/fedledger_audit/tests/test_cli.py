@@ -14,6 +14,7 @@ from conftest import (
     GOLDEN_V2_DIRECTORY,
     GOLDEN_V3_DIRECTORY,
     GOLDEN_V4_DIRECTORY,
+    GOLDEN_V5_DIRECTORY,
     RunAudit,
 )
 from fedledger_audit.codec import decode, decode_json
@@ -48,7 +49,8 @@ def test_archive_has_every_outcome_and_exclusion(run_audit: RunAudit) -> None:
 
 
 @pytest.mark.parametrize(
-    "golden_directory", [GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, GOLDEN_V4_DIRECTORY]
+    "golden_directory",
+    [GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, GOLDEN_V4_DIRECTORY, GOLDEN_V5_DIRECTORY],
 )
 def test_later_archive_has_every_encoding_and_effect(
     run_audit: RunAudit, archive: Path, golden_directory: Path
@@ -60,6 +62,10 @@ def test_later_archive_has_every_encoding_and_effect(
     groups = [group for data in configs for group in decode(Config, data).schema.groups]
     sliced = set() if golden_directory == GOLDEN_V2_DIRECTORY else {"1bit/8"}
     assert {group.encoding for group in groups if group.momentum} == {"", "1bit", "2bit", *sliced}
+    tensors = [tensor for data in configs for tensor in decode(Config, data).schema.tensors]
+    is_version_5 = golden_directory == GOLDEN_V5_DIRECTORY
+    assert any(group.aligned for group in groups) == is_version_5
+    assert any(tensor.lookup_table for tensor in tensors) == is_version_5
     assert {r["decision"]["effect"] for r in rounds if r["decision"]} >= {"released", "returned"}
     assert {exclusion["rule"] for r in rounds for exclusion in r["exclusions"]} == {"l2_bound"}
     assert report["rounds"][0]["content"] == "expired"
@@ -67,7 +73,13 @@ def test_later_archive_has_every_encoding_and_effect(
 
 @pytest.mark.parametrize(
     "golden_directory",
-    [GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, GOLDEN_V4_DIRECTORY],
+    [
+        GOLDEN_DIRECTORY,
+        GOLDEN_V2_DIRECTORY,
+        GOLDEN_V3_DIRECTORY,
+        GOLDEN_V4_DIRECTORY,
+        GOLDEN_V5_DIRECTORY,
+    ],
 )
 def test_each_round_verifies_from_its_starting_point(run_audit: RunAudit) -> None:
     for expected in run_audit()[1]["rounds"]:
@@ -112,7 +124,7 @@ def test_changed_byte_fails(
     ("file_name", "original", "replacement", "message"),
     [
         ("genesis.json", '"devnet"', '"devnes"', "network_id is"),
-        ("genesis.json", '"version": 1', '"version": 5', "format version of Genesis is 5"),
+        ("genesis.json", '"version": 1', '"version": 6', "format version of Genesis is 6"),
         ("genesis.json", '"name"', '"title"', "field list"),
         ("archive/v1/archive", '"version": 1', '"version": 2', "format version"),
         ("archive/v1/archive", '"start": 0', '"start": 999', "invalid range"),

@@ -7,12 +7,13 @@ import numpy as np
 
 from fedledger_audit.codec import decode_float
 from fedledger_audit.encodings import MAX_STEPS
-from fedledger_audit.genesis_records import Config, Parameters
+from fedledger_audit.genesis_records import Config, Parameters, TensorSpec
 from fedledger_audit.rounds import CLIPPED_SQUARED_NORM
 
 STEPS_PER_BOUND = 65536
 FULL_BOUND_SCALE = 65536
 MIN_SPREAD_LENGTH = 1024
+MAX_LOOKUP_ROW_COUNT = 256
 
 
 def _clamp_bound_scale(parameters: Parameters, scale: int) -> int:
@@ -46,11 +47,14 @@ def compute_bound_reduction(
 
 
 def compute_coordinate_limit(
-    parameters: Parameters, tensor_length: int, group_length: int, divisor: int
+    parameters: Parameters, tensor: TensorSpec, group_length: int, divisor: int
 ) -> int:
     """Returns the largest magnitude of an element of the sum, in steps."""
     if parameters.coordinate_limit == 0:
         return MAX_STEPS
+    tensor_length = math.prod(tensor.shape)
+    if tensor.lookup_table:
+        tensor_length = min(tensor.shape[0], MAX_LOOKUP_ROW_COUNT) * tensor.shape[1]
     spread_length = max(tensor_length, min(group_length, MIN_SPREAD_LENGTH))
     limit = float(decode_float(parameters.coordinate_limit)) * STEPS_PER_BOUND * divisor
     return min(math.ceil(limit / math.sqrt(spread_length)), MAX_STEPS)

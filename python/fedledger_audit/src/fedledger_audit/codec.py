@@ -20,7 +20,7 @@ import numpy as np
 
 from fedledger_audit.errors import VerificationError, require, require_equal
 
-LATEST_VERSION = 4
+LATEST_VERSION = 5
 DEPOT_COUNT = 7
 MAX_NESTING_DEPTH = 16
 MAX_ARRAY_LENGTH = 1 << 23

@@ -112,6 +112,7 @@ class TensorSpec:
     group: I64
     non_negative: bool
     verbatim: Annotated[bool, Extension(1)] = False
+    lookup_table: Annotated[bool, Extension(2)] = False
 
 
 @dataclass(frozen=True)
@@ -119,6 +120,7 @@ class GroupSpec:
     name: str
     momentum: bool
     encoding: Annotated[str, Extension(1)] = ""
+    aligned: Annotated[bool, Extension(2)] = False
 
 
 @dataclass(frozen=True)

@@ -58,12 +58,13 @@ class Layout:
         self.blob_size = offset = 0
         for group, encoding in enumerate(self.encodings):
             group_offset, blob_offset = offset, self.blob_size
-            for tensor in schema.tensors:
-                if tensor.group == group:
-                    self.vector_offsets[tensor] = offset
-                    offset += count_elements(tensor)
-            self.group_lengths.append(offset - group_offset)
-            chunk_count = math.ceil(self.group_lengths[-1] / encoding.chunk_length)
+            tensors = [tensor for tensor in schema.tensors if tensor.group == group]
+            alignment = encoding.chunk_length if schema.groups[group].aligned else 1
+            for tensor in tensors:
+                self.vector_offsets[tensor] = offset
+                offset += math.ceil(count_elements(tensor) / alignment) * alignment
+            self.group_lengths.append(sum(map(count_elements, tensors)))
+            chunk_count = math.ceil((offset - group_offset) / encoding.chunk_length)
             offset = group_offset + chunk_count * encoding.chunk_length
             self.blob_size += chunk_count * encoding.get_chunk_size()
             self.group_elements.append(slice(group_offset, offset))
@@ -176,7 +177,7 @@ class Layout:
             scale = bounds[tensor.group] / (STEPS_PER_BOUND * divisor)
             if tensor in base.velocities:
                 group_length = self.group_lengths[tensor.group]
-                limit = compute_coordinate_limit(parameters, len(steps), group_length, divisor)
+                limit = compute_coordinate_limit(parameters, tensor, group_length, divisor)
                 steps = steps.clip(-limit, limit)
             delta: NDArray[Any]
             if tensor.dtype == "I64":

@@ -92,16 +92,18 @@ def check_schema(schema: Schema) -> None:
         require(tensor.dtype in ("F32", "I64"), f"{subject} has the dtype {tensor.dtype!r}")
         check_range(tensor.group, FROZEN_GROUP, len(schema.groups) - 1, f"the group of {subject}")
         check_range(len(tensor.shape), 0, 8, f"the rank of {subject}")
-        check_range(math.prod(filter(None, tensor.shape)), 1, 1 << 26, f"the size of {subject}")
+        check_range(math.prod(filter(None, tensor.shape)), 1, 1 << 28, f"the size of {subject}")
         if tensor.verbatim:
             require(tensor.group == FROZEN_GROUP, f"{subject} is verbatim but not frozen")
         else:
             require(all(tensor.shape), f"{subject} has an invalid shape")
-        if tensor.dtype == "I64" and tensor.group != FROZEN_GROUP:
-            require(not schema.groups[tensor.group].momentum, f"I64 {subject} has momentum")
+        has_momentum = tensor.group != FROZEN_GROUP and schema.groups[tensor.group].momentum
+        require(tensor.dtype != "I64" or not has_momentum, f"I64 {subject} has momentum")
+        if tensor.lookup_table:
+            require(has_momentum and len(tensor.shape) == 2, f"{subject} is no valid lookup table")
     check_ascending((tensor.name.encode() for tensor in schema.tensors), "the tensor names")
-    element_count = sum(math.prod(tensor.shape) for tensor in schema.tensors)
-    check_range(element_count, 1, 1 << 26, "the element count")
+    size = sum(math.prod(t.shape) * (8 if t.dtype == "I64" else 4) for t in schema.tensors)
+    check_range(size, 1, 1 << 30, "the size of the elements")
     check_distinct((group.name for group in schema.groups), "the group names")
     for index, group in enumerate(schema.groups):
         check_name(group.name)
@@ -110,8 +112,18 @@ def check_schema(schema: Schema) -> None:
         require(any(t.group == index for t in schema.tensors), f"group {index} has no tensor")
 
 
+def _needs_version_5(schema: Schema) -> bool:
+    shapes = [tensor.shape for tensor in schema.tensors]
+    return (
+        any(group.aligned for group in schema.groups)
+        or any(tensor.lookup_table for tensor in schema.tensors)
+        or any(math.prod(filter(None, shape)) > 1 << 26 for shape in shapes)
+        or sum(map(math.prod, shapes)) > 1 << 26
+    )
+
+
 def check_encoding_version(value: object, version: int) -> None:
-    """Refuses a Genesis or an action with slices or dithered copies before version 3."""
+    """Refuses a Genesis or an action whose model or configuration needs a version after version."""
     config = getattr(value, "config", value)
     parameters, model = getattr(config, "parameters", config), getattr(value, "model", None)
     is_dithered = (isinstance(parameters, Parameters) and parameters.dithered_copies) or (
@@ -120,6 +132,7 @@ def check_encoding_version(value: object, version: int) -> None:
     require(version > 2 or not is_dithered, "dithered copies need version 3")
     if isinstance(config, Config):
         value = config.schema
+        require(version > 4 or not _needs_version_5(value), "the schema needs version 5")
     names = [group.encoding for group in value.groups] if isinstance(value, Schema) else []
     if isinstance(value, SetEncoding):
         names = [value.encoding]

@@ -1,0 +1,68 @@
+package tensor
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A matrix without a telling name is a lookup table from this many rows, and rows per column. Dense
+// layers rarely widen their input more than four times.
+const minUnnamedRowCount, minUnnamedAspectRatio = 2048, 16
+
+var (
+	// tablePattern matches the names of embeddings in PyTorch, Keras and Flax.
+	tablePattern = regexp.MustCompile(
+		`(?i)(^|[./_])(emb|embeds?|embeddings?|wte|wpe|lookup|table)([_\d][^./]*)?([./]\d+)*([./]weight|:\d+)?$`)
+	// adapterPattern matches the factors of a low-rank adapter, which are tall, dense and have no bias.
+	adapterPattern = regexp.MustCompile(`(?i)(^|[./_])lora([./_]|$)`)
+	weightPattern  = regexp.MustCompile(`(weight|kernel)(:\d+)?$`)
+)
+
+// markLookupTables sets IsLookupTable on the trained matrices that options selects.
+func markLookupTables(schema *protocol.Schema, options SchemaOptions) error {
+	isCandidate := func(spec *protocol.TensorSpec) bool {
+		return len(spec.Shape) == 2 && spec.Group != protocol.FrozenGroup && schema.Groups[spec.Group].HasMomentum
+	}
+	for index := range schema.Tensors {
+		spec := &schema.Tensors[index]
+		spec.IsLookupTable = len(options.LookupPatterns) == 0 && options.Version >= protocol.Version5 &&
+			isCandidate(spec) && isLikelyLookupTable(schema, spec)
+	}
+	for _, pattern := range options.LookupPatterns {
+		if pattern == "" {
+			continue
+		}
+		isMatched, err := matchPatterns(schema.Tensors, "--lookup-table", []string{pattern})
+		if err != nil {
+			return err
+		}
+		hasMatch := false
+		for index := range schema.Tensors {
+			if spec := &schema.Tensors[index]; isMatched[index] && isCandidate(spec) {
+				spec.IsLookupTable, hasMatch = true, true
+			}
+		}
+		if !hasMatch {
+			return protocol.Errorf(protocol.CodeInvalidValue, "--lookup-table pattern %q matches no trained matrix", pattern)
+		}
+	}
+	return nil
+}
+
+// isLikelyLookupTable reports whether the matrix spec is an embedding on which the mark has an effect.
+// A file does not record the kind of a layer, but an embedding has no bias.
+func isLikelyLookupTable(schema *protocol.Schema, spec *protocol.TensorSpec) bool {
+	rowCount, columnCount := spec.Shape[0], spec.Shape[1]
+	isTall := rowCount >= minUnnamedRowCount && rowCount/minUnnamedAspectRatio >= columnCount && !adapterPattern.MatchString(spec.Name)
+	if rowCount <= protocol.MaxLookupRowCount || !isTall && !tablePattern.MatchString(spec.Name) {
+		return false
+	}
+	biasName := weightPattern.ReplaceAllString(spec.Name, "bias$2")
+	_, hasBias := slices.BinarySearchFunc(schema.Tensors, biasName, func(other protocol.TensorSpec, name string) int {
+		return strings.Compare(other.Name, name)
+	})
+	return biasName == spec.Name || !hasBias
+}
