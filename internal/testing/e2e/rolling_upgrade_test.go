@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -20,16 +21,24 @@ func (u *upgradeTest) finishWholeRound() *protocol.Summary {
 	return testutil.RequireValue(u.client.GetSummary(u.ctx, u.finishRound()))
 }
 
-// Units of both releases train throughout, while the depots change in three steps. The network then enters version 4.
 func TestExternalRollingUpgradeFromThirdRelease(t *testing.T) {
+	runRollingUpgrade(t, protocol.Version3, [][]int{{0, 1}, {2, 3}, {4, 5, 6}})
+}
+
+func TestExternalRollingUpgradeFromFourthRelease(t *testing.T) {
+	runRollingUpgrade(t, protocol.Version4, [][]int{{0}, {1}, {2}, {3}, {4}, {5}, {6}})
+}
+
+// Units of both releases train throughout, while the depots change in steps. The network then enters the next version.
+func runRollingUpgrade(t *testing.T, oldVersion uint64, steps [][]int) {
 	usePythonAuditor(t)
-	u := createReleasedNetwork(t, protocol.Version3)
+	u := createReleasedNetwork(t, oldVersion)
 	u.runOldRelease()
 	u.runOldCommand("proposal create parameters --replay-window 100 --output old-proposal.json")
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.restartUnit(earlyUnit, executable)
 	u.waitForLog(earlyUnit, `msg="update saved"`)
-	for _, depotIndexes := range [][]int{{0, 1}, {2, 3}, {4, 5, 6}} {
+	for _, depotIndexes := range steps {
 		u.replaceDepots(depotIndexes...)
 		u.runCommand("status --wait 2m")
 		checkAggregation(t, u.finishWholeRound())
@@ -39,7 +48,7 @@ func TestExternalRollingUpgradeFromThirdRelease(t *testing.T) {
 	u.runOldCommand("status")
 	u.runOldCommand("audit")
 	u.runCommand("proposal show old-proposal.json")
-	u.activateVersion4()
+	u.activateWithOutdatedUnit()
 	u.checkOldFiles()
 	u.requireBothAudits(1, u.finishRound())
 	if lines := u.searchLogs(`level=ERROR.*role=(store|validator)|misbehaved|panic|damage`); len(lines) > 0 {
@@ -47,25 +56,27 @@ func TestExternalRollingUpgradeFromThirdRelease(t *testing.T) {
 	}
 }
 
-// activateVersion4 leaves the late unit on release 0.3.0 until after the activation.
-func (u *upgradeTest) activateVersion4() {
-	copyPaths := u.signProposal("upgrade 4", u.operatorKeys...)
-	u.runOldCommand("proposal create parameters --replay-window 90 --sequence 2 --output version-3.json")
+// activateWithOutdatedUnit leaves the late unit on the old release until after the activation.
+func (u *upgradeTest) activateWithOutdatedUnit() {
+	newVersion := u.oldVersion + 1
+	copyPaths := u.signProposal(fmt.Sprint("upgrade ", newVersion), u.operatorKeys...)
+	u.runOldCommand("proposal create parameters --replay-window 90 --sequence 2 --output old-version.json")
 	for _, keyPath := range u.operatorKeys {
-		u.runOldCommand("proposal sign version-3.json --key " + keyPath)
+		u.runOldCommand("proposal sign old-version.json --key " + keyPath)
 	}
 	for !strings.Contains(u.runCommand("proposal show %s", copyPaths), "\n1 of 42 recently seen units are ready") { // Simulated units send no reports.
 		u.finishRound()
 	}
-	u.requireFailure(1, "41 of 42 units have not reported support for protocol version 4", "proposal submit %s", copyPaths)
+	expectedRefusal := fmt.Sprint("41 of 42 units have not reported support for protocol version ", newVersion)
+	u.requireFailure(1, expectedRefusal, "proposal submit %s", copyPaths)
 	u.cluster.FindProcess(lateSimulator).Stop() // Unlike a unit, it exits at an unsupported version.
 	u.runCommand("proposal submit --max-outdated-units 41 %s", copyPaths)
-	for u.syncView().GetState().Version < protocol.Version4 {
+	for u.syncView().GetState().Version < newVersion {
 		u.finishRound()
 	}
-	u.waitForLog(lateUnit, "install fedledger 0.4 or later")
+	u.waitForLog(lateUnit, "install fedledger "+protocol.FormatRelease(newVersion)+" or later")
 	keptModel := testutil.RequireValue(os.ReadFile(lateUnitModelPath))
-	u.runCommand("proposal submit version-3.json")
+	u.runCommand("proposal submit old-version.json")
 	u.applyProposal("hold-release")
 	checkAggregation(u.t, u.finishWholeRound())
 	u.waitForLog(earlyUnit, `msg="update saved"`)

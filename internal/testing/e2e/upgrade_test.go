@@ -23,7 +23,9 @@ import (
 )
 
 // releaseCommits maps N to the commit of release 0.N.0, which creates networks of protocol version N.
-var releaseCommits = map[uint64]string{protocol.Version1: "a0b99a2", protocol.Version2: "591f6ec", protocol.Version3: "25645d94"}
+var releaseCommits = map[uint64]string{
+	protocol.Version1: "a0b99a2", protocol.Version2: "591f6ec", protocol.Version3: "25645d94", protocol.Version4: "4a8cef51",
+}
 
 // The early unit and simulator get the new release before the depots do, and the late ones keep
 // the old release until after the activation. Each simulator alone supplies min_updates.
