@@ -20,7 +20,8 @@ type studyReport interface{ FormatMarkdown() string }
 
 func newStudyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "study", Short: "Measure the quality of learning in simulations; see docs/learning.md"}
-	command.AddCommand(newForecastCommand(), newDisclosureCommand(), newAttacksCommand(), newEncodingsCommand(), newRecoveryCommand())
+	command.AddCommand(newForecastCommand(), newDisclosureCommand(), newAttacksCommand(), newEncodingsCommand(), newRecoveryCommand(),
+		newTablesCommand())
 	return command
 }
 
@@ -121,5 +122,17 @@ func newRecoveryCommand() *cobra.Command {
 			return study.MeasureRecovery(ctx, settings, attackNames)
 		})
 	command.Flags().StringSliceVar(&attackNames, "attacks", []string{"ascent", "drift", "implant", "disguised-implant"}, "the attacks to run")
+	return command
+}
+
+func newTablesCommand() *cobra.Command {
+	settings := study.NewSettings()
+	settings.StopCount, settings.SampleSize, settings.RoundCount = 400, 40, 300
+	var rowCount uint32
+	command := newSimulationCommand("tables", "Train and attack an embedding table of which 168 rows are in use", &settings,
+		func(ctx context.Context) (studyReport, error) {
+			return study.MeasureLookupTables(ctx, settings, rowCount)
+		})
+	command.Flags().Uint32Var(&rowCount, "rows", 32768, "`N` rows of the large table")
 	return command
 }

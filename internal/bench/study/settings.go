@@ -64,6 +64,8 @@ type Settings struct {
 	Model          *tensor.Model
 	TrainerCommand string
 
+	// lookupPatterns is that of tensor.SchemaOptions.
+	lookupPatterns []string
 	// pool is set by openPool.
 	pool *simulator.Pool
 }
@@ -79,7 +81,8 @@ func (s *Settings) hasDefense(name string) bool { return !slices.Contains(s.Disa
 func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 	schema := builtInSchema
 	if s.Model != nil {
-		if schema, err = tensor.InferSchema(s.Model, tensor.SchemaOptions{Version: protocol.LatestVersion}); err != nil {
+		options := tensor.SchemaOptions{LookupPatterns: s.lookupPatterns, Version: protocol.LatestVersion}
+		if schema, err = tensor.InferSchema(s.Model, options); err != nil {
 			return nil, err
 		}
 	}
