@@ -186,6 +186,22 @@ func (t *Table) HasUnendedRow() bool {
 	return bytes.ContainsAny(t.lines.decoded[t.lines.position:], "0123456789")
 }
 
+// PeekUnendedRow returns the record that ReadRow has held back at the end of a growing file, as far as it is
+// written. hasText is false if that has no digit, and row is nil if it is no valid record yet.
+func (t *Table) PeekUnendedRow() (row *Row, hasText bool) {
+	text := string(t.lines.decoded[t.lines.position:])
+	if len(t.lines.lookahead) > 0 {
+		return nil, true
+	} else if !strings.ContainsAny(text, "0123456789") || !t.format.HasNoComments && strings.HasPrefix(text, commentPrefix) {
+		return nil, false
+	}
+	record, err := t.parser.parseRecord(text, t.Delimiter)
+	if err != nil || len(record) > len(t.header.names) {
+		return nil, true
+	}
+	return &Row{Line: t.lines.lineCount + 1, Fields: t.header.selectFields(record), header: t.header, record: record}, true
+}
+
 // readLaterHeader reports whether line is the header of a concatenated file, whose order of columns
 // then applies. It fails if the rows below it have other columns.
 func (t *Table) readLaterHeader(line textLine, record []string) (isHeader bool, err error) {
