@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -91,6 +92,7 @@ func newReportCommand() *cobra.Command {
 func newReportingCommand(buildReport func(*cobra.Command, *scenario.Scenario, []string) (*scenario.Report, error)) *cobra.Command {
 	command := &cobra.Command{}
 	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
+	jsonPath := command.Flags().String("json-file", "", "also write that line to `FILE`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		settings, err := scenario.Load(arguments[0])
 		if err != nil {
@@ -100,10 +102,17 @@ func newReportingCommand(buildReport func(*cobra.Command, *scenario.Scenario, []
 		if err != nil {
 			return err
 		}
-		if *isJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+		line, err := json.Marshal(report)
+		if err != nil {
+			return err
+		}
+		if line = append(line, '\n'); *isJSON {
+			_, err = command.OutOrStdout().Write(line)
 		} else {
 			err = report.WriteText(command.OutOrStdout())
+		}
+		if *jsonPath != "" {
+			err = errors.Join(err, os.WriteFile(*jsonPath, line, 0o644))
 		}
 		if err != nil || report.ViolationCount == 0 {
 			return err

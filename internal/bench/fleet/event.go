@@ -50,13 +50,19 @@ type Event struct {
 	// SeenTime is when the unit had verified the head at Height, and ModelTime the 8-bit model.
 	SeenTime  time.Time `json:"seen_time,omitzero"`
 	ModelTime time.Time `json:"model_time,omitzero"`
+	// ArrivalTime is the start of the download, after Config.ArrivalSeconds.
+	ArrivalTime time.Time `json:"arrival_time,omitzero"`
 	// SubmitTime is the start of the upload, and LastByteTime its first complete transmission.
-	SubmitTime   time.Time         `json:"submit_time,omitzero"`
-	LastByteTime time.Time         `json:"last_byte_time,omitzero"`
-	EndTime      time.Time         `json:"end_time"`
-	Height       uint64            `json:"height"`
-	Blob         protocol.Hash     `json:"blob,omitzero"`
-	Receipt      *protocol.Receipt `json:"receipt,omitempty"`
+	SubmitTime   time.Time `json:"submit_time,omitzero"`
+	LastByteTime time.Time `json:"last_byte_time,omitzero"`
+	// ReceiveTime and SendTime are when the first 16 KiB of the download and of the upload had passed the
+	// unit's link, which ends the wait for a store. They are zero for a smaller transfer.
+	ReceiveTime time.Time         `json:"receive_time,omitzero"`
+	SendTime    time.Time         `json:"send_time,omitzero"`
+	EndTime     time.Time         `json:"end_time"`
+	Height      uint64            `json:"height"`
+	Blob        protocol.Hash     `json:"blob,omitzero"`
+	Receipt     *protocol.Receipt `json:"receipt,omitempty"`
 	// DepotIndex is the depot that served the receipt or the last denial, or -1.
 	DepotIndex int `json:"depot_index"`
 	// FailoverCount, the bytes and RequestCount cover the time since the unit's previous event.

@@ -9,6 +9,8 @@ const (
 	maxDrawnValue = 1_000_000
 	// linkBurstSize is the largest read or write on a rate-limited link.
 	linkBurstSize = 8 << 10
+	// minTransferSize exceeds the handshakes and requests that precede a download or an upload.
+	minTransferSize = 16 << 10
 	// maxDelayedWrites limits the writes in flight on one connection, as a TCP window does.
 	maxDelayedWrites = 128
 	// drainTimeout is how long delayed writes may outlast a write deadline or Close.

@@ -26,8 +26,29 @@ type unitLink struct {
 	// fault is nil unless one is scheduled.
 	fault atomic.Pointer[linkFault]
 	// dialCount counts the attempts to connect that no event has reported.
-	dialCount atomic.Uint64
+	dialCount        atomic.Uint64
+	download, upload transferDetector
 }
+
+// transferDetector notes when minTransferSize bytes have passed since its reset.
+type transferDetector struct {
+	remainingSize atomic.Int64
+	startTime     atomic.Value
+}
+
+func (d *transferDetector) reset() {
+	d.startTime.Store(time.Time{})
+	d.remainingSize.Store(minTransferSize)
+}
+
+func (d *transferDetector) addBytes(size int) {
+	if remainingSize := d.remainingSize.Add(-int64(size)); remainingSize <= 0 && remainingSize+int64(size) > 0 {
+		d.startTime.Store(time.Now())
+	}
+}
+
+// getStartTime requires an earlier reset.
+func (d *transferDetector) getStartTime() time.Time { return d.startTime.Load().(time.Time) }
 
 // linkFault hits the connection that sends the last of remainingSize bytes.
 type linkFault struct {
@@ -92,6 +113,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	time.Sleep(c.link.downlink.ReserveN(time.Now(), size).Delay())
+	c.link.download.addBytes(size)
 	return size, err
 }
 
@@ -106,6 +128,7 @@ func (c *limitedConnection) Write(data []byte) (writtenSize int, err error) {
 			return writtenSize, net.ErrClosed
 		}
 		time.Sleep(c.link.uplink.ReserveN(time.Now(), size).Delay())
+		c.link.upload.addBytes(size)
 		size, err = c.Conn.Write(data[writtenSize : writtenSize+size])
 		writtenSize += size
 	}

@@ -70,7 +70,8 @@ func (c *Config) drawUnit(unitIndex int) (preferredDepot int, link Link) {
 
 // Plan is what a sampled unit does in one round. It follows from the Config alone.
 type Plan struct {
-	Link Link
+	Link           Link
+	PreferredDepot int
 	// DropStage is empty unless the unit drops out.
 	DropStage string
 
@@ -87,9 +88,9 @@ type Plan struct {
 func (c *Config) DrawPlan(unitIndex int, round uint64) *Plan {
 	random, dropout := newRandom("round", c.Seed, unitIndex, round), c.Dropout
 	stages := []string{StageBeforeDownload, StageAfterDownload, StageMidUpload, StageBeforeReceipt, ""}
-	_, link := c.drawUnit(unitIndex)
+	preferredDepot, link := c.drawUnit(unitIndex)
 	return &Plan{
-		Link:         link,
+		Link: link, PreferredDepot: preferredDepot,
 		DropStage:    stages[drawIndex(random, []float64{dropout.BeforeDownload, dropout.AfterDownload, dropout.MidUpload, dropout.BeforeReceipt}, 1)],
 		arrivalDelay: c.ArrivalSeconds.drawDuration(random), trainingDuration: c.TrainingSeconds.drawDuration(random),
 		isLate: random.Float64() < c.FinishBeforeDeadlineFraction, lateDuration: c.FinishBeforeDeadlineSeconds.drawDuration(random),

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -114,17 +115,26 @@ func (u *simulatedUnit) runRounds(ctx context.Context) {
 		}
 		view := u.simulator.waitForView(ctx, u.client.WaitForCheckIn, afterRound)
 		if view == nil {
+			u.reportMissedRounds(afterRound, u.simulator.watcher.GetView().GetRound().Number)
 			return
 		}
-		missedRounds := u.simulator.listRounds(afterRound)
+		u.reportMissedRounds(afterRound, view.GetRound().Number)
 		afterRound = view.GetRound().Number
-		for index := range missedRounds {
-			if round := &missedRounds[index]; round.Number < afterRound && !isAfterLastRound(round.Number) && round.IsSampled(u.key.GetPublicKey()) {
-				u.reportEvent(u.newEvent(round, OutcomeSkipped))
-			}
-		}
 		if !isAfterLastRound(afterRound) && !isOffline(afterRound-1) {
 			u.runRound(ctx, view)
+		}
+	}
+}
+
+// reportMissedRounds reports the rounds between afterRound and openRound in which the unit was sampled. The
+// first gets the traffic of the unit's attempts, which its next event would otherwise count for another round.
+func (u *simulatedUnit) reportMissedRounds(afterRound, openRound uint64) {
+	lastRound := min(openRound-1, cmp.Or(u.simulator.config.LastRound, openRound))
+	for _, round := range u.simulator.listRounds(afterRound) {
+		if round.Number <= lastRound && round.IsSampled(u.key.GetPublicKey()) {
+			event := u.newEvent(&round, OutcomeSkipped)
+			u.recordTraffic(event)
+			u.reportEvent(event)
 		}
 	}
 }
@@ -230,7 +240,9 @@ func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View,
 		u.mutex.Unlock()
 	}
 	event.SubmitTime, event.Blob = time.Now(), update.Envelope.Envelope.Blob
+	u.link.upload.reset()
 	event.Receipt, err = u.client.Submit(ctx, u.key, update)
+	event.SendTime = u.link.upload.getStartTime()
 	return err
 }
 
@@ -245,8 +257,10 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if notify.WaitForDuration(ctx, plan.arrivalDelay) != nil {
 		return nil, ctx.Err()
 	}
+	event.ArrivalTime = time.Now()
+	u.link.download.reset()
 	err := client.RetryWhileUnavailable(ctx, func() error { return u.downloadTrainingCopy(ctx, view) })
-	if err != nil {
+	if event.ReceiveTime = u.link.download.getStartTime(); err != nil {
 		return nil, err
 	}
 	if event.ModelTime = time.Now(); event.DropStage == StageAfterDownload {

@@ -65,6 +65,16 @@ func (d *Deployment) runMachine(ctx context.Context, name string, nodes []devnet
 		cluster.StopAll()
 		err = errors.Join(err, log.close())
 	}()
+	stopSampler, err := startMachineSampler(log, sampleInterval)
+	if err != nil {
+		return err
+	}
+	defer stopSampler()
+	probing, stopProbes := context.WithCancel(ctx)
+	defer stopProbes()
+	if err := d.serveLinkProbes(probing, nodes); err != nil {
+		return err
+	}
 	return (&machine{Deployment: d, network: network, nodes: nodes, cluster: cluster, log: log}).runWithTimeline(ctx, run)
 }
 

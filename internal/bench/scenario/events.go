@@ -37,8 +37,9 @@ type Event struct {
 	Unit  *fleet.Event `json:"unit,omitzero"`
 	Storm *StormEvent  `json:"storm,omitzero"`
 	Usage *UsageEvent  `json:"usage,omitzero"`
-	// CPU comes from a node.
-	CPU *CPUEvent `json:"cpu,omitzero"`
+	// Sample comes from a node, a machine or a load process, and Link from the observer.
+	Sample *SampleEvent `json:"sample,omitzero"`
+	Link   *LinkEvent   `json:"link,omitzero"`
 	// Fault and PairBlobCount, the blobs read while one pair of depots was stopped, come from a
 	// timeline. Activations comes from the compromised units.
 	Fault         *FaultEvent                   `json:"fault,omitzero"`

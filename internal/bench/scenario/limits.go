@@ -20,8 +20,19 @@ const (
 	proposalPollInterval = 200 * time.Millisecond
 	// usageInterval separates two usage records of a process.
 	usageInterval = 2 * time.Second
-	// cpuSampleInterval is the resolution at which the CPU time of a node is divided among rounds.
-	cpuSampleInterval = 200 * time.Millisecond
+	// sampleInterval is the resolution of the resource usage of a node or machine.
+	sampleInterval = 200 * time.Millisecond
+	// maxIntervalCount limits the intervals into which a report divides one round.
+	maxIntervalCount = 2000
+	// A link probe counts the bytes of linkProbeConnectionCount connections for linkProbeDuration. It starts
+	// after linkProbeWarmup, which covers slow start and the burst of a rate limiter.
+	linkProbeConnectionCount = 8
+	linkProbeWarmup          = 500 * time.Millisecond
+	linkProbeDuration        = time.Second
+	// probeBufferSize is the size of each read and write of a link probe.
+	probeBufferSize = 256 << 10
+	// linkProbeTimeout limits the life of a connection of a link probe.
+	linkProbeTimeout = 10 * time.Second
 	// faultEffectDelay is the time that a process may take to obey a signal or its conditions.
 	faultEffectDelay = 500 * time.Millisecond
 	// powerLossTimeout is the time that a process may take to drop its unsynced writes.
@@ -38,6 +49,8 @@ const (
 	readerTimeout         = time.Second
 	// diskMarginFactor covers hedged replicas, models and late deletion in the disk check.
 	diskMarginFactor = 1.2
+	// maxTableColumnCount limits the rounds whose phases a text report shows.
+	maxTableColumnCount = 4
 	// maxListedViolations limits the violations that a report lists. It counts all.
 	maxListedViolations = 50
 	// minSetupPeriod gives the units the timeouts of a production network during setup.

@@ -35,7 +35,9 @@ type loadShard struct {
 	knownSummaryCount uint64
 }
 
-func formatLoadName(shard devnet.Shard) string { return fmt.Sprintf("load-%d", shard.Index) }
+const loadNamePrefix = "load-"
+
+func formatLoadName(shard devnet.Shard) string { return fmt.Sprint(loadNamePrefix, shard.Index) }
 
 // RunLoad simulates shard of the units until the last measured round has finished. It prints
 // a line to output when its units hold a checkpoint.
@@ -51,6 +53,11 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 	}
 	defer reader.Close()
 	return d.runWithEventLog(formatLoadName(shard), nil, func(log *eventLog) error {
+		stopSampler, err := startMachineSampler(log, sampleInterval)
+		if err != nil {
+			return err
+		}
+		defer stopSampler()
 		return d.runWithRecorder(formatLoadName(shard), func(recorder *history.Recorder) error {
 			load := &loadShard{Deployment: d, shard: shard, network: network, log: log, recorder: recorder, pastCopies: d.buildPatchBases()}
 			return load.run(ctx, reader, sync.OnceFunc(func() { fmt.Fprintln(output, "ready") }))

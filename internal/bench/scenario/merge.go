@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +29,13 @@ type merger struct {
 	processes map[string]*ProcessReport
 	// nodeSamples holds all samples of each start of each node.
 	nodeSamples map[processKey][]*UsageEvent
+	// nodeSeries is keyed by node name. machineSeries is keyed by host, and comes from the file in machinePaths.
+	nodeSeries, machineSeries map[string]sampleSeries
+	machinePaths              map[string]string
+	// currentPath is the event file that is being read, and currentHost the machine that wrote it.
+	currentPath, currentHost string
+	// linkRates maps the name of a store to the measured bytes per second of its link.
+	linkRates map[string]float64
 	// listDownloadSizes caches Scenario.listDownloadSizes.
 	listDownloadSizes func() []int
 	// getUnitIndexes caches Scenario.indexUnitKeys.
@@ -47,6 +55,9 @@ func newMerger(scenario *Scenario) *merger {
 		usages:      map[processKey]*UsageEvent{},
 		processes:   map[string]*ProcessReport{},
 		nodeSamples: map[processKey][]*UsageEvent{},
+
+		nodeSeries: map[string]sampleSeries{}, machineSeries: map[string]sampleSeries{},
+		machinePaths: map[string]string{}, linkRates: map[string]float64{},
 
 		listDownloadSizes: sync.OnceValue(scenario.listDownloadSizes),
 		getUnitIndexes:    sync.OnceValue(scenario.indexUnitKeys),
@@ -74,8 +85,13 @@ func mergeEventFiles(scenario *Scenario, directories ...string) (*Report, error)
 	if len(observerPaths) != 1 {
 		return nil, fmt.Errorf("found %d files named %s%s in %q, expected 1", len(observerPaths), observerName, eventFileSuffix, directories)
 	}
+	// A machine process samples all cores of a run, and limits.cores leaves a load process only some.
+	isLoad := func(path string) bool { return strings.HasPrefix(filepath.Base(path), loadNamePrefix) }
+	depotPaths := slices.DeleteFunc(slices.Clone(otherPaths), isLoad)
+	loadPaths := slices.DeleteFunc(otherPaths, func(path string) bool { return !isLoad(path) })
 	merger := newMerger(scenario)
-	for _, path := range append(observerPaths, otherPaths...) {
+	for _, path := range slices.Concat(observerPaths, depotPaths, loadPaths) {
+		merger.currentPath = path
 		if err := readEventFile(path, merger.addEvent); err != nil {
 			return nil, err
 		}
@@ -95,8 +111,10 @@ func (m *merger) addEvent(event *Event) error {
 		record := newRoundRecord(event.Round)
 		record.report.ExpectedCount -= m.scenario.countCompromisedUnits(&event.Round.Opening.Round) + m.countOfflineUnits(event.Round)
 		m.rounds[event.Round.Summary.Round], m.orderedRounds = record, append(m.orderedRounds, record)
-	case event.CPU != nil:
-		m.addCPUTime(event.CPU)
+	case event.Sample != nil:
+		m.addSample(event.Sample)
+	case event.Link != nil:
+		m.linkRates[event.Link.Store] = event.Link.BytesPerSecond
 	case event.Audit != nil && m.rounds[event.Audit.Round] != nil:
 		m.rounds[event.Audit.Round].audit = event.Audit
 	case event.Storm != nil && m.report.CatchupReport != nil:
@@ -128,6 +146,7 @@ func (r *CatchupReport) addStormUnit(event *fleet.Event) {
 	if event.SeenTime.After(r.endTime) {
 		r.endTime = event.SeenTime
 	}
+	r.syncSeconds = append(r.syncSeconds, measureSeconds(event.SubmitTime, event.SeenTime))
 	r.TotalSeconds = measureSeconds(r.startTime, r.endTime)
 	r.SecondsMax = max(r.SecondsMax, measureSeconds(event.SubmitTime, event.SeenTime))
 	r.ModelSecondsMax = max(r.ModelSecondsMax, measureSeconds(event.SubmitTime, event.ModelTime))
@@ -174,8 +193,11 @@ func (m *merger) finishReport() *Report {
 	} else if report.SavedFraction < minFraction {
 		report.addViolation("saved_fraction is %.4f, expected at least %v", report.SavedFraction, minFraction)
 	}
-	if catchup := report.CatchupReport; catchup != nil && catchup.UnitCount != m.scenario.Catchup.UnitCount {
-		report.addViolation("%d units caught up, expected %d", catchup.UnitCount, m.scenario.Catchup.UnitCount)
+	if catchup := report.CatchupReport; catchup != nil {
+		catchup.SyncSeconds = summarizeLatency(catchup.syncSeconds)
+		if catchup.UnitCount != m.scenario.Catchup.UnitCount {
+			report.addViolation("%d units caught up, expected %d", catchup.UnitCount, m.scenario.Catchup.UnitCount)
+		}
 	}
 	return report
 }
@@ -203,7 +225,13 @@ func (m *merger) summarizeRounds() {
 		}
 		round := record.finishReport()
 		report.Rounds = append(report.Rounds, round)
-		report.RoundSecondsMax = max(report.RoundSecondsMax, round.RoundSeconds)
+		m.addPeriodUsage(record)
+		round.Phases = m.buildPhases(record)
+		if round.RoundSeconds >= report.RoundSecondsMax {
+			report.RoundSecondsMax, report.Phases = round.RoundSeconds, round.Phases
+		}
+		report.BytesPerPeriod = max(report.BytesPerPeriod, round.BytesPerPeriod)
+		report.DepotCPUSecondsPerPeriod = max(report.DepotCPUSecondsPerPeriod, round.DepotCPUSeconds)
 		report.TransferSecondsMax = max(report.TransferSecondsMax, round.TransferSeconds)
 		report.PublicationSecondsMax = max(report.PublicationSecondsMax, round.PublicationSeconds)
 		receiptSeconds = append(receiptSeconds, record.receiptSeconds...)

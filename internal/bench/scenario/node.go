@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -28,8 +27,17 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 		return err
 	}
 	limits := d.getLimits(node)
-	if err := limits.applyToProcess(&environment); err != nil {
+	if err := limits.limitDescriptors(); err != nil {
 		return err
+	}
+	disk := shaping.NewDisk(environment.FS, limits.buildDiskLimits())
+	environment.FS = disk
+	readTotals := func() Counters {
+		sentBytes, receivedBytes := link.GetByteCounts()
+		return Counters{
+			CPUSeconds: readProcessCPUSeconds(), SyncSeconds: disk.GetSyncDuration().Seconds(),
+			SentBytes: float64(sentBytes), ReceivedBytes: float64(receivedBytes),
+		}
 	}
 	completeUsage := func(usage *UsageEvent) {
 		usage.Activations = activations.GetCounts()
@@ -39,11 +47,7 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 		}
 	}
 	return d.runWithEventLog(node.String(), completeUsage, func(log *eventLog) error {
-		sampling, stopSampling := context.WithCancel(ctx)
-		var sampler sync.WaitGroup
-		sampler.Go(func() { recordCPUTime(sampling, log) })
-		defer sampler.Wait()
-		defer stopSampling()
+		defer startSampler(log, node.String(), sampleInterval, readTotals)()
 		configPath := devnet.GetConfigPath(d.Directory, node)
 		if node.Role == devnet.RoleValidator {
 			settings := config.NewValidator()

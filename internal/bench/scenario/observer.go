@@ -58,6 +58,7 @@ func (o *observer) run(ctx context.Context) error {
 	network.Genesis.Units = nil // The report verifies only receipts with it.
 	o.log.record(Event{Network: &network})
 	fmt.Fprintf(o.output, "observing network %s\n", o.network.ID)
+	o.measureLinks(ctx)
 	finishedRounds := make(chan *RoundEvent, o.countRounds())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -26,6 +26,11 @@ type Report struct {
 	// scenario alone, they do not drop out, and their link and delays meet the deadline. A unit that
 	// never learned of the round counts as not saved.
 	SavedFraction float64 `json:"saved_fraction"`
+	// BytesPerPeriod and DepotCPUSecondsPerPeriod are the maxima of RoundReport.BytesPerPeriod and DepotCPUSeconds.
+	BytesPerPeriod           uint64  `json:"bytes_per_period"`
+	DepotCPUSecondsPerPeriod float64 `json:"depot_cpu_seconds_per_period"`
+	// Phases shows where the time of the worst round went.
+	Phases *PhaseReport `json:"phases"`
 	// AuditedRoundCount counts the measured rounds that passed the audit with all blobs.
 	AuditedRoundCount int `json:"audited_round_count"`
 	// ViolationCount counts every finding of the promise check; a receipt that does not verify or is not
@@ -61,6 +66,8 @@ type CatchupReport struct {
 	// SecondsMax is the time of a sync, with handshakes and without the model. BytesMax and
 	// RequestCountMax cover the same.
 	SecondsMax Seconds `json:"catchup_seconds_max"`
+	// SyncSeconds is the distribution of that time.
+	SyncSeconds Latency `json:"catchup_seconds"`
 	// TotalSeconds is from the start of the first sync to the end of the last.
 	TotalSeconds Seconds `json:"catchup_total_seconds"`
 	// ModelSecondsMax is the time of a sync and the download of the model.
@@ -69,6 +76,7 @@ type CatchupReport struct {
 	RequestCountMax uint64  `json:"catchup_request_count_max"`
 
 	startTime, endTime time.Time
+	syncSeconds        []Seconds
 }
 
 // RoundReport holds the figures of one measured round.
@@ -88,6 +96,9 @@ type RoundReport struct {
 	PublicationSeconds Seconds          `json:"publication_seconds"`
 	// DepotCPUSeconds is the CPU time of all validators and stores from the opening to the summary.
 	DepotCPUSeconds float64 `json:"depot_cpu_seconds"`
+	// BytesPerPeriod is what all depots sent in the same time, and all units for this round.
+	BytesPerPeriod uint64       `json:"bytes_per_period"`
+	Phases         *PhaseReport `json:"phases"`
 	// RequestsPerUnit and ConnectionsPerUnit, which counts attempts, are means over the sampled units.
 	RequestsPerUnit    float64 `json:"requests_per_unit"`
 	ConnectionsPerUnit float64 `json:"connections_per_unit"`
@@ -141,6 +152,7 @@ func (r *Report) WriteText(output io.Writer) error {
 			round.ReceiptSecondsP99, round.AuditSeconds, round.DepotCPUSeconds, round.RequestsPerUnit, round.ConnectionsPerUnit)
 	}
 	fmt.Fprintln(table)
+	writePhaseTable(table, r.Rounds)
 	for _, round := range r.Rounds {
 		fmt.Fprintf(table, "units of round %d: upload delay p99 %.2f s; %.3f MB per saved update, at most %.3f MB; %.0f MB in all, %.0f MB unsampled\n", round.Round,
 			round.UploadDelaySecondsP99, float64(round.SavedBytesMean)/megabyte, float64(round.SampledBytesMax)/megabyte,
@@ -149,6 +161,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if catchup := r.CatchupReport; catchup != nil {
 		fmt.Fprintf(table, "catch-up: %d units %d rounds behind verified in %.2f s with at most %d bytes and %d requests, and held the model in %.2f s\n",
 			catchup.UnitCount, catchup.RoundsBehindMin, catchup.SecondsMax, catchup.BytesMax, catchup.RequestCountMax, catchup.ModelSecondsMax)
+		fmt.Fprintf(table, "catch-up: median / p99 %s s\n", catchup.SyncSeconds)
 	}
 	r.writeText(table)
 	check := r.PromiseCheck

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/shaping"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -20,6 +19,8 @@ import (
 type LimitSettings struct {
 	// Process selects "validator" or "store". Empty selects both.
 	Process string `toml:"process"`
+	// Depots selects the depots by index. Empty selects all.
+	Depots []int `toml:"depots"`
 	// CoreCount cores are shared by the selected processes of each depot, or with SharedCores by those of
 	// all depots on a machine. All other processes of the run get the remaining cores. It requires taskset.
 	CoreCount   int  `toml:"cores"`
@@ -38,6 +39,7 @@ func (l *LimitSettings) validate() error {
 	const maxValue = 1 << 20
 	return errors.Join(
 		checkMembers("limits.process", []string{l.Process}, []string{"", string(devnet.RoleValidator), string(devnet.RoleStore)}),
+		checkMembers("limits.depots", l.Depots, slices.Collect(protocol.AllDepots.All())),
 		checkRange("limits.cores", l.CoreCount, 0, maxValue),
 		checkRange("limits.disk_megabytes_per_second", l.DiskMegabytesPerSecond, 0, maxValue),
 		checkRange("limits.disk_requests_per_second", l.DiskRequestsPerSecond, 0, maxValue),
@@ -49,20 +51,25 @@ func (l *LimitSettings) validate() error {
 
 // getLimits returns the limits of node.
 func (s *Scenario) getLimits(node devnet.Node) LimitSettings {
-	if s.Limits.Process != "" && s.Limits.Process != string(node.Role) {
+	if s.Limits.Process != "" && s.Limits.Process != string(node.Role) || !s.Limits.selectsDepot(node.DepotIndex) {
 		return LimitSettings{}
 	}
 	return s.Limits
 }
 
-// applyToProcess sets the disk of environment, and the descriptor limit of this process.
-func (l *LimitSettings) applyToProcess(environment *daemon.Environment) error {
-	diskLimits := shaping.DiskLimits{
-		BytesPerSecond: l.DiskMegabytesPerSecond * 1e6, RequestsPerSecond: l.DiskRequestsPerSecond, SyncLatency: l.SyncLatency.ToDuration(),
+func (l *LimitSettings) selectsDepot(depotIndex int) bool {
+	return len(l.Depots) == 0 || slices.Contains(l.Depots, depotIndex)
+}
+
+func (l *LimitSettings) buildDiskLimits() shaping.DiskLimits {
+	return shaping.DiskLimits{
+		BytesPerSecond: l.DiskMegabytesPerSecond * 1e6, RequestsPerSecond: l.DiskRequestsPerSecond,
+		SyncLatency: l.SyncLatency.ToDuration(),
 	}
-	if diskLimits != (shaping.DiskLimits{}) {
-		environment.FS = shaping.NewDisk(environment.FS, diskLimits)
-	}
+}
+
+// limitDescriptors sets the descriptor limit of this process.
+func (l *LimitSettings) limitDescriptors() error {
 	if l.DescriptorCount == 0 {
 		return nil
 	}
@@ -80,16 +87,21 @@ func (d *Deployment) assignCores(nodes []devnet.Node, spareCount int) error {
 	if d.Limits.CoreCount == 0 {
 		return nil
 	}
+	cores, err := listAllowedCores()
+	if err != nil {
+		return err
+	}
+	d.cores, err = d.Limits.divideCores(cores, nodes, spareCount)
+	return err
+}
+
+func listAllowedCores() ([]uint64, error) {
 	process, err := procfs.Self()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	status, err := process.NewStatus()
-	if err != nil {
-		return err
-	}
-	d.cores, err = d.Limits.divideCores(status.CpusAllowedList, nodes, spareCount)
-	return err
+	return status.CpusAllowedList, err
 }
 
 // divideCores starts at an offset that follows from the first depot of nodes, so that the depot commands
@@ -99,8 +111,13 @@ func (l *LimitSettings) divideCores(cores []uint64, nodes []devnet.Node, spareCo
 	slots := map[int]bool{}
 	for _, node := range nodes {
 		slot := node.DepotIndex
-		if l.SharedCores {
+		switch {
+		case !l.selectsDepot(node.DepotIndex):
+			continue
+		case l.SharedCores:
 			slot = 0
+		case len(l.Depots) > 0:
+			slot = slices.Index(l.Depots, node.DepotIndex)
 		}
 		slots[slot], assignment.depotCores[node.DepotIndex] = true, nil
 		for index := range min(l.CoreCount, len(cores)) {

@@ -20,6 +20,9 @@ type roundRecord struct {
 	savedBytes                   uint64
 	// These fields cover the sampled units that took part.
 	unitCount, requestCount, connectionCount uint64
+	units                                    []unitRecord
+	// requiredDownloadBytes sums the patches or copies that those units need, and unitSentBytes covers all units.
+	requiredDownloadBytes, downloadCount, unitSentBytes uint64
 }
 
 // newRoundRecord expects an update from every sampled unit until an event exempts it, so
@@ -54,6 +57,7 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	report, round := &record.report, &record.Opening.Round
 	byteCount := event.SentBytes + event.ReceivedBytes
 	report.UnitBytes += byteCount
+	record.unitSentBytes += event.SentBytes
 	// A revoked unit may have the score of a sampled one.
 	if _, isSampled := slices.BinarySearchFunc(record.Manifest.Sample, event.Unit, protocol.PublicKey.Compare); !isSampled {
 		if event.Outcome == fleet.OutcomeUnsampled {
@@ -91,6 +95,15 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 		record.savedBytes += byteCount
 	}
 	downloadSize := m.listDownloadSizes()[fleetConfig.DrawPastCopyIndex(event.UnitIndex, event.Round, len(m.listDownloadSizes()))]
+	record.units = append(record.units, newUnitRecord(event, isSaved, m.currentHost, plan.PreferredDepot))
+	if plan.DropStage != fleet.StageBeforeDownload {
+		requiredBytes := uint64(downloadSize)
+		if fleetConfig.KeepsCopies {
+			requiredBytes = min(requiredBytes, event.ReceivedBytes) // The size of its patch depends on the training.
+		}
+		record.requiredDownloadBytes += requiredBytes
+		record.downloadCount++
+	}
 	checks, roundDuration := &m.scenario.Checks, round.Deadline.ToTime().Sub(round.OpenTime.ToTime())
 	timeLeft := roundDuration - plan.ComputeSubmitTime(downloadSize, roundDuration)
 	isLate := timeLeft < checks.TimelyMargin.ToDuration() || timeLeft-uploadDuration < checks.SpareTime.ToDuration()

@@ -2,6 +2,7 @@ package shaping
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ type DiskLimits struct {
 	SyncLatency                       time.Duration
 }
 
-// Disk delays each fsync of a filesystem. Reads and writes reach only the page cache, and are free.
+// Disk times and delays each fsync of a filesystem. Reads and writes reach only the page cache, and are free.
 //
 // An fsync costs the file's unsynced bytes, one request per maxDiskRequestSize of them, one request
 // for the flush, and SyncLatency. Concurrent calls share the rates, so a small one overtakes a large one.
@@ -25,6 +26,12 @@ type Disk struct {
 	vfs.FS
 	bytes, requests *rate.Limiter
 	syncLatency     time.Duration
+
+	mutex sync.Mutex
+	// syncDuration is the time up to changeTime in which syncCount was positive.
+	syncCount    int
+	syncDuration time.Duration
+	changeTime   time.Time
 }
 
 // NewDisk returns inner under limits.
@@ -36,6 +43,20 @@ func NewDisk(inner vfs.FS, limits DiskLimits) *Disk {
 		FS: inner, syncLatency: limits.SyncLatency,
 		bytes: newLimiter(limits.BytesPerSecond, diskChunkSize), requests: newLimiter(limits.RequestsPerSecond, 1),
 	}
+}
+
+// GetSyncDuration returns the total time with at least one fsync in progress.
+func (d *Disk) GetSyncDuration() time.Duration { return d.changeSyncCount(0) }
+
+func (d *Disk) changeSyncCount(change int) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	if d.syncCount > 0 {
+		d.syncDuration += now.Sub(d.changeTime)
+	}
+	d.syncCount, d.changeTime = d.syncCount+change, now
+	return d.syncDuration
 }
 
 func (d *Disk) waitForFlush(size int64) {
@@ -89,12 +110,13 @@ func (f *delayedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *delayedFile) Sync() error {
-	f.disk.waitForFlush(f.unsyncedSize.Swap(0))
-	return f.File.Sync()
-}
+func (f *delayedFile) Sync() error { return f.runSync(f.File.Sync) }
 
-func (f *delayedFile) SyncData() error {
+func (f *delayedFile) SyncData() error { return f.runSync(f.File.SyncData) }
+
+func (f *delayedFile) runSync(syncFile func() error) error {
+	f.disk.changeSyncCount(1)
+	defer f.disk.changeSyncCount(-1)
 	f.disk.waitForFlush(f.unsyncedSize.Swap(0))
-	return f.File.SyncData()
+	return syncFile()
 }
