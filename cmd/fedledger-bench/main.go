@@ -88,7 +88,7 @@ func newReportCommand() *cobra.Command {
 }
 
 // newReportingCommand returns a command that prints the result of buildReport for the
-// scenario in its first argument, and fails if the report has a violation.
+// scenario in its first argument, and fails if the report has a violation or its run was interrupted.
 func newReportingCommand(buildReport func(*cobra.Command, *scenario.Scenario, []string) (*scenario.Report, error)) *cobra.Command {
 	command := &cobra.Command{}
 	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
@@ -114,11 +114,11 @@ func newReportingCommand(buildReport func(*cobra.Command, *scenario.Scenario, []
 		if *jsonPath != "" {
 			err = errors.Join(err, os.WriteFile(*jsonPath, line, 0o644))
 		}
-		if err != nil || report.ViolationCount == 0 {
+		if err != nil || report.ViolationCount == 0 && !report.PromiseCheck.IsInterrupted {
 			return err
 		}
 		command.SilenceErrors = true // The report lists the violations and stays the last line.
-		return fmt.Errorf("%d violations", report.ViolationCount)
+		return fmt.Errorf("%d violations, interrupted: %t", report.ViolationCount, report.PromiseCheck.IsInterrupted)
 	}
 	return command
 }

@@ -171,7 +171,7 @@ func (c *checker) isBeforeFinalProbe(instant time.Time) bool {
 
 // checkServedLedger checks the objects and summaries that each honest store served.
 func (c *checker) checkServedLedger() {
-	if len(c.events[KindStoreLedger]) == 0 {
+	if len(c.events[KindStoreLedger]) == 0 && !c.Coverage.IsInterrupted {
 		c.reportf(RuleRecord, "the record has no final probe")
 	}
 	for _, event := range c.events[KindStoreLedger] {

@@ -80,6 +80,10 @@ type Coverage struct {
 	ReplicaCount         int `json:"replica_count"`
 	RecomputedModelCount int `json:"recomputed_model_count"`
 	OutageCount          int `json:"outage_count"`
+	// UnprobedReplicaCount counts the retained replicas that the final probe had no time to request.
+	UnprobedReplicaCount int `json:"unprobed_replica_count"`
+	// IsInterrupted means that stores had no time to recover, so their failures in the final probe prove nothing.
+	IsInterrupted bool `json:"interrupted"`
 }
 
 // Result is the outcome of Check.
@@ -124,6 +128,8 @@ func Check(record *Record) Result {
 		firstObservations:   map[uint64]time.Time{},
 		verifiedCheckpoints: map[digest]bool{},
 	}
+	c.Coverage.UnprobedReplicaCount = len(c.events[KindUnprobed])
+	c.Coverage.IsInterrupted = len(c.events[KindInterruption]) > 0
 	c.indexOffers()
 	if !c.assembleChain() || !c.replayRounds() {
 		return c.Result

@@ -13,6 +13,9 @@ func (c *checker) getBlockAfter(event *Event) *chainBlock {
 	return c.chain[max(count, 1)-1]
 }
 
+// isFinal reports whether event belongs to a final probe that was repeated until its success or its timeout.
+func (c *checker) isFinal(event *Event) bool { return event.IsFinal && !c.Coverage.IsInterrupted }
+
 // checkReplicas checks the blob probes. A blob survives two Byzantine holders and two stopped depots only if
 // every honest holder has it, so each must serve it once the faults have ended. Before that, a
 // holder may be recovering, but three honest holders cannot all have lost it.
@@ -33,7 +36,7 @@ func (c *checker) checkReplicas() {
 			if event.Hash != history.updates[event.Key].Signed.Envelope.Blob {
 				c.reportf(RuleContent, "%s served other bytes than the blob of round %d and unit %x", event.Client, event.Round, event.Key)
 			}
-		} else if !c.getBlockAfter(event).requiresBlobs(history) || !event.IsRefusal && !event.IsFinal {
+		} else if !c.getBlockAfter(event).requiresBlobs(history) || !event.IsRefusal && !c.isFinal(event) {
 			continue
 		}
 		id := blobID{event.Round, event.Key}
@@ -46,7 +49,7 @@ func (c *checker) checkReplicas() {
 		answers := slices.DeleteFunc(lastAnswers[id][:], func(answer *Event) bool { return answer == nil })
 		failures := slices.DeleteFunc(slices.Clone(answers), func(answer *Event) bool { return answer.Failure == "" })
 		isLost := len(failures) == len(answers) && len(failures) > maxFaultCount
-		if index := slices.IndexFunc(failures, func(failure *Event) bool { return isLost || failure.IsFinal }); index >= 0 {
+		if index := slices.IndexFunc(failures, func(failure *Event) bool { return isLost || c.isFinal(failure) }); index >= 0 {
 			c.reportf(RuleContent, "%d of %d probed holders did not serve the retained blob of round %d and unit %x; %s: %s",
 				len(failures), len(answers), id.round, id.unit, failures[index].Client, failures[index].Failure)
 		}
@@ -65,7 +68,7 @@ func (c *checker) checkModelFiles() {
 		if event.Failure == "" && event.Hash != event.Key {
 			c.reportf(RuleContent, "%s served other bytes than the model file %x", event.Client, event.Key)
 		}
-		if event.Failure != "" && event.IsFinal && !isDecided[id] && event.Round >= c.getBlockAfter(event).modelsRequiredFrom {
+		if event.Failure != "" && c.isFinal(event) && !isDecided[id] && event.Round >= c.getBlockAfter(event).modelsRequiredFrom {
 			c.reportf(RuleContent, "%s did not serve the retained model file %x of round %d: %s", event.Client, event.Key, event.Round, event.Failure)
 		}
 		isDecided[id] = true

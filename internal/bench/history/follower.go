@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,14 @@ type follower struct {
 
 func (p *Prober) newFollower(store Store) *follower {
 	return &follower{prober: p, store: store, servedObjects: map[digest]bool{}}
+}
+
+// followLedger reads new blocks until ctx ends.
+func (f *follower) followLedger(ctx context.Context) {
+	repeatUntil(ctx, func() bool {
+		_ = f.readNewBlocks(ctx) // The next attempt resumes after the failure.
+		return false
+	})
 }
 
 func (f *follower) readNewBlocks(ctx context.Context) error {
@@ -145,5 +154,7 @@ func (f *follower) probeWholeLedger(ctx context.Context, targetSize uint64, invo
 		}
 		return event.Failure == ""
 	})
-	f.prober.recorder.Append(event)
+	if event.Failure == "" || !errors.Is(ctx.Err(), context.Canceled) {
+		f.prober.recorder.Append(event)
+	}
 }

@@ -30,6 +30,8 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// rangeBytes is the part of a model file that one request reads.
 	rangeBytes = 1 << 20
+	// maxConcurrentRanges bounds the requests in flight for one model file.
+	maxConcurrentRanges = 16
 	// responseTimeout ends a probe of a paused or partitioned store.
 	responseTimeout = 10 * time.Second
 )

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -13,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Store is the public endpoint of one store.
@@ -50,12 +51,7 @@ func (p *Prober) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, store := range p.stores {
 		follower := p.newFollower(store)
-		group.Go(func() {
-			repeatUntil(ctx, func() bool {
-				_ = follower.readNewBlocks(ctx) // The next attempt resumes after the failure.
-				return false
-			})
-		})
+		group.Go(func() { follower.followLedger(ctx) })
 	}
 	repeatUntil(ctx, func() bool {
 		p.probeContents(ctx)
@@ -89,13 +85,23 @@ func (p *Prober) RunFinalProbe(ctx context.Context, stores []Store) {
 	for _, file := range p.contents {
 		file.pending = file.holders & depots
 	}
-	// The checker needs the blocks up to the last probe, because they may expire the content.
-	follower := followers[0]
-	repeatUntil(ctx, func() bool {
-		isDone := p.probeContents(ctx)
-		_ = follower.readNewBlocks(ctx) // Without them, expired content is reported as missing.
-		return isDone
-	})
+	// The ledger goes on and expires content, also during one pass. The checker excuses a refusal only if it has
+	// the block that expired the file, so the blocks are read beside the probes and once more after their timeout.
+	following, stopFollowing := context.WithCancel(ctx)
+	group.Go(func() { followers[0].followLedger(following) })
+	repeatUntil(ctx, func() bool { return p.probeContents(ctx) })
+	stopFollowing()
+	group.Wait()
+	if errors.Is(ctx.Err(), context.Canceled) {
+		p.recorder.Append(Event{Kind: KindInterruption})
+	}
+	lastRead, cancel := context.WithTimeout(context.WithoutCancel(ctx), responseTimeout)
+	defer cancel()
+	for _, follower := range followers {
+		group.Go(func() { _ = follower.readNewBlocks(lastRead) }) // One current store suffices.
+	}
+	group.Wait()
+	p.recordUnprobedReplicas()
 }
 
 // repeatUntil calls attempt, with pauses, until it returns true or ctx ends.
@@ -115,19 +121,23 @@ type refusalError struct{ status, code string }
 func (e refusalError) Error() string { return fmt.Sprintf("status %s with code %q", e.status, e.code) }
 
 func (p *Prober) fetchPath(ctx context.Context, store Store, path string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
-	defer cancel()
 	if strings.HasPrefix(path, "/v1/models/") {
 		return p.fetchRanges(ctx, store, path)
 	}
+	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
+	defer cancel()
 	body, _, err := p.sendRequest(ctx, store, path, http.Header{})
 	return body, err
 }
 
 // fetchRanges reads a file over one connection per rangeBytes. With 0.1% loss and a round trip of
-// 80 ms, one connection carries 0.7 MB/s, however idle the store is.
+// 80 ms, one connection carries 0.7 MB/s, however idle the store is. Each maxConcurrentRanges of the
+// file add one responseTimeout, so that the required rate does not grow with its size.
 func (p *Prober) fetchRanges(ctx context.Context, store Store, path string) ([]byte, error) {
-	fetchRange := func(index int) ([]byte, http.Header, error) {
+	startTime := time.Now()
+	fetchRange := func(ctx context.Context, index int) ([]byte, http.Header, error) {
+		ctx, cancel := context.WithDeadline(ctx, startTime.Add(responseTimeout*time.Duration(1+index/maxConcurrentRanges)))
+		defer cancel()
 		for {
 			body, header, err := p.sendRequest(ctx, store, path, http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", index*rangeBytes, (index+1)*rangeBytes-1)}})
 			// The other ranges fill the queue of a thin link. The timeout of the file still applies.
@@ -137,21 +147,24 @@ func (p *Prober) fetchRanges(ctx context.Context, store Store, path string) ([]b
 			time.Sleep(probeInterval)
 		}
 	}
-	first, header, err := fetchRange(0)
+	first, header, err := fetchRange(ctx, 0)
 	_, sizeText, isRange := strings.Cut(header.Get("Content-Range"), "/")
 	if err != nil || !isRange {
 		return first, err
 	}
 	size, _ := strconv.Atoi(sizeText) // A wrong size gives a file with a wrong hash.
 	ranges := make([][]byte, 1+(min(max(size, 1), maxResponseBytes)-1)/rangeBytes)
-	errs := make([]error, len(ranges))
-	var requests sync.WaitGroup
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(maxConcurrentRanges)
 	for index := 1; index < len(ranges); index++ {
-		requests.Go(func() { ranges[index], _, errs[index] = fetchRange(index) })
+		requests.Go(func() (err error) {
+			ranges[index], _, err = fetchRange(ctx, index)
+			return err
+		})
 	}
-	requests.Wait()
+	err = requests.Wait()
 	ranges[0] = first
-	return slices.Concat(ranges...), cmp.Or(errs...)
+	return slices.Concat(ranges...), err
 }
 
 func (p *Prober) sendRequest(ctx context.Context, store Store, path string, header http.Header) ([]byte, http.Header, error) {

@@ -20,6 +20,8 @@ type contentFile struct {
 	isVoid  bool // For a blob, the outcome of its round.
 	// pending is the set of holders that have yet to serve it. Before the final probe, one suffices.
 	pending uint8
+	// answered is the set of holders with a recorded result in the final probe.
+	answered uint8
 }
 
 // readContentList selects the files of a finished round that the prober will read.
@@ -88,6 +90,17 @@ func (p *Prober) probeContents(ctx context.Context) (isDone bool) {
 	return !hasPendingFile.Load()
 }
 
+// recordUnprobedReplicas requires that no probe is running.
+func (p *Prober) recordUnprobedReplicas() {
+	for _, file := range p.contents {
+		for depot := range depotCount {
+			if (file.pending&^file.answered)>>depot&1 != 0 && !file.isExpired(p.latest) {
+				p.recorder.Append(Event{Kind: KindUnprobed, Depot: depot, Round: file.event.Round, Key: file.event.Key})
+			}
+		}
+	}
+}
+
 func (f *contentFile) isExpired(latest *state) bool {
 	if f.event.Kind == KindStoreBlob {
 		return f.event.Round < latest.BlobsRetainedFrom || f.isVoid && f.event.Round < getField[uint64](latest.Extension, voidBlobsRetainedFromKey)
@@ -109,6 +122,9 @@ func (p *Prober) probeFile(ctx context.Context, file *contentFile, unreachableDe
 			continue
 		}
 		_, err := p.probePath(ctx, store, path, file.event)
+		if p.isFinal && ctx.Err() == nil {
+			file.answered |= depotBit
+		}
 		switch {
 		case err == nil && p.isFinal:
 			file.pending &^= depotBit

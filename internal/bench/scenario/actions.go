@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
 	switch {
 	case fault.isProposal():
 		return t.executeProposal(ctx, fault)
+	case fault.Action == ActionJitter:
+		fault.stopJitter = t.startJitter(ctx, fault)
 	case fault.Action == ActionFullDisk:
 		fault.diskCapacities = map[devnet.Node]uint64{}
 		for _, node := range fault.nodes {
@@ -44,6 +47,31 @@ func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
 		group.Go(func() error { return t.damageNode(ctx, fault, node) })
 	}
 	return errors.Join(err, group.Wait())
+}
+
+// startJitter pauses and resumes the nodes of fault until ctx ends or stop is called. It leaves a node
+// alone while ActionPause holds it.
+func (t *timeline) startJitter(ctx context.Context, fault *activeFault) (stop func()) {
+	signalNodes := func(signal syscall.Signal) {
+		for _, node := range fault.nodes {
+			if !slices.Contains(t.listActiveActions(node.String()), ActionPause) {
+				t.cluster.FindProcess(node.String()).Signal(signal)
+			}
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for err := ctx.Err(); err == nil; err = notify.WaitForDuration(ctx, fault.RunDuration.ToDuration()) {
+			signalNodes(syscall.SIGSTOP)
+			_ = notify.WaitForDuration(ctx, fault.PauseDuration.ToDuration()) // The next wait reports the end of ctx.
+			signalNodes(syscall.SIGCONT)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 // damageNode performs the part of an action that happens outside the process.
@@ -86,6 +114,9 @@ func (t *timeline) damageNode(ctx context.Context, fault *activeFault, node devn
 
 // endFault lifts the conditions of fault, and resumes or starts its nodes.
 func (t *timeline) endFault(ctx context.Context, fault *activeFault) error {
+	if fault.Action == ActionJitter {
+		fault.stopJitter()
+	}
 	for _, node := range fault.nodes {
 		process := t.cluster.FindProcess(node.String())
 		if fault.Action == ActionPause {

@@ -134,6 +134,8 @@ type activeFault struct {
 	diskCapacities map[devnet.Node]uint64
 	// killTime is when ActionKill signalled the last of its nodes.
 	killTime time.Time
+	// stopJitter is set for ActionJitter, and returns once the nodes run again.
+	stopJitter func()
 }
 
 // addToConditions applies f to the conditions of node, which need not be a target.

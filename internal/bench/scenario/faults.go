@@ -26,6 +26,8 @@ const (
 	ActionRestart Action = "restart"
 	// ActionPause sends SIGSTOP.
 	ActionPause Action = "pause"
+	// ActionJitter alternates SIGSTOP for PauseDuration and SIGCONT for RunDuration, as a hypervisor withholds CPU time.
+	ActionJitter Action = "jitter"
 	// ActionWipe sends SIGKILL and deletes the data directory.
 	ActionWipe Action = "wipe"
 	// ActionRestore sends SIGKILL and replaces the data directory with a copy from the opening of
@@ -75,13 +77,15 @@ type Fault struct {
 	MaxRecovery Seconds `toml:"max_recovery_seconds,omitempty"`
 
 	// Each of these fields belongs to one action.
-	IsOneWay    bool                 `toml:"one_way,omitempty"`
-	ClockOffset Seconds              `toml:"clock_offset_seconds,omitempty"`
-	LinkMbits   float64              `toml:"link_mbits,omitempty"`
-	FreeMiB     float64              `toml:"free_mib,omitempty"`
-	CopyRound   int                  `toml:"copy_round,omitempty"`
-	Retention   uint64               `toml:"retention,omitempty"`
-	Behaviors   []byzantine.Behavior `toml:"behaviors,omitempty"`
+	IsOneWay      bool                 `toml:"one_way,omitempty"`
+	ClockOffset   Seconds              `toml:"clock_offset_seconds,omitempty"`
+	LinkMbits     float64              `toml:"link_mbits,omitempty"`
+	FreeMiB       float64              `toml:"free_mib,omitempty"`
+	CopyRound     int                  `toml:"copy_round,omitempty"`
+	Retention     uint64               `toml:"retention,omitempty"`
+	Behaviors     []byzantine.Behavior `toml:"behaviors,omitempty"`
+	PauseDuration Seconds              `toml:"pause_seconds,omitempty"`
+	RunDuration   Seconds              `toml:"run_seconds,omitempty"`
 
 	// isRandom marks a fault of RandomFaultSettings.
 	isRandom bool
@@ -193,7 +197,7 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 		processNames = append(processNames, fmt.Sprintf("%s-%d", devnet.RoleStore, storeIndex))
 	}
 	errs := []error{
-		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions)),
+		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions, []Action{ActionJitter})),
 		checkRange("round", fault.Round, 1-s.Rounds.WarmupCount, s.Rounds.Count),
 		checkRange("offset_seconds", fault.Offset, -s.Rounds.Period, maxSeconds),
 		checkRange("max_recovery_seconds", fault.MaxRecovery, 0, maxSeconds),
@@ -221,6 +225,9 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 	case ActionRestore:
 		errs = append(errs, checkRange("copy_round", fault.CopyRound, 1-s.Rounds.WarmupCount, fault.Round),
 			checkRange("number of depots", len(fault.Depots), 1, protocol.DepotCount))
+	case ActionJitter:
+		errs = append(errs, checkRange("pause_seconds", fault.PauseDuration, minJitterSeconds, maxSeconds),
+			checkRange("run_seconds", fault.RunDuration, minJitterSeconds, maxSeconds))
 	case ActionSlowLink:
 		errs = append(errs, checkRange("link_mbits", fault.LinkMbits, 0.01, 1e6))
 	case ActionPartition:

@@ -86,6 +86,9 @@ func (o *observer) recordHistory(ctx context.Context, recorder *history.Recorder
 	})
 	prober.Run(probing)
 	if err := group.Wait(); err != nil {
+		if ctx.Err() != nil {
+			recorder.Append(history.Event{Kind: history.KindInterruption})
+		}
 		return err
 	}
 	finalProbe, cancel := context.WithTimeout(ctx, finalProbeTimeout)

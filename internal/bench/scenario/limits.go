@@ -70,6 +70,8 @@ const (
 	maxMetricsSize    = 1 << 20
 	// maxConcurrentBlobReads limits the reads while a pair of depots is stopped.
 	maxConcurrentBlobReads = 16
+	// minJitterSeconds is the shortest interval between two signals of ActionJitter.
+	minJitterSeconds = 0.001
 	// corruptBlobCount is the number of files, and of records in each, that ActionCorruptBlobs damages in a store.
 	corruptBlobCount = 10
 	// packHeaderSize is the size of the header of a record in a pack.

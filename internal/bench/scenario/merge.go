@@ -217,6 +217,7 @@ func (m *merger) summarizeRounds() {
 	var savedCount, expectedCount int
 	for _, record := range m.orderedRounds {
 		m.checkOutcome(record.RoundEvent)
+		m.checkStall(record.RoundEvent)
 		if record.Ordinal < 1 {
 			continue
 		}

@@ -30,6 +30,18 @@ func (m *merger) checkOutcome(round *RoundEvent) {
 	}
 }
 
+// checkStall applies Checks.MaxStall.
+func (m *merger) checkStall(round *RoundEvent) {
+	deadline, endTime := round.Opening.ToWallTime(round.Opening.Round.Deadline).ToTime(), round.Summary.GetWallTime().ToTime()
+	faults := slices.DeleteFunc(slices.Clone(m.report.Faults), func(event *FaultEvent) bool {
+		return event.Action == ActionFullDisk && event.Index < len(m.scenario.Faults) && m.scenario.Faults[event.Index].FreeMiB > 0
+	})
+	stall, maxStall := measureSeconds(deadline, endTime), m.scenario.Checks.MaxStall
+	if stall > maxStall && !m.scenario.isFaultModelExceeded(faults, deadline, endTime) {
+		m.report.addViolation("round %d stalled for %.1f s after its deadline, expected at most %v", round.Summary.Round, stall, maxStall)
+	}
+}
+
 // isFaultModelExceeded reports whether the executed faults hit more than two depots between startTime and
 // endTime. A depot has one period to recover from a fault.
 func (s *Scenario) isFaultModelExceeded(executed []*FaultEvent, startTime, endTime time.Time) bool {

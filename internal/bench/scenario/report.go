@@ -167,6 +167,12 @@ func (r *Report) WriteText(output io.Writer) error {
 	check := r.PromiseCheck
 	fmt.Fprintf(table, "promise check: %d blocks, %d heads, %d receipts, %d closings, %d replicas, %d recomputed models\n",
 		check.BlockCount, check.HeadCount, check.ReceiptCount, check.ClosingCount, check.ReplicaCount, check.RecomputedModelCount)
+	if check.UnprobedReplicaCount > 0 {
+		fmt.Fprintf(table, "incomplete: the final probe did not request %d retained replicas\n", check.UnprobedReplicaCount)
+	}
+	if check.IsInterrupted {
+		fmt.Fprintln(table, "incomplete: the observer was interrupted before the end of the final probe")
+	}
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "violation: %s\n", violation)
 	}

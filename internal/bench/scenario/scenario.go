@@ -174,6 +174,9 @@ type CheckSettings struct {
 	// MinPeakFraction, unless zero, applies MinSavedFraction to each round instead, and also accepts a
 	// round that saves this fraction of the highest saved count of any round.
 	MinPeakFraction float64 `toml:"min_peak_fraction"`
+	// MaxStall limits the time from the deadline of a round to its summary, unless over two depots are faulty
+	// meanwhile. A disk that still has free space is no such fault.
+	MaxStall Seconds `toml:"max_stall_seconds"`
 	// MaxResidentMiB limits the peak resident memory of each validator and store. Zero is no limit.
 	MaxResidentMiB uint64 `toml:"max_resident_mib"`
 	// MinSavedFraction counts the units that, with ideal depots, would start their upload TimelyMargin
@@ -211,7 +214,7 @@ func newScenario() *Scenario {
 		Depots:  DepotSettings{StoreCount: 1, LinkMbits: []float64{0}},
 		Fleet:   FleetSettings{CheckInFraction: 1},
 		Catchup: CatchupSettings{Round: 1, DownloadModel: true},
-		Checks:  CheckSettings{MinSavedFraction: 0.99},
+		Checks:  CheckSettings{MinSavedFraction: 0.99, MaxStall: 30},
 		RandomFaults: RandomFaultSettings{
 			Actions: slices.Clone(randomActions), Depots: slices.Collect(protocol.AllDepots.All()), MaxDuration: 3, MaxRecovery: 60,
 		},
@@ -267,6 +270,7 @@ func (s *Scenario) validate() error {
 		checkRange("catchup.missed_rounds", s.Catchup.MissedCount, 0, maxRoundCount),
 		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
 		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
+		checkRange("checks.max_stall_seconds", s.Checks.MaxStall, 0.1, maxSeconds),
 		checkRange("checks.spare_seconds", s.Checks.SpareTime, 0, s.Rounds.Period),
 		checkRange("checks.min_round_saved_fraction", s.Checks.MinRoundSavedFraction, 0, 1),
 		checkRange("checks.min_any_saved_fraction", s.Checks.MinAnySavedFraction, 0, 1),
