@@ -65,7 +65,7 @@ func (d *Deployment) runMachine(ctx context.Context, name string, nodes []devnet
 		cluster.StopAll()
 		err = errors.Join(err, log.close())
 	}()
-	stopSampler, err := startMachineSampler(log, sampleInterval)
+	stopSampler, err := d.Runtime.startMachineSampler(log)
 	if err != nil {
 		return err
 	}

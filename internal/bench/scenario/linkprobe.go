@@ -31,6 +31,9 @@ func (d *Deployment) getProbeAddress(store devnet.Node) string {
 
 // serveLinkProbes sends random bytes to each client of the machines of nodes, until ctx ends.
 func (d *Deployment) serveLinkProbes(ctx context.Context, nodes []devnet.Node) error {
+	if d.Runtime.isSimulated() {
+		return nil // An unlimited link would stop virtual time.
+	}
 	content := make([]byte, probeBufferSize)
 	_, _ = rand.Read(content) // crypto/rand.Read never returns an error.
 	isServed := map[string]bool{}
@@ -79,7 +82,7 @@ func (o *observer) measureLinks(ctx context.Context) {
 	}
 	rates := map[linkKey]float64{}
 	for _, store := range devnet.FilterNodes(o.Layout.ListNodes(), devnet.RoleStore) {
-		if o.isDepotStopped(store.DepotIndex) {
+		if o.isDepotStopped(store.DepotIndex) || o.Runtime.isSimulated() {
 			continue
 		}
 		key := linkKey{o.Layout.Machines[o.Layout.GetMachineIndex(store)].Host, o.getLinkMbits(store)}

@@ -53,7 +53,7 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 	}
 	defer reader.Close()
 	return d.runWithEventLog(formatLoadName(shard), nil, func(log *eventLog) error {
-		stopSampler, err := startMachineSampler(log, sampleInterval)
+		stopSampler, err := d.Runtime.startMachineSampler(log)
 		if err != nil {
 			return err
 		}

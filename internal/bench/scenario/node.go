@@ -47,7 +47,7 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 		}
 	}
 	return d.runWithEventLog(node.String(), completeUsage, func(log *eventLog) error {
-		defer startSampler(log, node.String(), sampleInterval, readTotals)()
+		defer d.Runtime.startSampler(log, node.String(), readTotals)()
 		configPath := devnet.GetConfigPath(d.Directory, node)
 		if node.Role == devnet.RoleValidator {
 			settings := config.NewValidator()

@@ -44,15 +44,19 @@ type SampleEvent struct {
 	Counters
 }
 
-// startSampler writes a SampleEvent to log at once and then every interval, until stop returns.
-func startSampler(log *eventLog, nodeName string, interval time.Duration, readTotals func() Counters) (stop func()) {
+// startSampler writes a SampleEvent to log at once and then periodically, until stop returns. In virtual
+// time, the counters of the operating system have no meaning.
+func (r *Runtime) startSampler(log *eventLog, nodeName string, readTotals func() Counters) (stop func()) {
+	if r.isSimulated() {
+		return func() {}
+	}
 	host, _ := os.Hostname() // Without names, all processes count as one machine.
 	sample, previous := SampleEvent{Node: nodeName, Host: host, CoreCount: runtime.NumCPU(), Time: time.Now()}, readTotals()
 	log.record(Event{Sample: &sample})
 	ctx, cancel := context.WithCancel(context.Background())
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for notify.WaitForDuration(ctx, interval) == nil {
+		for notify.WaitForDuration(ctx, sampleInterval) == nil {
 			totals, now := readTotals(), time.Now()
 			sample.Time, sample.Duration, sample.Counters = now, now.Sub(sample.Time), totals
 			sample.addScaled(previous, -1)
@@ -73,7 +77,7 @@ func readProcessCPUSeconds() float64 {
 }
 
 // startMachineSampler is startSampler for the cores that this process may use.
-func startMachineSampler(log *eventLog, interval time.Duration) (stop func(), err error) {
+func (r *Runtime) startMachineSampler(log *eventLog) (stop func(), err error) {
 	cores, err := listAllowedCores()
 	if err != nil {
 		return nil, err
@@ -83,7 +87,7 @@ func startMachineSampler(log *eventLog, interval time.Duration) (stop func(), er
 		return nil, err
 	}
 	var totals Counters
-	return startSampler(log, "", interval, func() Counters {
+	return r.startSampler(log, "", func() Counters {
 		// After a failure, such as a lack of descriptors, the next sample includes this interval.
 		if statistics, err := proc.Stat(); err == nil {
 			totals = Counters{}
