@@ -6,6 +6,7 @@ import (
 	"unique"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
@@ -21,9 +22,10 @@ const (
 
 // copyPool holds each 8-bit copy once for all units that have it.
 type copyPool struct {
-	downloadMutex sync.Mutex
-	copies        *lru.Cache[protocol.Hash, *sharedCopy]
-	segments      *lru.Cache[segmentKey, func() (unique.Handle[string], error)]
+	// downloadLock is no sync.Mutex, because a wait for one stops virtual time.
+	downloadLock *semaphore.Weighted
+	copies       *lru.Cache[protocol.Hash, *sharedCopy]
+	segments     *lru.Cache[segmentKey, func() (unique.Handle[string], error)]
 	// pastCopies holds Config.PastCopies.
 	pastCopies []*sharedCopy
 }
@@ -47,7 +49,7 @@ type sharedCopy struct {
 }
 
 func newCopyPool(pastCopies []client.PatchBase) *copyPool {
-	pool := new(copyPool)
+	pool := &copyPool{downloadLock: semaphore.NewWeighted(1)}
 	// Only a size below one is an error.
 	pool.copies, _ = lru.New[protocol.Hash, *sharedCopy](maxSharedCopies)
 	pool.segments, _ = lru.New[segmentKey, func() (unique.Handle[string], error)](maxSharedSegments)
@@ -88,8 +90,10 @@ func (c *sharedCopy) ApplyPatch(segment, patch []byte, segmentIndex int) error {
 
 // getSharedCopy returns the 8-bit copy that file names, which the watcher downloads once.
 func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*sharedCopy, error) {
-	s.copies.downloadMutex.Lock()
-	defer s.copies.downloadMutex.Unlock()
+	if err := s.copies.downloadLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.copies.downloadLock.Release(1)
 	if shared, isCached := s.copies.copies.Get(file.Hash); isCached {
 		return shared, nil
 	}

@@ -32,14 +32,14 @@ func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schem
 
 // getModelCopy returns a decoded 8-bit copy, which the watcher downloads once.
 func (s *simulator) getModelCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
+	shared, err := s.getSharedCopy(ctx, file)
+	if err != nil {
+		return nil, err
+	}
 	s.inputs.mutex.Lock()
 	defer s.inputs.mutex.Unlock()
 	if model := s.inputs.models[file.Hash]; model != nil {
 		return model, nil
-	}
-	shared, err := s.getSharedCopy(ctx, file)
-	if err != nil {
-		return nil, err
 	}
 	model, err := training.DecodeModel(schema, shared.content)
 	if err == nil {

@@ -3,7 +3,6 @@
 package mutation
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -12,16 +11,19 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/bench/scenario"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // simulationSeedCount is the number of seeds within which the simulation must find each bug.
 const simulationSeedCount = "600"
 
-// runSlots limits the concurrent runs, each of which has 17 processes and needs three cores.
-var runSlots = make(chan struct{}, min(8, (runtime.GOMAXPROCS(0)+2)/3))
+// runSlots limits the concurrent runs, each of which uses two cores.
+var runSlots = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
 
 func waitForRunSlot(t *testing.T) {
 	t.Parallel()
@@ -54,7 +56,7 @@ func (m mutation) writeOverlay(t *testing.T) string {
 func (m mutation) buildExecutable(t *testing.T, packagePath string, arguments ...string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "executable")
-	command := exec.CommandContext(t.Context(), "go", append(arguments, m.writeOverlay(t), "-o", path, packagePath)...)
+	command := exec.CommandContext(t.Context(), "go", append(arguments, m.writeOverlay(t), "-vet=off", "-ldflags=-s", "-o", path, packagePath)...)
 	command.Dir = repositoryRoot
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("build of %s: %v\n%s", packagePath, err, output)
@@ -64,16 +66,16 @@ func (m mutation) buildExecutable(t *testing.T, packagePath string, arguments ..
 
 func (m mutation) runScenario(t *testing.T) *scenario.Report {
 	t.Helper()
-	executable := m.buildExecutable(t, "./cmd/fedledger-bench", "build")
-	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), executable, "run", filepath.Join("testdata", m.scenario), "--json", "--directory", t.TempDir())
-	command.Stdout, command.Stderr = &stdout, &stderr
-	exitErr := command.Run()
-	lines := bytes.Split(bytes.TrimSpace(stdout.Bytes()), []byte("\n"))
-	var report scenario.Report
-	if err := json.Unmarshal(lines[len(lines)-1], &report); err != nil {
-		t.Fatalf("the run ended with %v and without a report: %v\n%s%s", exitErr, err, &stdout, &stderr)
+	executable, directory := m.buildExecutable(t, "./internal/testing/wholesystem", "test", "-c"), t.TempDir()
+	reportPath := filepath.Join(directory, "report.json")
+	command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestScenarioFile$", "-test.timeout", "20m",
+		"-scenario", filepath.Join("testdata", m.scenario), "-report", reportPath)
+	command.Env = append(os.Environ(), "GOMAXPROCS=2", "TMPDIR="+directory)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("the run ended with %v and without a report:\n%s", err, output)
 	}
+	var report scenario.Report
+	testutil.RequireNoError(t, json.Unmarshal(testutil.RequireValue(os.ReadFile(reportPath)), &report))
 	return &report
 }
 
@@ -99,6 +101,9 @@ func (m mutation) requireViolations(t *testing.T) {
 	report := m.runScenario(t)
 	counts := report.PromiseCheck.ViolationCounts
 	t.Logf("%d violations, of which the history checker found %v", report.ViolationCount, counts)
+	if m.violation != "" && !m.isReportedIn(report) {
+		t.Errorf("no violation contains %q; the violations are %q", m.violation, report.Violations)
+	}
 	for _, rule := range m.rules {
 		if counts[rule] == 0 {
 			t.Errorf("rule %q was not violated; the violations are %q", rule, report.Violations)
@@ -106,10 +111,16 @@ func (m mutation) requireViolations(t *testing.T) {
 	}
 }
 
+func (m mutation) isReportedIn(report *scenario.Report) bool {
+	return m.violation != "" && strings.Contains(strings.Join(report.Violations, "\n"), m.violation)
+}
+
 // requireNoViolation shows that the mutations, not their scenario, cause the violations.
 func (m mutation) requireNoViolation(t *testing.T) {
 	waitForRunSlot(t)
-	if report := m.runScenario(t); len(report.PromiseCheck.ViolationCounts) > 0 || report.PromiseCheck.ReceiptCount == 0 {
+	report := m.runScenario(t)
+	hasSymptom := slices.ContainsFunc(mutations, func(mutant mutation) bool { return mutant.isReportedIn(report) })
+	if hasSymptom || len(report.PromiseCheck.ViolationCounts) > 0 || report.PromiseCheck.ReceiptCount == 0 {
 		t.Errorf("the unchanged product has %d receipts and the violations %q", report.PromiseCheck.ReceiptCount, report.Violations)
 	}
 }
@@ -120,7 +131,7 @@ func (m mutation) requireSimulationFailure(t *testing.T) {
 	executable := m.buildExecutable(t, "./internal/testing/simulation", "test", "-c")
 	command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestSeeds$",
 		"-seed-count", cmp.Or(m.seedCount, simulationSeedCount), "-stop-pattern", m.simulationFailure)
-	command.Env = append(os.Environ(), "GOMAXPROCS=2") // The scenarios beside it run in real time.
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	output, err := command.CombinedOutput()
 	if err == nil || !regexp.MustCompile(m.simulationFailure).Match(output) {
 		t.Fatalf("the simulation ended with %v, expected a failure that matches %q:\n%s", err, m.simulationFailure, output)

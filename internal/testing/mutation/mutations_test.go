@@ -18,9 +18,11 @@ type replacement struct{ path, old, new string }
 type mutation struct {
 	name         string
 	replacements []replacement
-	// A run of the file scenario in testdata must violate all of rules.
-	scenario string
-	rules    []history.Rule
+	// A run of the file scenario in testdata, in virtual time, must violate all of rules. Unless violation is
+	// empty, one of its violations must contain that text.
+	scenario  string
+	rules     []history.Rule
+	violation string
 	// The seeds of the simulation must fail with a message that matches simulationFailure.
 	simulationFailure string
 	// seedCount, unless empty, replaces simulationSeedCount. CI runs 3000 seeds on the unchanged product.
@@ -151,6 +153,35 @@ var mutations = []mutation{
 		scenario:     "too-few-updates.toml",
 		rules:        []history.Rule{history.RuleOutcome},
 	},
+	{
+		name:         "ledger_commit_without_fsync",
+		replacements: []replacement{{"internal/ledger/ledgerdb/batch.go", "b.writes, pebble.Sync)", "b.writes, pebble.NoSync)"}},
+		scenario:     "power-loss-everywhere.toml",
+		violation:    "the scenario did not finish",
+	},
+	{
+		name:         "store_accepts_any_blob_hash",
+		replacements: []replacement{{"internal/daemons/store/blobfiles/key.go", "if actual != k.Blob {", "if false {"}},
+		scenario:     "damaged-stores.toml",
+		rules:        []history.Rule{history.RuleContent},
+	},
+	{
+		name: "repair_fetches_nothing",
+		replacements: []replacement{
+			{"internal/daemons/store/repair/check.go", "return nil, r.downloadBlob(ctx, key, holders, size)", "return nil, nil"},
+		},
+		scenario:  "damaged-stores.toml",
+		violation: "no recovery from wipe",
+	},
+	{
+		name: "client_believes_any_denial",
+		replacements: []replacement{
+			{"client/closing.go", "s.adoptClosingHead(ctx, store, limits, response); err != nil {", "error(nil); err != nil {"},
+			{"client/closing.go", "s.verifyAbsence(ctx, store, limits, response)\n", "true, error(nil)\n"},
+		},
+		scenario: "false-responses.toml",
+		rules:    []history.Rule{history.RuleClosing},
+	},
 }
 
 // applyReplacements returns the mutated content of each changed file by its absolute path.
@@ -179,7 +210,7 @@ func (m mutation) applyReplacements(t *testing.T) map[string]string {
 
 func TestEveryMutationApplies(t *testing.T) {
 	for _, mutation := range mutations {
-		if len(mutation.applyReplacements(t)) == 0 || len(mutation.rules) == 0 && mutation.simulationFailure == "" {
+		if len(mutation.applyReplacements(t)) == 0 || len(mutation.rules) == 0 && mutation.violation+mutation.simulationFailure == "" {
 			t.Errorf("mutation %s lacks a replacement or a detector", mutation.name)
 		}
 	}

@@ -11,6 +11,7 @@ package wholesystem
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -95,7 +96,12 @@ func Run(t *testing.T, text []byte, options Options) *Result {
 		s.root.Runtime = s.newProcess("", "", false).buildRuntime(t.Output())
 		report, err = s.root.RunAll(ctx, scenario.LocalOptions{Progress: t.Output()})
 	})
-	testutil.RequireNoError(t, err)
+	if runErr := err; runErr != nil { // The record up to the failure may show its cause.
+		if report, err = scenario.BuildReport(settings, s.root.EventDirectory); err != nil {
+			t.Fatal(errors.Join(runErr, err))
+		}
+		report.Violations, report.ViolationCount = append(report.Violations, runErr.Error()), report.ViolationCount+1
+	}
 	testutil.RequireNoError(t, report.WriteText(t.Output()))
 	return &Result{Report: report, Daemons: s.daemonReports}
 }

@@ -1,6 +1,7 @@
 package wholesystem_test
 
 import (
+	"encoding/json"
 	"flag"
 	"os"
 	"testing"
@@ -14,6 +15,7 @@ import (
 var (
 	scenarioPath = flag.String("scenario", "", "absolute path of the file that TestScenarioFile runs")
 	isHostile    = flag.Bool("hostile", false, "add hostileOptions to TestScenarioFile")
+	reportPath   = flag.String("report", "", "file that receives the report of TestScenarioFile, which then accepts violations")
 )
 
 // hostileOptions adds what no scenario file can describe.
@@ -52,6 +54,11 @@ func TestScenarioFile(t *testing.T) {
 	if *isHostile {
 		options = hostileOptions
 	}
-	result := requireNoViolation(t, testutil.RequireValue(os.ReadFile(*scenarioPath)), options)
-	t.Logf("unit daemons: %+v", result.Daemons)
+	text := testutil.RequireValue(os.ReadFile(*scenarioPath))
+	if *reportPath == "" {
+		t.Logf("unit daemons: %+v", requireNoViolation(t, text, options).Daemons)
+		return
+	}
+	report := testutil.RequireValue(json.Marshal(wholesystem.Run(t, text, options).Report))
+	testutil.RequireNoError(t, os.WriteFile(*reportPath, report, 0o600))
 }

@@ -1,0 +1,92 @@
+//go:build external
+
+package wholesystem_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ciderlane/fedledger/internal/bench/scenario"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/testing/wholesystem"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+var (
+	firstSeed = flag.Uint("first-seed", 1, "first seed of TestRandomSchedules")
+	seedCount = flag.Uint("seed-count", 4, "number of seeds of TestRandomSchedules")
+)
+
+func readScenario(fileName string) []byte {
+	return testutil.RequireValue(os.ReadFile(filepath.Join("..", "..", "..", "scenarios", fileName)))
+}
+
+// runInParallel runs text in a parallel subtest.
+func runInParallel(t *testing.T, name string, text []byte, options wholesystem.Options) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		requireNoViolation(t, text, options)
+	})
+}
+
+// reduceFleet gives a file 100 units, whose arrivals are spread so that every validator leads some block.
+func reduceFleet(t *testing.T, fileName string, lastArrivalSeconds int) []byte {
+	type table = map[string]any
+	const unitCount, sampleSize = 100, 60
+	rounds := testutil.RequireValue(scenario.Parse(fileName, readScenario(fileName))).Rounds
+	var settings table
+	testutil.RequireNoError(t, toml.Unmarshal(readScenario(fileName), &settings))
+	minUpdateCount := sampleSize * rounds.MinUpdates / rounds.SampleSize / 2 // Dropout varies more in a small sample.
+	maps.Copy(settings["rounds"].(table), table{"sample_size": sampleSize, "min_updates": minUpdateCount, "retention": 0})
+	arrival := table{"kind": "uniform", "min": 0, "max": lastArrivalSeconds}
+	maps.Copy(settings["fleet"].(table), table{"units": unitCount, "arrival_seconds": arrival})
+	return testutil.RequireValue(toml.Marshal(settings))
+}
+
+// The files run unchanged, with their limits of recovery time.
+func TestExternalFaultScenarios(t *testing.T) {
+	t.Parallel()
+	for _, fileName := range []string{
+		"byzantine.toml", "faults/deadline.toml", "faults/outages.toml", "faults/lost-disks.toml", "faults/partition.toml",
+		"faults/stopped-pairs.toml", "faults/power-loss.toml", "faults/clock-steps.toml", "faults/stalls.toml", "faults/sliced.toml",
+	} {
+		runInParallel(t, fileName, readScenario(fileName), wholesystem.Options{})
+	}
+	// A Byzantine validator leads only in the third quarter of a round, which ends at 9 s.
+	runInParallel(t, "reduced/byzantine.toml", reduceFleet(t, "byzantine.toml", 8), wholesystem.Options{})
+	runInParallel(t, "reduced/deadline.toml", reduceFleet(t, "faults/deadline.toml", 2), wholesystem.Options{})
+	t.Run("faults/full-disks.toml", func(t *testing.T) {
+		t.Parallel()
+		rounds := requireNoViolation(t, readScenario("faults/full-disks.toml"), wholesystem.Options{}).Rounds
+		if !slices.ContainsFunc(rounds[3:], func(round *scenario.RoundReport) bool { return round.CommittedCount == 0 }) {
+			t.Error("every round after the third has updates, expected none while the disks are full")
+		}
+	})
+}
+
+// Seed 2 has Byzantine depots, wipes and key rotations, and seed 3 an upgrade from version 1. Seed 2 then runs
+// again in version 4, and seed 3 with an upgrade to it.
+func TestExternalGeneratedScenarios(t *testing.T) {
+	t.Parallel()
+	for seed, secondVersion := range map[uint32]uint64{2: protocol.Version4, 3: protocol.Version3} {
+		runInParallel(t, fmt.Sprint(seed), testutil.RequireValue(scenario.Generate(seed)), wholesystem.Options{})
+		text := testutil.RequireValue(scenario.GenerateForVersion(seed, secondVersion))
+		runInParallel(t, fmt.Sprint(seed, " from version ", secondVersion), text, wholesystem.Options{})
+	}
+}
+
+// TestRandomSchedules searches for bugs, so its name keeps it out of CI. Each seed starts in one of the
+// two latest protocol versions.
+func TestRandomSchedules(t *testing.T) {
+	for seed := uint32(*firstSeed); seed < uint32(*firstSeed+*seedCount); seed++ {
+		text := testutil.RequireValue(scenario.GenerateForVersion(seed, protocol.LatestVersion-uint64(seed%2)))
+		runInParallel(t, fmt.Sprint(seed), text, hostileOptions)
+	}
+}
