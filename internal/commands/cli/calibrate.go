@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
@@ -67,7 +67,7 @@ func (f *calibrateFlags) readCalibratedStops(command *cobra.Command, paths []str
 		return stops, nil
 	}
 	stopSeries, err := f.sensor.readStops(command, paths, "")
-	if errors.Is(err, sensor.ErrNotSensorFile) && f.pool.Command != "" {
+	if errors.Is(err, sensorfile.ErrNotSensorFile) && f.pool.Command != "" {
 		return nil, fmt.Errorf("%w; for other data, pass --raw-data", err)
 	}
 	for index, stop := range stopSeries {

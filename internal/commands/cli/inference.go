@@ -58,8 +58,8 @@ func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (
 	if modelCount := len(f.modelPaths) + len(f.rounds); modelCount > maxModelCount {
 		return nil, newUsageError("--round and --model select %d models, expected at most %d", modelCount, maxModelCount)
 	}
-	if err := f.sensor.options.Validate(); err != nil {
-		return nil, newUsageError("%w", err)
+	if _, err := f.sensor.loadDeclaration(""); err != nil {
+		return nil, err
 	}
 	if len(f.modelPaths) == 0 {
 		return f.downloadModels(command)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 type prediction struct {
@@ -37,7 +37,7 @@ The last row is the forecast for the hour after the last reading. The file is no
 			if err != nil {
 				return err
 			}
-			removeStuckPeriods(command, []sensor.StopSeries{{Name: arguments[0], Series: timeSeries}}, false)
+			removeStuckPeriods(command, []sensorfile.StopSeries{{Name: arguments[0], Series: timeSeries}}, false)
 			counts, err := flags.predictSeries(command, models[0], timeSeries, 0)
 			if err != nil {
 				return err

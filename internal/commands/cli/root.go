@@ -38,7 +38,8 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(), newSyncCommand(), newAuditCommand(), newArchiveCommand(),
 		newModelCommand(), newBlockCommand(), newReceiptCommand(), newEvidenceCommand())
 	addSection(root, "Set up and govern:", newKeyCommand(), newDepotCommand(), newGenesisCommand(), newProposalCommand())
-	addSection(root, "Work with sensor data:", newPredictCommand(), newEvaluateCommand(), newSimulateCommand(), newCalibrateCommand())
+	addSection(root, "Work with sensor data:",
+		newSensorCommand(), newPredictCommand(), newEvaluateCommand(), newSimulateCommand(), newCalibrateCommand())
 	root.Long = rootDescription
 	root.Version = version.Get()
 	root.SilenceErrors = true

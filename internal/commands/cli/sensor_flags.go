@@ -5,11 +5,13 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
@@ -17,41 +19,75 @@ import (
 const maxDescribedStopCount = 5
 
 // sensorFlags holds the flags of every command that reads sensor CSV files.
-type sensorFlags struct{ options sensor.Options }
+type sensorFlags struct {
+	// path is that of a TOML file with the section [sensor], whose keys those of declaration override.
+	path        string
+	declaration sensorfile.Declaration
+}
 
 func (f *sensorFlags) register(command *cobra.Command) {
-	command.Flags().Var((*timeZoneValue)(&f.options.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago (default: that of the network, if one is read)")
+	command.Flags().Var((*timeZoneValue)(&f.declaration.TimeZone), "time-zone",
+		"IANA time zone of the stops, such as America/Chicago (default: that of the network, if one is read)")
 	f.registerColumns(command)
 }
 
 // registerColumns adds all flags but --time-zone.
 func (f *sensorFlags) registerColumns(command *cobra.Command) {
-	flags, options := command.Flags(), &f.options
-	flags.StringVar(&options.Aggregation, "aggregation", "", "combine the rows of an hour by `sum|mean|increase`, the last for a running total (default: sum for flows such as boardings, mean for levels such as count)")
-	flags.StringVar(&options.IntervalLabel, "interval-label", "", "a timestamp is the `start|end` of the interval that its row counts (default: start, or end for a column such as hour_ending)")
-	flags.StringVar(&options.RowType, "row-type", "", "a row counts one `interval|trip`: a fixed interval, or a vehicle at its exact time (default: trip for a file with a column such as trip_id)")
-	flags.StringVar(&options.CountColumn, "count-column", "", "`NAME` of the column with the counts")
-	flags.StringVar(&options.TimestampColumn, "timestamp-column", "", "`NAME` of the column with the date and the time of day")
-	flags.StringVar(&options.DateColumn, "date-column", "", "`NAME` of the column with the date")
-	flags.StringVar(&options.TimeColumn, "time-column", "", "`NAME` of the column with the time of day or the hour")
-	flags.StringVar(&options.StopColumn, "stop-column", "", "`NAME` of the column that identifies the stop")
-	flags.StringVar(&options.Stop, "stop", "", "read only the rows of the stop `ID`; * combines all stops")
+	flags := command.Flags()
+	flags.StringVar(&f.path, "sensor", "", "TOML `FILE` with the section [sensor], as \"sensor init\" prints it; flags override its keys")
+	for _, setting := range f.declaration.ListSettings() {
+		name := strings.ReplaceAll(setting.Key, "_", "-")
+		usage := strings.ToLower(setting.Description[:1]) + strings.TrimSuffix(setting.Description[1:], ".")
+		if list, isList := setting.Value.(*[]string); isList {
+			flags.StringSliceVar(list, name, nil, usage)
+		} else if name != "time-zone" {
+			flags.StringVar(setting.Value.(*string), name, "", usage)
+		}
+	}
+}
+
+// loadDeclaration returns the declaration of --sensor and the other flags.
+func (f *sensorFlags) loadDeclaration(networkTimeZone string) (declaration sensorfile.Declaration, err error) {
+	if f.path != "" {
+		// A unit's configuration serves too, and other keys than the sensor's have no effect.
+		settings := config.NewUnit()
+		if err := config.DecodeFile(f.path, settings); err != nil {
+			return declaration, newUsageError("--sensor: %w", err)
+		} else if err := settings.ValidateSensorSection(); err != nil {
+			return declaration, newUsageError("%s: %w", f.path, err)
+		}
+		declaration = settings.GetDeclaration()
+	}
+	declaration, _ = declaration.Override(f.declaration)
+	declaration.TimeZone = cmp.Or(declaration.TimeZone, networkTimeZone)
+	if err := declaration.Validate(); err != nil {
+		return declaration, newUsageError("%w", err)
+	}
+	return declaration, nil
 }
 
 // readSeries reads the one stop of the file at path, and tells on standard error how it was read.
 func (f *sensorFlags) readSeries(command *cobra.Command, path, networkTimeZone string) (*series.Series, error) {
-	timeSeries, report, err := sensor.ReadFile(path, f.getOptions(networkTimeZone))
+	declaration, err := f.loadDeclaration(networkTimeZone)
+	if err != nil {
+		return nil, err
+	}
+	timeSeries, report, err := sensorfile.ReadFile(path, declaration)
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
-	describeStops(command, []sensor.StopSeries{{Name: path, Series: timeSeries, Report: report}})
+	describeStops(command, []sensorfile.StopSeries{{Name: path, Series: timeSeries, Report: report}})
 	return timeSeries, nil
 }
 
 // readStops is readSeries for all stops in paths.
-func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkTimeZone string) ([]sensor.StopSeries, error) {
-	files, err := simulator.RunParallel(command.Context(), len(paths), runtime.GOMAXPROCS(0), func(_ context.Context, index int) ([]sensor.StopSeries, error) {
-		return sensor.ReadStops(paths[index], f.getOptions(networkTimeZone))
+func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkTimeZone string) ([]sensorfile.StopSeries, error) {
+	declaration, err := f.loadDeclaration(networkTimeZone)
+	if err != nil {
+		return nil, err
+	}
+	files, err := simulator.RunParallel(command.Context(), len(paths), runtime.GOMAXPROCS(0), func(_ context.Context, index int) ([]sensorfile.StopSeries, error) {
+		return sensorfile.ReadStops(paths[index], declaration)
 	})
 	if err != nil {
 		return nil, newUsageError("%w", err)
@@ -64,7 +100,9 @@ func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkT
 		wasEmpty[stop.Series] = stop.Series.CountReadings() == 0
 	}
 	removeStuckPeriods(command, stops, true)
-	usable := slices.DeleteFunc(slices.Clone(stops), func(stop sensor.StopSeries) bool { return stop.Series.CountReadings() == 0 && !wasEmpty[stop.Series] })
+	usable := slices.DeleteFunc(slices.Clone(stops), func(stop sensorfile.StopSeries) bool {
+		return stop.Series.CountReadings() == 0 && !wasEmpty[stop.Series]
+	})
 	if len(usable) == 0 {
 		return stops, nil
 	}
@@ -73,7 +111,7 @@ func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkT
 
 // removeStuckPeriods gives stops the series that a unit would use. includesFinal also removes a period at the end,
 // in which a unit has no data.
-func removeStuckPeriods(command *cobra.Command, stops []sensor.StopSeries, includesFinal bool) {
+func removeStuckPeriods(command *cobra.Command, stops []sensorfile.StopSeries, includesFinal bool) {
 	for _, stop := range stops {
 		hourCount := stop.Series.RemoveStuckPeriods()
 		if includesFinal {
@@ -85,15 +123,9 @@ func removeStuckPeriods(command *cobra.Command, stops []sensor.StopSeries, inclu
 	}
 }
 
-func (f *sensorFlags) getOptions(networkTimeZone string) sensor.Options {
-	options := f.options
-	options.TimeZone = cmp.Or(options.TimeZone, networkTimeZone)
-	return options
-}
-
 // describeStops prints the report of the first stops, and of each other one with skipped lines or
 // with another interpretation than the previous stop.
-func describeStops(command *cobra.Command, stops []sensor.StopSeries) {
+func describeStops(command *cobra.Command, stops []sensorfile.StopSeries) {
 	output, stuckCount := command.ErrOrStderr(), 0
 	for index, stop := range stops {
 		if index < maxDescribedStopCount || stop.Report.CountSkippedLines() > 0 || !stop.Report.HasSameInterpretation(stops[index-1].Report) {

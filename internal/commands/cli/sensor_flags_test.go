@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -15,7 +18,8 @@ func TestUnitInitWritesSensorSettings(t *testing.T) {
 	requireOutput(t, exitSuccess, "", "unit init --directory . --time-zone Asia/Tokyo --count-column pax --aggregation sum")
 	settings := config.NewUnit()
 	testutil.RequireNoError(t, config.Load(unitConfigFileName, settings))
-	testutil.RequireEqual(t, "options", settings.Options, sensor.Options{TimeZone: "Asia/Tokyo", CountColumn: "pax", Aggregation: "sum"})
+	expected := sensorfile.Declaration{TimeZone: "Asia/Tokyo", CountColumn: "pax", Aggregation: "sum"}
+	testutil.RequireEqual(t, "declaration", fmt.Sprintf("%+v", settings.GetDeclaration()), fmt.Sprintf("%+v", expected))
 }
 
 func TestPredictWarnsOfAStuckSensor(t *testing.T) {
@@ -24,4 +28,59 @@ func TestPredictWarnsOfAStuckSensor(t *testing.T) {
 	timeSeries.Counts = append(timeSeries.Counts, slices.Repeat([]float32{777}, 30)...)
 	testutil.RequireNoError(t, replaceFile("stuck.csv", timeSeries.FormatCSV()))
 	requireOutput(t, exitSuccess, "the last 30 hourly counts are equal", "predict stuck.csv --model zero.safetensors")
+}
+
+// writeDoorFile writes the counts of stop.csv to doors.csv, divided among two doors and two half hours.
+func writeDoorFile(t *testing.T) {
+	t.Helper()
+	timeSeries, file := series.GenerateSeries(1, 1), "timestamp,door,boardings\n"
+	for index, count := range timeSeries.Counts {
+		for part := range 4 {
+			if hour := series.FormatHour(timeSeries.GetLocalHour(index)); !series.IsGap(count) {
+				file += fmt.Sprintf("%s%d0,%s,%d\n", hour[:len(hour)-2], part/2*3, []string{"front", "rear"}[part%2], (int(count)+part)/4)
+			}
+		}
+	}
+	testutil.RequireNoError(t, replaceFile("doors.csv", []byte(file)))
+	testutil.RequireNoError(t, replaceFile("stop.csv", timeSeries.FormatCSV()))
+}
+
+func TestProposedSectionServesEachCommand(t *testing.T) {
+	writeTrainingFiles(t)
+	writeDoorFile(t)
+	requireOutput(t, exitUsage, "set --interval (interval in unit.toml)", "predict doors.csv --model zero.safetensors")
+	section := requireOutput(t, exitSuccess, "interval = '30m'\nkey_columns = ['door']\n# CHECK: ", "sensor init doors.csv --hours 2")
+	testutil.RequireEqual(t, "printed hours", strings.Count(section, "\n# 2026-01-25 2"), 2)
+	testutil.RequireNoError(t, replaceFile("sensor.toml", []byte(section)))
+
+	requireOutput(t, exitSuccess, "", "unit init --directory appended")
+	settings := testutil.RequireValue(os.ReadFile("appended/unit.toml"))
+	testutil.RequireNoError(t, replaceFile("appended/unit.toml", append(settings, section...)))
+	requireOutput(t, exitSuccess, "", "unit init --directory created --sensor sensor.toml")
+	expected := requireOutput(t, exitSuccess, "", "predict stop.csv --model zero.safetensors")
+	for _, flags := range []string{
+		"--sensor sensor.toml", "--sensor appended/unit.toml", "--sensor created/unit.toml",
+		"--interval 30m --key-columns door --expected-keys front,rear",
+	} {
+		actual := requireOutput(t, exitSuccess, "", "predict doors.csv --model zero.safetensors "+flags)
+		testutil.RequireEqual(t, "predictions with "+flags, actual, expected)
+	}
+	requireOutput(t, exitUsage, "set --interval", "predict doors.csv --model zero.safetensors --sensor sensor.toml --interval 1h")
+	for _, commandLine := range []string{"evaluate --model zero.safetensors", "simulate --rounds 1", "calibrate"} {
+		requireOutput(t, exitSuccess, "sum of boardings per hour", commandLine+" doors.csv --sensor sensor.toml")
+	}
+}
+
+func TestSensorSectionIsCheckedStrictly(t *testing.T) {
+	writeTrainingFiles(t)
+	writeDoorFile(t)
+	for text, expected := range map[string]string{
+		"[sensor]\nintervall = '30m'":           "sensor.toml:2: sensor.intervall: unknown key",
+		"[sensor]\ninterval = '7m'":             `interval is "7m"`,
+		"stop = 'A'\n[sensor]\nstop = 'B'":      "different values for stop",
+		"[sensor]\nkey_columns = ['passenger']": `no column "passenger"`,
+	} {
+		testutil.RequireNoError(t, replaceFile("sensor.toml", []byte(text)))
+		requireOutput(t, exitUsage, expected, "predict doors.csv --model zero.safetensors --sensor sensor.toml")
+	}
 }

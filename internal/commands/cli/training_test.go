@@ -27,7 +27,7 @@ func writeTrainingFiles(t *testing.T) {
 		"short.csv":         []byte("Count;Timestamp\r\n0;05.01.2026 07:00\r\n3,0;05.01.2026 08:00\r\n7;05.01.2026 10:00\r\n"),
 		"ambiguous.csv":     []byte("timestamp,count\n05/01/2026 07:00,1\n"),
 		"empty.csv":         nil,
-		"utc.csv":           []byte("time,boardings\n2026-01-05T13:00Z,1\n2026-01-05T14:00Z,4\n2026-01-05T14:30Z,6\n2026-01-05T15:00Z,-1\n"),
+		"utc.csv":           []byte("time,boardings\n2026-01-05T13:00Z,1\n2026-01-05T14:00Z,10\n\n2026-01-05T15:00Z,-1\n"),
 		"stop1.csv":         series.GenerateSeries(1, 1).FormatCSV(),
 		"stop2.csv":         series.GenerateSeries(1, 2).FormatCSV(),
 	} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -36,7 +37,12 @@ func newUnitInitCommand() *cobra.Command {
 		configPath := filepath.Join(directory, unitConfigFileName)
 		if _, err := os.Stat(configPath); errors.Is(err, os.ErrNotExist) {
 			settings := config.NewUnit()
-			settings.DataFile, settings.Options = "sensor.csv", sensorSettings.options
+			settings.DataFile = "sensor.csv"
+			if settings.Declaration, err = sensorSettings.loadDeclaration(""); err != nil {
+				return err
+			} else if sensorSettings.path != "" {
+				settings.Sensor, settings.Declaration = new(settings.Declaration), sensorfile.Declaration{}
+			}
 			if *dataFile != "" {
 				// The configuration resolves a relative path against DIR, not the working directory.
 				if settings.DataFile, err = filepath.Abs(*dataFile); err != nil {

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -36,10 +36,12 @@ func (l *launcher) writeSensorFile(processIndex int) (err error) {
 	timeSeries := series.GenerateRecentSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex, now)
 	if l.Settings.RecordingsHash != (protocol.Hash{}) {
 		currentHour := timeSeries.GetLocalHour(len(timeSeries.Counts))
-		if timeSeries, _, err = sensor.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensor.Options{IntervalLabel: "start"}); err != nil {
+		if timeSeries, _, err = sensorfile.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensorfile.Declaration{IntervalLabel: "start"}); err != nil {
 			return err
 		}
 		shiftRecording(timeSeries, currentHour)
+		// A unit would report the later rows as future timestamps.
+		timeSeries = timeSeries.Slice(0, int(currentHour-timeSeries.StartHour))
 	}
 	// With the column name "timestamp", a unit refuses rows from 01:00 to 00:00 as ambiguous.
 	rows := bytes.Replace(timeSeries.FormatCSV(), []byte("timestamp"), []byte("interval_start"), 1)

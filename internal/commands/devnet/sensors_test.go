@@ -2,13 +2,14 @@ package devnet
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -29,18 +30,25 @@ func TestOnlyGeneratedSensorFilesAreRenewed(t *testing.T) {
 func TestRecordingFromOneOClockToMidnightIsReadable(t *testing.T) {
 	l := &launcher{Options: Options{Directory: t.TempDir()}}
 	recording := series.GenerateSeries(fleetSeed, 0).Slice(1, 1+20*series.HoursPerDay)
+	for index := range recording.Counts {
+		recording.Counts[index] = float32(index * 37 % 101)
+	}
 	testutil.RequireNoError(t, l.Settings.AddRecording(recording))
 	testutil.RequireNoError(t, l.writeUnitFiles(0))
-	timeSeries, _, err := sensor.ReadFile(l.getUnitFilePath(0, sensorFileName), sensor.Options{})
+	timeSeries, _, err := sensorfile.ReadFile(l.getUnitFilePath(0, sensorFileName), sensorfile.Declaration{})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "first hour of the week", timeSeries.StartHour%series.HoursPerWeek, recording.StartHour%series.HoursPerWeek)
-	testutil.RequireEqual(t, "reading count", timeSeries.CountReadings(), recording.CountReadings())
+	testutil.RequireEqual(t, "counts", fmt.Sprint(timeSeries.Counts), fmt.Sprint(recording.Counts[:len(timeSeries.Counts)]))
+	// A later row would be in the future, of which the unit warns. The clock may pass an hour during the test.
+	if age := time.Since(timeSeries.GetTime(len(timeSeries.Counts))); age < 0 || age > 2*time.Hour {
+		t.Errorf("the last hour ended %v ago, expected the latest complete one", age)
+	}
 }
 
 func TestRecentSeriesIsReadableAtEveryHourOfTheDay(t *testing.T) {
 	for hour := range series.HoursPerDay {
 		now := time.Date(2027, time.January, 9, hour, 30, 0, 0, time.UTC)
-		timeSeries, _, err := sensor.Read(bytes.NewReader(series.GenerateRecentSeries(fleetSeed, 0, now).FormatCSV()), sensor.Options{})
+		timeSeries, _, err := sensorfile.Read(bytes.NewReader(series.GenerateRecentSeries(fleetSeed, 0, now).FormatCSV()), sensorfile.Declaration{})
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "end time", timeSeries.GetTime(len(timeSeries.Counts)).Unix(), now.Truncate(time.Hour).Unix())
 	}

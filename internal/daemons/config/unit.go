@@ -1,11 +1,13 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -13,7 +15,7 @@ import (
 type Unit struct {
 	Common
 	DataFile string `toml:"data_file" comment:"Sensor CSV file of the stop, or any path with raw_data."`
-	sensor.Options
+	sensorfile.Declaration
 	IsDataRaw              bool     `toml:"raw_data" comment:"Passes data_file to trainer_command as it is, for data that is no sensor CSV file. The unit then\nadds no noise, so updates may reveal that data (journal/privacy.md)."`
 	TrainOnEarlierReadings bool     `toml:"train_on_earlier_readings" comment:"Lets a unit that is enrolled after the genesis train on the history in data_file, instead of waiting\nfor a week of new readings. Set it only if no unit has trained on that history, which would\notherwise get a second noisy value (journal/privacy.md)."`
 	TrainerCommand         []string `toml:"trainer_command" comment:"Program and arguments of an external trainer, for example ['python3', 'train.py']. It runs\nwithout a shell. Empty selects the built-in trainer."`
@@ -27,6 +29,9 @@ type Unit struct {
 	MonthlyLimitMB         uint32   `toml:"monthly_limit_mb" comment:"Megabytes that the unit may send and receive per calendar month. 0 means no limit."`
 	PreferredDepots        []int    `toml:"preferred_depots" comment:"Indexes, from 0 to 6, of the depots to try first. Empty chooses at random."`
 	MirrorURLs             []string `toml:"mirror_urls" comment:"Stores or caches to read from instead of the stores on the ledger. Uploads never go there."`
+
+	// Sensor has the keys of Declaration. A generated file omits it, so that keys can be appended to that file.
+	Sensor *sensorfile.Declaration `toml:"sensor,omitempty" comment:"Format of data_file, as 'fedledger sensor init' proposes it."`
 }
 
 // UnpinnedRound is the value of pinned_round that follows the released model.
@@ -43,9 +48,23 @@ func NewUnit() *Unit {
 	}
 }
 
+// GetDeclaration returns the keys of the section [sensor] together with those at the top level.
+func (u *Unit) GetDeclaration() sensorfile.Declaration {
+	declaration, _ := u.Override(*cmp.Or(u.Sensor, &sensorfile.Declaration{}))
+	return declaration
+}
+
+// ValidateSensorSection refuses a key that has one value at the top level and another in [sensor].
+func (u *Unit) ValidateSensorSection() error {
+	if _, keys := u.Override(*cmp.Or(u.Sensor, &sensorfile.Declaration{})); len(keys) > 0 {
+		return fmt.Errorf("[sensor] and the top level have different values for %s; remove one", strings.Join(keys, ", "))
+	}
+	return nil
+}
+
 // Validate implements File.
 func (u *Unit) Validate() error {
-	errs := []error{u.validate(), u.validateListeners(), u.Options.Validate()}
+	errs := []error{u.validate(), u.validateListeners(), u.ValidateSensorSection(), u.GetDeclaration().Validate()}
 	if u.IsDataRaw && len(u.TrainerCommand) == 0 {
 		errs = append(errs, errors.New("raw_data is true, but trainer_command is empty"))
 	}

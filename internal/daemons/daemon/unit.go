@@ -92,6 +92,11 @@ func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSyste
 	keyPath := filepath.Join(settings.DataDirectory, unit.KeyFileName)
 	key, err := keyfile.Read(keyPath)
 	isInGenesis := err == nil && slices.ContainsFunc(genesis.Units, func(enrolled protocol.Unit) bool { return enrolled.Key == key.GetPublicKey() })
+	d := settings.GetDeclaration()
+	options := sensor.Options{
+		TimeZone: d.TimeZone, Aggregation: d.Aggregation, IntervalLabel: d.IntervalLabel, RowType: d.RowType, CountColumn: d.CountColumn,
+		TimestampColumn: d.TimestampColumn, DateColumn: d.DateColumn, TimeColumn: d.TimeColumn, StopColumn: d.StopColumn, Stop: d.Stop,
+	}
 	return &sensor.FileSource{
 		// Only the first units of a new network can presume that a missing record never existed.
 		MayUseEarlierHours: func(clock trainer.Clock) bool {
@@ -109,7 +114,7 @@ func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSyste
 				return isInGenesis && clock.IsNetworkNew && clock.Round <= uint64(trainer.MaxNewNetworkAge/max(1, genesis.Config.Parameters.RoundPeriod.ToDuration()))
 			}
 		},
-		Path: settings.DataFile, Options: settings.Options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
+		Path: settings.DataFile, Options: options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
 		DeviceDirectory: cmp.Or(os.Getenv(sensor.DeviceDirectoryVariable), sensor.DefaultDeviceDirectory),
 		LoadKey:         func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
 	}

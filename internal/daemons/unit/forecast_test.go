@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -36,7 +36,7 @@ func (s *laggingSource) LoadExactSeries(clock trainer.Clock) (*series.Series, er
 		return nil, fmt.Errorf("%w: sensor is stale", trainer.ErrNoData)
 	}
 	file := series.GenerateRecentSeries(1, 0, clock.Now.UTC().Add(-3*time.Hour)).FormatCSV()
-	timeSeries, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: "UTC"})
+	timeSeries, _, err := sensorfile.Read(strings.NewReader(string(file)), sensorfile.Declaration{TimeZone: "UTC"})
 	return timeSeries, err
 }
 
@@ -148,7 +148,7 @@ func newHourlySource(endTime time.Time, timeZone string, hourCount int, isMissin
 			file = fmt.Appendf(file, "%s,%d\n", endTime.UTC().Truncate(time.Hour).Add(-time.Duration(age)*time.Hour).Format("2006-01-02 15:04"), 10+age%7)
 		}
 	}
-	timeSeries, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: timeZone})
+	timeSeries, _, err := sensorfile.Read(strings.NewReader(string(file)), sensorfile.Declaration{TimeZone: timeZone})
 	source.series.Store(testutil.RequireValue(timeSeries, err))
 	return source
 }

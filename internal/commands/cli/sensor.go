@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
+	"github.com/ciderlane/fedledger/internal/learning/series"
+)
+
+const sensorInitDescription = `Propose the section [sensor] for a sensor CSV file, and print the hours that it gives.
+
+The output is TOML. Save it for --sensor, or append it to unit.toml. A comment that starts with
+CHECK marks each choice that the file cannot decide: confirm those with the sensor's vendor.
+Settings that you pass are kept, so pass a corrected one to see its hours.`
+
+func newSensorCommand() *cobra.Command {
+	var flags sensorFlags
+	command := &cobra.Command{
+		Use:   "init CSV_FILE",
+		Short: "Propose the declaration of a sensor file, and print the hours that it gives",
+		Long:  sensorInitDescription,
+		Args:  cobra.ExactArgs(1),
+	}
+	hourCount := command.Flags().Uint("hours", 48, "print the last `N` hours; 0 prints all")
+	flags.register(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		known, err := flags.loadDeclaration("")
+		if err != nil {
+			return err
+		}
+		proposal, err := sensorfile.Propose(arguments[0], known)
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		section, err := proposal.FormatSection()
+		if err != nil {
+			return err
+		}
+		output, declaration := command.OutOrStdout(), proposal.Declaration
+		if _, err := fmt.Fprintln(output, "\n"+section); err != nil {
+			return err
+		}
+		if declaration.Stop = cmp.Or(declaration.Stop, proposal.Stop); proposal.Stop != "" {
+			printLine(output, "# The file has several stops, and each unit selects its own with the key stop. These are the hours of %q.", proposal.Stop)
+		}
+		timeSeries, report, err := sensorfile.ReadFile(arguments[0], declaration)
+		if err != nil {
+			return newUsageError("the proposal does not read the file: %w", err)
+		}
+		gapCount := len(timeSeries.Counts) - timeSeries.CountReadings()
+		printLine(output, "# %s and %s, %s", formatCount(timeSeries.CountReadings(), "hour"), formatCount(gapCount, "gap"), report)
+		firstIndex := 0
+		if *hourCount > 0 {
+			firstIndex = len(timeSeries.Counts) - int(min(*hourCount, uint(len(timeSeries.Counts))))
+		}
+		for index := firstIndex; index < len(timeSeries.Counts); index++ {
+			value := series.FormatCount(timeSeries.Counts[index])
+			if value == "" {
+				value = "gap: " + report.DescribeGap(timeSeries.StartHour+int64(index))
+			}
+			printLine(output, "# %s  %s", series.FormatHour(timeSeries.GetLocalHour(index)), value)
+		}
+		return nil
+	}
+	return newGroupCommand("sensor", "Declare the format of sensor files", command)
+}
