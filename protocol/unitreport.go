@@ -15,7 +15,9 @@ const (
 	// MaxReleaseLength limits Software.Release in a report.
 	MaxReleaseLength = 64
 	// MaxUnitReportSize limits an encoded SignedUnitReport.
-	MaxUnitReportSize = 336
+	MaxUnitReportSize = 362
+	// MaxSensorKeyLength limits MissingSensorKey in a report.
+	MaxSensorKeyLength = 23
 	// MaxArchitectureCount limits the architectures in a report.
 	MaxArchitectureCount = 6
 )
@@ -64,6 +66,9 @@ type UnitReport struct {
 type UnitReportExtension struct {
 	// Architectures holds those that the trainer declares, and then empty strings.
 	Architectures [MaxArchitectureCount]Architecture `cbor:"1,keyasint,omitempty,omitzero" json:"architectures,omitzero"`
+	// MissingSensorKey is the key of the section [sensor] without which the unit cannot read its file, or empty.
+	// Stores of release 0.4 refuse it.
+	MissingSensorKey string `cbor:"2,keyasint,omitempty" json:"missing_sensor_key,omitempty"`
 }
 
 // SignedUnitReport is a report with the signature of its unit.
@@ -81,7 +86,7 @@ func SignUnitReport(networkID Hash, key *PrivateKey, report UnitReport) *SignedU
 
 // Verify checks the values and the signature of s.
 func (s *SignedUnitReport) Verify(networkID Hash) error {
-	release, failure := s.Report.Software.Release, s.Report.LastFailure
+	release, failure, sensorKey := s.Report.Software.Release, s.Report.LastFailure, s.Report.MissingSensorKey
 	isKnownCause := slices.Contains([]FailureCause{CauseTrainer, CauseData, CauseQuota, CauseLink, CauseDisk}, failure.Cause)
 	for _, architecture := range s.Report.Architectures {
 		if err := architecture.Validate(); architecture != "" && err != nil {
@@ -91,6 +96,9 @@ func (s *SignedUnitReport) Verify(networkID Hash) error {
 	switch {
 	case len(release) > MaxReleaseLength || strings.ContainsFunc(release, func(character rune) bool { return character <= ' ' || character > '~' }):
 		return Errorf(CodeInvalidValue, "release is %q, expected at most %d visible ASCII characters", release, MaxReleaseLength)
+	case len(sensorKey) > MaxSensorKeyLength || strings.Trim(sensorKey, "abcdefghijklmnopqrstuvwxyz_") != "":
+		return Errorf(CodeInvalidValue, "missing sensor key is %q, expected at most %d lower-case letters and underscores",
+			sensorKey, MaxSensorKeyLength)
 	case failure != (UnitFailure{}) && (!isKnownCause || failure.Round > s.Report.Round):
 		return Errorf(CodeInvalidValue, "failure has cause %q and round %d, expected a known cause and at most round %d", failure.Cause, failure.Round, s.Report.Round)
 	case !s.Report.Unit.Verify(BuildSignedMessage(DomainUnitReport, networkID, &s.Report), s.Signature):

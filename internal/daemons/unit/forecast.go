@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"math"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -31,10 +34,12 @@ const (
 
 // forecastFile is the content of Config.ForecastPath. docs/units.md describes it.
 type forecastFile struct {
-	Version int            `json:"version"`
-	Status  string         `json:"status"`
-	Reason  string         `json:"reason,omitempty"`
-	Hours   []forecastHour `json:"hours"`
+	Version int    `json:"version"`
+	Status  string `json:"status"`
+	Reason  string `json:"reason,omitempty"`
+	// MissingSensorKey is the key of the section [sensor] without which the sensor file is refused.
+	MissingSensorKey string         `json:"missing_sensor_key,omitempty"`
+	Hours            []forecastHour `json:"hours"`
 }
 
 type forecastHour struct {
@@ -109,13 +114,19 @@ func (d *Daemon) requestForecast() {
 func (w *forecastWriter) updateFile(ctx context.Context) error {
 	config := &w.daemon.config
 	previous, _ := vfs.ReadFile(config.FS, config.ForecastPath) // An unreadable file is replaced.
-	forecast := w.getForecast(ctx)
+	// A trainer command declares its tasks when it first runs, so until then a forecast without it is no fault.
+	hasRun := w.hasPredicted || w.daemon.hasDeclaredTasks()
+	forecast, level := *w.getForecast(ctx), slog.LevelWarn
+	if !hasRun && forecast.Status == "ok" && forecast.Reason != "" {
+		forecast.Reason, level = "local model only: trainer command has not trained yet", slog.LevelInfo
+	}
+	w.daemon.reporter.missingSensorKey.Store(forecast.MissingSensorKey)
 	content, err := json.Marshal(forecast)
 	if content = append(content, '\n'); err != nil || ctx.Err() != nil || bytes.Equal(content, previous) {
 		return err
 	}
 	if forecast.Reason != "" {
-		w.daemon.logger.Warn("no forecast from the shared model", "status", forecast.Status, "cause", forecast.Reason)
+		w.daemon.logger.Log(ctx, level, "no forecast from the shared model", "status", forecast.Status, "cause", forecast.Reason)
 	}
 	if err := w.daemon.makeModelDirectory(config.FS.PathDir(config.ForecastPath)); err != nil {
 		return err
@@ -125,7 +136,11 @@ func (w *forecastWriter) updateFile(ctx context.Context) error {
 }
 
 func newEmptyForecast(err error) *forecastFile {
-	return &forecastFile{Version: forecastVersion, Status: "no_data", Reason: err.Error(), Hours: []forecastHour{}}
+	forecast := &forecastFile{Version: forecastVersion, Status: "no_data", Reason: err.Error(), Hours: []forecastHour{}}
+	if missing, isMissing := errors.AsType[*sensorfile.MissingKeyError](err); isMissing {
+		forecast.MissingSensorKey = missing.Key
+	}
+	return forecast
 }
 
 func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
@@ -25,6 +26,8 @@ type reporter struct {
 	retryRounds uint64
 	// registry is the hash of the unit registry at the last attempt.
 	registry protocol.Hash
+	// missingSensorKey is the string that the latest forecast has found. Its goroutine writes it.
+	missingSensorKey atomic.Value
 }
 
 // classifyFailure returns the cause of err, with which a sampled round ended.
@@ -76,6 +79,7 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 	var extension protocol.UnitReportExtension
 	d.recordDeclaredTasks()
 	copy(extension.Architectures[:], d.state.Architectures)
+	extension.MissingSensorKey, _ = d.reporter.missingSensorKey.Load().(string)
 	if extension != d.reporter.extension {
 		d.reporter.extension, d.reporter.dueRound, d.installRetry = extension, 0, installRetry{}
 	}
@@ -92,6 +96,10 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 		}))
 	}
 	err := submitReport(extension)
+	if errors.Is(err, client.ErrReportFormat) && extension.MissingSensorKey != "" {
+		extension.MissingSensorKey = ""
+		err = submitReport(extension)
+	}
 	if errors.Is(err, client.ErrReportFormat) && extension != (protocol.UnitReportExtension{}) {
 		err = submitReport(protocol.UnitReportExtension{})
 	}

@@ -34,6 +34,8 @@ type UnitHealth struct {
 	Condition UnitCondition `json:"condition"`
 	// Cause is a protocol.FailureCause or a protocol.ExclusionRule for ConditionFailing.
 	Cause string `json:"cause,omitempty"`
+	// MissingSensorKey is the setting without which a unit with protocol.CauseData cannot read its sensor file.
+	MissingSensorKey string `json:"missing_sensor_key,omitempty"`
 	// MissedCount counts the rounds since the last update that sampled the unit, apart from
 	// outages. It covers at least the last activityWindow rounds.
 	MissedCount uint64 `json:"missed_count"`
@@ -151,6 +153,10 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 		cause = ""
 	}
 	switch {
+	// The unit knows this before it is sampled.
+	case status.Report != nil && status.Report.MissingSensorKey != "" && status.LastUpdateRound <= status.Report.Round && !hasMissedReport:
+		health.Condition, health.Cause = ConditionFailing, string(protocol.CauseData)
+		health.MissingSensorKey = status.Report.MissingSensorKey
 	case cause != "" && (!hasMissedReport || activity.missedCount < minMissedCount):
 		health.Condition, health.Cause = ConditionFailing, string(cause)
 	case activity.missedCount >= minMissedCount:
@@ -224,7 +230,8 @@ func (l *Ledger) listFaultyUnits(minMissedCount uint64) ([]UnitHealth, error) {
 	faults := map[protocol.PublicKey]UnitHealth{}
 	for _, unit := range l.snapshot.Units.Active {
 		activity, report := l.activity.units[unit.Key], l.reports.FindReport(unit.Key)
-		if activity.missedCount < minMissedCount && activity.exclusion == "" && (report == nil || report.LastFailure.Cause == "") {
+		hasReportedFault := report != nil && (report.LastFailure.Cause != "" || report.MissingSensorKey != "")
+		if activity.missedCount < minMissedCount && activity.exclusion == "" && !hasReportedFault {
 			continue
 		}
 		health, err := l.assessUnit(unit.Key, minMissedCount)

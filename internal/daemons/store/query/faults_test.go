@@ -134,3 +134,19 @@ func TestOutageMayBeginAndEndInAggregatedRounds(t *testing.T) {
 	source.AppendRound(20)
 	testutil.RequireEqual(t, "counts after a third miss", testutil.RequireValue(openLedger(t, source).ListFaultyUnits(1, 0)).Counts, map[string]int{"silent": testUnitCount - 20})
 }
+
+func TestUnitThatLacksASensorKeyFailsUntilItsNextUpdate(t *testing.T) {
+	source := newOpenRound()
+	source.AppendRound(testUnitCount)
+	key := source.Network.Genesis.Units[0].Key
+	report := &protocol.UnitReport{Round: 1, UnitReportExtension: protocol.UnitReportExtension{MissingSensorKey: "interval"}}
+	for _, expected := range []string{"failing data interval", ""} {
+		ledger, actual := openLedger(t, source), ""
+		ledger.reports = reportMap{key: report}
+		for _, unit := range testutil.RequireValue(ledger.ListFaultyUnits(DefaultMinMissedCount, 0)).Units.Items {
+			actual += strings.Join([]string{string(unit.Condition), unit.Cause, unit.MissingSensorKey}, " ")
+		}
+		testutil.RequireEqual(t, "faulty units", actual, expected)
+		source.AppendRound(testUnitCount)
+	}
+}

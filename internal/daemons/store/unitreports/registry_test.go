@@ -111,9 +111,11 @@ func FuzzPage(f *testing.F) {
 		Round: math.MaxUint64, Software: protocol.Software{Release: strings.Repeat("v", protocol.MaxReleaseLength), LatestVersion: math.MaxUint64},
 		LastFailure: protocol.UnitFailure{Round: math.MaxUint64, Cause: protocol.CauseTrainer},
 	})
+	largest.Report.MissingSensorKey = strings.Repeat("k", protocol.MaxSensorKeyLength)
 	for index := range largest.Report.Architectures {
 		largest.Report.Architectures[index] = "0123456789abcdef"
 	}
+	largest = protocol.SignUnitReport(protocol.Hash{}, testchain.DeriveKey("unit", 0), largest.Report)
 	f.Add(protocol.Encode(&unitreports.Page{Reports: []protocol.SignedUnitReport{*largest}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		page, err := protocol.Decode[unitreports.Page](data)

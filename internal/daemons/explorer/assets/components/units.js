@@ -16,7 +16,7 @@ export const CAUSES = {
   replayed_content: ["Repeated update", "Its last update was excluded for repeating an earlier one."],
 };
 
-export function describeCondition({ condition, cause, missed_count: missedCount, outage_count: outageCount }) {
+export function describeCondition({ condition, cause, missing_sensor_key: sensorKey, missed_count: missedCount, outage_count: outageCount }) {
   const count = missedCount + outageCount;
   const missed = count > 0 && `No update in its last ${count === 1 ? "sampled round" : formatQuantity(count, "sampled round")}.`
     + (outageCount > 0 ? ` The network had an outage in ${formatCount(outageCount)} of them.` : "");
@@ -24,7 +24,8 @@ export function describeCondition({ condition, cause, missed_count: missedCount,
     failing: ["bad", `Failing: ${CAUSES[cause]?.[0].toLowerCase() ?? cause}`], silent: ["bad", "Silent"], new: ["neutral", "No update yet"],
     reporting: missed ? ["warning", "Missing rounds"] : ["good", "Reporting"],
   }[condition];
-  return [createBadge(tone, label), html.small({}, CAUSES[cause]?.[1], " ", missed)];
+  const explanation = sensorKey ? `It reports that its sensor file needs the setting ${sensorKey} in [sensor].` : CAUSES[cause]?.[1];
+  return [createBadge(tone, label), html.small({}, explanation, " ", missed)];
 }
 
 export function describeLastUpdate({ last_update_round: round, last_update_time_ms: time }) {
