@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -82,5 +83,14 @@ func TestSensorSectionIsCheckedStrictly(t *testing.T) {
 	} {
 		testutil.RequireNoError(t, replaceFile("sensor.toml", []byte(text)))
 		requireOutput(t, exitUsage, expected, "predict doors.csv --model zero.safetensors --sensor sensor.toml")
+	}
+}
+
+func TestExampleFilesNeedNoDeclaration(t *testing.T) {
+	paths := testutil.RequireValue(filepath.Glob("../../../examples/stops/*.csv"))
+	testutil.RequireEqual(t, "there are examples", len(paths) > 0, true)
+	for _, path := range paths {
+		_, _, err := sensorfile.ReadFile(path, sensorfile.Declaration{})
+		testutil.RequireNoError(t, err)
 	}
 }

@@ -151,7 +151,7 @@ func (d Declaration) parse() (*parsedDeclaration, error) {
 		require(hasValue && column != "" || rule == excludeNone, "exclude has %q, expected COLUMN=VALUE or none", rule)
 		if hasValue {
 			parsed.excludedColumns = append(parsed.excludedColumns, strings.TrimSpace(column))
-			parsed.excludedValues = append(parsed.excludedValues, strings.TrimSpace(value))
+			parsed.excludedValues = append(parsed.excludedValues, normalizeField(strings.TrimSpace(value)))
 		}
 	}
 	require(d.Interval == "" || d.RowType != rowTypeTrip, "interval is set, but row_type is trip")

@@ -45,7 +45,7 @@ func TestRefusalNamesTheKeyThatGivesTheCounts(t *testing.T) {
 		{buildDayFile(plain, "07:01,1", "07:58,2", "08:59,4"), "interval", Declaration{}, Declaration{Interval: "1h"}, "[1 2 4]"},
 		{buildDayFile("timestamp,count", "07:00,1", "07:20,2"), "aggregation", Declaration{}, Declaration{Aggregation: "mean"}, "[1.5]"},
 		{buildDayFile(doors, "07:00,a,2", "07:00,b,2"), "key_columns", Declaration{}, Declaration{KeyColumns: []string{"Door"}, MissingRow: "zero"}, "[4]"},
-		{buildDayFile(doors, "07:00,a,1", "07:00,B,2"), "expected_keys", Declaration{KeyColumns: []string{"door"}}, Declaration{ExpectedKeys: []string{"A", "b"}}, "[3]"},
+		{buildDayFile(doors, "07:00,a,1", "07:00,Ｂ,2"), "expected_keys", Declaration{KeyColumns: []string{"door"}}, Declaration{ExpectedKeys: []string{"A", "b"}}, "[3]"},
 		{buildDayFile(doors, "07:00,a,1", "07:00,b,2"), "expected_keys", Declaration{KeyColumns: []string{"door"}, ExpectedKeys: []string{"a"}}, Declaration{Exclude: []string{"door=b"}}, "[1]"},
 		{buildDayFile(plain, "07:00,1", "07:00,2"), "repeated_row", Declaration{}, Declaration{RepeatedRow: "last"}, "[2]"},
 		{buildDayFile(plain, "07:03,1", "07:03,1"), "repeated_row", trips, Declaration{RepeatedRow: "sum"}, "[2]"},
@@ -163,6 +163,30 @@ func TestDelayedAndEarlyLabelsKeepTheirHours(t *testing.T) {
 		gapCount := testutil.RequireValue(e.compareSeries(actual, counts, map[int]bool{0: e.omitsZeros}))
 		testutil.RequireEqual(t, fmt.Sprintf("gaps of %+v", e), gapCount, 0)
 	}
+}
+
+func TestHourlyRowsOfAServiceDateNeedADeclarationOnlyIfTheyWrapOrPause(t *testing.T) {
+	generateFile := func(dayStart time.Duration, isInService func(hour int) bool) *generatedFile {
+		file := newGeneratedFile(hoursPerWeek, 1, 0, 50)
+		generateHourlyRows("service_date,hour", Declaration{}, func(start time.Time) string {
+			return fmt.Sprint(start.Add(-dayStart).Format("2006-01-02,"), start.Hour())
+		})(file)
+		for hour := file.hourCount - 1; hour >= 0; hour-- {
+			if file.mayBeGap[hour] = !isInService(hour % hoursPerDay); file.mayBeGap[hour] {
+				file.lines = slices.Delete(file.lines, hour+1, hour+2)
+			}
+		}
+		return file
+	}
+	isAlways := func(int) bool { return true }
+	testutil.RequireNoError(t, generateFile(0, isAlways).compareCounts(0))
+	testutil.RequireNoError(t, generateFile(0, func(hour int) bool { return hour >= 4 }).compareCounts(0))
+	wrapping, pausing := generateFile(4*time.Hour, isAlways), generateFile(4*time.Hour, func(hour int) bool { return hour != 3 })
+	requireMissingKey(t, wrapping.compareCounts(0), "service_day_start")
+	slices.Reverse(wrapping.lines[1:])
+	requireMissingKey(t, wrapping.compareCounts(0), "service_day_start")
+	slices.Sort(pausing.lines[1:])
+	requireMissingKey(t, pausing.compareCounts(0), "service_day_start")
 }
 
 func TestSortedTimesOfAServiceDateBelongToTheNextDay(t *testing.T) {

@@ -97,7 +97,7 @@ type layout struct {
 	aggregation string
 	// keyColumns holds the indexes of the columns whose fields form the key of a row.
 	keyColumns []int
-	// expectedKeys maps the declared keys, in lower case, to consecutive indexes. It is empty if any key may occur.
+	// expectedKeys maps the declared keys, after normalizeField, to consecutive indexes. It is empty if any key may occur.
 	expectedKeys map[string]int
 	// hasTripIDs tells that the trip column identifies a trip.
 	hasTripIDs bool
@@ -122,8 +122,8 @@ func newLayout(declaration *parsedDeclaration, table *csvtable.Table) (*layout, 
 		l.keyColumns = append(l.keyColumns, firstKeyColumn+index)
 	}
 	for _, key := range l.ExpectedKeys {
-		if _, isListed := l.expectedKeys[strings.ToLower(key)]; !isListed {
-			l.expectedKeys[strings.ToLower(key)] = len(l.expectedKeys)
+		if _, isListed := l.expectedKeys[normalizeField(key)]; !isListed {
+			l.expectedKeys[normalizeField(key)] = len(l.expectedKeys)
 		}
 	}
 	switch {

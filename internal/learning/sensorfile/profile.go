@@ -29,8 +29,6 @@ type fileProfile struct {
 	stop          string
 	hasOtherStops bool
 	rows          []profileRow
-	// wrapCount counts the rows in the night that follow the evening of their own date.
-	wrapCount int
 }
 
 type profileRow struct {
@@ -62,10 +60,6 @@ func (p *fileProfile) addRow(row *csvtable.Row, written timestamp, count float64
 		}
 	}
 	seconds := written.localSeconds - int64(written.offsetSeconds)
-	if last := len(p.rows) - 1; last >= 0 && seconds%secondsPerDay < maxNightSeconds &&
-		p.rows[last].seconds/secondsPerDay == seconds/secondsPerDay && p.rows[last].seconds-seconds > secondsPerDay/2 {
-		p.wrapCount++
-	}
 	p.rows = append(p.rows, profileRow{seconds, count, fields})
 }
 
@@ -141,15 +135,15 @@ func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 		}
 		proposal.propose("interval_label", label, "is a timestamp the start or the end of the interval that its row counts?")
 	}
-	if r.hasNightOfServiceDate() {
-		// The service day starts in the last hour of the night without rows, if any row shows that dates wrap.
+	if r.history.hasWrappingDate && r.hasNightOfServiceDate() {
+		// The service day starts in the last hour of the night without rows.
 		startHour := 4
 		for hour := 1; hour < maxNightSeconds/secondsPerHour; hour++ {
 			if r.history.writtenHours&(1<<hour) == 0 {
 				startHour = hour
 			}
 		}
-		proposal.propose("service_day_start", fmt.Sprintf("%02d:00", min(p.wrapCount, 1)*startHour), defaultAnswers["service_day_start"][1])
+		proposal.propose("service_day_start", fmt.Sprintf("%02d:00", startHour), defaultAnswers["service_day_start"][1])
 	}
 	if isTrip || proposal.Declaration.MissingRow == missingRowZero || proposal.Declaration.RepeatedRow != "" {
 		proposal.propose("settle_delay", "", "how long after the end of an hour, such as 2h, can its rows still arrive or change?")

@@ -256,7 +256,7 @@ func (r *reader) getKey(row *csvtable.Row) (key string) {
 		}
 		key += row.Fields[column]
 	}
-	return strings.ToLower(key)
+	return normalizeField(key)
 }
 
 // parseRowCount returns NaN for a gap marker, and with a cause for an unusable count.
@@ -307,7 +307,7 @@ func (r *reader) hasRows() bool { return r.current.lineCount > 0 || r.longRowCou
 
 func (r *reader) isExcluded(row *csvtable.Row) bool {
 	for index, value := range r.excludedValues {
-		if column := firstKeyColumn + len(r.KeyColumns) + index; row.HasField(column) && strings.EqualFold(row.Fields[column], value) {
+		if column := firstKeyColumn + len(r.KeyColumns) + index; row.HasField(column) && normalizeField(row.Fields[column]) == value {
 			return true
 		}
 	}

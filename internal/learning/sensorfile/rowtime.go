@@ -35,6 +35,8 @@ type timeHistory struct {
 	hasDayStart, hasDayEnd, hasFirstHour, hasServiceDayTime bool
 	// hasNumericDates tells that a date starts with a number of one or two digits.
 	hasNumericDates bool
+	// hasWrappingDate tells that the rows of a date pass from its evening to its first hours.
+	hasWrappingDate bool
 	// nightLine is the first line with a time before maxNightSeconds, or zero.
 	nightLine                                     int
 	coarseTimeCount, instantCount, localTimeCount int
@@ -243,6 +245,11 @@ func (r *reader) applyDayStart(line int, written *timestamp, shift int64) {
 		return
 	} else if second < maxNightSeconds {
 		history.nightLine = cmp.Or(history.nightLine, line)
+	}
+	// A file that starts with its newest row passes from 00:00 to 23:00.
+	if previous/secondsPerDay == seconds/secondsPerDay &&
+		(second < maxNightSeconds && previous-seconds > secondsPerDay/2 || seconds-previous >= secondsPerDay-secondsPerHour) {
+		history.hasWrappingDate = true
 	}
 	if r.serviceDayStartSeconds > 0 {
 		if second+shift < r.serviceDayStartSeconds {
