@@ -51,7 +51,7 @@ type Config struct {
 	KeepsCopies bool
 	// PastCopies, unless empty, replaces KeepsCopies. It holds a copy for each age from one round up,
 	// and each download starts from that of a unit that was sampled with probability SampleFraction.
-	PastCopies     []client.PatchBase
+	PastCopies     []PastCopy
 	SampleFraction float64
 
 	// ArrivalSeconds delays the download after a unit has learned of a round, and

@@ -20,6 +20,9 @@ const (
 	maxSharedSegments = 1 << 15
 )
 
+// PastCopy holds the bases of one earlier copy by variant. A dithered one that is nil is derived on demand.
+type PastCopy [1 + protocol.DitheredCopyCount]*patch.Base
+
 // copyPool holds each 8-bit copy once for all units that have it.
 type copyPool struct {
 	// downloadLock is no sync.Mutex, because a wait for one stops virtual time.
@@ -48,23 +51,26 @@ type sharedCopy struct {
 	expanded func() *sharedCopy
 }
 
-func newCopyPool(pastCopies []client.PatchBase) *copyPool {
+func newCopyPool(pastCopies []PastCopy) *copyPool {
 	pool := &copyPool{downloadLock: semaphore.NewWeighted(1)}
 	// Only a size below one is an error.
 	pool.copies, _ = lru.New[protocol.Hash, *sharedCopy](maxSharedCopies)
 	pool.segments, _ = lru.New[segmentKey, func() (unique.Handle[string], error)](maxSharedSegments)
-	for _, base := range pastCopies {
-		pool.pastCopies = append(pool.pastCopies, pool.newSharedCopy(base, nil))
+	for _, bases := range pastCopies {
+		pool.pastCopies = append(pool.pastCopies, pool.newSharedCopy(bases[protocol.PlainCopy], nil, bases))
 	}
 	return pool
 }
 
-func (p *copyPool) newSharedCopy(base client.PatchBase, content []byte) *sharedCopy {
+func (p *copyPool) newSharedCopy(base client.PatchBase, content []byte, variants PastCopy) *sharedCopy {
 	shared := &sharedCopy{PatchBase: base, pool: p, content: content}
 	for index := range shared.dithered {
 		shared.dithered[index] = sync.OnceValue(func() *sharedCopy {
 			variant := protocol.CopyVariant(1 + index)
-			converted, _ := base.(*patch.Base).ConvertToVariant(variant) // base is an 8-bit copy.
+			converted := variants[variant]
+			if converted == nil {
+				converted, _ = base.(*patch.Base).ConvertToVariant(variant) // base is an 8-bit copy.
+			}
 			return &sharedCopy{PatchBase: converted, pool: p, variant: variant, expanded: sync.OnceValue(func() *sharedCopy {
 				expanded, _ := converted.ConvertToVariant(protocol.PlainCopy) // Every variant converts to that.
 				return &sharedCopy{PatchBase: expanded, pool: p}
@@ -105,7 +111,7 @@ func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*
 	if err != nil {
 		return nil, err
 	}
-	shared := s.copies.newSharedCopy(client.NewPatchBase(&config.Schema, content), content)
+	shared := s.copies.newSharedCopy(client.NewPatchBase(&config.Schema, content), content, PastCopy{})
 	s.copies.copies.Add(file.Hash, shared)
 	return shared, nil
 }

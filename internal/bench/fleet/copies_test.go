@@ -3,7 +3,6 @@ package fleet
 import (
 	"testing"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -21,7 +20,7 @@ func (b *copyingBase) ApplyPatch(segment, patch []byte, _ int) error {
 
 func TestUnitsShareOnlyTheResultOfAnEqualPatch(t *testing.T) {
 	base := new(copyingBase)
-	shared := newCopyPool([]client.PatchBase{base}).pastCopies[0]
+	shared := newCopyPool(nil).newSharedCopy(base, nil, PastCopy{})
 	for _, patch := range []string{"honest", "hostile", "honest"} {
 		segment := make([]byte, len(patch))
 		testutil.RequireNoError(t, shared.ApplyPatch(segment, []byte(patch), 0))

@@ -2,21 +2,17 @@ package scenario
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"runtime"
 	"slices"
 
-	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -96,15 +92,8 @@ func (s *Scenario) listPastCopies() iter.Seq[[]byte] {
 	}
 }
 
-func (s *Scenario) buildPatchBases() (bases []client.PatchBase) {
-	for content := range s.listPastCopies() {
-		bases = append(bases, client.NewPatchBase(s.buildSchema(), content))
-	}
-	return bases
-}
-
 // listDownloadSizes returns the size of the patch from each past copy, or else that of a whole copy.
-func (s *Scenario) listDownloadSizes() (sizes []int) {
+func (s *Scenario) listDownloadSizes() []int {
 	// No call fails, because all content is in memory and built for the schema.
 	files, _ := aggregate.NewInitialFiles(s.buildSchema(), s.buildInitialModel().Encode())
 	variant := protocol.PlainCopy
@@ -113,28 +102,23 @@ func (s *Scenario) listDownloadSizes() (sizes []int) {
 	}
 	target := aggregate.DitherCopy(s.buildSchema(), files.Quantized, files.Hashes.Quantized, variant)
 	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(target), len(target))
-	for content := range s.listPastCopies() {
-		base, _ := patch.NewBase(s.buildSchema(), protocol.Hash{}, content)
-		base, _ = base.ConvertToVariant(variant)
-		records, _ := base.EncodeRecords(target, chain)
-		sizes = append(sizes, patch.SumRecordSizes(records))
-	}
-	if sizes == nil {
+	if s.Fleet.Copies != copiesSteady {
 		return []int{len(target)}
 	}
+	var encoders errgroup.Group
+	encoders.SetLimit(min(runtime.GOMAXPROCS(0), maxPatchEncoders))
+	sizes, index := make([]int, s.countPastCopies()), 0
+	for content := range s.listPastCopies() {
+		size := &sizes[index]
+		index++
+		encoders.Go(func() error {
+			base, _ := patch.NewBase(s.buildSchema(), protocol.Hash{}, content)
+			base, _ = base.ConvertToVariant(variant)
+			records, _ := base.EncodeRecords(target, chain)
+			*size = patch.SumRecordSizes(records)
+			return nil
+		})
+	}
+	_ = encoders.Wait() // No function of the group returns an error.
 	return sizes
-}
-
-// writePastCopies gives the store of node the past copies before its first start.
-func (d *Deployment) writePastCopies(node devnet.Node) error {
-	directory := filepath.Join(devnet.GetDataDirectory(d.Directory, node), store.ModelDirectoryName)
-	if _, err := os.Stat(directory); err == nil {
-		return nil
-	}
-	for content := range d.listPastCopies() {
-		if err := errors.Join(vfs.MakeDirectory(vfs.Default, directory), vfs.WriteFileAtomic(vfs.Default, filepath.Join(directory, protocol.HashBytes(content).String()), content)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -95,7 +95,9 @@ func (d *Deployment) runEmulated(ctx context.Context, emulation *Emulation, prog
 		supervisor.StopAll()
 		err = errors.Join(err, background.Wait(), d.emulator.Close())
 		for _, node := range d.Layout.ListNodes() {
-			err = errors.Join(err, os.RemoveAll(devnet.GetDataDirectory(d.getMachineDirectory(d.Layout.GetMachineIndex(node)), node)))
+			directory := d.getMachineDirectory(d.Layout.GetMachineIndex(node))
+			err = errors.Join(err, os.RemoveAll(devnet.GetDataDirectory(directory, node)),
+				os.RemoveAll(filepath.Join(directory, pastCopyDirectoryName)))
 		}
 	}()
 	background.Go(func() error { return d.recordLinkTraffic(ctx) })

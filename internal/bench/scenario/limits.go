@@ -49,6 +49,8 @@ const (
 	readerTimeout         = time.Second
 	// diskMarginFactor covers hedged replicas, models and late deletion in the disk check.
 	diskMarginFactor = 1.2
+	// maxPatchEncoders limits the past copies that a report holds at once.
+	maxPatchEncoders = 8
 	// maxTableColumnCount limits the rounds whose phases a text report shows.
 	maxTableColumnCount = 4
 	// maxListedViolations limits the violations that a report lists. It counts all.

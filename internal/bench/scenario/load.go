@@ -28,7 +28,7 @@ type loadShard struct {
 	log      *eventLog
 	recorder *history.Recorder
 	// pastCopies is shared by the fleet and the storm.
-	pastCopies []client.PatchBase
+	pastCopies []fleet.PastCopy
 	// storm holds the offline units of a catch-up scenario, and knownSummaryCount the number
 	// of summaries that existed once they were offline.
 	storm             *fleet.Storm
@@ -47,6 +47,10 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 		return err
 	}
 	network.Genesis.Units = nil // Each garbage collection would scan the list, which no unit needs.
+	pastCopies, err := d.openPastCopies()
+	if err != nil {
+		return err
+	}
 	reader, err := d.openClient(network, client.Options{})
 	if err != nil {
 		return err
@@ -59,7 +63,7 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 		}
 		defer stopSampler()
 		return d.runWithRecorder(formatLoadName(shard), func(recorder *history.Recorder) error {
-			load := &loadShard{Deployment: d, shard: shard, network: network, log: log, recorder: recorder, pastCopies: d.buildPatchBases()}
+			load := &loadShard{Deployment: d, shard: shard, network: network, log: log, recorder: recorder, pastCopies: pastCopies}
 			return load.run(ctx, reader, sync.OnceFunc(func() { fmt.Fprintln(output, "ready") }))
 		})
 	})

@@ -88,7 +88,7 @@ func (d *Deployment) runAllProcesses(ctx context.Context, options LocalOptions) 
 	for _, node := range d.Layout.ListNodes() {
 		err = errors.Join(err, os.RemoveAll(devnet.GetDataDirectory(d.Directory, node)))
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(filepath.Join(d.Directory, pastCopyDirectoryName)))
 }
 
 // estimateTimeout allows three times the scheduled duration, for skipped rounds and stalls.

@@ -57,7 +57,7 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 			return daemon.RunValidator(ctx, settings, environment)
 		}
 		settings := config.NewStore()
-		if err := errors.Join(d.writePastCopies(node), loadSettings(configPath, settings, &settings.Common, limits)); err != nil {
+		if err := errors.Join(d.linkPastCopies(node), loadSettings(configPath, settings, &settings.Common, limits)); err != nil {
 			return err
 		}
 		return daemon.RunStore(ctx, settings, environment)
