@@ -11,8 +11,8 @@ import (
 
 const loopbackHost = "127.0.0.1"
 
-// PortRange is a reserved range of loopback TCP ports. It holds the UDP ports with the
-// same numbers, which keeps other launchers away while children bind the TCP ports.
+// PortRange is a reserved range of loopback ports. It holds an abstract Unix socket for each,
+// which keeps other launchers away while children bind the TCP and UDP ports.
 type PortRange struct {
 	// First is the lowest port.
 	First int
@@ -63,11 +63,16 @@ func reservePortRange(firstPort, portCount int) (*PortRange, error) {
 }
 
 func (r *PortRange) lockPort(address string) error {
-	lock, err := net.ListenPacket("udp", address)
+	lock, err := net.ListenPacket("unixgram", "@fedledger-port-"+address)
 	if err != nil {
 		return err
 	}
 	r.locks = append(r.locks, lock)
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	_ = socket.Close() // The socket has carried no data.
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
