@@ -9,6 +9,9 @@ import (
 // HeaderSampledUnit holds a protocol.DownloadAuthorization.
 const HeaderSampledUnit = "Fedledger-Sampled-Unit"
 
+// HeaderNoticeRequest holds a notice.Request.
+const HeaderNoticeRequest = "Fedledger-Notice"
+
 // HeaderSoftware holds the protocol.Software of a validator in a response of PathFeed.
 const HeaderSoftware = "Fedledger-Software"
 

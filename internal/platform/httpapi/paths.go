@@ -23,6 +23,8 @@ const (
 	PathGenesis = "/v1/genesis"
 	// PathHead serves the latest protocol.Head. It is cacheable for one second.
 	PathHead = "/v1/head"
+	// PathNotice answers the request in HeaderNoticeRequest; see package notice. It is not cacheable.
+	PathNotice = "/v1/notice"
 	// PathStatus serves a Status as JSON. It is unverified and not cacheable.
 	PathStatus = "/v1/status"
 	// PathExplorerPrefix is the prefix of the JSON that the ledger explorer shows. It is
@@ -34,6 +36,10 @@ const (
 	// its chain, forwards it to the validators and answers 202.
 	PathProposals = "/v1/proposals"
 )
+
+// PlainPaths holds the paths, and with a final slash the prefixes, that the TLS port of a store also serves without
+// TLS. They let a unit follow the ledger without a handshake.
+var PlainPaths = []string{PathHead, PathNotice, "/v1/summaries/"}
 
 // Paths of a validator. They require mutual TLS with a validator or store key.
 const (

@@ -27,6 +27,8 @@ import (
 type Stack struct {
 	// Listen opens a listener, below TLS.
 	Listen func(ctx context.Context, network, address string) (net.Listener, error)
+	// ListenPacket opens a socket for datagrams; see OpenPacketListener.
+	ListenPacket func(ctx context.Context, network, address string) (net.PacketConn, error)
 	// Dial opens a connection, below TLS.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// WrapHandler wraps the handler of each server. GetPeerKey works in the wrapper.

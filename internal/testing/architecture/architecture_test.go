@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"protocol", "version"},
 	{"tensor", "update", "series"},
 	{"aggregate", "suspect", "patch"},
-	{"checkpoint"},
+	{"checkpoint", "notice"},
 	{"governance", "release", "round"},
 	{"chain"},
 	{"consensus"},
@@ -57,7 +57,7 @@ var layers = [][]string{
 
 // purePackages perform no I/O, read no clock and start no goroutine.
 var purePackages = []string{
-	"protocol", "tensor", "update", "series", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow", "diagnosis", "store/sumexchange",
+	"protocol", "tensor", "update", "series", "aggregate", "suspect", "patch", "checkpoint", "notice", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow", "diagnosis", "store/sumexchange",
 }
 
 // parsePackages returns the source files, without tests, of each package.

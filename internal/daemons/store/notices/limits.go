@@ -1,0 +1,17 @@
+package notices
+
+import "time"
+
+const (
+	// maxCachedNotices and maxCachedDictionaries hold about 2 KB each. Units that check in during a round have a few
+	// dozen different heads, and returning ones a few dozen for each round in which they left.
+	maxCachedNotices      = 2048
+	maxCachedDictionaries = 2048
+	// maxQueuedRequests limits the requests that wait for a signature, and those that wait for the database. It is
+	// a quarter of a second of the slower kind, well below the time after which a unit asks another depot.
+	maxQueuedRequests = 1024
+	// datagramsPerAdmission is the number of datagrams that are read for each call of Options.Admit.
+	datagramsPerAdmission = 32
+	// reopenInterval separates the attempts to open the UDP port.
+	reopenInterval = 10 * time.Second
+)

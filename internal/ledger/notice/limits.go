@@ -1,0 +1,20 @@
+package notice
+
+import "github.com/ciderlane/fedledger/protocol"
+
+const (
+	// MaxDatagramSize limits every request and response. With the headers of IPv6 and UDP it fits a packet of
+	// 1,448 bytes, and with those of IPv4 the 1,428 bytes of many cellular networks.
+	MaxDatagramSize = 1400
+	// AttestationDatagramSize holds any attestation of a batch of at most MaxBatchSize nonces.
+	AttestationDatagramSize = 320
+	// MaxBatchSize limits the nonces under one signature. The signature then costs less than a tenth of the
+	// system calls of its batch.
+	MaxBatchSize = 16
+	// MaxKnownSizes is one size for the client's own checkpoint, one for each depot, and one for an anonymous head.
+	MaxKnownSizes = protocol.DepotCount + 2
+	// MaxNoticeSize limits a notice, both compressed and not.
+	MaxNoticeSize = 15 << 10
+	// maxPartOverhead is the most that the encoding of a Part adds to its Data.
+	maxPartOverhead = 1 + 17 + 9 + 3 + 3 + 3
+)

@@ -1,0 +1,159 @@
+package notice_test
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// blocksPerRound is that of a round of 300 s: the uploads, and then a block every five seconds.
+const blocksPerRound = 90
+
+// appendRounds returns the size of the ledger in the middle of the last of count further rounds.
+func appendRounds(ledger *testchain.Ledger, count int) uint64 {
+	for range count {
+		ledger.AppendRound(3)
+		for range blocksPerRound {
+			ledger.AppendNext()
+		}
+	}
+	return uint64(len(ledger.Blocks)) - blocksPerRound/3
+}
+
+func buildNotice(ledger *testchain.Ledger, baseSize, headSize uint64) (*notice.Notice, notice.Dictionary) {
+	built := &notice.Notice{Head: *ledger.GetHead(headSize)}
+	built.Prefixes = testutil.RequireValue(notice.ProvePrefixes([]uint64{baseSize}, headSize, &ledger.Log))
+	for _, result := range ledger.Results[:headSize] {
+		if count := len(result.Summaries); count > 0 {
+			built.Summaries = result.Summaries[count-1:]
+		}
+	}
+	return built, notice.NewDictionary(ledger.GetHeaderProof(baseSize-1, baseSize))
+}
+
+func newLedger(version uint64) *testchain.Ledger {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: version}))
+	ledger.AppendNext()
+	return ledger
+}
+
+func TestNoticeOfTheNextRoundFitsOneDatagram(t *testing.T) {
+	for version := uint64(protocol.Version1); version <= protocol.LatestVersion; version++ {
+		ledger, largestSize := newLedger(version), 0
+		for baseSize := appendRounds(ledger, 1); baseSize < 20*blocksPerRound; {
+			headSize := appendRounds(ledger, 1)
+			built, dictionary := buildNotice(ledger, baseSize, headSize)
+			compressed := built.Compress(dictionary)
+			part := testutil.RequireValue(protocol.Decode[notice.Part](
+				notice.FormatPart(notice.Nonce{}, headSize, compressed, 0, notice.MaxDatagramSize)))
+			restored := testutil.RequireValue(notice.Decompress(part.Data, dictionary))
+			testutil.RequireEqual(t, "notice", protocol.Encode(restored), protocol.Encode(built))
+			baseSize, largestSize = headSize, max(largestSize, len(compressed))
+		}
+		t.Logf("version %d: at most %d bytes", version, largestSize)
+	}
+}
+
+func TestNoticeWithoutADictionaryDecompressesWithAny(t *testing.T) {
+	ledger := newLedger(protocol.LatestVersion)
+	built, dictionary := buildNotice(ledger, appendRounds(ledger, 1), appendRounds(ledger, 1))
+	restored := testutil.RequireValue(notice.Decompress(built.Compress(nil), dictionary))
+	testutil.RequireEqual(t, "notice", protocol.Encode(restored), protocol.Encode(built))
+}
+
+func TestLargestMessagesFitTheirRequests(t *testing.T) {
+	request := notice.Request{Kind: notice.KindNotice, HeadSize: math.MaxUint64, Offset: math.MaxUint16, Query: notice.Query{
+		BaseSize: math.MaxUint64, KnownSizes: slices.Repeat([]uint64{math.MaxUint64}, notice.MaxKnownSizes),
+	}}
+	testutil.RequireEqual(t, "request", testutil.RequireValue(notice.ParseDatagram(request.FormatDatagram())), &request)
+	part := notice.FormatPart(notice.Nonce{}, math.MaxUint64, make([]byte, notice.MaxNoticeSize), 5000, notice.MaxDatagramSize)
+	testutil.RequireEqual(t, "size of a part", len(part), notice.MaxDatagramSize)
+	log, nonces := protocol.Checkpoint{Size: protocol.MaxLogSize}, make([]notice.Nonce, notice.MaxBatchSize)
+	for _, attestation := range notice.SignAttestations(protocol.Hash{}, testchain.DeriveKey("store", 0), log, nonces) {
+		encoded := protocol.Encode(&attestation)
+		if len(encoded) > notice.AttestationDatagramSize {
+			t.Errorf("attestation has %d bytes, limit is %d", len(encoded), notice.AttestationDatagramSize)
+		}
+		for _, response := range [][]byte{part, encoded} {
+			if _, err := notice.ParseDatagram(slices.Concat(response, make([]byte, notice.MaxDatagramSize))); err == nil {
+				t.Errorf("response %x parses as a request", response)
+			}
+		}
+	}
+}
+
+func TestAttestationCoversNonceKeyAndNetwork(t *testing.T) {
+	key, networkID, log := testchain.DeriveKey("store", 0), protocol.Hash{1}, protocol.Checkpoint{Size: 5, Root: protocol.Hash{2}}
+	nonces := []notice.Nonce{{1}, {2}, {3}, {4}, {5}}
+	for index, attestation := range notice.SignAttestations(networkID, key, log, nonces) {
+		encoded, nonce, storeKey := protocol.Encode(&attestation), nonces[index], key.GetPublicKey()
+		testutil.RequireEqual(t, "log", testutil.RequireValue(notice.VerifyAttestation(networkID, storeKey, nonce, encoded)), log)
+		requireRefusal := func(name string, networkID protocol.Hash, storeKey protocol.PublicKey, nonce notice.Nonce, encoded []byte) {
+			if _, err := notice.VerifyAttestation(networkID, storeKey, nonce, encoded); err == nil && notice.IsResponseTo(encoded, nonce) {
+				t.Errorf("attestation %d with %s is accepted", index, name)
+			}
+		}
+		requireRefusal("another network", protocol.Hash{}, storeKey, nonce, encoded)
+		requireRefusal("another key", networkID, testchain.DeriveKey("store", 1).GetPublicKey(), nonce, encoded)
+		attestation.Nonce = nonces[(index+1)%len(nonces)]
+		requireRefusal("another nonce", networkID, storeKey, attestation.Nonce, protocol.Encode(&attestation))
+		for offset := range encoded {
+			changed := slices.Clone(encoded)
+			changed[offset] ^= 1
+			requireRefusal("a flipped bit", networkID, storeKey, nonce, changed)
+			requireRefusal("a missing end", networkID, storeKey, nonce, encoded[:offset])
+		}
+	}
+}
+
+func FuzzParseDatagram(f *testing.F) {
+	f.Add((&notice.Request{Kind: notice.KindAttestation}).FormatDatagram())
+	f.Add((&notice.Request{Kind: notice.KindNotice, Query: notice.Query{KnownSizes: []uint64{3}}}).FormatDatagram())
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		if request, err := notice.ParseDatagram(datagram); err == nil && len(request.FormatDatagram()) > len(datagram) {
+			t.Fatalf("request %+v has only %d bytes", request, len(datagram))
+		}
+	})
+}
+
+func FuzzVerifyAttestation(f *testing.F) {
+	key, log, nonces := testchain.DeriveKey("store", 0), protocol.Checkpoint{Size: 5}, []notice.Nonce{{1}, {2}, {3}}
+	f.Add(protocol.Encode(&notice.SignAttestations(protocol.Hash{}, key, log, nonces)[0]))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if attested, err := notice.VerifyAttestation(protocol.Hash{}, key.GetPublicKey(), nonces[0], encoded); err == nil && attested != log {
+			t.Fatalf("accepted the log %+v, which the key has not signed", attested)
+		}
+	})
+}
+
+func FuzzDecompress(f *testing.F) {
+	ledger := newLedger(protocol.LatestVersion)
+	built, dictionary := buildNotice(ledger, appendRounds(ledger, 1), appendRounds(ledger, 1))
+	f.Add(built.Compress(dictionary))
+	f.Add(built.Compress(nil))
+	history := checkpoint.NewValidatorHistory(ledger.Network)
+	f.Fuzz(func(t *testing.T, compressed []byte) {
+		restored, err := notice.Decompress(compressed, dictionary)
+		if err == nil && history.VerifyHead(ledger.Network.ID, &restored.Head) == nil &&
+			!bytes.Equal(protocol.Encode(&restored.Head.Last), protocol.Encode(&built.Head.Last)) {
+			t.Fatalf("accepted the head %+v, which no validator has signed", restored.Head)
+		}
+	})
+}
+
+func BenchmarkCompress(b *testing.B) {
+	ledger := newLedger(protocol.LatestVersion)
+	built, dictionary := buildNotice(ledger, appendRounds(ledger, 5), appendRounds(ledger, 1))
+	var compressed []byte
+	for b.Loop() {
+		compressed = built.Compress(dictionary)
+	}
+	b.ReportMetric(float64(len(compressed)), "bytes")
+}
