@@ -88,3 +88,31 @@ func measureRounds(b *testing.B, fixture *testchain.Fixture, updateCount int) {
 		b.ReportMetric(values[len(values)/2].Seconds()*1000, metric)
 	}
 }
+
+// BenchmarkSampleOfAMillionUnits reports the time to build the two blocks of a round that concern the
+// sample: one that reveals a seed, and the next opening.
+func BenchmarkSampleOfAMillionUnits(b *testing.B) {
+	fixture := testchain.NewFixture(testchain.Options{UnitCount: 2, ExtraUnitCount: 999_998, Config: testchain.NewConfig(30_000)})
+	ledger, _ := chain.New(fixture.Network)
+	ledger.Commit(ledger.Build(nil, testchain.StartTime, 0, fixture.ValidatorKeys[0]))
+	durations := map[string]time.Duration{}
+	measureBlock := func(metric string, blockTime protocol.Timestamp) *chain.Result {
+		startTime := time.Now()
+		result := ledger.Build(nil, blockTime, 0, fixture.ValidatorKeys[0])
+		ledger.Commit(result)
+		durations[metric] += time.Since(startTime)
+		return result
+	}
+	for b.Loop() {
+		round := ledger.GetSnapshot().State.Round
+		reveal := measureBlock("reveal-ms", round.OpenTime)
+		opening := measureBlock("open-ms", round.Deadline)
+		if len(reveal.Block.Header.SeedProof) == 0 || !opening.HasOpenedRound {
+			b.Fatal("the blocks did not reveal a seed and open a round")
+		}
+	}
+	for metric, duration := range durations {
+		b.ReportMetric(duration.Seconds()*1000/float64(b.N), metric)
+	}
+	b.ReportMetric((durations["reveal-ms"]+durations["open-ms"]).Seconds()*1000/float64(b.N), "blocks-ms")
+}
