@@ -128,6 +128,9 @@ func (v *Validator) writeLedger(ready *engine.Ready) error {
 	batch := v.db.NewBatch()
 	for _, commit := range ready.Commits {
 		batch.AppendBlock(commit.Result, commit.Certificate)
+		if commit.Result.PrepareSample != nil {
+			go commit.Result.PrepareSample()
+		}
 	}
 	if ready.Checkpoint != nil {
 		batch.PutCheckpoint(ready.Checkpoint)

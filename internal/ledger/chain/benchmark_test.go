@@ -90,7 +90,7 @@ func measureRounds(b *testing.B, fixture *testchain.Fixture, updateCount int) {
 }
 
 // BenchmarkSampleOfAMillionUnits reports the time to build the two blocks of a round that concern the
-// sample: one that reveals a seed, and the next opening.
+// sample: one that reveals a seed, and the next opening. Daemons do the work between them in the background.
 func BenchmarkSampleOfAMillionUnits(b *testing.B) {
 	fixture := testchain.NewFixture(testchain.Options{UnitCount: 2, ExtraUnitCount: 999_998, Config: testchain.NewConfig(30_000)})
 	ledger, _ := chain.New(fixture.Network)
@@ -106,6 +106,9 @@ func BenchmarkSampleOfAMillionUnits(b *testing.B) {
 	for b.Loop() {
 		round := ledger.GetSnapshot().State.Round
 		reveal := measureBlock("reveal-ms", round.OpenTime)
+		startTime := time.Now()
+		reveal.PrepareSample()
+		durations["background-ms"] += time.Since(startTime)
 		opening := measureBlock("open-ms", round.Deadline)
 		if len(reveal.Block.Header.SeedProof) == 0 || !opening.HasOpenedRound {
 			b.Fatal("the blocks did not reveal a seed and open a round")

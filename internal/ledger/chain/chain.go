@@ -33,6 +33,9 @@ type Result struct {
 	HasChangedValidators bool
 	// Objects holds the new ledger objects. They must be persisted with the block.
 	Objects []Object
+	// PrepareSample is set if the block revealed a seed. It hashes all units for the next opening, which
+	// otherwise does that itself. No result depends on whether, when or in which goroutine it runs.
+	PrepareSample func()
 }
 
 // Chain is the state after the last committed block.

@@ -23,6 +23,7 @@ func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey f
 	if b.isCutoff || b.isAbandoned && current.Phase == protocol.PhaseOpen {
 		b.closeRound()
 	}
+	var prepareSample func()
 	if isOpening {
 		if current.Phase != protocol.PhaseGenesis {
 			b.recordOutcome()
@@ -31,12 +32,14 @@ func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey f
 		b.openRound(seed)
 		b.openRelease(actions)
 	} else if len(seedProof) > 0 {
-		b.next.prepareSample()
+		prepareSample = b.next.deferSample()
 	}
 	b.recordClosing()
 	b.advanceRetention()
 	b.next.Header.Proposer, b.next.Header.SeedProof = proposer, seedProof
-	return b.sealBlock(b.chain.snapshot), nil
+	result := b.sealBlock(b.chain.snapshot)
+	result.PrepareSample = prepareSample
+	return result, nil
 }
 
 // closeRound fixes the manifest.

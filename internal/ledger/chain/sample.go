@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
@@ -13,18 +14,18 @@ type sampleInput struct {
 	size  uint32
 }
 
-// drawnSample is an immutable result of round.SelectSample.
+// drawnSample is an immutable result of round.SelectSample, which the first call of getResult computes.
 type drawnSample struct {
 	input     sampleInput
-	keys      []protocol.PublicKey
-	threshold protocol.Hash
+	getResult func() (keys []protocol.PublicKey, threshold protocol.Hash)
 }
 
 // redraw returns the sample of input, which is d if that is not nil and has the same input.
 func (d *drawnSample) redraw(input sampleInput) *drawnSample {
 	if d == nil || d.input != input {
-		d = &drawnSample{input: input}
-		d.keys, d.threshold = round.SelectSample(input.seed, input.units.Active, input.size)
+		d = &drawnSample{input, sync.OnceValues(func() ([]protocol.PublicKey, protocol.Hash) {
+			return round.SelectSample(input.seed, input.units.Active, input.size)
+		})}
 	}
 	return d
 }
@@ -45,7 +46,7 @@ func (b *blockBuilder) drawSamples(opened *protocol.Round, revealedSeed protocol
 		state.NextSeed = protocol.HashBytes(revealedSeed[:])
 	}
 	current := next.announcedSample.redraw(sampleInput{opened.Seed, sampleUnits, sampleSize})
-	next.Sample, opened.SampleThreshold = current.keys, current.threshold
+	next.Sample, opened.SampleThreshold = current.getResult()
 	state.SampleUnits = protocol.Hash{}
 	if !haveSameUnits(sampleUnits, next.Units) {
 		state.SampleUnits = parent.State.Units
@@ -54,15 +55,16 @@ func (b *blockBuilder) drawSamples(opened *protocol.Round, revealedSeed protocol
 	opened.SampledCount = uint32(len(next.Sample))
 	if state.HasNextSample() {
 		next.announcedSample = next.revealedSample.redraw(sampleInput{state.NextSeed, next.Units, sampleSize})
-		state.NextSampleThreshold = next.announcedSample.threshold
+		_, state.NextSampleThreshold = next.announcedSample.getResult()
 	}
 }
 
-// prepareSample draws the sample of the revealed seed, so that the hashes of all units delay a block
-// early in the round instead of the next opening.
-func (s *Snapshot) prepareSample() {
+// deferSample records the input of the sample of the revealed seed, and returns Result.PrepareSample.
+func (s *Snapshot) deferSample() func() {
 	settings := s.GetNextSettings()
 	s.revealedSample = s.revealedSample.redraw(sampleInput{s.State.RevealedSeed, settings.Units, settings.Config.Parameters.SampleSize})
+	getResult := s.revealedSample.getResult
+	return func() { getResult() }
 }
 
 // restoreSample sets Sample from the state of a block that opens a round.

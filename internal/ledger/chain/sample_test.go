@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -87,4 +88,27 @@ func TestLargerSampleSizeKeepsAnnouncedUnits(t *testing.T) {
 	snapshot := ledger.AppendCutoff().Snapshot
 	testutil.RequireEqual(t, "sampled count", len(snapshot.Sample), 3*announcedCount)
 	testutil.RequireEqual(t, "announced units outside the sample", len(slices.DeleteFunc(announced, snapshot.IsSampled)), 0)
+}
+
+func TestConcurrentPreparationOfTheSampleChangesNoBlock(t *testing.T) {
+	prepared, unprepared := openSampledLedger(), openSampledLedger()
+	var preparations sync.WaitGroup
+	defer preparations.Wait()
+	preparationCount := 0
+	for blockIndex := range 40 {
+		appendBlock := func(ledger *testchain.Ledger) *chain.Result {
+			if blockIndex%4 == 3 {
+				return ledger.AppendCutoff()
+			}
+			return ledger.AppendNext()
+		}
+		result, expected := appendBlock(prepared), appendBlock(unprepared)
+		if result.PrepareSample != nil {
+			preparations.Go(result.PrepareSample)
+			preparationCount++
+		}
+		testutil.RequireEqual(t, "block", result.Snapshot.BlockHash, expected.Snapshot.BlockHash)
+		testutil.RequireEqual(t, "sample", result.Snapshot.Sample, expected.Snapshot.Sample)
+	}
+	testutil.RequireEqual(t, "each round had a preparation", preparationCount >= 10, true)
 }

@@ -13,38 +13,32 @@ func SelectSample(seed protocol.Hash, activeUnits []protocol.Unit, sampleSize ui
 	if len(activeUnits) == 0 {
 		return sample, protocol.Hash{}
 	}
-	scores := make([]protocol.Hash, len(activeUnits))
-	for index := range activeUnits {
-		scores[index] = protocol.ComputeSampleScore(seed, activeUnits[index].Key)
-	}
-	threshold = selectScore(scores, cap(sample)-1)
-	for index := range scores {
-		if scores[index].Compare(threshold) <= 0 {
-			sample = append(sample, activeUnits[index].Key)
-		}
-	}
-	return sample, threshold
-}
-
-// selectScore returns the score at rank in ascending order. Scores are uniform, so it sorts only
-// those that share the first byte of the result.
-func selectScore(scores []protocol.Hash, rank int) protocol.Hash {
+	// Scores are uniform, so the first byte decides for all units but those that share it with the threshold.
+	firstBytes := make([]byte, len(activeUnits))
 	var counts [256]int
-	for index := range scores {
-		counts[scores[index][0]]++
+	for index := range activeUnits {
+		firstBytes[index] = protocol.ComputeSampleScore(seed, activeUnits[index].Key)[0]
+		counts[firstBytes[index]]++
 	}
-	var firstByte byte
-	for ; rank >= counts[firstByte]; firstByte++ {
-		rank -= counts[firstByte]
+	thresholdByte, rank := byte(0), cap(sample)-1
+	for ; rank >= counts[thresholdByte]; thresholdByte++ {
+		rank -= counts[thresholdByte]
 	}
-	bucket := make([]protocol.Hash, 0, counts[firstByte])
-	for index := range scores {
-		if scores[index][0] == firstByte {
-			bucket = append(bucket, scores[index])
+	bucket := make([]protocol.Hash, 0, counts[thresholdByte])
+	for index, firstByte := range firstBytes {
+		if firstByte == thresholdByte {
+			bucket = append(bucket, protocol.ComputeSampleScore(seed, activeUnits[index].Key))
 		}
 	}
 	slices.SortFunc(bucket, protocol.Hash.Compare)
-	return bucket[rank]
+	threshold = bucket[rank]
+	for index, firstByte := range firstBytes {
+		key := &activeUnits[index].Key
+		if firstByte < thresholdByte || firstByte == thresholdByte && protocol.ComputeSampleScore(seed, *key).Compare(threshold) <= 0 {
+			sample = append(sample, *key)
+		}
+	}
+	return sample, threshold
 }
 
 // ListSample returns the sampled units of round in key order. round.SampledCount need not be trusted.

@@ -7,14 +7,15 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func TestSelectScoreMatchesSort(t *testing.T) {
-	scores := []protocol.Hash{{0xff, 0xff}, {}}
-	for index := range 600 {
-		scores = append(scores, protocol.HashValue(index))
+func TestThresholdMatchesSort(t *testing.T) {
+	units, scores := make([]protocol.Unit, 1500), make([]protocol.Hash, 1500)
+	for index := range units {
+		units[index].Key = protocol.PublicKey(protocol.HashValue(index))
+		scores[index] = protocol.ComputeSampleScore(protocol.Hash{}, units[index].Key)
 	}
 	for rank, expected := range slices.SortedFunc(slices.Values(scores), protocol.Hash.Compare) {
-		if actual := selectScore(scores, rank); actual != expected {
-			t.Fatalf("score at rank %d is %s, expected %s", rank, actual, expected)
+		if sample, actual := SelectSample(protocol.Hash{}, units, uint32(rank+1)); actual != expected || len(sample) != rank+1 {
+			t.Fatalf("sample of size %d has %d units and the threshold %s, expected %s", rank+1, len(sample), actual, expected)
 		}
 	}
 }

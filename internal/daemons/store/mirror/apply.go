@@ -174,6 +174,9 @@ func (m *Mirror) advanceChain(group []delivery, onCommit func(*chain.Result, *pr
 		previous := m.chain.GetSnapshot()
 		m.growth.addBlock(item.size, protocol.Milliseconds(result.Snapshot.Header.Time-previous.Header.Time), previous.Config.Parameters.RoundPeriod.ToDuration())
 		m.chain.Commit(result)
+		if result.PrepareSample != nil {
+			go result.PrepareSample()
+		}
 		if err := m.retention.addBlock(result); err != nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
 			m.options.Logger.Warn("expiry of content is deferred", "error", err)
 		}
