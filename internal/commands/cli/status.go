@@ -223,7 +223,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		output.Protocol.printVersions(writer)
 	}
 	if names := output.QuantizedFrozenTensors; len(names) > 0 {
-		printLine(writer, "warning: units before release 0.3 and custom clients get rounded values of the frozen tensors %q; replace-model makes them exact", names)
+		printLine(writer, "warning: custom clients get rounded values of the frozen tensors %q; replace-model makes them exact", names)
 	}
 	for _, bound := range output.Bounds {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",

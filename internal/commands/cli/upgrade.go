@@ -33,9 +33,6 @@ func fetchProtocolOutput(ctx context.Context, lightClient *client.Client, view *
 
 func (p *protocolOutput) printVersions(writer io.Writer) {
 	printLine(writer, "protocol version %d is in force", p.Version)
-	if p.Version == protocol.Version1 {
-		printLine(writer, "warning: in this version, depots of release 0.3 accept no updates from older units; upgrade the network to version 2, or the units")
-	}
 	if p.PendingVersion == 0 {
 		return
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -196,29 +195,6 @@ func TestUnitWithEnvelopesAtTwoSiblingsKeepsTheCommittedOne(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestOfferOfRelease02IsAttestedOnlyInItsProtocolVersions(t *testing.T) {
-	t.Parallel()
-	for version, expectedCode := range map[uint64]protocol.ErrorCode{protocol.Version2: "", protocol.Version3: protocol.CodeUnsupportedVersion} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newTestCluster(t, teststores.Options{Version: version}).startDepots(1)
-			node, submitted := c.getNode(0), c.newUpdate(0, 0)
-			client := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[6]})
-			defer client.Close()
-			body, err := client.Fetch(t.Context(), c.getTarget(node), transport.Request{
-				Method: http.MethodPut, Path: replication.PathReplicas, Header: http.Header{replication.HeaderEnvelope: {httpapi.FormatHeaderValue(&submitted.envelope)}},
-				Body: bytes.NewReader(testupload.BuildBody(submitted.blob, 0, protocol.CountSegments(len(submitted.blob)))),
-			}, httpapi.MaxProofSize)
-			testchain.RequireCode(t, err, expectedCode)
-			testutil.RequireEqual(t, "presence of the blob", node.HasBlob(teststores.Blob{Key: submitted.getKey(), Data: submitted.blob}), err == nil)
-			if err == nil {
-				attestation := testutil.RequireValue(protocol.Decode[replication.LegacyAttestation](body))
-				message := protocol.BuildAttestationMessage(c.Network.Network.ID, &submitted.envelope.Envelope, attestation.SquaredNorms)
-				testutil.RequireEqual(t, "validity of the attestation", c.StoreKeys[0].GetPublicKey().Verify(message, attestation.Signature), true)
-			}
-		})
-	}
 }
 
 func TestPeerPathsRequireStoreKey(t *testing.T) {

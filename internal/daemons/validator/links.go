@@ -16,7 +16,7 @@ import (
 // dials because only it can tell, by silence, that a connection is dead.
 const pathMessages = "/v1/messages"
 
-// queryFragments is present if the requester reassembles fragments.
+// queryFragments makes a peer of release 0.4.0 send fragments, as later releases always do.
 const queryFragments = "fragments"
 
 // link holds both directions of the connection to one peer.
@@ -88,7 +88,7 @@ func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Requ
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(peerLink.ctx, cancel)()
-	queue := newSendQueue(request.URL.Query().Has(queryFragments), cancel)
+	queue := newSendQueue(cancel)
 	if previous := peerLink.outgoing.Swap(queue); previous != nil {
 		previous.cancel()
 	}

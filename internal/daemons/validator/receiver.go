@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,22 +68,6 @@ type messageReader struct {
 	peerLink  *link
 	body      *bufio.Reader
 	fragments reassembler
-	// frameSize is that of the frame that is being read.
-	frameSize int
-}
-
-// Read implements io.Reader for the bytes of one frame.
-func (r *messageReader) Read(buffer []byte) (int, error) {
-	// A chunked body fills the whole buffer before it returns, which would hide the progress.
-	size, err := r.body.Read(buffer[:min(len(buffer), 2*engine.MaxSmallMessageSize)])
-	if size > 0 && r.frameSize > fragmentHeaderSize+engine.MaxSmallMessageSize {
-		r.reportTransfer(r.frameSize)
-	}
-	return size, err
-}
-
-func (r *messageReader) reportTransfer(size int) {
-	r.peerLink.transfer.Store(&engine.Transfer{Size: size, ProgressTime: time.Since(r.validator.startTime)})
 }
 
 // dispatchFrame reads one frame, and passes on the message that it completes.
@@ -93,12 +76,7 @@ func (r *messageReader) dispatchFrame(ctx context.Context, largeMessages chan<- 
 	if err := limiter.waitForCredit(ctx); err != nil {
 		return err
 	}
-	prefix, err := r.body.Peek(4)
-	if err != nil {
-		return err
-	}
-	r.frameSize = int(min(binary.BigEndian.Uint32(prefix), engine.MaxMessageSize))
-	data, err := protocol.ReadFrame(r, engine.MaxMessageSize)
+	data, err := protocol.ReadFrame(r.body, engine.MaxMessageSize)
 	if err != nil {
 		return err
 	}
@@ -107,7 +85,8 @@ func (r *messageReader) dispatchFrame(ctx context.Context, largeMessages chan<- 
 		if data, err = r.fragments.addFragment(data); err != nil {
 			return r.validator.refuseMessage(r.peerLink, err)
 		}
-		r.reportTransfer(r.fragments.messageSize)
+		progressTime := time.Since(r.validator.startTime)
+		r.peerLink.transfer.Store(&engine.Transfer{Size: r.fragments.messageSize, ProgressTime: progressTime})
 	}
 	switch {
 	case len(data) == 0:

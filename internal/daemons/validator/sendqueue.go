@@ -50,9 +50,7 @@ type bulkSlot struct {
 // of the link, so the queue drops a copy of one that is queued or may still be in transit. Small
 // messages overtake large ones. It is safe for concurrent use.
 type sendQueue struct {
-	// canFragment is false for a peer that needs each message in one frame.
-	canFragment bool
-	cancel      context.CancelFunc
+	cancel context.CancelFunc
 	// wakeup tells the writer that the queue may not be empty.
 	wakeup chan struct{}
 
@@ -65,8 +63,8 @@ type sendQueue struct {
 	lastTimeout protocol.Vote
 }
 
-func newSendQueue(canFragment bool, cancel context.CancelFunc) *sendQueue {
-	return &sendQueue{canFragment: canFragment, cancel: cancel, wakeup: make(chan struct{}, 1), smallDigests: map[uint64]bool{}}
+func newSendQueue(cancel context.CancelFunc) *sendQueue {
+	return &sendQueue{cancel: cancel, wakeup: make(chan struct{}, 1), smallDigests: map[uint64]bool{}}
 }
 
 // enqueueMessage never blocks. It returns false if the queue is full.
@@ -145,11 +143,7 @@ func (q *sendQueue) takeFrames(frames []byte) []byte {
 
 func (q *sendQueue) appendNextPart(frames []byte, slot *bulkSlot) []byte {
 	data := slot.message.data
-	if q.canFragment {
-		frames, slot.offset = appendFragment(frames, data, slot.offset)
-	} else {
-		frames, slot.offset = protocol.AppendFrame(frames, data), len(data)
-	}
+	frames, slot.offset = appendFragment(frames, data, slot.offset)
 	if slot.offset == len(data) {
 		*slot = bulkSlot{sentDigest: slot.message.digest, repeatTime: time.Now().Add(engine.ComputeTransferTime(len(data)))}
 	}

@@ -41,7 +41,7 @@ func (r *queueReader) readMessages(writeCount int) (messages [][]byte) {
 
 func TestSmallMessagesOvertakeALargeOneAndCopiesAreDropped(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		queue := &queueReader{sendQueue: newSendQueue(true, nil)}
+		queue := &queueReader{sendQueue: newSendQueue(nil)}
 		proposal, heartbeat := buildLargeProposal(1), newOutgoingMessage(&engine.Message{Heartbeat: &engine.Heartbeat{}})
 		queue.enqueueMessage(proposal)
 		queue.readMessages(2)
@@ -59,7 +59,7 @@ func TestSmallMessagesOvertakeALargeOneAndCopiesAreDropped(t *testing.T) {
 }
 
 func TestProposalPreemptsBlocksAndIsDroppedOnceObsolete(t *testing.T) {
-	queue := &queueReader{sendQueue: newSendQueue(true, nil)}
+	queue := &queueReader{sendQueue: newSendQueue(nil)}
 	blocks, proposal := newOutgoingMessage(&engine.Message{Blocks: [][]byte{make([]byte, 100_000)}}), buildLargeProposal(1)
 	queue.enqueueMessage(blocks)
 	queue.readMessages(2)

@@ -2,7 +2,6 @@ package validator
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -80,28 +79,6 @@ func TestLargestEntriesCommitOnThinLinks(t *testing.T) {
 			})
 		})
 	}
-}
-
-// wholeFrameHandler serves peers as release 0.3.0 does, which knows no fragments.
-func wholeFrameHandler(inner http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == pathMessages {
-			request = request.Clone(request.Context())
-			request.URL.RawQuery = ""
-		}
-		inner.ServeHTTP(writer, request)
-	})
-}
-
-func TestLargeBlockCommitsOnThinLinksWithoutFragments(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		cluster := newTestCluster(t, 8)
-		for _, node := range cluster.nodes {
-			node.config.Stack.WrapHandler = wholeFrameHandler
-		}
-		cluster.startOnThinLinks(0, 1, 2, 3, 4)
-		cluster.requireCommit([]protocol.Entry{cluster.signLargestEnrollment()}, 50*time.Second, 0, 1, 2, 3, 4)
-	})
 }
 
 func TestCatchUpOnThinLinksReceivesEachBlockAboutOnce(t *testing.T) {

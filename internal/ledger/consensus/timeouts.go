@@ -23,11 +23,6 @@ func countAttachedTimeouts(failedViewCount uint64) uint64 {
 	return failedViewCount
 }
 
-// isAttachedCount also accepts all certificates, however many, because release 0.3.0 attaches them.
-func isAttachedCount(count, failedViewCount uint64) bool {
-	return count == failedViewCount || count == countAttachedTimeouts(failedViewCount)
-}
-
 // attachTimeouts returns a copy of this validator's proposal for its peers.
 func (in *Instance) attachTimeouts(proposal *Proposal) *Proposal {
 	sent, endView := removeTimeouts(proposal), proposal.Signed.Vote.View

@@ -14,7 +14,7 @@ const (
 )
 
 // FormatPatchPath returns the form of FormatModelPath with QueryBase and QuerySegment that has no query,
-// because a cache may ignore that. Stores of release 0.2.0 answer it with protocol.CodeNotFound.
+// because a cache may ignore that.
 func FormatPatchPath(hash, base protocol.Hash, segmentIndex int) string {
 	return fmt.Sprintf("%s/patches/%s/%d", FormatModelPath(hash), base, segmentIndex)
 }

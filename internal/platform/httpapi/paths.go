@@ -50,11 +50,11 @@ const (
 	// PathFeed streams frames that each hold one FeedItem, starting at QueryFromHeight.
 	PathFeed = "/v1/feed"
 	// PathValidatorReadiness has an empty response if the validator votes and exchanges messages with a
-	// quorum, and otherwise fails with protocol.CodeNotYetAvailable and the reason. Release 0.3.0 lacks it.
+	// quorum, and otherwise fails with protocol.CodeNotYetAvailable and the reason.
 	PathValidatorReadiness = "/v1/readiness"
 	// ValidatorModePrefix begins that reason if the mode of the validator follows.
 	ValidatorModePrefix = "validator is not ready: mode "
-	// PathValidatorEndpoints returns the protocol.Endpoints of the validator's own depot. Release 0.3.0 lacks it.
+	// PathValidatorEndpoints returns the protocol.Endpoints of the validator's own depot.
 	PathValidatorEndpoints = "/v1/endpoints"
 )
 

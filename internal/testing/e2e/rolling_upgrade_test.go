@@ -21,25 +21,17 @@ func (u *upgradeTest) finishWholeRound() *protocol.Summary {
 	return testutil.RequireValue(u.client.GetSummary(u.ctx, u.finishRound()))
 }
 
-func TestExternalRollingUpgradeFromThirdRelease(t *testing.T) {
-	runRollingUpgrade(t, protocol.Version3, [][]int{{0, 1}, {2, 3}, {4, 5, 6}})
-}
-
-func TestExternalRollingUpgradeFromFourthRelease(t *testing.T) {
-	runRollingUpgrade(t, protocol.Version4, [][]int{{0}, {1}, {2}, {3}, {4}, {5}, {6}})
-}
-
-// Units of both releases train throughout, while the depots change in steps. The network then enters the next version.
-func runRollingUpgrade(t *testing.T, oldVersion uint64, steps [][]int) {
+// Units of both releases train throughout, while the depots change one at a time. The network then enters the next version.
+func TestExternalRollingUpgrade(t *testing.T) {
 	usePythonAuditor(t)
-	u := createReleasedNetwork(t, oldVersion)
+	u := createReleasedNetwork(t, protocol.Version4)
 	u.runOldRelease()
 	u.runOldCommand("proposal create parameters --replay-window 100 --output old-proposal.json")
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.restartUnit(earlyUnit, executable)
 	u.waitForLog(earlyUnit, `msg="update saved"`)
-	for _, depotIndexes := range steps {
-		u.replaceDepots(depotIndexes...)
+	for depotIndex := range protocol.DepotCount {
+		u.replaceDepots(depotIndex)
 		u.runCommand("status --wait 2m")
 		checkAggregation(t, u.finishWholeRound())
 		u.waitForLog(lateUnit, `msg="update saved"`)
@@ -82,15 +74,4 @@ func (u *upgradeTest) activateWithOutdatedUnit() {
 	u.waitForLog(earlyUnit, `msg="update saved"`)
 	requireEqual(u.t, "the outdated unit keeps its model", true, bytes.Equal(keptModel, testutil.RequireValue(os.ReadFile(lateUnitModelPath))))
 	u.upgradeUnit(lateUnit)
-}
-
-// In both steps, neither release has five depots.
-func TestExternalRollingUpgradeFromSecondRelease(t *testing.T) {
-	u := createReleasedNetwork(t, protocol.Version2)
-	u.runOldRelease()
-	for _, depotIndexes := range [][]int{{0, 1, 2}, {3}} {
-		u.replaceDepots(depotIndexes...)
-		u.runCommand("status --wait 2m")
-		checkAggregation(t, u.finishWholeRound())
-	}
 }

@@ -27,8 +27,8 @@ var releaseCommits = map[uint64]string{
 	protocol.Version1: "a0b99a2", protocol.Version2: "591f6ec", protocol.Version3: "25645d94", protocol.Version4: "4a8cef51",
 }
 
-// The early unit and simulator get the new release before the depots do, and the late ones keep
-// the old release until after the activation. Each simulator alone supplies min_updates.
+// In a rolling upgrade, the early unit and simulator get the new release before the depots do, and the late ones
+// keep the old release until after the activation. Each simulator alone supplies min_updates.
 const (
 	earlyUnit, lateUnit           = "unit-0/unit", "unit-1/unit"
 	earlySimulator, lateSimulator = "simulators/early", "simulators/late"
@@ -40,8 +40,6 @@ type upgradeTest struct {
 	*operatedNetwork
 	oldExecutable string
 	oldVersion    uint64
-	// firstRound is the first round that the new depots run from its opening.
-	firstRound uint64
 }
 
 func buildCommit(t *testing.T, commit string) string {
@@ -91,30 +89,37 @@ func TestExternalUpgradeFromFirstRelease(t *testing.T) { runUpgradeTest(t, proto
 
 func TestExternalUpgradeFromSecondRelease(t *testing.T) { runUpgradeTest(t, protocol.Version2) }
 
+func TestExternalUpgradeFromThirdRelease(t *testing.T) { runUpgradeTest(t, protocol.Version3) }
+
+// runUpgradeTest lets this release continue from the files of an old one, with which it need not run side by side.
 func runUpgradeTest(t *testing.T, oldVersion uint64) {
 	usePythonAuditor(t)
 	u := createReleasedNetwork(t, oldVersion)
-	type testStep struct {
-		name string
-		run  func()
+	u.runOldRelease()
+	u.cluster.FindProcess(lateSimulator).Stop()
+	u.replaceDepots(allDepots...)
+	u.restartSimulator(earlySimulator, executable, "0/2")
+	u.upgradeUnit(earlyUnit)
+	u.upgradeUnit(lateUnit)
+	status := u.runCommand("status --wait 2m")
+	requireText(t, status, fmt.Sprintf("protocol version %d is in force", oldVersion))
+	supportText := fmt.Sprint("versions 1 to ", protocol.LatestVersion)
+	requireEqual(t, "daemons with "+supportText, 2*protocol.DepotCount, strings.Count(status, supportText))
+	firstRound := u.finishRound() + 1
+	for version := oldVersion + 1; version <= protocol.LatestVersion; version++ {
+		copyPaths := u.signProposal(fmt.Sprint("upgrade ", version), u.operatorKeys...)
+		u.runCommand("proposal submit --max-outdated-units 42 %s", copyPaths) // Simulated units send no reports.
+		for u.syncView().GetState().Version < version {
+			u.finishRound()
+		}
+		u.waitForLog(lateUnit, `msg="update saved"`)
 	}
-	first, second := testStep{"new units on old depots", u.upgradeEarlyUnits}, testStep{"new depots with old units", u.upgradeDepots}
-	if oldVersion == protocol.Version1 { // In that version, units and depots of different releases share no upload protocol.
-		first, second = testStep{"new depots refuse old units", u.upgradeDepotsOfVersion1}, testStep{"new units on new depots", u.upgradeUnitsOfVersion1}
+	lastRound := u.finishRound()
+	for round := firstRound; round <= lastRound; round++ {
+		checkAggregation(t, testutil.RequireValue(u.client.GetSummary(u.ctx, round)))
 	}
-	for _, step := range []testStep{
-		{"old depots and units", u.runOldRelease},
-		first,
-		second,
-		{"activation", u.activateNextVersion},
-		{"late unit", func() { u.upgradeUnit(lateUnit) }},
-		{"later versions", u.activateLatestVersion},
-		{"old files", u.checkOldFiles},
-		{"audits", func() { u.requireBothAudits(1, u.finishRound()) }},
-	} {
-		t.Log(time.Now().Format(time.TimeOnly), step.name)
-		step.run()
-	}
+	u.checkOldFiles()
+	u.requireBothAudits(1, lastRound)
 	if lines := u.searchLogs(`level=ERROR.*role=(store|validator)|misbehaved|panic|damage`); len(lines) > 0 {
 		t.Errorf("honest daemons with intact disks logged %q", lines)
 	}
@@ -176,14 +181,6 @@ func (u *upgradeTest) upgradeUnit(name string) {
 	u.waitForLog(name, `msg="update saved"`) // The first may be a pending update of the old release.
 }
 
-func (u *upgradeTest) upgradeEarlyUnits() {
-	u.restartSimulator(earlySimulator, executable, "0/2")
-	u.upgradeUnit(earlyUnit)
-	u.waitForLog(earlySimulator, "receipt_time")
-	u.requireFailure(0, fmt.Sprint("versions 1 to ", u.oldVersion), "status")
-	u.runCommand("audit")
-}
-
 func (u *upgradeTest) replaceDepots(depotIndexes ...int) {
 	var processes []*devnet.Process
 	for _, node := range u.listNodes(depotIndexes) {
@@ -192,66 +189,6 @@ func (u *upgradeTest) replaceDepots(depotIndexes ...int) {
 	devnet.StopProcesses(processes)
 	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
 	u.startDepots(depotIndexes...)
-}
-
-func (u *upgradeTest) upgradeDepotsOfVersion1() {
-	u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
-	u.runCommand("audit")
-	u.replaceDepots(allDepots...)
-	u.waitForLog(lateUnit, `msg="no update saved"`)
-	requireText(u.t, u.runCommand("status"), "accept no updates from older units")
-}
-
-func (u *upgradeTest) upgradeUnitsOfVersion1() {
-	u.restartSimulator(earlySimulator, executable, "0/2")
-	u.upgradeUnit(earlyUnit)
-	u.runCommand("status --wait 2m")
-	u.firstRound = u.finishRound() + 1
-}
-
-func (u *upgradeTest) upgradeDepots() {
-	u.replaceDepots(allDepots...)
-	u.runCommand("status --wait 2m")
-	u.firstRound = u.finishRound() + 1
-	u.waitForLog(lateUnit, `msg="update saved"`)
-	u.waitForLog(earlyUnit, `msg="update saved"`)
-}
-
-func (u *upgradeTest) activateNextVersion() {
-	status := u.runCommand("status")
-	requireText(u.t, status, fmt.Sprintf("protocol version %d is in force", u.oldVersion))
-	requireEqual(u.t, "daemons that support version 5", 2*protocol.DepotCount, strings.Count(status, "versions 1 to 5"))
-	// Simulated units send no reports.
-	copyPaths := u.signProposal(fmt.Sprint("upgrade ", u.oldVersion+1), u.operatorKeys...)
-	for !strings.Contains(u.runCommand("proposal show %s", copyPaths), "\n1 of 42 recently seen units are ready") {
-		u.finishRound()
-	}
-	u.runCommand("proposal submit %s", copyPaths)
-	for u.syncView().GetState().Version == u.oldVersion {
-		u.finishRound()
-	}
-	u.finishRound()
-	u.waitForLog(earlyUnit, `msg="update saved"`)
-	lateReceipts := string(testutil.RequireValue(os.ReadFile(lateSimulator + ".log")))
-	for round, lastRound := u.firstRound, u.finishRound(); round <= lastRound; round++ {
-		summary := testutil.RequireValue(u.client.GetSummary(u.ctx, round))
-		checkAggregation(u.t, summary)
-		canOldUnitsTrain := u.oldVersion > protocol.Version1 && summary.Version == u.oldVersion
-		hasReceipts := strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round))
-		if hasReceipts != canOldUnitsTrain {
-			u.t.Errorf("old units have receipts of round %d in version %d: %t, expected %t", round, summary.Version, hasReceipts, canOldUnitsTrain)
-		}
-	}
-}
-
-func (u *upgradeTest) activateLatestVersion() {
-	for version := u.oldVersion + 2; version <= protocol.LatestVersion; version++ {
-		u.runCommand("proposal submit --max-outdated-units 42 %s", u.signProposal(fmt.Sprint("upgrade ", version), u.operatorKeys...))
-		for u.syncView().GetState().Version < version {
-			u.finishRound()
-		}
-		u.waitForLog(lateUnit, `msg="update saved"`)
-	}
 }
 
 func (u *upgradeTest) checkOldFiles() {

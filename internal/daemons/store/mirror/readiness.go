@@ -35,7 +35,7 @@ func hasCaughtUp(fault string) bool {
 }
 
 // fetchValidatorReadiness returns the reason that the validator gives, or "" and the clock step that it ignores. The
-// feed shows whether it is reachable, and release 0.3.0 lacks the path.
+// feed shows whether it is reachable.
 func (m *Mirror) fetchValidatorReadiness(ctx context.Context, client *transport.Client) (fault string, clockStep int64, hasAnswered bool) {
 	snapshot := m.GetLatestSnapshot()
 	depotIndex, isMember := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,35 +122,6 @@ func (r *Repairer) fetchInventory(ctx context.Context, sibling peers.Peer, round
 	return r.config.Peers.Fetch(ctx, sibling, peers.Control, transport.Request{Path: fmt.Sprint(inventoryPrefix, round)}, maxInventorySize)
 }
 
-// queryLegacySibling removes those of blobs that belong to a sibling without inventories and that it has. Such a
-// release states in its status alone that it is full. It is asked for each blob unless it states that it lacks none.
-func (r *Repairer) queryLegacySibling(ctx context.Context, layout *placement, sibling peers.Peer, blobs []committedBlob) (_ []committedBlob, isFull bool, _ error) {
-	statusContext, cancel := context.WithTimeout(ctx, peerQueryTimeout)
-	defer cancel()
-	var status httpapi.Status
-	body, err := r.config.Peers.Fetch(statusContext, sibling, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
-	if err == nil {
-		err = json.Unmarshal(body, &status)
-	}
-	if err != nil {
-		return blobs, false, err
-	}
-	isComplete := !status.IsCatchingUp && !status.IsDiskFull && status.MissingBlobCount == 0 && blobs[0].key.Round+1 < status.Round.Number
-	blobs = slices.DeleteFunc(blobs, func(blob committedBlob) bool {
-		if err != nil || layout.getResponsibleStore(sibling.DepotIndex, blob.key).name != sibling.Name {
-			return false
-		} else if isComplete {
-			return true
-		}
-		answer := r.queryPresence(ctx, []peers.Peer{sibling}, contentID{blob: blob.key})
-		if answer == presenceUnknown {
-			err = errors.New("store did not answer for a blob")
-		}
-		return answer == presenceClaimed
-	})
-	return blobs, status.IsDiskFull, err
-}
-
 // listAbsentBlobs returns those of blobs that the depot must hold and that none of its stores has, and the names of
 // the full siblings. With replacesDownSiblings, one that is down counts as full and empty.
 func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round uint64, blobs []committedBlob, replacesDownSiblings bool,
@@ -173,15 +143,12 @@ func (r *Repairer) listAbsentBlobs(ctx context.Context, layout *placement, round
 			continue
 		}
 		inventory, err := r.fetchInventory(ctx, sibling, round)
-		isFull := r.config.Peers.IsDiskFull(sibling)
-		if protocol.GetErrorCode(err) == protocol.CodeNotFound {
-			blobs, isFull, err = r.queryLegacySibling(ctx, layout, sibling, blobs)
-		} else if err == nil {
-			blobs = removeListedBlobs(blobs, inventory)
-		}
 		if err != nil {
 			queryErr = fmt.Errorf("list the blobs of sibling store %q: %w", sibling.Name, err)
-		} else if isFull {
+			continue
+		}
+		blobs = removeListedBlobs(blobs, inventory)
+		if r.config.Peers.IsDiskFull(sibling) {
 			fullNames = append(fullNames, sibling.Name)
 		}
 	}

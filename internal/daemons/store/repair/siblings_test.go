@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -16,7 +14,6 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -338,30 +335,6 @@ func TestStoreStaysReadyWhileItsSiblingIsDownOrRebuilt(t *testing.T) {
 	})
 }
 
-// hideInventories answers like release 0.3.0, which has no such route and no header for a full disk.
-func hideInventories(honest http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == peers.PathProbe {
-			_ = peers.ServeProbe(writer, request) // The prober notices a failure.
-			return
-		}
-		request.URL.Path = strings.Replace(request.URL.Path, "/inventories/", "/unknown/", 1)
-		honest.ServeHTTP(writer, request)
-	})
-}
-
-func TestRebuiltStoreFetchesTheBlobsThatAFullSiblingWithoutInventoriesLacks(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, 0b11, 2, time.Hour)
-		c.Nodes[0].WrapHandler = hideInventories
-		_, sibling, blobs := startWithFullStore(t, c)
-		rebuildStore(sibling)
-		waitForReadiness(t, c.Cluster, sibling)
-		requireHeldBlobs(t, sibling, blobs)
-	})
-}
-
 func TestIntactStoreStaysReadyIfAStoreIsAddedWhileItsSiblingIsDown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -375,20 +348,6 @@ func TestIntactStoreStaysReadyIfAStoreIsAddedWhileItsSiblingIsDown(t *testing.T)
 		c.AddNode(0, endpoints.Stores[2]).Start()
 		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
 		waitForReadiness(t, c.Cluster, c.Nodes[0])
-	})
-}
-
-func TestRebuiltStoreBecomesReadyBesideASiblingWithoutInventories(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, 0b11, 2, time.Hour)
-		c.Nodes[0].WrapHandler = hideInventories
-		c.startStores()
-		blobs := c.commitUploads(c.NewBlobs(21, testchain.FirstQuorum))
-		c.CloseRound()
-		rebuildStore(c.Nodes[1])
-		waitForReadiness(t, c.Cluster, c.Nodes[1])
-		waitForPlacement(t, c.Cluster, 0b1, blobs)
 	})
 }
 

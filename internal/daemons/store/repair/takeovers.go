@@ -175,7 +175,7 @@ func (r *Repairer) exchangeTakeoverCount(ctx context.Context, layout *placement)
 	})
 }
 
-// sendTakeoverReport returns the count that store remembers. It fails for release 0.3, which lacks the path.
+// sendTakeoverReport returns the count that store remembers.
 func (r *Repairer) sendTakeoverReport(ctx context.Context, store peers.Peer, report *TakeoverReport) (uint64, error) {
 	request := transport.Request{Path: PathTakeovers, Header: http.Header{HeaderTakeovers: {httpapi.FormatHeaderValue(report)}}}
 	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, request, maxEncodedCountSize)

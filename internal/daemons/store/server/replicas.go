@@ -10,7 +10,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -28,19 +27,6 @@ func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+replication.PathReplicas, flow.ClassControl, h.serveStream)
 	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", flow.ClassBackground, h.serveReplica)
 	mux.Handle("GET "+peers.PathProbe, flow.ClassControl, h.serveProbe)
-	mux.Handle("PUT "+replication.PathReplicas, flow.ClassControl, h.acceptLegacyOffer)
-}
-
-func (h ReplicaHandlers) acceptLegacyOffer(writer http.ResponseWriter, request *http.Request) error {
-	envelope, err := httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
-	if err != nil {
-		return err
-	}
-	attestation, err := h.Holder.AcceptLegacyOffer(request.Context(), peers.GetCallerDepot(request.Context()), envelope, sender{writer, request})
-	if err == nil {
-		transport.WriteValue(writer, transport.CacheNever, attestation)
-	}
-	return err
 }
 
 func (h ReplicaHandlers) serveProbe(writer http.ResponseWriter, request *http.Request) error {
