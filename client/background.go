@@ -17,7 +17,8 @@ var ErrPreempted = errors.New("a new round has sampled the unit")
 
 // RunUntilSampled calls work, and cancels its context once a round after afterRound opens that
 // samples the unit of Options.UnitKey. Meanwhile it checks in like WaitForCheckIn, so the download of
-// a candidate or a release never keeps a unit from its round.
+// a candidate or a release never keeps a unit from its round. It first verifies the summaries that
+// WaitForCheckIn has postponed, and does not call work if that fails.
 func (c *Client) RunUntilSampled(ctx context.Context, afterRound uint64, work func(context.Context)) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
@@ -40,5 +41,8 @@ func (c *Client) RunUntilSampled(ctx context.Context, afterRound uint64, work fu
 			}
 		}
 	})
-	work(ctx)
+	// A unit installs no model from a history that it has not checked. The next sync reports a failure.
+	if c.finishBacklog(ctx) == nil {
+		work(ctx)
+	}
 }

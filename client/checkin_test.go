@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -29,7 +32,11 @@ type runningUnit struct {
 	*client.Client
 	network                       *mockstore.Network
 	connectionCount, failureCount atomic.Int64
-	key                           protocol.PublicKey
+	// handshakeCount and datagramCount count from the start of the test.
+	handshakeCount, datagramCount atomic.Int64
+	// hasDatagrams is false for a unit whose system refuses UDP sockets.
+	hasDatagrams atomic.Bool
+	key          protocol.PublicKey
 	// refusingStores holds the URLs of the stores that refuse connections.
 	refusingStores sync.Map
 	// results receives the result of the wait for a later round.
@@ -50,11 +57,12 @@ func runUnitAfter(t *testing.T, version uint64, isSampledNext bool, skippedKeyCo
 			return future.GetHead().Last.State.IsSampledNext(key.GetPublicKey()) == isSampledNext
 		})
 		u.key = network.UnitKeys[keyIndex].GetPublicKey()
-		u.Client = openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[keyIndex], DialContext: u.openConnection, Observer: u.countFailure})
+		u.Client = openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[keyIndex], DialContext: u.openConnection, DialDatagram: u.openDatagramSocket, Observer: u.countFailure})
 		network.FinishRounds(1)
 		testutil.RequireValue(u.WaitForCheckIn(t.Context(), 1))
 		synctest.Wait()
 		u.traffic = u.GetTraffic()
+		u.handshakeCount.Store(0)
 		u.checkInAgain(t)
 		test(t, u)
 	})
@@ -68,7 +76,23 @@ func (u *runningUnit) countFailure(event client.Event) {
 
 type trackedConnection struct {
 	net.Conn
-	onClose func()
+	onClose        func()
+	handshakeCount *atomic.Int64
+}
+
+func (c trackedConnection) Write(data []byte) (int, error) {
+	if bytes.HasPrefix(data, []byte{22, 3, 1}) { // The record of a ClientHello.
+		c.handshakeCount.Add(1)
+	}
+	return c.Conn.Write(data)
+}
+
+func (u *runningUnit) openDatagramSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	if !u.hasDatagrams.Load() {
+		return nil, syscall.EPERM
+	}
+	u.datagramCount.Add(1)
+	return u.network.DialContext(ctx, network, address)
 }
 
 func (c trackedConnection) Close() error {
@@ -85,7 +109,7 @@ func (u *runningUnit) openConnection(ctx context.Context, network, address strin
 		return nil, err
 	}
 	u.connectionCount.Add(1)
-	return trackedConnection{connection, sync.OnceFunc(func() { u.connectionCount.Add(-1) })}, nil
+	return trackedConnection{connection, sync.OnceFunc(func() { u.connectionCount.Add(-1) }), &u.handshakeCount}, nil
 }
 
 // advanceTime lets duration pass, with the blocks of an idle network.
@@ -157,13 +181,20 @@ func TestPlainHeadDoesNotCountInAComparison(t *testing.T) {
 			if request.TLS != nil && request.URL.Path == "/v1/head" {
 				pinnedCount.Add(1)
 			}
-			honest.ServeHTTP(writer, request)
+			if !isAttestationRequest(request) {
+				honest.ServeHTTP(writer, request)
+			}
 		})
 		u.network.FinishRounds(2)
 		u.advanceTime(period * 11 / 6)
 		u.requireRound(t, u.network.GetHead().Last.State.Round.Number)
 		testutil.RequireEqual(t, "heads from pinned stores", pinnedCount.Load(), protocol.WeakQuorum)
 	})
+}
+
+func isAttestationRequest(request *http.Request) bool {
+	parsed, err := httpapi.ParseHeaderValue[notice.Request]("", request.Header.Get(httpapi.HeaderNoticeRequest))
+	return err == nil && parsed.Kind == notice.KindAttestation
 }
 
 func TestTwoDepotsCannotHideARoundFromACheckIn(t *testing.T) {
@@ -278,14 +309,15 @@ func TestUnitUsesOneStoreOfItsDepotInARound(t *testing.T) {
 // countHeadRequests counts the requests for a head, with and without TLS.
 func countHeadRequests(stores []*mockstore.Store) (pinnedCount, plainCount *atomic.Int64) {
 	pinnedCount, plainCount = new(atomic.Int64), new(atomic.Int64)
-	setFaults(stores, mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if request.TLS != nil {
-			pinnedCount.Add(1)
-		} else {
+	setFaults(stores, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		switch request.URL.Path {
+		case httpapi.PathNotice:
 			plainCount.Add(1)
+		case httpapi.PathHead:
+			pinnedCount.Add(1)
 		}
 		honest.ServeHTTP(writer, request)
-	}).RestrictTo("/v1/head"))
+	})
 	return pinnedCount, plainCount
 }
 
@@ -327,8 +359,8 @@ func TestDeadPreferredDepotCostsNoCheckInWithTLS(t *testing.T) {
 	}
 }
 
-// After an outage that hid a round, every unit needs three depots, but only some need them at once.
-func TestOnlySampledUnitsCompareDepotsRightAfterAnOutage(t *testing.T) {
+// After an outage that hid a round, every unit needs three depots, and none needs a handshake for that.
+func TestUnitsCompareDepotsWithoutTLSRightAfterAnOutage(t *testing.T) {
 	var seenSampled, seenUnsampled bool
 	for skippedKeyCount := 0; !seenSampled || !seenUnsampled; skippedKeyCount++ {
 		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
@@ -339,15 +371,11 @@ func TestOnlySampledUnitsCompareDepotsRightAfterAnOutage(t *testing.T) {
 			pinnedCount, _ := countHeadRequests(u.network.Stores[:])
 			u.refusingStores.Clear()
 			u.advanceTime(period / 4)
-			if u.network.GetHead().Last.State.Round.IsSampled(u.key) {
-				seenSampled = true
-			} else {
-				seenUnsampled = true
-				testutil.RequireEqual(t, "requests with TLS in the first half of the round", pinnedCount.Load(), 0)
-				u.advanceUntilResult(t)
-			}
+			isSampled := u.network.GetHead().Last.State.Round.IsSampled(u.key)
+			seenSampled, seenUnsampled = seenSampled || isSampled, seenUnsampled || !isSampled
 			testutil.RequireEqual(t, "results", len(u.results), 1)
-			testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), protocol.WeakQuorum)
+			testutil.RequireEqual(t, "compared depots", (<-u.results).ComparedCount, protocol.WeakQuorum)
+			testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), 0)
 		})
 	}
 }
@@ -384,45 +412,20 @@ func TestSlowStoresGetNoHandshakeFromACheckIn(t *testing.T) {
 	})
 }
 
-// advanceUntilResult stays within the number of summaries up to which a unit may defer a comparison.
-func (u *runningUnit) advanceUntilResult(t *testing.T) {
-	t.Helper()
-	for periodCount := 0; len(u.results) == 0; periodCount++ {
-		if periodCount > 30 {
-			t.Fatalf("unit has not compared depots in %d periods", periodCount)
-		}
-		u.advanceTime(period)
-	}
+// The unit has missed a round, and the stores take longer than a failover timeout for every answer.
+func TestUnitComparesSlowStoresWithoutAHandshake(t *testing.T) {
+	runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+		u.network.FinishRounds(2)
+		setFaults(u.network.Stores[:], delayResponses(7*time.Second, new(atomic.Int64)).RestrictTo(httpapi.PathNotice))
+		u.advanceTime(period * 19 / 10)
+		testutil.RequireEqual(t, "results", len(u.results), 1)
+		testutil.RequireEqual(t, "compared depots", (<-u.results).ComparedCount, protocol.WeakQuorum)
+		testutil.RequireEqual(t, "handshakes", u.handshakeCount.Load(), 0)
+	})
 }
 
-// The unit has missed a round, and is in neither of the latest samples. Only handshakes are slow.
-func TestIdleUnitAbandonsASlowComparison(t *testing.T) {
-	for skippedKeyCount, isIdle := 0, false; !isIdle; skippedKeyCount++ {
-		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
-			u.network.FinishRounds(2)
-			state := u.network.GetHead().Last.State
-			if isIdle = !state.Round.IsSampled(u.key) && !state.IsSampledNext(u.key); !isIdle {
-				return
-			}
-			var pinnedCount atomic.Int64
-			setFaults(u.network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-				if request.TLS == nil {
-					honest.ServeHTTP(writer, request)
-					return
-				}
-				delayResponses(12*time.Second, &pinnedCount)(writer, request, honest)
-			})
-			u.advanceTime(period * 2)
-			u.requireRound(t, 0)
-			testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), protocol.WeakQuorum)
-			testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), 0)
-			u.advanceUntilResult(t)
-		})
-	}
-}
-
-// A recent block proves that the next round has not opened, and that it ends after the next check-in.
-func TestLatePublicationCostsACheckInNoComparison(t *testing.T) {
+// Three attestations of the head of the check-in prove that the next round has not opened.
+func TestLatePublicationCostsACheckInNoHandshake(t *testing.T) {
 	runUnitAfter(t, protocol.Version2, false, 0, period*8/10, func(t *testing.T, u *runningUnit) {
 		time.Sleep(period * 14 / 10)
 		u.network.Modify(func(ledger *testchain.Ledger) {
@@ -431,6 +434,7 @@ func TestLatePublicationCostsACheckInNoComparison(t *testing.T) {
 		})
 		u.advanceTime(period / 2)
 		testutil.RequireEqual(t, "round of the network", u.network.GetHead().Last.State.Round.Number, 2)
-		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 1)
+		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 1+protocol.WeakQuorum)
+		testutil.RequireEqual(t, "handshakes", u.handshakeCount.Load(), 0)
 	})
 }

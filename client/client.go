@@ -12,7 +12,8 @@
 // follow the monotonic clock, so it works on a device whose wall clock is wrong.
 //
 // The state directory holds "checkpoint.cbor" and its copy "checkpoint.backup.cbor": the
-// canonical CBOR array [version, View]. Both are replaced atomically and fsynced before a
+// canonical CBOR array [1, View], or [2, View, position, hash of position] while the
+// summaries after that position await their verification. Both are replaced atomically and fsynced before a
 // View is returned, and Open repairs either from the other.
 // Conflicts add files named "evidence-*.json".
 package client
@@ -54,7 +55,8 @@ type Options struct {
 	// answer. It is for diagnosing an outage: that head may be arbitrarily old.
 	AcceptSingleHead bool
 	// Mirrors replaces the roster as the source of reads. An element is an http, https or
-	// file URL, or the path of a directory. Uploads always go to the roster.
+	// file URL, or the path of a directory. Uploads always go to the roster, and so do the reads of a
+	// client with UnitKey while its mirrors fail or are behind.
 	Mirrors []string
 	// InitialRoster, unless nil, names the stores that a client without a view asks, instead of the genesis.
 	InitialRoster *protocol.Roster
@@ -67,6 +69,9 @@ type Options struct {
 	// DialContext opens TCP connections. The default is a net.Dialer, with the proxy that
 	// HTTPS_PROXY, HTTP_PROXY and NO_PROXY select.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialDatagram opens connected UDP sockets, over which a client with UnitKey checks in. The default is a
+	// net.Dialer. If only DialContext is set, the client sends no datagram, so that nothing bypasses that function.
+	DialDatagram func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observer receives events, possibly from several goroutines at once. It must not block.
 	Observer func(Event)
 	// CheckView, if set, must accept the view of each sync before that is stored or returned. It may call
@@ -102,16 +107,17 @@ type Client struct {
 
 	transport *transport.Client
 	archives  archive.Adapter
-	sources   *sourceSet
-	blobQueue hedge.Queue[source]
-	traffic   trafficCounter
-	clock     networkClock
+	// dialDatagram is nil if the client sends no datagram.
+	dialDatagram dialFunc
+	routes       routeSet
+	sources      *sourceSet
+	blobQueue    hedge.Queue[source]
+	traffic      trafficCounter
+	clock        networkClock
 	// checkInClock is set by the opening of a round, because any other head may be as old as a short
 	// period. Unlike clock, it is not set back by the old head of a stalled network.
 	checkInClock networkClock
-	// plainCheckInPauseEnd is nil until a check-in without TLS fails.
-	plainCheckInPauseEnd atomic.Pointer[time.Time]
-	openingPolls         atomic.Pointer[pollSet]
+	openingPolls atomic.Pointer[pollSet]
 	// deferralPauseEnd is nil until a unit has yielded to others for too long.
 	deferralPauseEnd atomic.Pointer[time.Time]
 	// The rates are results of flow.Race.GetRate.
@@ -127,6 +133,8 @@ type Client struct {
 	view atomic.Pointer[View]
 	// catchUp is the progress of an interrupted sync, under viewLock.
 	catchUp summaryRange
+	// backlog is nil unless the summaries of view are verified only up to it. It changes under viewLock.
+	backlog atomic.Pointer[summaryPosition]
 	// headMirrors is the result of ListHeadMirrors, or nil before the first sync.
 	headMirrors atomic.Pointer[[]string]
 	// acceptsSingleHead tells that a client without a view needs no comparison.
@@ -166,6 +174,9 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		blobQueue:       hedge.Queue[source]{MaxWindow: maxConnectionsPerStore},
 		viewLock:        semaphore.NewWeighted(1),
 	}
+	if c.dialDatagram = options.DialDatagram; c.dialDatagram == nil && options.DialContext == nil {
+		c.dialDatagram = new(net.Dialer).DialContext
+	}
 	c.acceptsSingleHead = options.AcceptSingleHead || len(options.Mirrors) > 0
 	c.transport = c.newTransport(options.DialContext)
 	c.archives = archive.Adapter{Next: c.sendToMirror, MarkInvalid: markInvalid, MarkInterrupted: markInterrupted}
@@ -199,7 +210,7 @@ func (c *Client) inheritView(predecessor *Client) error {
 	c.clock.copyEstimate(&predecessor.clock)
 	c.checkInClock.copyEstimate(&predecessor.checkInClock)
 	c.config.Store(predecessor.config.Load())
-	return c.storeView(view)
+	return c.storeState(view, predecessor.backlog.Load())
 }
 
 // Close closes idle connections and unlocks the state directory.

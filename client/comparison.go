@@ -25,6 +25,12 @@ type comparison struct {
 	// staleHeads are older than base. They do not count, but may prove a conflict.
 	staleHeads []*candidate
 	failures   []error
+	// isAttested tells that heads is the result of compareAttestations.
+	isAttested bool
+	// plainRefusalCount is the number of overloaded depots that have refused an attestation since the last pass.
+	plainRefusalCount int
+	// silentRoutes marks the routes on which no depot has attested.
+	silentRoutes [routeTLS]bool
 	// retrySources holds the sources whose failure may pass.
 	retrySources []source
 	// askedSources holds those of all passes of compareSources.
@@ -83,7 +89,8 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 	// Among equal heads, that of the preferred source comes first and serves the further requests.
 	preference := append(m.listHeadSources(), idle...)
 	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
-	hedgeTimer, spareCount, refusalCount, hasHead := time.After(hedgeDelay), 0, 0, false
+	hedgeTimer, spareCount, refusalCount, hasHead := time.After(hedgeDelay), 0, m.plainRefusalCount, false
+	m.plainRefusalCount = 0
 	for len(m.heads) < targetCount {
 		index := slices.IndexFunc(idle, func(next source) bool {
 			return !slices.ContainsFunc(m.listHeadSources(), next.hasGroupOf) && slices.ContainsFunc(asked, next.hasGroupOf) &&

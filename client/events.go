@@ -16,6 +16,9 @@ const (
 	// EventCatchUp reports a signed Head that extends the stored one, before the client verifies more than one
 	// page of summaries in between. It proves the time, and is not stored yet.
 	EventCatchUp EventKind = "catch_up"
+	// EventNotice reports a signed Head that extends the stored one and the logs of three depots, before the client
+	// verifies the summaries in between. It is not stored yet.
+	EventNotice EventKind = "notice"
 	// EventSubmit reports the start of the submission of Envelope. It has no source.
 	EventSubmit EventKind = "submit"
 	// EventLastByte reports that the last byte of an upload for Round was sent.

@@ -189,7 +189,13 @@ func (c *Client) runWithRetries(ctx context.Context, sources []source, descripti
 	case ctx.Err() != nil:
 		return newCancellationError(ctx, description)
 	default:
-		return summarizeFailures(description, slices.Collect(maps.Values(policy.failures)))
+		err = summarizeFailures(description, slices.Collect(maps.Values(policy.failures)))
+		for failed := range policy.failures {
+			if c.bypassMirrors(failed) {
+				return outageError{err} // The next attempt asks the depots.
+			}
+		}
+		return err
 	}
 }
 
@@ -222,6 +228,9 @@ func (c *Client) demoteIfOvertaken(ctx context.Context, overtaken source) {
 // recordFailure reports the failure of source, and penalizes it unless an honest and healthy
 // store would fail in the same way.
 func (c *Client) recordFailure(source source, err error) error {
+	if source.isPlainStore() { // Anyone on the path may have caused it.
+		return &SourceError{URL: source.target.URL, DepotIndex: source.depotIndex, Err: err}
+	}
 	switch getResponseCode(err) {
 	case protocol.CodeOverloaded, protocol.CodeRateLimited, protocol.CodeRoundNotOpen, protocol.CodeRoundClosed,
 		protocol.CodeNotYetAvailable, protocol.CodeNotFound, protocol.CodeExpired:

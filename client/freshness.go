@@ -17,7 +17,7 @@ func (c *Client) isFollowingLedger(view *View) bool {
 // that includes an honest depot.
 func (c *Client) needsComparison(base *View, head *protocol.Head) bool {
 	if base == nil {
-		return c.hasLostView || !c.acceptsSingleHead
+		return c.hasLostView || !c.acceptsSingleHead || c.sources.isBypassingMirrors()
 	}
 	return !c.isFollowingLedger(base) || head.Last.State.Round.Number > base.GetRound().Number+1
 }

@@ -28,6 +28,16 @@ type candidate struct {
 	prefixes []protocol.Checkpoint
 	// extension is unverified. A part that does not verify is requested separately.
 	extension httpapi.HeadExtension
+	// isAnonymous tells that head came without TLS. It may come from anyone, so it is no answer of source.
+	isAnonymous bool
+}
+
+func (h *candidate) getLog() protocol.Checkpoint { return h.head.Checkpoint.Checkpoint }
+
+func (h *candidate) getRound() uint64 { return h.head.Last.State.Round.Number }
+
+func (h *candidate) hasPrefix(log protocol.Checkpoint) bool {
+	return log == h.getLog() || slices.Contains(h.prefixes, log)
 }
 
 func (h *candidate) getSize() uint64 { return h.head.Checkpoint.Checkpoint.Size }
@@ -198,8 +208,8 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 
 // provePrefix makes provers, first the source of head, show that head extends older, unless it already has.
 func (c *Client) provePrefix(ctx context.Context, provers []source, limits *timeouts, older *Statement, head *candidate) error {
-	if slices.Contains(head.prefixes, older.Checkpoint.Checkpoint) {
-		return nil
+	if head.hasPrefix(older.Checkpoint.Checkpoint) {
+		return c.checkConflict(older, head.getStatement())
 	}
 	if err := c.proveExtension(ctx, provers, limits, older, head.getStatement(), head.extension.Consistency); err != nil {
 		return err

@@ -37,6 +37,13 @@ const (
 	lastCheckInFraction  = 0.8
 	// maxCheckInInterval limits the absence of a unit after operators have ended a very long round.
 	maxCheckInInterval = 10 * time.Minute
+	// The request with TLS follows three plain ones after three times maxCheckInHedgeDelay, which is within 10 s.
+	maxCheckInHedgeDelay = idleConnectionTimeout / 8
+	// plainTimeoutFactor times the failover timeout lets a returning unit ask every depot by datagram, and then
+	// gives busy stores two timeouts for their plain responses.
+	plainTimeoutFactor = 3
+	// A blocked route is tried again after 4, 16 and then every 64 round periods.
+	maxRoutePauseQuadruplings = 3
 	// penaltyPeriods is the number of round periods for which a source comes last after a
 	// failure. It doubles with each further failure, at most maxPenaltyDoublings times.
 	penaltyPeriods      = 8
@@ -55,6 +62,8 @@ const (
 	// delivered more than maxRepeatedSummaries of them.
 	minSummaryPrefixSize = 3 << 10
 	maxRepeatedSummaries = 24
+	// maxNoticeParts limits the datagrams of one notice. That of a unit which was away for a year has three.
+	maxNoticeParts = 6
 	// maxEpoch limits the transitions that one source can make a client fetch.
 	maxEpoch = 4096
 	// maxRosterSize and maxConfigSize limit those ledger objects.

@@ -23,7 +23,7 @@ func FuzzStateFile(f *testing.F) {
 	f.Add(protocol.Encode(&stateFile{Version: stateFileVersion, View: View{Head: *head, Checkpoint: head.Checkpoint, Roster: ledger.Network.Genesis.Depots}}))
 	f.Add([]byte{0x82, 2, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if view, err := parseStateFile(ledger.Network, data); err == nil && view.Head.Last.Header.ComputeHash() != head.Last.Header.ComputeHash() {
+		if view, _, err := parseStateFile(ledger.Network, data); err == nil && view.Head.Last.Header.ComputeHash() != head.Last.Header.ComputeHash() {
 			t.Fatalf("accepted a view at height %d that no validator signed", view.GetHeight())
 		}
 	})

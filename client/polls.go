@@ -50,7 +50,8 @@ type pollSet struct {
 }
 
 // pollSources returns a head with a round number above afterRound, or nil if the roster is outdated,
-// every source has failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
+// every source has failed, the mirrors of a unit are behind, or ctx has ended.
+// While that round is overdue, it adds a long poll after each failover
 // timeout and keeps the latest three, of which at least one goes to an honest depot. A unit of the
 // next sample, and a client that is no unit, opens those three before the round is due.
 func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
@@ -90,6 +91,7 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 	if c.unitKey == nil || isSampledNext {
 		earlyPollTimer = time.After(roundDelay - timeout/2 - rand.N(timeout/2+1))
 	}
+	overdueTimer := time.After(roundDelay + 2*timeout)
 	for minPollCount, hedgeTimer := 1, time.After(hedgeDelay); len(s.polls) > 0 || len(s.idleSources) > 0; {
 		s.startPolls(ctx, max(minPollCount, len(s.polls)+1))
 		select {
@@ -107,6 +109,10 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 			s.polls = slices.DeleteFunc(s.polls, func(other *longPoll) bool { return other == poll })
 		case <-earlyPollTimer:
 			minPollCount, s.isFailover = protocol.WeakQuorum, false
+		case <-overdueTimer:
+			if c.bypassMirrors(sources[0]) {
+				return nil
+			}
 		case <-hedgeTimer:
 			s.reportOutage(sources, failures)
 			s.prepareHedge()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -61,6 +62,8 @@ type sourceSet struct {
 	depotOrder []int
 	// readKey spreads the readers of a depot over its stores.
 	readKey protocol.PublicKey
+	// bypassEnd is the time until which a unit reads from the depots instead of mirrors. It may be nil.
+	bypassEnd atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	roster    *protocol.Roster
@@ -123,7 +126,7 @@ func (s *sourceSet) listForRoster(roster *protocol.Roster) []source {
 
 // listForUnit is listForRead that prefers, within each depot, the store of unit in round.
 func (s *sourceSet) listForUnit(round uint64, unit protocol.PublicKey) []source {
-	if len(s.mirrors) > 0 {
+	if len(s.mirrors) > 0 && !s.isBypassingMirrors() {
 		return s.rankSources(slices.Clone(s.mirrors))
 	}
 	return s.listStores(s.depotOrder, round, unit)

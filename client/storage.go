@@ -14,8 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// stateFileVersion is the format version of the state file.
-const stateFileVersion = 1
+// Format versions of the state file. A client writes the second only while it has postponed summaries.
+const stateFileVersion, backlogFileVersion = 1, 2
 
 // MaxStateSize limits a file of a state directory. A view with maxEpoch transitions has about 10 MB.
 const MaxStateSize = 16 << 20
@@ -56,21 +56,32 @@ type stateFile struct {
 	View    View
 }
 
+// backlogFile is a state file whose summaries are verified only up to Backlog. No signature covers that.
+type backlogFile struct {
+	_           struct{} `cbor:",toarray"`
+	Version     uint64
+	View        View
+	Backlog     *summaryPosition
+	BacklogHash protocol.Hash
+}
+
 // loadView restores the latest view of the state files that verify, and repairs the other file.
 func (c *Client) loadView(shouldResetDamagedState bool) error {
 	if c.storage == nil {
 		return nil
 	}
 	var latest *View
+	var latestBacklog *summaryPosition
 	var contents [len(stateFileNames)][]byte
 	var failures []error
 	// No checksum covers the version. A later release would have written another layout.
 	hasDamage := false
 	for index, name := range stateFileNames {
 		var view *View
+		var backlog *summaryPosition
 		var err error
 		if contents[index], err = c.storage.ReadFile(name); err == nil {
-			view, err = parseStateFile(c.network, contents[index])
+			view, backlog, err = parseStateFile(c.network, contents[index])
 		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
@@ -80,7 +91,7 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 			hasDamage = hasDamage || durable.IsDamage(err) || isNewer && hasCurrentLayout(contents[index])
 			shouldResetDamagedState = shouldResetDamagedState && (isNewer || durable.IsDamage(err))
 		case latest == nil || view.GetHeight() > latest.GetHeight() || view.Checkpoint.Checkpoint.Size > latest.Checkpoint.Checkpoint.Size:
-			latest = view
+			latest, latestBacklog = view, backlog
 		}
 	}
 	if err := errors.Join(failures...); err != nil {
@@ -93,6 +104,7 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 	if latest == nil {
 		return nil
 	}
+	c.backlog.Store(latestBacklog)
 	// On a full disk the view is still usable, and the next change of it reports the error.
 	if bytes.Equal(contents[0], contents[1]) || c.storeView(latest) != nil {
 		c.publishView(latest)
@@ -102,36 +114,53 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 
 func hasCurrentLayout(data []byte) bool {
 	_, err := protocol.Decode[stateFile](data)
-	return err == nil
+	_, backlogErr := protocol.Decode[backlogFile](data)
+	return err == nil || backlogErr == nil
 }
 
-func parseStateFile(network *protocol.Network, data []byte) (*View, error) {
+func parseStateFile(network *protocol.Network, data []byte) (*View, *summaryPosition, error) {
 	if err := cbor.Wellformed(data); err != nil {
-		return nil, protocol.Errorf(protocol.CodeMalformed, "state file is no CBOR: %v", err)
+		return nil, nil, protocol.Errorf(protocol.CodeMalformed, "state file is no CBOR: %v", err)
 	}
-	if err := protocol.CheckEncodedVersion("state file", data, stateFileVersion); err != nil {
-		return nil, err
+	if err := protocol.CheckEncodedVersion("state file", data, backlogFileVersion); err != nil {
+		return nil, nil, err
+	}
+	if file, err := protocol.Decode[backlogFile](data); err == nil && file.Version == backlogFileVersion {
+		if err := protocol.CheckHash("backlog", protocol.HashValue(file.Backlog), file.BacklogHash); err != nil {
+			return nil, nil, err
+		}
+		return &file.View, file.Backlog, file.View.verify(network)
 	}
 	file, err := protocol.Decode[stateFile](data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := protocol.CheckVersion("state file", file.Version, stateFileVersion); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return &file.View, file.View.verify(network)
+	return &file.View, nil, file.View.verify(network)
 }
 
-// storeView makes view durable and then current. The caller holds viewLock.
-func (c *Client) storeView(view *View) error {
+// storeView is storeState that keeps the backlog.
+func (c *Client) storeView(view *View) error { return c.storeState(view, c.backlog.Load()) }
+
+// storeState makes view and backlog, which may be nil, durable and then current. The caller holds viewLock.
+func (c *Client) storeState(view *View, backlog *summaryPosition) error {
 	if c.storage != nil {
-		data := protocol.Encode(&stateFile{Version: stateFileVersion, View: *view})
+		var file any = &stateFile{Version: stateFileVersion, View: *view}
+		if backlog != nil {
+			file = &backlogFile{
+				Version: backlogFileVersion, View: *view, Backlog: backlog, BacklogHash: protocol.HashValue(backlog),
+			}
+		}
+		data := protocol.Encode(file)
 		for _, name := range stateFileNames {
 			if err := c.storage.WriteFile(name, data); err != nil {
 				return fmt.Errorf("%w: %w", errStorage, err)
 			}
 		}
 	}
+	c.backlog.Store(backlog)
 	c.publishView(view)
 	return nil
 }

@@ -59,8 +59,8 @@ func (c *Client) visitSummaries(ctx context.Context, sources []source, state *pr
 			return checkpoint.VerifySummaryChain(*page, int(count), lastHash)
 		}
 		page, err := &knownSummaries, verify(&knownSummaries)
-		if err != nil && len(c.sources.mirrors) == 0 {
-			page, err = c.streamSummaries(ctx, sources, end-count, end, lastHash)
+		if err != nil && sources[0].depotIndex >= 0 {
+			page, err = c.fetchSummaries(ctx, sources, end-count, end, lastHash)
 		} else if err != nil {
 			page, err = fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, verify)
 		}
@@ -86,6 +86,31 @@ type summaryStream struct {
 	expectedHash protocol.Hash
 }
 
+// prependPlainSources spares the stores the handshakes of returning units. The hash chain authenticates every summary.
+func (c *Client) prependPlainSources(sources []source) (extended []source) {
+	for _, store := range c.listRoutes(sources, routePlain) {
+		extended = append(extended, store.toPlain())
+	}
+	return append(extended, sources...)
+}
+
+// fetchSummaries is streamSummaries that uses TLS only after all of sources without it have failed.
+func (c *Client) fetchSummaries(ctx context.Context, sources []source, start, end uint64, lastHash protocol.Hash,
+) (*[]protocol.Summary, error) {
+	plainCount := slices.IndexFunc(sources, func(store source) bool { return !store.isPlainStore() })
+	plainSources, sources := sources[:plainCount], sources[plainCount:]
+	if plainCount == 0 || c.routes.isPaused(routePlain) {
+		return c.streamSummaries(ctx, sources, start, end, lastHash)
+	}
+	page, err := c.streamSummaries(ctx, plainSources, start, end, lastHash)
+	if err != nil && ctx.Err() == nil {
+		if page, err = c.streamSummaries(ctx, sources, start, end, lastHash); err == nil {
+			c.routes.recordResult(routePlain, false, c.getRoundPeriod())
+		}
+	}
+	return page, err
+}
+
 // streamSummaries returns the summaries with the indexes start to end-1, of which the last has lastHash.
 func (c *Client) streamSummaries(ctx context.Context, sources []source, start, end uint64, lastHash protocol.Hash) (*[]protocol.Summary, error) {
 	stream := &summaryStream{summaries: make([]protocol.Summary, end-start), expectedHash: lastHash}
@@ -96,6 +121,9 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
+			if source.isPlainStore() { // An idle connection would hold a descriptor of the store.
+				request.Header = http.Header{"Connection": {"close"}}
+			}
 			return c.streamResponse(withMaxBodySize(ctx, int64(count)*httpapi.MaxSummarySize), source, limits, request, func(response *http.Response, body io.Reader) error {
 				// A source becomes the active one only after minSummaryPrefixSize bytes, not after a header alone.
 				buffered := bufio.NewReaderSize(body, minSummaryPrefixSize)

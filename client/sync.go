@@ -20,7 +20,8 @@ type SyncResult struct {
 	// View is the new view, and Previous the one before it, or nil for a new client.
 	View, Previous *View
 	// SummaryCount is the number of summaries that were verified: all since Previous, or the
-	// latest one for a new client. Summaries holds the last 1,024 of them.
+	// latest one for a new client. Summaries holds the last 1,024 of them. Those that WaitForCheckIn
+	// has postponed count in the sync that verifies them.
 	SummaryCount uint64
 	Summaries    []protocol.Summary
 	// ComparedCount is the number of depots or mirrors whose heads belong to the log of View.
@@ -36,6 +37,9 @@ type SyncResult struct {
 // depots, or from all mirrors if there are fewer, because retired validator keys may have leaked.
 // A new client needs three depots or one mirror, because two depots may be stale. Otherwise one
 // answer is enough.
+//
+// A client with Options.UnitKey and a view gets those answers without a handshake where it can: three
+// store keys attest their logs, and its new head extends them all.
 //
 // If the largest head differs from the local clock by more than 10 s, a client without Options.UnitKey asks every store.
 // With Options.UnitKey, Sync continues for as long as three depots are overloaded.
@@ -70,9 +74,26 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 			targetCount = protocol.WeakQuorum
 		}
 	}
+	if targetCount == protocol.WeakQuorum {
+		routes := []route{routeDatagram, routePlain}
+		if knownHead == nil && m.base != nil && c.isFollowingLedger(m.base) { // It may have connections with TLS.
+			routes = routes[:1]
+		}
+		if err := m.compareWithoutTLS(ctx, routes...); err != nil {
+			return nil, err
+		}
+	}
 	if len(m.heads) < targetCount {
 		if err := c.compareSources(ctx, m, targetCount); err != nil {
+			if ctx.Err() == nil && !isFatal(err) && c.switchSources(m.askedSources[0]) {
+				return nil, outageError{err} // The next attempt asks the depots.
+			}
 			return nil, err
+		}
+		for tried, isSilent := range m.silentRoutes {
+			if isSilent && !m.isAttested {
+				c.routes.recordResult(route(tried), false, c.getRoundPeriod())
+			}
 		}
 	}
 	if targetCount == allSourcesCount {
@@ -85,7 +106,10 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 			return nil, err
 		}
 	}
-	result, err := c.adoptHead(ctx, m.base, m.heads)
+	if m.isAttested {
+		c.startCheckInClock(m.heads[0])
+	}
+	result, err := m.adoptHead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +147,12 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			return nil
 		case len(m.listOverloadCandidates()) > 0:
 			sources, wasOverloaded = m.prepareOverloadPass(ctx, len(m.heads) > headCount && wasOverloaded), true
+			// Datagrams recover first, and then spare the stores these handshakes.
+			if targetCount == protocol.WeakQuorum {
+				if err := m.compareWithoutTLS(ctx, routeDatagram); err != nil || m.isAttested {
+					return err
+				}
+			}
 		case wasOverloaded: // The last pass has asked only some depots, and retryPeriod has ended.
 			return c.compareSources(ctx, m, targetCount)
 		// In a storm the first pass can outlast retryPeriod. With some heads, a second pass saves asking for all again.
@@ -183,27 +213,40 @@ func (c *Client) listSourcesForHeads(heads []*candidate) []source {
 	return c.sources.rankSources(sources)
 }
 
-// adoptHead verifies the summaries and the roster of the first of heads, which extends base and the
+// adoptHead verifies the summaries and the roster of the first of m.heads, which extends m.base and the
 // others, and stores the new view.
-func (c *Client) adoptHead(ctx context.Context, base *View, heads []*candidate) (*SyncResult, error) {
+func (m *comparison) adoptHead(ctx context.Context) (*SyncResult, error) {
+	c, base, heads := m.client, m.base, m.heads
 	head, isCompared := heads[0], len(heads) >= protocol.WeakQuorum
 	result := &SyncResult{View: base, Previous: base}
 	hasAdvanced := base == nil || head.getSize() > base.Head.Checkpoint.Checkpoint.Size
+	sources := c.listSourcesForHeads(heads)
+	summarySources := sources
+	if m.isAttested || head.isAnonymous { // No connection with TLS is open.
+		summarySources = c.prependPlainSources(sources)
+	}
+	var backlog *summaryPosition
 	if hasAdvanced {
-		sources := c.listSourcesForHeads(heads)
 		view := &View{Head: *head.head, Checkpoint: head.head.Checkpoint, Transitions: head.transitions}
 		result.View = view
+		if base != nil && isCompared {
+			c.emitEvent(head.source, Event{Kind: EventNotice, Round: view.GetRound().Number, Head: &view.Head})
+		}
 		if base != nil && view.GetState().SummaryCount > base.GetState().SummaryCount+httpapi.MaxSummariesPerRequest {
 			c.emitEvent(head.source, Event{Kind: EventCatchUp, Round: view.GetRound().Number, Head: &view.Head})
 		}
-		if err := c.verifyNewSummaries(ctx, sources, head.extension.Summaries, result); err != nil {
-			return nil, err
+		if backlog = c.postponeSummaries(ctx, head, result); backlog == nil {
+			if err := c.verifyNewSummaries(ctx, summarySources, head.extension.Summaries, result); err != nil {
+				return nil, err
+			}
 		}
 		roster, err := c.fetchRoster(ctx, sources, base, view.GetState().Roster)
 		if err != nil {
 			return nil, err
 		}
 		view.Roster = *roster
+	} else if err := c.verifyBacklog(ctx, summarySources, result); err != nil {
+		return nil, err
 	}
 	if c.checkView != nil {
 		if err := c.checkView(ctx, c, result.View); err != nil {
@@ -211,7 +254,7 @@ func (c *Client) adoptHead(ctx context.Context, base *View, heads []*candidate) 
 		}
 	}
 	if hasAdvanced {
-		if err := c.storeView(result.View); err != nil {
+		if err := c.storeState(result.View, backlog); err != nil {
 			return nil, err
 		}
 	}
@@ -239,29 +282,4 @@ func (c *Client) fetchRoster(ctx context.Context, sources []source, base *View, 
 		return nil, err
 	}
 	return roster, markInvalid(roster.Validate())
-}
-
-// verifyNewSummaries follows the hash chain of summaries from result.View back to
-// result.Previous, and sets the summaries of result and its view.
-func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, knownSummaries []protocol.Summary, result *SyncResult) error {
-	state := result.View.GetState()
-	start := max(1, state.SummaryCount) - 1
-	if result.Previous != nil {
-		start, result.View.LastSummary = result.Previous.GetState().SummaryCount, result.Previous.LastSummary
-	}
-	progress := &c.catchUp
-	if progress.startCount < start {
-		*progress = summaryRange{}
-	}
-	if err := c.visitSummaries(ctx, sources, state, start, knownSummaries, progress, func([]protocol.Summary) {}); err != nil {
-		return err
-	}
-	previousHash := progress.startHash
-	if newest := progress.newest; len(newest) > 0 {
-		result.Summaries, result.SummaryCount, result.View.LastSummary = newest, progress.endCount-progress.startCount, new(newest[len(newest)-1])
-	}
-	if *progress = (summaryRange{}); result.Previous == nil {
-		return nil
-	}
-	return markInvalid(protocol.CheckHash("summary that precedes the new ones", previousHash, result.Previous.GetState().LastSummary))
 }

@@ -6,45 +6,46 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// ErrReportFormat reports that depots cannot decode a report. Those of release 0.2 accept one without architectures.
+// ErrReportFormat reports that depots cannot decode a report, because their release lacks one of its fields.
 var ErrReportFormat = errors.New("a depot does not know the format of the report")
 
 // SubmitUnitReport sends report to depots until three have accepted it, so that an honest one
 // passes it on to all stores.
 func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUnitReport) error {
 	body, sources := protocol.Encode(report), c.sources.listForUpload(report.Report.Round, report.Report.Unit)
+	submit := func(ctx context.Context, store source) ([]byte, error) {
+		return c.requestBody(ctx, store, c.newTimeouts(), transport.Request{
+			Method: http.MethodPost, Path: httpapi.PathUnitReports,
+			Body: bytes.NewReader(body), ContentLength: int64(len(body)),
+		}, httpapi.MaxProofSize)
+	}
+	// A report is not urgent, so only a failure adds a handshake.
+	getHedgeDelay := func(source) time.Duration { return math.MaxInt64 }
+	result := askUntilQuorum(ctx, sources, protocol.WeakQuorum, getHedgeDelay, submit)
+	if len(result.answers) == protocol.WeakQuorum {
+		return nil
+	} else if ctx.Err() != nil {
+		return newCancellationError(ctx, "submit the unit report")
+	}
 	var failures []error
 	var formatErr error
-	for missingCount := protocol.WeakQuorum; missingCount > 0; missingCount = len(failures) {
-		if missingCount > len(sources) {
-			return errors.Join(summarizeFailures("submit the unit report", failures), formatErr)
+	for _, failure := range result.failures {
+		failures = append(failures, failure.err)
+		if code := protocol.GetErrorCode(failure.err); code == protocol.CodeMalformed || code == protocol.CodeTooLarge {
+			formatErr = ErrReportFormat
 		}
-		failures = make([]error, missingCount)
-		var group sync.WaitGroup
-		for index, source := range sources[:missingCount] {
-			group.Go(func() {
-				request := transport.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(body), ContentLength: int64(len(body))}
-				_, failures[index] = c.requestBody(ctx, source, c.newTimeouts(), request, httpapi.MaxProofSize)
-			})
-		}
-		group.Wait()
-		for _, err := range failures {
-			if code := protocol.GetErrorCode(err); code == protocol.CodeMalformed || code == protocol.CodeTooLarge {
-				formatErr = ErrReportFormat
-			}
-		}
-		sources, failures = sources[missingCount:], slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	}
-	return nil
+	return errors.Join(summarizeFailures("submit the unit report", failures), formatErr)
 }
 
 // FleetReadiness counts the recently seen units by their support for a protocol version or an architecture.

@@ -34,6 +34,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/CBOR"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/notice:
+    get:
+      operationId: getNotice
+      summary: A compressed Notice in one Part, or an Attestation; not cacheable
+      description: The fallback of a unit whose datagrams have no response.
+      parameters:
+        - {name: Fedledger-Notice, in: header, required: true, description: A NoticeRequest in unpadded base64url, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/transitions/{epoch}:
     get:
       operationId: getTransition

@@ -14,6 +14,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /checkpoint`, `GET /v1/genesis`, `GET /{$}`, `GET /assets/{name...}` | - | None | One shared body |
 | `GET /v1/status`, `GET /healthz`, `GET /readyz`, `GET /v1/fleet`, `GET /v1/fleet/architectures/{architecture}` | - | Cached counts | Small |
 | `GET /v1/head` | Sample, before a signature | A cached proof; one entry in the admission per unit | Small; a poll is parked |
+| `GET /v1/notice` | At most nine sizes | One signature, or a cached notice; a new one costs logarithmic reads and one compression. 2,048 are cached. | Small |
 | `GET /v1/headers/{height}/{size}`, `GET /v1/consistency/{old_size}/{new_size}`, `GET /v1/rounds/{round}`, `GET /v1/transitions/{epoch}` | Range | Logarithmic reads; transitions are cached | Small |
 | `GET /v1/receipts/{round}/{unit}` | - | An old one is charged as 256 KB | Small |
 | `GET /v1/summaries/{start}/{end}`, `GET /tile/`, `GET /v1/objects/{hash}`, `GET /v1/blocks/{start}/{end}`, `GET /v1/commits/{start}` | Range | Charged by size, also for a partial read | Tracked; one block at a time |

@@ -71,7 +71,8 @@ const (
 	// StallPublication attests sums and models, and never answers a request for a piece of one.
 	StallPublication Behavior = "stall_publication"
 	// StaleResponses serves an old head, and ForgedResponses one of another log with the colluders'
-	// signatures repeated, also in the denial of an update.
+	// signatures repeated, also in the denial of an update. As a datagram, it is a validly signed attestation
+	// of a wrong root or size, or an endless, truncated or misaddressed part of a notice.
 	StaleResponses  Behavior = "stale_responses"
 	ForgedResponses Behavior = "forged_responses"
 	// CorruptResponses flips a bit in a response, and EndlessResponses never ends it.

@@ -85,6 +85,7 @@ func (n *Node) WrapEnvironment(environment daemon.Environment) daemon.Environmen
 	} else {
 		store := &store{Node: n}
 		environment.Stack.WrapHandler, environment.Stack.WrapRoundTripper = store.wrapHandler, store.wrapRoundTripper
+		environment.Stack.ListenPacket = store.wrapPacketListener(environment.Stack)
 	}
 	return environment
 }

@@ -19,6 +19,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// datagramPath stands for a datagram in selectReadBehavior.
+const datagramPath = "datagram"
+
 // selectReadBehavior chooses the behavior for a GET of path, or "" for an honest response.
 func (s *store) selectReadBehavior(path string) Behavior {
 	candidates := []Behavior{SlowSend, Throttle, CorruptResponses, EndlessResponses}
@@ -29,7 +32,7 @@ func (s *store) selectReadBehavior(path string) Behavior {
 		return s.selectBehavior(s.streamCount.Add(1), append(candidates, WrongSums)...)
 	case strings.HasPrefix(path, "/v1/models/"):
 		candidates = append(candidates, StallLate, EndlessQueue)
-	case path == httpapi.PathHead || strings.HasPrefix(path, "/v1/receipts/"):
+	case path == datagramPath || path == httpapi.PathHead || strings.HasPrefix(path, "/v1/receipts/"):
 		candidates = append(candidates, StaleResponses, ForgedResponses)
 	}
 	// Units avoid a depot after a bad read, so one that attacks uploads answers most reads well.

@@ -47,6 +47,8 @@ type Event struct {
 	// OpenTime and Deadline are block times. The other times are local.
 	OpenTime time.Time `json:"open_time"`
 	Deadline time.Time `json:"deadline"`
+	// NoticeTime is when a returning unit had verified that head and three depots, but not yet the summaries.
+	NoticeTime time.Time `json:"notice_time,omitzero"`
 	// SeenTime is when the unit had verified the head at Height, and ModelTime the 8-bit model.
 	SeenTime  time.Time `json:"seen_time,omitzero"`
 	ModelTime time.Time `json:"model_time,omitzero"`

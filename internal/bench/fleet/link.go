@@ -61,11 +61,16 @@ func newUnitLink(config *Config, unitIndex int, link Link) *unitLink {
 	if addresses := config.SourceAddresses; config.NewDialer != nil && len(addresses) > 0 {
 		dial = config.NewDialer(addresses[unitIndex%len(addresses)])
 	} else if dial == nil {
-		dialer := transport.NewDialer()
-		if addresses := config.SourceAddresses; len(addresses) > 0 {
-			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(addresses[unitIndex%len(addresses)], 0))
+		dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialer := transport.NewDialer()
+			if addresses := config.SourceAddresses; len(addresses) > 0 {
+				source := netip.AddrPortFrom(addresses[unitIndex%len(addresses)], 0)
+				if dialer.LocalAddr = net.TCPAddrFromAddrPort(source); network == "udp" {
+					dialer.LocalAddr = net.UDPAddrFromAddrPort(source)
+				}
+			}
+			return dialer.DialContext(ctx, network, address)
 		}
-		dial = dialer.DialContext
 	}
 	newLimiter := func(bytesPerSecond float64) *rate.Limiter {
 		return rate.NewLimiter(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf), linkBurstSize)

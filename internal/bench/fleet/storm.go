@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -41,6 +42,9 @@ func (u *simulatedUnit) catchUp(ctx context.Context, shouldDownloadModel bool) {
 	view := u.client.GetView()
 	event := u.newEvent(view.GetRound(), OutcomeCaughtUp)
 	event.SubmitTime, event.SeenTime, event.Height = startTime, time.Now(), view.GetHeight()
+	u.mutex.Lock()
+	event.NoticeTime = cmp.Or(u.noticeTime, event.SeenTime)
+	u.mutex.Unlock()
 	u.recordTraffic(event)
 	if err == nil && shouldDownloadModel {
 		err = u.downloadCopy(ctx, view.GetQuantizedFile())

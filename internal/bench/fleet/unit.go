@@ -35,6 +35,7 @@ type simulatedUnit struct {
 	// mutex guards the fields that the client's observer uses.
 	mutex         sync.Mutex
 	lastByteTime  time.Time
+	noticeTime    time.Time
 	depotIndex    int
 	failoverCount int
 	refusalCount  int
@@ -56,6 +57,7 @@ func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 		UnitKey:         u.key,
 		PreferredDepots: []int{preferredDepot},
 		DialContext:     u.link.openConnection,
+		DialDatagram:    u.link.openDatagramSocket,
 		Observer:        u.observeEvent,
 		SignatureCache:  &s.signatures,
 		Predecessor:     s.watcher,
@@ -80,6 +82,8 @@ func (u *simulatedUnit) observeEvent(event client.Event) {
 		if u.onLastByte != nil {
 			time.AfterFunc(disconnectDelay, u.onLastByte)
 		}
+	case client.EventNotice:
+		u.noticeTime = event.Time
 	case client.EventReceipt, client.EventClosed:
 		u.depotIndex = event.DepotIndex
 	case client.EventFailure:

@@ -146,6 +146,7 @@ func (r *CatchupReport) addStormUnit(event *fleet.Event) {
 	if event.SeenTime.After(r.endTime) {
 		r.endTime = event.SeenTime
 	}
+	r.noticeSeconds = append(r.noticeSeconds, measureSeconds(event.SubmitTime, event.NoticeTime))
 	r.syncSeconds = append(r.syncSeconds, measureSeconds(event.SubmitTime, event.SeenTime))
 	r.TotalSeconds = measureSeconds(r.startTime, r.endTime)
 	r.SecondsMax = max(r.SecondsMax, measureSeconds(event.SubmitTime, event.SeenTime))
@@ -194,6 +195,7 @@ func (m *merger) finishReport() *Report {
 		report.addViolation("saved_fraction is %.4f, expected at least %v", report.SavedFraction, minFraction)
 	}
 	if catchup := report.CatchupReport; catchup != nil {
+		catchup.NoticeSeconds = summarizeLatency(catchup.noticeSeconds)
 		catchup.SyncSeconds = summarizeLatency(catchup.syncSeconds)
 		if catchup.UnitCount != m.scenario.Catchup.UnitCount {
 			report.addViolation("%d units caught up, expected %d", catchup.UnitCount, m.scenario.Catchup.UnitCount)

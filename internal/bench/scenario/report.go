@@ -68,6 +68,8 @@ type CatchupReport struct {
 	SecondsMax Seconds `json:"catchup_seconds_max"`
 	// SyncSeconds is the distribution of that time.
 	SyncSeconds Latency `json:"catchup_seconds"`
+	// NoticeSeconds is the part of it until the head is verified, after which a sampled unit would train.
+	NoticeSeconds Latency `json:"catchup_notice_seconds"`
 	// TotalSeconds is from the start of the first sync to the end of the last.
 	TotalSeconds Seconds `json:"catchup_total_seconds"`
 	// ModelSecondsMax is the time of a sync and the download of the model.
@@ -75,8 +77,8 @@ type CatchupReport struct {
 	BytesMax        uint64  `json:"catchup_bytes_max"`
 	RequestCountMax uint64  `json:"catchup_request_count_max"`
 
-	startTime, endTime time.Time
-	syncSeconds        []Seconds
+	startTime, endTime         time.Time
+	syncSeconds, noticeSeconds []Seconds
 }
 
 // RoundReport holds the figures of one measured round.
@@ -161,7 +163,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	if catchup := r.CatchupReport; catchup != nil {
 		fmt.Fprintf(table, "catch-up: %d units %d rounds behind verified in %.2f s with at most %d bytes and %d requests, and held the model in %.2f s\n",
 			catchup.UnitCount, catchup.RoundsBehindMin, catchup.SecondsMax, catchup.BytesMax, catchup.RequestCountMax, catchup.ModelSecondsMax)
-		fmt.Fprintf(table, "catch-up: median / p99 %s s\n", catchup.SyncSeconds)
+		fmt.Fprintf(table, "catch-up: median / p99 %s s, to the notice %s s\n",
+			catchup.SyncSeconds, catchup.NoticeSeconds)
 	}
 	r.writeText(table)
 	check := r.PromiseCheck

@@ -11,6 +11,8 @@ const (
 	maxSegmentSize = 17 << 10
 	// burstSize lets a link make up for timers that fire late.
 	burstSize = 256 << 10
+	// maxDatagramQueueDelay is the queue of a router. Connections wait instead, as TCP would.
+	maxDatagramQueueDelay = 250 * time.Millisecond
 	// receiveBufferSize keeps the kernel from accepting a whole upload ahead of the link.
 	receiveBufferSize = 64 << 10
 )

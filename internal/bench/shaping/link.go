@@ -44,12 +44,12 @@ func (l *Link) SetRate(megabits float64) {
 	l.ingress.SetLimit(limit)
 }
 
-// GetByteCounts returns the TCP payload that the link has carried.
+// GetByteCounts returns the TCP and UDP payload that the link has carried.
 func (l *Link) GetByteCounts() (sentBytes, receivedBytes uint64) {
 	return l.sentBytes.Load(), l.receivedBytes.Load()
 }
 
-// WrapStack returns stack with its Listen and Dial behind the link.
+// WrapStack returns stack with its Listen, ListenPacket and Dial behind the link.
 func (l *Link) WrapStack(stack transport.Stack) transport.Stack {
 	network := stack
 	stack.Listen = func(ctx context.Context, _, address string) (net.Listener, error) {
@@ -58,6 +58,13 @@ func (l *Link) WrapStack(stack transport.Stack) transport.Stack {
 			return nil, err
 		}
 		return &listener{Listener: inner, link: l}, nil
+	}
+	stack.ListenPacket = func(ctx context.Context, _, address string) (net.PacketConn, error) {
+		inner, err := network.OpenPacketListener(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return &limitedPacketSocket{PacketConn: inner, link: l}, nil
 	}
 	stack.Dial = func(ctx context.Context, networkName, address string) (net.Conn, error) {
 		time.Sleep(2 * l.delay) // The TCP handshake takes one round trip.

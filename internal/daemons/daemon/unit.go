@@ -67,6 +67,7 @@ func buildUnitConfig(network *protocol.Network, settings *config.Unit, environme
 		Network:                network,
 		FS:                     environment.FS,
 		DialContext:            environment.Stack.Dial,
+		DialDatagram:           environment.Stack.Dial,
 		Directory:              settings.DataDirectory,
 		Mirrors:                settings.MirrorURLs,
 		PreferredDepots:        settings.PreferredDepots,

@@ -28,7 +28,7 @@ type Config struct {
 	// Directory is the data directory, which the store creates and locks.
 	Directory string
 	// Listener is a plain TCP listener, to which the store adds TLS. It serves units, readers
-	// and other stores.
+	// and other stores. The store also answers datagrams at its address, through Stack.
 	Listener net.Listener
 
 	// The remaining fields are optional.

@@ -29,6 +29,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/publication"
@@ -83,6 +84,7 @@ type Store struct {
 	reports    *unitreports.Registry
 	queries    server.QueryHandlers
 	saturation *saturation.Monitor
+	notices    *notices.Service
 
 	modelHandlers *server.ModelHandlers
 }
@@ -93,7 +95,7 @@ func New(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{config: config, instanceID: rand.Text()}
-	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication, s.openQueries, s.openSaturationMonitor} {
+	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication, s.openQueries, s.openSaturationMonitor, s.openNotices} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.closeStorage())
 		}
@@ -261,14 +263,14 @@ func (s *Store) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
 		s.queries.Service.Run, s.saturation.Run, s.modelHandlers.Run,
-		s.renewAllowances, s.ballast.maintain, s.saveSuccessors,
+		s.renewAllowances, s.ballast.maintain, s.saveSuccessors, s.serveDatagrams,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
 	c, handler := &s.config, server.NewRouter(s.peers, s.pacer, s.admission, s.buildRouteGroups()...)
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
-			Handler: handler, Key: c.Key, PlainPaths: []string{httpapi.PathHead}, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
+			Handler: handler, Key: c.Key, PlainPaths: httpapi.PlainPaths, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
 			AdmitHandshake: s.admission.WaitForHandshake,
 		})
 	})
@@ -290,6 +292,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		server.UnitReportHandlers{Registry: s.reports},
 		explorer.Handlers{},
+		s.notices,
 		s.queries,
 		server.UploadHandlers{Service: s.uploads},
 		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},

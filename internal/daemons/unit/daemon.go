@@ -63,10 +63,11 @@ type Config struct {
 	Source       privacy.Source
 	ForecastPath string
 
-	// Mirrors, PreferredDepots and DialContext are passed to the light client.
+	// Mirrors, PreferredDepots, DialContext and DialDatagram are passed to the light client.
 	Mirrors         []string
 	PreferredDepots []int
 	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
+	DialDatagram    func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observer, unless nil, receives the events of the light client.
 	Observer func(client.Event)
 
@@ -191,7 +192,7 @@ func (d *Daemon) loadState() (err error) {
 	d.client, err = client.Open(d.config.Network, client.Options{
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
-		FindLastReceipt: d.findLastReceipt,
+		FindLastReceipt: d.findLastReceipt, DialDatagram: d.config.DialDatagram,
 	})
 	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.state)

@@ -86,7 +86,9 @@ func TestUnitNamesTheReleaseThatAnUpgradeNeeds(t *testing.T) {
 			return contents
 		}
 		expected := readFiles()
-		u.setFaults(mockstore.RewriteValue(func(head *protocol.Head) { head.Last.Header.Version = 6 }).RestrictTo(httpapi.PathHead))
+		for _, store := range u.network.Stores {
+			store.RewriteHeads(func(head *protocol.Head) { head.Last.Header.Version = 6 })
+		}
 		u.network.FinishRounds(1)
 		u.startDaemon()
 		u.waitForLog("the network runs version 6; install fedledger 0.6")

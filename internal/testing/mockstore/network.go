@@ -58,6 +58,7 @@ type Network struct {
 	Memory *memnet.Network
 
 	openListener func() net.Listener
+	stack        transport.Stack
 }
 
 // NewModel returns a model with one tensor of elementCount zeros.
@@ -70,10 +71,10 @@ func NewModel(elementCount int) *tensor.Model {
 // Start returns a network on loopback ports in which round 1 is open. It stops when the test ends.
 // It is for clients that need sockets, such as other processes; all other tests use RunInVirtualTime.
 func Start(scope Scope, options Options) *Network {
-	return startNetwork(scope, options, openLoopbackListener)
+	return startNetwork(scope, options, transport.Stack{}, openLoopbackListener)
 }
 
-func startNetwork(scope Scope, options Options, openListener func() net.Listener) *Network {
+func startNetwork(scope Scope, options Options, stack transport.Stack, openListener func() net.Listener) *Network {
 	model := cmp.Or(options.Model, NewModel(300))
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
 	config.Schema = *cmp.Or(options.Schema, testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{})))
@@ -96,10 +97,10 @@ func startNetwork(scope Scope, options Options, openListener func() net.Listener
 			requireSuccess(fixture.Network.AddSignature(key))
 		}
 	}
-	network := &Network{History: newHistory(fixture, files), openListener: openListener}
+	network := &Network{History: newHistory(fixture, files), openListener: openListener, stack: stack}
 	network.AppendEntries()
 	for depotIndex, listener := range listeners {
-		network.Stores[depotIndex] = startStore(scope, network.History, listener, fixture.StoreKeys[depotIndex])
+		network.Stores[depotIndex] = network.startStore(scope, listener, fixture.StoreKeys[depotIndex])
 	}
 	return network
 }
@@ -113,7 +114,7 @@ func (n *Network) ReplaceDepot(scope Scope, depotIndex int, name string, shouldK
 	if !shouldKeepAddress {
 		listener = openSocket(scope, n.openListener())
 	}
-	n.Stores[depotIndex] = startStore(scope, n.History, listener, storeKey)
+	n.Stores[depotIndex] = n.startStore(scope, listener, storeKey)
 	depot := testchain.NewDepot(name, operatorKey, validatorKey, storeKey)
 	depot.Endpoints = newEndpoints(listener.Addr().String())
 	n.Modify(func(ledger *testchain.Ledger) {
@@ -125,7 +126,7 @@ func (n *Network) ReplaceDepot(scope Scope, depotIndex int, name string, shouldK
 // AddStore starts a further store of a depot, and commits the proposal that lists it.
 func (n *Network) AddStore(scope Scope, depotIndex int, name string) (store *Store) {
 	listener := openSocket(scope, n.openListener())
-	store = startStore(scope, n.History, listener, n.StoreKeys[depotIndex])
+	store = n.startStore(scope, listener, n.StoreKeys[depotIndex])
 	n.Modify(func(ledger *testchain.Ledger) {
 		endpoints := ledger.Chain.GetSnapshot().Roster[depotIndex].Endpoints
 		endpoints.Stores = append(slices.Clip(endpoints.Stores), protocol.Store{Name: name, Address: listener.Addr().String()})
@@ -138,15 +139,16 @@ func newEndpoints(address string) protocol.Endpoints {
 	return protocol.Endpoints{ValidatorAddress: "validator.invalid:7400", Stores: []protocol.Store{{Name: "store-0", Address: address}}}
 }
 
-func startStore(scope Scope, history *History, listener *socket, key *protocol.PrivateKey) *Store {
-	store := newStore(history, listener, key.GetPublicKey())
+func (n *Network) startStore(scope Scope, listener *socket, key *protocol.PrivateKey) *Store {
+	store := newStore(n.History, listener, key, n.stack)
 	attached := listener.attachStore()
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, PlainPaths: []string{httpapi.PathHead}, Logger: slog.New(slog.DiscardHandler)}))
+		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, PlainPaths: httpapi.PlainPaths, Logger: slog.New(slog.DiscardHandler)}))
 	})
 	store.Stop = func() {
+		store.stopNotices()
 		cancel()
 		group.Wait()
 	}

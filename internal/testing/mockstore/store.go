@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -23,6 +24,8 @@ type Store struct {
 	UploadedBytes atomic.Int64
 	// RequestCount counts all requests.
 	RequestCount atomic.Int64
+	// DatagramCount counts the datagrams that the honest service has answered.
+	DatagramCount atomic.Int64
 
 	socket     *socket
 	key        protocol.PublicKey
@@ -30,11 +33,20 @@ type Store struct {
 	history    atomic.Pointer[History]
 	frozenSize atomic.Uint64
 	fault      atomic.Pointer[Fault]
+
+	privateKey    *protocol.PrivateKey
+	stack         transport.Stack
+	notices       atomic.Pointer[notices.Service]
+	endNotices    atomic.Pointer[func()]
+	headChange    atomic.Pointer[func(*protocol.Head)]
+	datagramFault atomic.Pointer[DatagramFault]
 }
 
-func newStore(history *History, socket *socket, key protocol.PublicKey) *Store {
-	s := &Store{socket: socket, key: key, mux: http.NewServeMux()}
+func newStore(history *History, socket *socket, key *protocol.PrivateKey, stack transport.Stack) *Store {
+	s := &Store{socket: socket, key: key.GetPublicKey(), privateKey: key, stack: stack, mux: http.NewServeMux()}
 	s.history.Store(history)
+	s.startNotices()
+	s.mux.Handle("GET "+httpapi.PathNotice, transport.HandlerFunc(s.serveNotice))
 	s.registerLedgerRoutes()
 	s.mux.Handle("GET /v1/models/{hash}", transport.HandlerFunc(s.serveModel))
 	s.mux.Handle("GET "+transport.PatternPatch, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
@@ -53,7 +65,11 @@ func newStore(history *History, socket *socket, key protocol.PublicKey) *Store {
 func (s *Store) GetURL() string { return "https://" + s.socket.Addr().String() }
 
 // SetHistory makes the store serve another history.
-func (s *Store) SetHistory(history *History) { s.history.Store(history) }
+func (s *Store) SetHistory(history *History) {
+	if s.history.Store(history); s.stopNotices() { // The cache of the service belongs to one history.
+		s.startNotices()
+	}
+}
 
 // FreezeAt makes the store serve the log of size as the latest one.
 func (s *Store) FreezeAt(size uint64) { s.frozenSize.Store(size) }

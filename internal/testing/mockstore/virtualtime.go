@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -16,7 +17,8 @@ func RunInVirtualTime(t *testing.T, options Options, test func(*testing.T, *Netw
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		var memory memnet.Network
-		network := startNetwork(t, options, func() net.Listener {
+		stack := transport.Stack{ListenPacket: memory.OpenPacketListener}
+		network := startNetwork(t, options, stack, func() net.Listener {
 			return testutil.RequireValue(memory.OpenListener(t.Context(), "tcp", "store.invalid:0"))
 		})
 		network.DialContext, network.Memory = memory.OpenConnection, &memory

@@ -103,7 +103,9 @@ func (p *process) applyToHosts(apply func(*memnet.Host)) {
 func (p *process) buildRuntime(log io.Writer) scenario.Runtime {
 	host := p.getHost(netip.Addr{})
 	return scenario.Runtime{
-		Stack: transport.Stack{Listen: host.OpenListener, Dial: host.OpenConnection},
+		Stack: transport.Stack{
+			Listen: host.OpenListener, ListenPacket: host.OpenPacketListener, Dial: host.OpenConnection,
+		},
 		NewDialer: func(source netip.Addr) func(context.Context, string, string) (net.Conn, error) {
 			return p.getHost(source).OpenConnection
 		},

@@ -3,9 +3,9 @@ package server
 import (
 	"bytes"
 	"net/http"
-	"slices"
 	"sync"
 
+	"github.com/fxamacker/cbor/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
@@ -28,6 +28,7 @@ type LedgerHandlers struct {
 	formatGenesisFile func() ([]byte, error)
 	extensions        *lru.Cache[extensionKey, string]
 	transitions       loadingCache[uint64, *protocol.Transition]
+	summaryPages      loadingCache[summaryPageKey, []cbor.RawMessage]
 	closings          loadingCache[uint64, ledgerdb.Closing]
 	proposals         proposalDecoder
 }
@@ -167,25 +168,6 @@ func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *ht
 	}
 	transition, err := h.transitions.getValue(request.Context(), epoch, maxCachedTransitions, func() (*protocol.Transition, error) { return h.db.BuildTransition(epoch) })
 	return h.writeImmutableValue(writer, request, transition, convertNotFound(err))
-}
-
-func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *http.Request) error {
-	start, end, err := parseLedgerRange(request, "start", "end", 0, httpapi.MaxSummariesPerRequest)
-	if err != nil {
-		return err
-	}
-	if summaryCount := h.mirror.GetHead().GetState().SummaryCount; end > summaryCount {
-		return protocol.Errorf(protocol.CodeNotYetAvailable, "end is %d, but this store has %d summaries", end, summaryCount)
-	}
-	summaries, err := h.db.ListEncodedSummaries(start, end)
-	if request.URL.Query().Has(httpapi.QueryNewestFirst) {
-		slices.Reverse(summaries)
-	}
-	if err == nil {
-		cacheControl := selectCacheControl(request, selectLedgerCacheControl(request, h.mirror))
-		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, cacheControl, protocol.Encode(summaries))
-	}
-	return err
 }
 
 func (h *LedgerHandlers) serveRound(writer http.ResponseWriter, request *http.Request) error {

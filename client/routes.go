@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// route is a way to reach a store. Each costs the store several times as much as the one before.
+type route int
+
+// Anyone on the path can answer on the routes before routeTLS, as a hostile depot could.
+const (
+	routeDatagram route = iota
+	routePlain
+	routeTLS
+)
+
+// routedSource is a source with the route of one request.
+type routedSource struct {
+	source
+	route route
+}
+
+// toPlain returns store without TLS, on the same port.
+func (s source) toPlain() source {
+	s.target = transport.Target{URL: strings.Replace(s.target.URL, "https:", "http:", 1)}
+	return s
+}
+
+func (s source) isPlainStore() bool {
+	return s.depotIndex >= 0 && strings.HasPrefix(s.target.URL, "http:")
+}
+
+// routeSet remembers which routes the network of a unit blocks, so that few check-ins wait for them.
+type routeSet struct {
+	mutex  sync.Mutex
+	routes [routeTLS]struct {
+		// failureCount is the number of consecutive operations that only a later route has completed.
+		failureCount int
+		pauseEnd     time.Time
+	}
+}
+
+func (s *routeSet) isPaused(tried route) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.routes[tried].pauseEnd)
+}
+
+// recordResult pauses a route from its second failure. A single one may be an outage that ended during the fallback,
+// after which a whole fleet would take a costlier route.
+func (s *routeSet) recordResult(tried route, hasWorked bool, roundPeriod time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.routes[tried]
+	if state.failureCount++; hasWorked {
+		state.failureCount = 0
+	} else if state.failureCount > 1 {
+		state.pauseEnd = time.Now().Add(roundPeriod << (2 * min(state.failureCount-1, maxRoutePauseQuadruplings)))
+	}
+}
+
+// endPauses follows a failure of all routes, because the unit may be on another network now.
+func (s *routeSet) endPauses() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range s.routes {
+		s.routes[index].pauseEnd = time.Time{}
+	}
+}
+
+// listRoutes returns the stores among sources that the client may ask without TLS, on each usable route in turn.
+func (c *Client) listRoutes(sources []source, routes ...route) (routed []routedSource) {
+	if c.unitKey == nil {
+		return nil
+	}
+	sources = slices.DeleteFunc(slices.Clone(sources), func(store source) bool {
+		return store.depotIndex < 0 || isProxied(store.target)
+	})
+	for _, usable := range routes {
+		if !c.routes.isPaused(usable) && (usable != routeDatagram || c.dialDatagram != nil) {
+			for _, store := range sources {
+				routed = append(routed, routedSource{store, usable})
+			}
+		}
+	}
+	return routed
+}
+
+// getHedgeDelay is longer for a connection. Nine in ten units check in, and none is in a hurry. If they opened further
+// connections as early as other reads do, a briefly busy store would get several times their load.
+func (c *Client) getHedgeDelay(asked routedSource) time.Duration {
+	if asked.route == routeDatagram {
+		return c.getDelayedRaceConfig().HedgeDelay
+	}
+	return min(c.getFailoverTimeout(), maxCheckInHedgeDelay)
+}
+
+// askOverRoutes is askUntilQuorum that also records what the result shows about routes and stores. A failure without
+// TLS counts against a store only if that route has reached another one, and never as invalid data.
+func askOverRoutes[Value any](ctx context.Context, c *Client, sources []routedSource, answerCount int,
+	ask func(context.Context, routedSource) (Value, error),
+) quorumResult[routedSource, Value] {
+	result := askUntilQuorum(ctx, sources, answerCount, c.getHedgeDelay, ask)
+	if ctx.Err() != nil {
+		return result
+	}
+	var hasWorked, hasFailed [routeTLS + 1]bool
+	for _, answer := range result.answers {
+		hasWorked[answer.source.route] = true
+	}
+	for _, failure := range result.failures {
+		if hasFailed[failure.source.route] = true; failure.source.route != routeTLS && hasWorked[failure.source.route] {
+			c.sources.penalizeSource(failure.source.source, false, c.getRoundPeriod())
+		}
+	}
+	for _, late := range result.overtaken {
+		if hasFailed[late.route] = true; hasWorked[late.route] {
+			c.sources.demoteSource(late.source, c.getRoundPeriod())
+		}
+	}
+	for tried := range routeTLS {
+		if hasWorked[tried] || hasFailed[tried] && slices.Contains(hasWorked[tried:], true) {
+			c.routes.recordResult(tried, hasWorked[tried], c.getRoundPeriod())
+		}
+	}
+	return result
+}
+
+// isUnreachable reports whether err shows a store that is down, silent or overloaded. Further requests would not help.
+func isUnreachable(err error) bool {
+	networkErr, _ := errors.AsType[*net.OpError](err)
+	return isTimeout(err) || networkErr != nil && networkErr.Op == "dial" ||
+		getResponseCode(err) == protocol.CodeOverloaded
+}

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Returning units ask for many different ranges, which all consist of the same few pages.
+const (
+	summariesPerPage = 64
+	// maxCachedSummaryPages holds about 6 MB, and 56 days of rounds of 300 s.
+	maxCachedSummaryPages = 256
+)
+
+// summaryPageKey starts at a multiple of summariesPerPage. Only the last page of the ledger is shorter than that.
+type summaryPageKey struct{ start, end uint64 }
+
+func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *http.Request) error {
+	start, end, err := parseLedgerRange(request, "start", "end", 0, httpapi.MaxSummariesPerRequest)
+	if err != nil {
+		return err
+	}
+	summaryCount := h.mirror.GetHead().GetState().SummaryCount
+	if end > summaryCount {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "end is %d, but this store has %d summaries",
+			end, summaryCount)
+	}
+	summaries, err := h.listCachedSummaries(request.Context(), start, end, summaryCount)
+	if err != nil { // During a rebuild, a page may reach into the gap of the database although the range does not.
+		if summaries, err = h.db.ListEncodedSummaries(start, end); err != nil {
+			return err
+		}
+	}
+	if request.URL.Query().Has(httpapi.QueryNewestFirst) {
+		slices.Reverse(summaries)
+	}
+	// An array differs from its length only in the major type of the first byte. The encoder would parse each element.
+	const arrayType = 0x80
+	header := cbor.RawMessage(protocol.Encode(len(summaries)))
+	header[0] |= arrayType
+	body := slices.Concat(slices.Insert(summaries, 0, header)...)
+	cacheControl := selectCacheControl(request, selectLedgerCacheControl(request, h.mirror))
+	writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, cacheControl, body)
+	return nil
+}
+
+// listCachedSummaries returns a new slice of the summaries from start to end, which is at most summaryCount.
+func (h *LedgerHandlers) listCachedSummaries(ctx context.Context, start, end, summaryCount uint64,
+) ([]cbor.RawMessage, error) {
+	summaries := make([]cbor.RawMessage, 0, 1+end-start)
+	for pageStart := start - start%summariesPerPage; pageStart < end; pageStart += summariesPerPage {
+		key := summaryPageKey{pageStart, min(pageStart+summariesPerPage, summaryCount)}
+		page, err := h.summaryPages.getValue(ctx, key, maxCachedSummaryPages, func() ([]cbor.RawMessage, error) {
+			return h.db.ListEncodedSummaries(key.start, key.end)
+		})
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, page[max(start, key.start)-key.start:min(end, key.end)-key.start]...)
+	}
+	return summaries, nil
+}

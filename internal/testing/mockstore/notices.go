@@ -1,0 +1,115 @@
+package mockstore
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
+	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// DatagramFault returns the datagrams that replace an honest response.
+type DatagramFault func(honest []byte) [][]byte
+
+// DropDatagrams is the fault of a blocked UDP port.
+func DropDatagrams([]byte) [][]byte { return nil }
+
+// SetDatagramFault replaces the fault of the store's datagrams. Without one, they are honest unless the store has a
+// Fault. They are then truncated, so that a client proceeds to that fault at once.
+func (s *Store) SetDatagramFault(fault DatagramFault) { s.datagramFault.Store(&fault) }
+
+// RewriteHeads lets change modify the head of httpapi.PathHead and of each notice. It replaces the Fault.
+func (s *Store) RewriteHeads(change func(*protocol.Head)) {
+	s.headChange.Store(&change)
+	s.SetFault(RewriteValue(change).RestrictTo(httpapi.PathHead))
+	s.SetDatagramFault(func(honest []byte) [][]byte { return [][]byte{honest} })
+	s.SetHistory(s.history.Load())
+}
+
+// startNotices answers notice requests from the current history, until stopNotices.
+func (s *Store) startNotices() {
+	history := s.history.Load()
+	service := notices.NewService(notices.Options{
+		NetworkID: history.Network.ID, Key: s.privateKey, Ledger: noticeLedger{history},
+		GetHead: func() *protocol.Head {
+			history.mutex.Lock()
+			defer history.mutex.Unlock()
+			head := history.ledger.GetHead(cmp.Or(s.frozenSize.Load(), uint64(len(history.ledger.Blocks))))
+			if change := s.headChange.Load(); change != nil {
+				(*change)(head)
+			}
+			return head
+		},
+	})
+	s.notices.Store(service)
+	ctx, cancel := context.WithCancel(context.Background())
+	var server sync.WaitGroup
+	// Another process may have that UDP port of the loopback address. Clients then use HTTP.
+	if socket, err := s.stack.OpenPacketListener(ctx, s.socket.Addr().String()); err == nil {
+		server.Go(func() { _ = service.ServeDatagrams(ctx, faultySocket{socket, s}) })
+	}
+	s.endNotices.Store(new(func() {
+		cancel()
+		server.Wait()
+	}))
+}
+
+// stopNotices reports whether the store was answering.
+func (s *Store) stopNotices() bool {
+	end := s.endNotices.Swap(nil)
+	if end != nil {
+		(*end)()
+	}
+	return end != nil
+}
+
+func (s *Store) serveNotice(writer http.ResponseWriter, request *http.Request) error {
+	return s.notices.Load().ServeRequest(writer, request)
+}
+
+type faultySocket struct {
+	net.PacketConn
+	store *Store
+}
+
+func (s faultySocket) WriteTo(honest []byte, address net.Addr) (_ int, err error) {
+	s.store.DatagramCount.Add(1)
+	datagrams := [][]byte{honest}
+	if fault := *cmp.Or(s.store.datagramFault.Load(), new(DatagramFault)); fault != nil {
+		datagrams = fault(honest)
+	} else if *cmp.Or(s.store.fault.Load(), new(Fault)) != nil {
+		datagrams[0] = honest[:2+len(notice.Nonce{})]
+	}
+	for _, datagram := range datagrams {
+		_, err = s.PacketConn.WriteTo(datagram, address)
+	}
+	return len(honest), err
+}
+
+// noticeLedger implements notices.Ledger.
+type noticeLedger struct{ *History }
+
+func (l noticeLedger) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.ledger.Log.ReadHashes(indexes)
+}
+
+func (l noticeLedger) BuildHeaderProof(height, size uint64) (*protocol.HeaderProof, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.ledger.GetHeaderProof(height, size), nil
+}
+
+func (l noticeLedger) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return query{History: l.History, size: uint64(len(l.ledger.Blocks))}.listSummaries()[start:end], nil
+}
