@@ -321,18 +321,6 @@ func (w *archiveWriter) readExisting(urlPath string, hash protocol.Hash, buffer 
 	return err == nil && protocol.HashBytes(buffer) == hash
 }
 
-// readExistingModel returns the content of a model file that the export has written, or nil.
-func (w *archiveWriter) readExistingModel(hash protocol.Hash) []byte {
-	if !w.holdsResponses() {
-		return nil
-	}
-	data, err := durable.ReadFile(w.directory.FS, w.directory.GetFilePath(httpapi.FormatModelPath(hash)), protocol.MaxModelFileSize)
-	if err != nil || protocol.HashBytes(data) != hash {
-		return nil
-	}
-	return data
-}
-
 // FindArchivedSummary returns the summary that covers round in the archive that lightClient reads, and whether its
 // content had expired for that archive. An export has no file for each number of a skipped range, which
 // client.Client.GetSummary would request.

@@ -109,6 +109,7 @@ func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context)
 	if err := a.options.Validate(); err != nil {
 		return &a.report, err
 	}
+	defer a.content.replaceLatest(nil)
 	// The progress is loaded first, because the sync replaces the stored checkpoint.
 	var err error
 	if a.progress, err = loadProgressFile(&a.options, a.source.client); err != nil {

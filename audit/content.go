@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/suspect"
+	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -27,7 +28,15 @@ type contentAuditor struct {
 	// tracker is nil unless suspects are requested.
 	tracker *suspect.Tracker
 	// latest is the last verified model version, which is usually the next base model.
-	latest *aggregate.Files
+	latest *modelVersion
+}
+
+// replaceLatest takes over the files of version, which may be nil.
+func (c *contentAuditor) replaceLatest(version *modelVersion) {
+	if c.latest != version {
+		c.latest.closeFiles()
+	}
+	c.latest = version
 }
 
 func (c *contentAuditor) downloadsResults() bool {
@@ -37,10 +46,8 @@ func (c *contentAuditor) downloadsResults() bool {
 // auditBlobs checks and adds every blob of a round.
 func (c *contentAuditor) auditBlobs(ctx context.Context, round *replayedStep) (blobs *blobAuditor, err error) {
 	err = c.source.readBlobs(ctx, round.manifest, func(readBlob blobReader) error {
-		group, ctx := errgroup.WithContext(ctx)
 		blobs = newBlobAuditor(c, round, readBlob)
-		blobs.startWorkers(ctx, group)
-		return group.Wait()
+		return blobs.addAllBlobs(ctx)
 	})
 	return blobs, err
 }
@@ -50,7 +57,14 @@ func (c *contentAuditor) auditBlobs(ctx context.Context, round *replayedStep) (b
 func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) error {
 	summary := round.summary
 	group, groupCtx := errgroup.WithContext(ctx)
-	var base *aggregate.Files
+	var base, result *modelVersion
+	defer func() {
+		for _, version := range slices.Compact([]*modelVersion{base, result}) {
+			if version != c.latest {
+				version.closeFiles()
+			}
+		}
+	}()
 	group.Go(func() (err error) {
 		base, err = c.loadBaseModel(groupCtx, round)
 		return err
@@ -60,7 +74,7 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 	var servedErr error
 	if summary.Model != round.manifest.BaseModel && c.downloadsResults() {
 		group.Go(func() error {
-			_, servedErr = c.fetchModel(groupCtx, location{summary.Round, summary.Height}, summary.Model,
+			servedErr = c.source.checkModelIsServed(groupCtx, location{summary.Round, summary.Height}, summary.Model,
 				client.ModelFile{Round: summary.Round, Config: summary.Config})
 			return nil
 		})
@@ -74,17 +88,19 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 		return err
 	}
 
-	result := base
+	result = base
 	if summary.Outcome == protocol.OutcomeAggregated {
-		sum, err := blobs.mergeSums()
+		sum := aggregate.NewSum(&round.config.Schema)
+		sum.Scheduler = tiles.NewScheduler(ctx)
+		err := sum.MergeEncoded(blobs.encodedSum)
 		if err == nil {
-			result, err = aggregate.ComputeNextModel(round.config, round.manifest.Round, base, sum, round.manifest.ListIncludedUpdates())
+			result, err = computeNextModel(round, base, sum)
 		}
 		if err != nil {
 			return fmt.Errorf("recompute the model of round %d: %w", summary.Round, err)
 		}
 	}
-	if err := compareModels(location{summary.Round, summary.Height}, summary.Model, result.Hashes); err != nil {
+	if err := compareModels(location{summary.Round, summary.Height}, summary.Model, result.hashes); err != nil {
 		return err
 	}
 	// A result that a rollback or replacement superseded may expire before the blobs.
@@ -96,8 +112,10 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 		return servedErr
 	}
 	// Stores must serve such a result if it is the next base model. An archive already has its files.
-	if c.latest = result; hasExpired && c.source.archive == nil && !c.source.isArchive {
-		c.latest = nil
+	if hasExpired && c.source.archive == nil && !c.source.isArchive {
+		c.replaceLatest(nil)
+	} else {
+		c.replaceLatest(result)
 	}
 	if c.tracker != nil {
 		c.tracker.AddSketches(blobs.sketches)
@@ -107,10 +125,10 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 
 // archiveSkippedModel writes the model of skipped round numbers, because the round that produced it may not be selected.
 func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *protocol.Summary) error {
-	if c.latest != nil && c.latest.Hashes == summary.Model || summary.Round < c.source.view.GetState().ModelsRetainedFrom {
+	if c.latest != nil && c.latest.hashes == summary.Model || summary.Round < c.source.view.GetState().ModelsRetainedFrom {
 		return nil
 	}
-	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config})
+	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config}, false)
 	if errors.Is(err, client.ErrExpired) {
 		return nil
 	}
@@ -125,53 +143,23 @@ func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *proto
 
 // loadBaseModel returns the base model of round. One that this audit has not recomputed is
 // downloaded, and its 8-bit copy, on which the units trained, is derived again.
-func (c *contentAuditor) loadBaseModel(ctx context.Context, round *replayedStep) (*aggregate.Files, error) {
+func (c *contentAuditor) loadBaseModel(ctx context.Context, round *replayedStep) (*modelVersion, error) {
 	hashes, at := round.manifest.BaseModel, location{round.round, round.openHeight}
-	if c.latest != nil && c.latest.Hashes == hashes {
+	if c.latest != nil && c.latest.hashes == hashes {
 		return c.latest, nil
 	}
-	served, err := c.fetchModel(ctx, at, hashes, c.source.describeBaseModel(round.summary))
+	c.replaceLatest(nil)
+	served, err := c.source.fetchModel(ctx, at, hashes, c.source.describeBaseModel(round.summary), true)
 	if err != nil {
 		return nil, err
 	}
-	derived, err := aggregate.RestoreFiles(round.config, served)
-	if err != nil {
-		return nil, at.newFailure("base model: %w", err)
+	derived, err := served.getVersion().DeriveHashes(tiles.NewScheduler(ctx), &round.config.Schema)
+	if err == nil {
+		err = compareModels(at, hashes, derived)
+	} else if protocol.GetErrorCode(err) != "" && ctx.Err() == nil { // A failure of the local disk proves nothing.
+		err = at.newFailure("base model: %w", err)
 	}
-	return derived, compareModels(at, hashes, derived.Hashes)
-}
-
-// modelFileNames names the files of a model version in the order of listModelHashes.
-var modelFileNames = [...]string{"model", "8-bit copy", "optimizer state"}
-
-func listModelHashes(hashes protocol.ModelHashes) [len(modelFileNames)]protocol.Hash {
-	return [...]protocol.Hash{hashes.Model, hashes.Quantized, hashes.Optimizer}
-}
-
-// fetchModel downloads the three files with hashes. template holds their other properties.
-func (c *contentAuditor) fetchModel(ctx context.Context, at location, hashes protocol.ModelHashes, template client.ModelFile) (*aggregate.Files, error) {
-	var files [len(modelFileNames)][]byte
-	group, ctx := errgroup.WithContext(ctx)
-	for index, hash := range listModelHashes(hashes) {
-		group.Go(func() (err error) {
-			file := template
-			file.Hash = hash
-			files[index], err = c.source.fetchModelFile(ctx, file)
-			return at.wrapFetchError(fmt.Sprint(modelFileNames[index], " ", hash), err)
-		})
-	}
-	err := group.Wait()
-	return &aggregate.Files{Model: files[0], Quantized: files[1], Optimizer: files[2], Hashes: hashes}, err
-}
-
-func (s *source) recordModel(ctx context.Context, at location, files *aggregate.Files) error {
-	hashes := listModelHashes(files.Hashes)
-	for index, data := range [...][]byte{files.Model, files.Quantized, files.Optimizer} {
-		if err := s.recordFile(ctx, httpapi.FormatModelPath(hashes[index]), data); err != nil {
-			return at.wrapFetchError(modelFileNames[index], err)
-		}
-	}
-	return nil
+	return served, err
 }
 
 func compareModels(at location, committed, recomputed protocol.ModelHashes) error {
@@ -191,15 +179,16 @@ func compareModels(at location, committed, recomputed protocol.ModelHashes) erro
 }
 
 // blobAuditor downloads, checks and adds the blobs of one round. Its memory depends on the
-// blob size and not on the number of blobs, apart from the sketches.
+// model size and not on the number of blobs, apart from the sketches.
 type blobAuditor struct {
 	*contentAuditor
 	round       *replayedStep
 	readBlob    blobReader
 	workerCount int
 	nextIndex   atomic.Int64
-	// sums holds the partial sums that no worker is using. A nil element is a zero sum.
-	sums chan *aggregate.Sum
+	// encodedSum is the sum of the included blobs, which is a quarter of the size of its totals. The sums
+	// of three rounds may wait for their models.
+	encodedSum []byte
 	// sketches has an element per update, which is nil for an excluded one. It and sketcher
 	// are nil unless suspects are requested.
 	sketches []*suspect.Sketch
@@ -214,10 +203,6 @@ func newBlobAuditor(content *contentAuditor, round *replayedStep, readBlob blobR
 	schema := &round.config.Schema
 	workerCount := countBlobWorkers(schema, round.manifest)
 	b := &blobAuditor{contentAuditor: content, round: round, readBlob: readBlob, workerCount: workerCount}
-	b.sums = make(chan *aggregate.Sum, max(min(workerCount, 2*runtime.GOMAXPROCS(0))/workersPerSum, 1))
-	for range cap(b.sums) {
-		b.sums <- nil
-	}
 	if content.tracker != nil {
 		b.sketches = make([]*suspect.Sketch, len(round.manifest.Updates))
 		b.sketcher = suspect.NewSketcher(schema, round.summary.Manifest)
@@ -225,36 +210,40 @@ func newBlobAuditor(content *contentAuditor, round *replayedStep, readBlob blobR
 	return b
 }
 
-func (b *blobAuditor) startWorkers(ctx context.Context, group *errgroup.Group) {
+// addAllBlobs audits the blobs and sets encodedSum.
+func (b *blobAuditor) addAllBlobs(ctx context.Context) (err error) {
+	sum := aggregate.NewSum(&b.round.config.Schema)
+	sum.Scheduler = tiles.NewScheduler(ctx)
+	var sumMutex sync.Mutex
+	group, groupCtx := errgroup.WithContext(ctx)
 	for range b.workerCount {
-		group.Go(func() error { return b.runWorker(ctx) })
+		group.Go(func() error {
+			return b.runWorker(groupCtx, func(sliceIndex int, blob []byte) error {
+				sumMutex.Lock()
+				defer sumMutex.Unlock()
+				return sum.AddBlobs(sliceIndex, blob)
+			})
+		})
 	}
+	if err = group.Wait(); err == nil && b.round.summary.Outcome == protocol.OutcomeAggregated {
+		b.encodedSum, err = sum.Encode()
+	}
+	return err
 }
 
-// runWorker audits blobs until none is left. It adds them in batches, which is faster, if they are
-// small and all have one slice.
-func (b *blobAuditor) runWorker(ctx context.Context) error {
+// runWorker audits blobs until none is left.
+func (b *blobAuditor) runWorker(ctx context.Context, addBlob func(sliceIndex int, blob []byte) error) error {
 	manifest, schema := b.round.manifest, &b.round.config.Schema
-	blobSize := schema.GetBlobSize()
-	buffers, pendingCount, sliceIndex := make([][]byte, 1), 0, 0
-	if schema.CountSlices() == 1 && blobSize <= maxBlobBufferBytes/aggregate.BatchLength/b.workerCount {
-		buffers = make([][]byte, aggregate.BatchLength)
-	}
+	blob := make([]byte, schema.GetBlobSize())
 	for ctx.Err() == nil {
 		index := int(b.nextIndex.Add(1) - 1)
 		if index >= len(manifest.Updates) {
-			return b.addBlobs(sliceIndex, buffers[:pendingCount])
+			return nil
 		}
-		if buffers[pendingCount] == nil {
-			buffers[pendingCount] = make([]byte, blobSize)
-		}
-		sliceIndex = schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, manifest.Updates[index].Unit)
-		isSummed, err := b.auditBlob(ctx, index, sliceIndex, buffers[pendingCount])
+		sliceIndex := schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, manifest.Updates[index].Unit)
+		isSummed, err := b.auditBlob(ctx, index, sliceIndex, blob)
 		if isSummed {
-			pendingCount++
-		}
-		if pendingCount == len(buffers) {
-			pendingCount, err = 0, b.addBlobs(sliceIndex, buffers)
+			err = addBlob(sliceIndex, blob)
 		}
 		if err != nil {
 			return err
@@ -287,32 +276,4 @@ func (b *blobAuditor) auditBlob(ctx context.Context, index, sliceIndex int, blob
 		b.sketches[index] = b.sketcher.ComputeSketch(record.Unit, sliceIndex, blob)
 	}
 	return b.round.summary.Outcome == protocol.OutcomeAggregated, nil
-}
-
-func (b *blobAuditor) addBlobs(sliceIndex int, blobs [][]byte) error {
-	if len(blobs) == 0 {
-		return nil
-	}
-	sum := <-b.sums
-	if sum == nil {
-		sum = aggregate.NewSum(&b.round.config.Schema)
-	}
-	err := sum.AddBlobs(sliceIndex, blobs...)
-	b.sums <- sum
-	return err
-}
-
-// mergeSums returns the sum of the included blobs, after the workers have returned.
-func (b *blobAuditor) mergeSums() (*aggregate.Sum, error) {
-	close(b.sums)
-	total := aggregate.NewSum(&b.round.config.Schema)
-	for sum := range b.sums {
-		if sum == nil {
-			continue
-		}
-		if err := total.Merge(sum); err != nil {
-			return nil, err
-		}
-	}
-	return total, nil
 }

@@ -27,9 +27,6 @@ const (
 	maxBlobWorkers = 128
 	// maxBlobBufferBytes limits the buffers of the blob workers together.
 	maxBlobBufferBytes = 256 << 20
-	// workersPerSum is the number of blob workers, up to two per core, per partial sum. An addition is a small
-	// share of the work on a blob, and a sum has six times the size of a blob.
-	workersPerSum = 6
 	// maxSelectedRounds limits the summaries in the range of one audit, which stay in memory.
 	// At a period of 300 s, they span 40 years.
 	maxSelectedRounds = 1 << 22

@@ -125,14 +125,3 @@ func (s *source) fetchBlob(ctx context.Context, round uint64, update *protocol.C
 	}
 	return s.archive.writeFile(path, buffer)
 }
-
-func (s *source) fetchModelFile(ctx context.Context, file client.ModelFile) ([]byte, error) {
-	if data := s.archive.readExistingModel(file.Hash); data != nil {
-		return data, nil
-	}
-	data, err := s.client.GetModel(ctx, file)
-	if err != nil {
-		return nil, err
-	}
-	return data, s.archive.writeFile(httpapi.FormatModelPath(file.Hash), data)
-}

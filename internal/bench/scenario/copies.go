@@ -100,7 +100,7 @@ func (s *Scenario) listDownloadSizes() []int {
 	if s.hasDitheredCopies() {
 		variant = 1
 	}
-	target := aggregate.DitherCopy(s.buildSchema(), files.Quantized, files.Hashes.Quantized, variant)
+	target := aggregate.DeriveCopy(s.buildSchema(), files.Quantized, files.Hashes.Quantized, variant)
 	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(target), len(target))
 	if s.Fleet.Copies != copiesSteady {
 		return []int{len(target)}

@@ -24,7 +24,7 @@ func BenchmarkCompactRoofline(b *testing.B) {
 	sums := make([]*aggregate.Sum, runtime.GOMAXPROCS(0))
 	for index := range sums {
 		sums[index] = aggregate.NewSum(schema)
-		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(0, blob), sums[index].Merge(aggregate.NewSum(schema))))
+		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(0, blob), sums[index].Negate()))
 	}
 	key, message := testchain.DeriveKey("roofline", 0), make([]byte, 180)
 	publicKey, signature := key.GetPublicKey(), key.Sign(message)

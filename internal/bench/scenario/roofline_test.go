@@ -47,7 +47,7 @@ func BenchmarkRoofline(b *testing.B) {
 	for index := range sums {
 		sums[index] = aggregate.NewSum(schema)
 		// These operations map the pages of both of its arrays.
-		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(0, blob), sums[index].Merge(aggregate.NewSum(schema))))
+		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(0, blob), sums[index].Negate()))
 	}
 	key, message := testchain.DeriveKey("roofline", 0), make([]byte, 180)
 	signature := key.Sign(message)

@@ -86,7 +86,11 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 		if len(f.rounds) > 0 {
 			round = new(uint64(f.rounds[index]))
 		}
-		downloaded, err := downloadModel(command, lightClient, round)
+		var data []byte
+		downloaded, err := downloadModel(command, lightClient, round, func(file client.ModelFile) (err error) {
+			data, err = lightClient.GetModel(command.Context(), file)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +106,7 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 		f.networkTimeZone = config.Parameters.TimeZone
 		named := &models[index]
 		named.name, named.trainerConfig = fmt.Sprintf("round_%d", downloaded.file.Round), modelConfig.Parameters.TrainerConfig
-		if named.model, err = tensor.Parse(downloaded.data); err != nil {
+		if named.model, err = tensor.Parse(data); err != nil {
 			return nil, err
 		}
 		if isTraining, _ := command.Flags().GetBool("training"); round == nil && !isTraining {

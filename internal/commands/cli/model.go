@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -51,18 +54,23 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 			if command.Flags().Changed("round") {
 				round = &roundNumber
 			}
-			model, err := downloadModel(command, lightClient, round)
+			var size int64
+			model, err := downloadModel(command, lightClient, round, func(file client.ModelFile) (downloadErr error) {
+				// No file of a model is larger than this one, so a corrupt source leaves nothing to truncate.
+				writeErr := durable.WriteAtomicAt(durable.OS, outputPath, func(output io.WriterAt) error {
+					size, downloadErr = lightClient.DownloadModel(command.Context(), file, output)
+					return downloadErr
+				})
+				return cmp.Or(downloadErr, writeErr)
+			})
 			if err != nil {
 				return err
 			}
-			if err := replaceFile(outputPath, model.data); err != nil {
-				return err
-			}
 			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), modelOutput{Round: model.round, Model: model.file.Hash, Size: len(model.data), Path: outputPath})
+				return writeJSON(command.OutOrStdout(), modelOutput{Round: model.round, Model: model.file.Hash, Size: int(size), Path: outputPath})
 			}
 			printLine(command.OutOrStdout(), "wrote the %s to %s (%s, SHA-256 %s)",
-				formatModelName(model.round), outputPath, formatBytes(uint64(len(model.data))), model.file.Hash)
+				formatModelName(model.round), outputPath, formatBytes(uint64(size)), model.file.Hash)
 			return nil
 		},
 	}
@@ -94,7 +102,6 @@ func registerTrainingFlag(command *cobra.Command) {
 
 type downloadedModel struct {
 	file client.ModelFile
-	data []byte
 	// round is that of modelOutput.
 	round *uint64
 }
@@ -106,9 +113,11 @@ func formatModelName(round *uint64) string {
 	return fmt.Sprintf("model after round %d", *round)
 }
 
-// downloadModel returns the verified model after round. If round is nil, it returns the released
+// downloadModel passes the model after round to download. If round is nil, it selects the released
 // model, or the training model with --training.
-func downloadModel(command *cobra.Command, lightClient *client.Client, round *uint64) (*downloadedModel, error) {
+func downloadModel(command *cobra.Command, lightClient *client.Client, round *uint64, download func(client.ModelFile) error) (
+	*downloadedModel, error,
+) {
 	ctx := command.Context()
 	result, err := lightClient.Sync(ctx)
 	if err != nil {
@@ -146,7 +155,7 @@ func downloadModel(command *cobra.Command, lightClient *client.Client, round *ui
 		return nil, err
 	}
 	downloaded := &downloadedModel{file: client.GetExactFile(model), round: round}
-	downloaded.data, err = lightClient.GetModel(ctx, downloaded.file)
+	err = download(downloaded.file)
 	// An archive keeps its models after the retention.
 	if errors.Is(err, client.ErrExpired) && command.Flags().Changed("store") && model.Round > 0 {
 		if _, hasExpired, findErr := audit.FindArchivedSummary(ctx, lightClient, model.Round); findErr == nil && !hasExpired {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func (s *Store) openSaturationMonitor() error {
@@ -15,6 +17,22 @@ func (s *Store) openSaturationMonitor() error {
 		return s.mirror.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration()
 	}, s.config.Registerer)
 	return nil
+}
+
+// modelSize is the size of all files of a model version under config.
+type modelSize struct {
+	config *protocol.Config
+	bytes  uint64
+}
+
+// getNextModelSize returns the disk space that the result of the open round takes. Every upload asks for it.
+func (s *Store) getNextModelSize() uint64 {
+	config, cached := s.mirror.GetSnapshot().Config, s.nextModelSize.Load()
+	if cached == nil || cached.config != config {
+		cached = &modelSize{config, aggregate.GetVersionSize(&config.Schema)}
+		s.nextModelSize.Store(cached)
+	}
+	return cached.bytes
 }
 
 // isLinkSaturated reports whether downloads or replicas of the open round wait for the link. Readers

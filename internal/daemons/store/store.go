@@ -22,6 +22,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
 	"github.com/ciderlane/fedledger/internal/daemons/store/upload"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -87,6 +89,7 @@ type Store struct {
 	notices    *notices.Service
 
 	modelHandlers *server.ModelHandlers
+	nextModelSize atomic.Pointer[modelSize]
 }
 
 // New opens the data directory. After a success, Run releases it and closes the listeners.
@@ -144,6 +147,7 @@ func (s *Store) openWritePath() (err error) {
 	c := &s.config
 	s.blobs, err = blobfiles.Open(blobfiles.Options{
 		FS: c.FS, Directory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes, Registerer: c.Registerer,
+		GetModelBytes: s.getNextModelSize,
 	})
 	if err != nil {
 		return err
@@ -200,20 +204,26 @@ func (s *Store) openPublication() (err error) {
 	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), ledgerReserveBytes, c.Logger); err != nil {
 		return err
 	}
-	var initialModel []byte
+	var initialModel tensor.Content
 	if c.InitialModelPath != "" {
-		if initialModel, err = vfs.ReadFile(c.FS, c.InitialModelPath); errors.Is(err, fs.ErrNotExist) {
+		switch file, err := (&vfs.SharedFiles{FS: c.FS}).Open(c.InitialModelPath); {
+		case errors.Is(err, fs.ErrNotExist):
 			// A depot that joins later has no such file, and the model may have expired.
 			c.Logger.Warn("initial model file does not exist; other stores supply the model", "path", c.InitialModelPath)
-		} else if err != nil {
+		case err != nil:
 			return fmt.Errorf("read the initial model: %w", err)
+		default:
+			defer file.Close()
+			initialModel = file
 		}
 	}
 	s.publisher, err = publication.New(publication.Config{
 		Key: c.Key, Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, SubmitEntry: s.submitter.Submit,
-		OnDamagedBlob:   func(key blobfiles.Key) { s.repairer.ReportDamagedBlob(key) },
-		OnModelComputed: func(snapshot *chain.Snapshot, files *aggregate.Files) { s.modelHandlers.AnnounceModel(snapshot, files) },
-		InitialModel:    initialModel, Logger: c.Logger, Registerer: c.Registerer,
+		OnDamagedBlob: func(key blobfiles.Key) { s.repairer.ReportDamagedBlob(key) },
+		OnModelComputed: func(snapshot *chain.Snapshot, files *modelfiles.ModelDraft) {
+			s.modelHandlers.AnnounceModel(snapshot, files)
+		},
+		InitialModel: initialModel, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err != nil {
 		return err

@@ -16,8 +16,10 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
 	"github.com/ciderlane/fedledger/internal/daemons/validator"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -101,6 +103,21 @@ func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 			t.Fatal("status must report a full disk on depot 0 only")
 		}
 		c.requireReplicas(stored, c.commitUpdate(stored))
+	})
+}
+
+// A round whose updates are saved stalls until three depots have written its model.
+func TestStoreWithoutRoomForTheNextModelRefusesUploads(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node, schema := c.getNode(0), &c.Chain.GetSnapshot().Config.Schema
+		requiredBytes := blobfiles.DefaultReserveBytes + uint64(schema.GetBlobSize()) + aggregate.GetVersionSize(schema)
+		node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: requiredBytes - 1, TotalBytes: 1 << 40})
+		testchain.RequireCode(t, c.requireRefusal(node, c.buildUpload(node, c.newUpdate(0, 0))), protocol.CodeDiskFull)
+		testutil.RequireEqual(t, "disk is full", node.Daemon.GetStatus().IsDiskFull, true)
+		node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: requiredBytes + uint64(schema.GetBlobSize()), TotalBytes: 1 << 40})
+		c.uploadUpdate(node, c.newUpdate(1, 0))
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
@@ -63,9 +62,9 @@ func (d *Daemon) recordDeclaredTasks() {
 // compareRelease applies release.CompareLocally to the released model, in content. It fails with
 // errCannotRun if the trainer fails only on that model, and with errNotCompared until the losses can be
 // measured. The verdict on the ledger stands for a unit that cannot evaluate, and after maxPostponedRounds.
-func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content []byte) (lossRatio float64, isAccepted bool, err error) {
+func (d *Daemon) compareRelease(ctx context.Context, view *client.View, released *tensor.Model) (lossRatio float64, isAccepted bool, err error) {
 	comparison, lossRatio := &d.state.Comparison, d.state.Model.LossRatio
-	installedLoss, releasedLoss, err := d.measureLosses(ctx, view, content)
+	installedLoss, releasedLoss, err := d.measureLosses(ctx, view, released)
 	switch {
 	case err == nil:
 		comparison.HasEvaluated = true
@@ -96,21 +95,22 @@ func (d *Daemon) expectsHeldOutData() bool {
 	return err != nil
 }
 
-// measureLosses evaluates the installed model and the released one, in content.
-func (d *Daemon) measureLosses(ctx context.Context, view *client.View, content []byte) (installedLoss, releasedLoss float64, err error) {
-	if err := d.checkEvaluator(ctx, view, content); err != nil {
+// measureLosses evaluates the installed model and the released one.
+func (d *Daemon) measureLosses(ctx context.Context, view *client.View, released *tensor.Model) (installedLoss, releasedLoss float64, err error) {
+	if err := d.checkEvaluator(ctx, view, released); err != nil {
 		return 0, 0, err
 	}
-	installed, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
+	installed, err := d.openModelFile(d.config.ModelPath)
 	if err != nil {
 		return 0, 0, err
 	}
+	defer installed.Close()
 	installedConfig, releasedConfig := d.state.Model.Config, view.GetReleasedModel().Config
-	installedLoss, installedErr := d.evaluateFile(ctx, view, installed, installedConfig)
+	installedLoss, installedErr := d.evaluateModel(ctx, view, installed, installedConfig)
 	if errors.Is(installedErr, trainer.ErrNoData) {
 		return 0, 0, installedErr
 	}
-	releasedLoss, err = d.evaluateFile(ctx, view, content, releasedConfig)
+	releasedLoss, err = d.evaluateModel(ctx, view, released, releasedConfig)
 	switch {
 	case err != nil && installedErr == nil && !errors.Is(err, trainer.ErrNoData):
 		return 0, 0, fmt.Errorf("%w: %w", errCannotRun, err)
@@ -118,7 +118,7 @@ func (d *Daemon) measureLosses(ctx context.Context, view *client.View, content [
 		return installedLoss, releasedLoss, err
 	}
 	// The trainer works, so a second failure is probably caused by the installed model.
-	if installedLoss, err = d.evaluateFile(ctx, view, installed, installedConfig); err != nil && ctx.Err() == nil && !errors.Is(err, trainer.ErrNoData) {
+	if installedLoss, err = d.evaluateModel(ctx, view, installed, installedConfig); err != nil && ctx.Err() == nil && !errors.Is(err, trainer.ErrNoData) {
 		if d.state.Comparison.InstalledFailureCount++; d.hasOtherArchitecture(ctx, releasedConfig) {
 			return 0, 0, fmt.Errorf("%w of the replaced architecture: %w", errNoEvaluation, err)
 		}
@@ -127,8 +127,8 @@ func (d *Daemon) measureLosses(ctx context.Context, view *client.View, content [
 }
 
 // checkEvaluator fails with errNoEvaluation if the trainer lacks that task. A trainer command whose
-// tasks are unknown first trains on content, the released model, and its result is discarded.
-func (d *Daemon) checkEvaluator(ctx context.Context, view *client.View, content []byte) error {
+// tasks are unknown first trains on the released model, and its result is discarded.
+func (d *Daemon) checkEvaluator(ctx context.Context, view *client.View, released *tensor.Model) error {
 	evaluator, canEvaluate := d.scorer.GetEvaluator()
 	// A state file of release 0.3.0 shows an earlier declaration only by LossRatio.
 	_, isDeclarer := d.config.Trainer.(taskDeclarer)
@@ -138,29 +138,24 @@ func (d *Daemon) checkEvaluator(ctx context.Context, view *client.View, content 
 	} else if evaluator == nil || d.hasDeclaredTasks() {
 		return errNoEvaluation
 	}
-	config, trainerConfig, configErr := d.loadTrainerConfig(ctx, view, view.GetReleasedModel().Config)
-	model, parseErr := tensor.Parse(content)
-	if err := errors.Join(configErr, parseErr); err != nil {
+	config, trainerConfig, err := d.loadTrainerConfig(ctx, view, view.GetReleasedModel().Config)
+	if err != nil {
 		return err
 	}
-	request := training.NewRequest(view, config, model, forecastTimeout)
+	request := training.NewRequest(view, config, released, forecastTimeout)
 	request.Config, request.GracePeriod = trainerConfig, config.Parameters.RoundPeriod.ToDuration()
-	if _, err := d.config.Trainer.Train(ctx, request); !d.hasDeclaredTasks() && comparison.LacksEvaluation && ctx.Err() == nil {
+	if err := d.tryTraining(ctx, request); !d.hasDeclaredTasks() && comparison.LacksEvaluation && ctx.Err() == nil {
 		return errNoEvaluation // The declaration from before the restart stands.
 	} else if !d.hasDeclaredTasks() {
 		return fmt.Errorf("trainer command has not declared its tasks: %w", err)
 	}
-	return d.checkEvaluator(ctx, view, content)
+	return d.checkEvaluator(ctx, view, released)
 }
 
-// evaluateFile uses the readings that a forecast does. A model can tell exact ones from noisy ones,
+// evaluateModel uses the readings that a forecast does. A model can tell exact ones from noisy ones,
 // and be wrong only on them.
-func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []byte, modelConfigHash protocol.Hash) (float64, error) {
+func (d *Daemon) evaluateModel(ctx context.Context, view *client.View, model *tensor.Model, modelConfigHash protocol.Hash) (float64, error) {
 	config, trainerConfig, err := d.loadTrainerConfig(ctx, view, modelConfigHash)
-	if err != nil {
-		return 0, err
-	}
-	model, err := tensor.Parse(content)
 	if err != nil {
 		return 0, err
 	}

@@ -7,10 +7,8 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
 
 // predictor is a trainer.Forecaster that also returns the shared model's counts without the guard.
@@ -33,9 +31,8 @@ func (w *forecastWriter) startRun(ctx context.Context, request *trainer.Request,
 	run := &forecastRun{inputs: inputs, series: timeSeries, ended: make(chan struct{})}
 	go func() {
 		defer close(run.ended)
-		if data, err := vfs.ReadFile(w.daemon.config.FS, w.daemon.config.ModelPath); err == nil {
-			request.Model, _ = tensor.Parse(data) // The next round replaces a damaged file.
-		}
+		request.Model, _ = w.daemon.openModelFile(w.daemon.config.ModelPath) // The next round replaces a damaged file.
+		defer request.Model.Close()
 		request.TimeLeft = forecastTimeout
 		hourCount := inputs.endIndex - len(timeSeries.Counts)
 		counts, err := []float32(nil), errors.New("trainer command has not declared the task predict")

@@ -19,10 +19,13 @@ import (
 
 // decodeCopy decodes data, the 8-bit copy with hash of a model that view names, with exact frozen tensors.
 func (d *Daemon) decodeCopy(ctx context.Context, view *client.View, hash protocol.Hash, schema *protocol.Schema, data []byte, download func(client.ModelFile) ([]byte, error)) (*tensor.Model, error) {
-	model, err := training.DecodeModel(schema, data)
 	names := schema.ListQuantizedFrozenTensors()
-	if err != nil || len(names) == 0 {
-		return model, err
+	if len(names) == 0 {
+		return d.prepareModel(aggregate.OpenCopy(schema, bytes.NewReader(data)))
+	}
+	model, err := training.DecodeModel(schema, data)
+	if err != nil {
+		return nil, err
 	}
 	releaseState := &view.GetState().Release
 	sources := slices.Concat([]protocol.RoundModel{view.GetTrainingModel()}, releaseState.ListModels(), []protocol.RoundModel{d.override.model})

@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,11 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
-	"github.com/ciderlane/fedledger/training"
 )
 
 // keptModelFileName is a copy of an installed model that the stop keeps in place of the released one.
@@ -45,9 +46,9 @@ func (d *Daemon) backUpKeptModel() {
 	if d.hashFile(d.files.GetPath(keptModelFileName)) == expectedHash {
 		return
 	}
-	content, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
-	if err == nil && protocol.HashBytes(content) == expectedHash {
-		if err := d.files.WriteFile(keptModelFileName, content); err != nil {
+	if model := d.openIntactModel(d.config.ModelPath, expectedHash); model != nil {
+		defer model.Close()
+		if err := d.writeModel(d.files.GetPath(keptModelFileName), model, expectedHash); err != nil {
 			d.logger.Warn("saving a copy of the installed model failed", "error", err)
 		}
 	}
@@ -58,16 +59,17 @@ func (d *Daemon) backUpKeptModel() {
 // maxPostponedRounds, because the release would otherwise be installed without a comparison.
 func (d *Daemon) restoreKeptModel(ctx context.Context, isComparable bool) (bool, error) {
 	installed := d.state.Model
-	content, _ := d.files.readLimitedFile(keptModelFileName, protocol.MaxModelFileSize) // The hash covers a failure.
-	if protocol.HashBytes(content) != installed.FileHash {
+	model := d.openIntactModel(d.files.GetPath(keptModelFileName), installed.FileHash)
+	defer model.Close()
+	if model == nil {
 		if d.removeDamagedModel(); installed.FileHash == d.lostModel {
 			return false, nil
 		}
 		var err error
-		switch content, err = d.downloadKeptModel(ctx); {
+		switch model, err = d.downloadKeptModel(ctx); {
 		case err != nil && (d.background.downloadContext.Err() != nil || errors.Is(err, errMonthlyLimit)):
 			return false, err
-		case errors.Is(err, client.ErrExpired) || err == nil && protocol.HashBytes(content) != installed.FileHash:
+		case errors.Is(err, client.ErrExpired) || err == nil && model == nil:
 			d.lostModel = installed.FileHash
 		case err != nil && isComparable && d.state.Comparison.PostponedRounds < maxPostponedRounds:
 			d.state.Comparison.PostponedRounds++
@@ -77,15 +79,15 @@ func (d *Daemon) restoreKeptModel(ctx context.Context, isComparable bool) (bool,
 			d.logger.Warn("the damaged model is not available", "round", installed.Round, "error", err)
 		}
 	}
-	if protocol.HashBytes(content) != installed.FileHash {
+	if model == nil {
 		return false, nil
 	}
 	d.modelFileMutex.Lock()
 	defer d.modelFileMutex.Unlock()
-	if err := d.writeModelFile(content); err != nil {
-		d.unsavedFiles[installed.FileHash] = content
+	if err := d.writeModelFile(model, installed.FileHash); err != nil {
 		return false, err
 	}
+	delete(d.unsavedFiles, installed.FileHash)
 	d.logger.Info("model restored", "round", installed.Round)
 	return true, nil
 }
@@ -115,9 +117,10 @@ func (d *Daemon) restoreModelFromCopy() {
 	if fileHash == installed.FileHash || fileHash != (protocol.Hash{}) && fileHash == next.FileHash {
 		return
 	}
-	if content, _ := d.files.readLimitedFile(name, protocol.MaxModelFileSize); protocol.HashBytes(content) == installed.FileHash {
+	if model := d.openIntactModel(d.files.GetPath(name), installed.FileHash); model != nil {
+		defer model.Close()
 		d.reportDamage(fmt.Errorf("%s has hash %s, expected %s", d.config.ModelPath, fileHash, installed.FileHash))
-		if err := d.writeModelFile(content); err != nil {
+		if err := d.writeModelFile(model, installed.FileHash); err != nil {
 			d.logger.Warn("restoring the model failed", "error", err)
 		} else {
 			d.logger.Info("model restored", "round", installed.Round)
@@ -125,29 +128,38 @@ func (d *Daemon) restoreModelFromCopy() {
 	}
 }
 
-func (d *Daemon) downloadKeptModel(ctx context.Context) ([]byte, error) {
+// downloadKeptModel returns the model of the record, or nil if its source gives another file. It keeps
+// the download until the model is on the disk.
+func (d *Daemon) downloadKeptModel(ctx context.Context) (model *tensor.Model, err error) {
 	installed := d.state.Model
-	if content := d.unsavedFiles[installed.FileHash]; content != nil {
-		return content, nil
-	}
 	config, err := d.client.GetConfig(ctx, installed.Config)
 	if err != nil {
 		return nil, err
 	}
-	modelSize, copySize, _ := aggregate.GetFileSizes(&config.Schema)
-	isExact := installed.Source == installed.FileHash
-	if err := d.reserveBytes(map[bool]int{true: modelSize, false: copySize}[isExact]); err != nil {
-		return nil, err
+	isExact, data := installed.Source == installed.FileHash, d.unsavedFiles[installed.FileHash]
+	if data == nil {
+		modelSize, copySize, _ := aggregate.GetFileSizes(&config.Schema)
+		if err := d.reserveBytes(map[bool]int{true: modelSize, false: copySize}[isExact]); err != nil {
+			return nil, err
+		}
+		file := client.ModelFile{Hash: installed.Source, Round: installed.Round, Config: installed.Config}
+		if data, err = d.downloadInBackground(file, d.client.GetModel); err != nil {
+			return nil, err
+		}
 	}
-	data, err := d.downloadInBackground(client.ModelFile{Hash: installed.Source, Round: installed.Round, Config: installed.Config}, d.client.GetModel)
-	if err != nil || isExact {
-		return data, err
+	if isExact {
+		model, err = tensor.OpenModel(bytes.NewReader(data))
+	} else {
+		model, err = aggregate.OpenCopy(&config.Schema, bytes.NewReader(data))
 	}
-	model, err := training.DecodeModel(&config.Schema, data)
 	if err != nil {
 		return nil, err
 	}
-	return model.Encode(), nil
+	if fileHash, err := hashModel(model); err != nil || fileHash != installed.FileHash {
+		return nil, err
+	}
+	d.unsavedFiles[installed.FileHash] = data
+	return model, nil
 }
 
 // removeDamagedModel deletes the file at ModelPath. If that is a symbolic link, the link stays.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -15,11 +16,20 @@ const lastCopyFileName = "last-copy.bin"
 func (d *Daemon) downloadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) ([]byte, error) {
 	// No store knows the hash of a damaged copy, so like a missing one it causes a full download.
 	_, size, _ := aggregate.GetFileSizes(schema)
-	lastCopy, _ := d.files.readLimitedFile(lastCopyFileName, int64(size+aggregate.DitheredTrailerSize))
-	if protocol.HashBytes(lastCopy) == file.Hash {
-		return lastCopy, nil
+	path := d.files.GetPath(lastCopyFileName)
+	lastHash := d.hashFile(path)
+	if lastHash == file.Hash {
+		data, _ := d.files.readLimitedFile(lastCopyFileName, int64(size+aggregate.DitheredTrailerSize))
+		if protocol.HashBytes(data) == file.Hash {
+			return data, nil
+		}
 	}
-	file.Base = client.NewPatchBase(schema, lastCopy)
+	if lastCopy, err := d.openFile(path); err == nil {
+		defer lastCopy.Close()
+		if base, err := patch.OpenBase(schema, lastHash, lastCopy); err == nil {
+			file.Base = base
+		}
+	}
 	data, err := d.client.GetModel(ctx, file)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -121,15 +122,16 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 
 // replaceModel installs file, unless the trainer cannot run it or, with canDecline, the comparison fails.
 func (d *Daemon) replaceModel(ctx context.Context, view *client.View, file client.ModelFile, canDecline bool) error {
-	content, err := d.downloadModel(ctx, view, file)
+	model, err := d.downloadModel(ctx, view, file)
 	if err != nil {
 		return err
 	}
+	defer model.Close()
 	lossRatio, isAccepted := min(d.state.Model.LossRatio, 1), true // The operators' choice is the new reference.
-	err = d.checkInstallable(ctx, view, file, content)
+	err = d.checkInstallable(ctx, view, file, model)
 	isArchitectureRefused := err != nil
 	if err == nil && canDecline {
-		lossRatio, isAccepted, err = d.compareRelease(ctx, view, content)
+		lossRatio, isAccepted, err = d.compareRelease(ctx, view, model)
 	}
 	switch {
 	case ctx.Err() != nil && (canDecline || err != nil): // An interrupted run of the trainer is repeated.
@@ -148,7 +150,7 @@ func (d *Daemon) replaceModel(ctx context.Context, view *client.View, file clien
 		delete(d.unsavedFiles, file.Hash)
 		d.logger.Info("release declined, because it is worse on this stop's held-out data", "round", d.state.Model.DeclinedRound, "installed_round", d.state.Model.Round)
 	default:
-		err = d.installModel(ctx, view, file, content, lossRatio)
+		err = d.installModel(ctx, view, file, model, lossRatio)
 		if err != nil && view.GetState().Version == protocol.Version1 { // Each attempt downloads another model.
 			d.installRetry.scheduleRetry(view, file, true, maxInstallRetryRounds)
 		}
@@ -173,43 +175,42 @@ func (d *Daemon) selectFileOf(model protocol.RoundModel) client.ModelFile {
 	return client.GetCopyFile(model)
 }
 
-// downloadModel returns file as safetensors with the tensors of the schema.
-func (d *Daemon) downloadModel(ctx context.Context, view *client.View, file client.ModelFile) ([]byte, error) {
+// downloadModel returns the model in file, which the caller closes.
+func (d *Daemon) downloadModel(ctx context.Context, view *client.View, file client.ModelFile) (*tensor.Model, error) {
 	config, err := d.client.GetConfig(ctx, file.Config)
 	if err != nil {
 		return nil, err
 	}
 	for _, path := range []string{d.config.ModelPath, d.files.GetPath(pinnedModelFileName)} {
-		if d.hashFile(path) == file.Hash {
-			return vfs.ReadFile(d.config.FS, path)
+		if model := d.openIntactModel(path, file.Hash); model != nil {
+			return model, nil
 		}
 	}
 	if !d.isModelExact() {
-		model, err := d.loadCopy(ctx, file, &config.Schema)
-		if err != nil {
-			return nil, err
-		}
-		return model.Encode(), nil
+		return d.loadCopy(ctx, file, &config.Schema)
 	}
 	if content := d.unsavedFiles[file.Hash]; content != nil {
-		return content, nil
+		return d.prepareModel(tensor.OpenModel(bytes.NewReader(content)))
 	}
 	size, _, _ := aggregate.GetFileSizes(&config.Schema)
 	if err := d.reserveBytes(size); err != nil {
 		return nil, err
 	}
 	content, err := d.downloadInBackground(file, d.client.GetModel)
-	if err == nil && (view.GetState().Version != protocol.Version1 || d.config.PinnedRound != nil) {
+	if err != nil {
+		return nil, err
+	}
+	if view.GetState().Version != protocol.Version1 || d.config.PinnedRound != nil {
 		d.unsavedFiles[file.Hash] = content
 	}
-	return content, err
+	return d.prepareModel(tensor.OpenModel(bytes.NewReader(content)))
 }
 
-func (d *Daemon) writeModelFile(content []byte) error {
+func (d *Daemon) writeModelFile(model *tensor.Model, fileHash protocol.Hash) error {
 	if err := d.makeModelDirectory(d.config.FS.PathDir(d.config.ModelPath)); err != nil {
 		return err
 	}
-	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
+	if err := d.writeModel(d.config.ModelPath, model, fileHash); err != nil {
 		return err
 	}
 	d.addPermissions(d.config.ModelPath, modelPermissions)
@@ -218,19 +219,22 @@ func (d *Daemon) writeModelFile(content []byte) error {
 
 // installModel saves the new record beside the old one before it replaces the file. After a failure or
 // a power loss, one of them describes the file, so the next release is still compared.
-func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
-	d.state.NextModel = d.describeModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
+func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model, lossRatio float64) error {
+	fileHash, err := hashModel(model)
+	if err != nil {
+		return err
+	}
+	d.state.NextModel = d.describeModel(ctx, view, file, fileHash, lossRatio)
 	d.modelFileMutex.Lock()
 	defer d.modelFileMutex.Unlock()
 	if err := d.writeState(); err != nil {
 		return err
 	}
-	if err := d.writeModelFile(content); err != nil {
+	if err := d.writeModelFile(model, fileHash); err != nil {
 		return err
 	}
-	var err error
 	if d.config.PinnedRound != nil { // A pin can outlast the retention of its model at the stores.
-		err = d.files.WriteFile(pinnedModelFileName, content)
+		err = d.writeModel(d.files.GetPath(pinnedModelFileName), model, fileHash)
 	}
 	d.finishInstallation(ctx, view)
 	return err

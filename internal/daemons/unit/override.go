@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -31,10 +32,11 @@ func (d *Daemon) followMissedOverride(ctx context.Context, view *client.View, is
 		d.config.PinnedRound != nil || d.state.Comparison.LacksEvaluation {
 		return nil
 	}
-	content, err := d.loadOverrideModel(ctx, view, isIntact)
+	model, err := d.loadOverrideModel(ctx, view, isIntact)
 	switch {
-	case err == nil && content != nil:
-		return d.installModel(ctx, view, d.selectFileOf(d.override.model), content, min(installed.LossRatio, 1))
+	case err == nil && model != nil:
+		defer model.Close()
+		return d.installModel(ctx, view, d.selectFileOf(d.override.model), model, min(installed.LossRatio, 1))
 	case err == nil || ctx.Err() != nil || d.background.downloadContext.Err() != nil || errors.Is(err, errMonthlyLimit) || errors.Is(err, errInstallationNotDue):
 		return err
 	case errors.Is(err, client.ErrExpired) || errors.Is(err, errCannotRun):
@@ -48,7 +50,8 @@ func (d *Daemon) followMissedOverride(ctx context.Context, view *client.View, is
 }
 
 // loadOverrideModel returns the model of the latest override, or nil if that is the recorded or the released one.
-func (d *Daemon) loadOverrideModel(ctx context.Context, view *client.View, isIntact bool) ([]byte, error) {
+// The caller closes it.
+func (d *Daemon) loadOverrideModel(ctx context.Context, view *client.View, isIntact bool) (*tensor.Model, error) {
 	release := &view.GetState().Release
 	if d.override.round != release.OverrideRound {
 		summary, err := d.client.GetSummary(ctx, release.OverrideRound)
@@ -71,9 +74,13 @@ func (d *Daemon) loadOverrideModel(ctx context.Context, view *client.View, isInt
 	case isIntact && !d.partialDownload.HasContentOf(file.Hash) && !d.waitForInstallSlot(ctx, view, file.Hash):
 		return nil, errInstallationNotDue
 	}
-	content, err := d.downloadModel(ctx, view, file)
+	model, err := d.downloadModel(ctx, view, file)
 	if err != nil {
 		return nil, err
 	}
-	return content, d.checkInstallable(ctx, view, file, content)
+	if err := d.checkInstallable(ctx, view, file, model); err != nil {
+		model.Close()
+		return nil, err
+	}
+	return model, nil
 }

@@ -78,7 +78,7 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	}
 	// The trainer has just run this model.
 	if view.GetState().Version == protocol.Version1 && !d.config.SkipModelAfterTraining && !d.isModelExact() {
-		if err := d.installModel(ctx, view, view.GetTrainingFile(), base.Encode(), 0); err != nil {
+		if err := d.installModel(ctx, view, view.GetTrainingFile(), base, 0); err != nil {
 			d.logger.Warn("model installation failed", "error", err)
 		}
 	}
@@ -176,6 +176,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *pro
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
+	defer result.Model.Close()
 	if d.config.Source != nil {
 		key := privacy.DeriveNoiseKey(d.config.Key)
 		result.Loss = key.PerturbLoss(key.MaskLoss(result.Loss), round)

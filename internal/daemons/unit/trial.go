@@ -10,7 +10,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
@@ -33,20 +32,16 @@ func TryForecast(ctx context.Context, unitTrainer trainer.Trainer, source privac
 	return true, err
 }
 
-// checkInstallable runs the trainer on content, the model that file names, if that would change the
+// checkInstallable runs the trainer on model, which file names, if that would change the
 // architecture at ModelPath. A first model needs that only if the trainer declares other architectures.
-func (d *Daemon) checkInstallable(ctx context.Context, view *client.View, file client.ModelFile, content []byte) error {
+func (d *Daemon) checkInstallable(ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model) error {
 	if file.Config == d.state.Model.Config {
 		return nil
 	}
-	model, err := tensor.Parse(content)
-	if err != nil {
-		return err
-	}
 	architecture, declared := trainer.GetArchitecture(model), trainer.ListArchitectures(d.config.Trainer)
 	isDeclared := slices.Contains(declared, architecture)
-	data, _ := vfs.ReadFile(d.config.FS, d.config.ModelPath) // A missing or damaged file is no model.
-	installed, err := tensor.Parse(data)
+	installed, err := d.openModelFile(d.config.ModelPath) // A missing or damaged file is no model.
+	installed.Close()                                     // Its shapes remain.
 	if err == nil && trainer.GetArchitecture(installed) == architecture ||
 		err != nil && (isDeclared || len(declared) == 0) && !d.hasOtherArchitecture(ctx, file.Config) {
 		return nil
@@ -71,7 +66,7 @@ func (d *Daemon) tryModel(ctx context.Context, request *trainer.Request) error {
 		_, err := evaluator.Evaluate(ctx, request)
 		return err
 	}
-	if _, err := d.config.Trainer.Train(ctx, request); err != nil {
+	if err := d.tryTraining(ctx, request); err != nil {
 		return err
 	}
 	// The first result of a trainer command declares its other tasks.

@@ -2,10 +2,13 @@ package aggregate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha3"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 	"math"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/protocol"
@@ -41,33 +44,30 @@ func getDitherOffsets(variant protocol.CopyVariant, blockIndex int) []byte {
 	return ditherOffsets[variant-1][blockIndex%ditherPeriod:]
 }
 
-// DitherCopy overwrites file, the 8-bit copy with hash under schema, and returns its dithered variant.
-func DitherCopy(schema *protocol.Schema, file []byte, hash protocol.Hash, variant protocol.CopyVariant) []byte {
+// DeriveCopy returns a variant of file, the 8-bit copy with hash under schema. It never modifies file.
+func DeriveCopy(schema *protocol.Schema, file []byte, hash protocol.Hash, variant protocol.CopyVariant) []byte {
 	if variant == protocol.PlainCopy {
-		return file
+		return bytes.Clone(file)
 	}
-	copy(file, copyFormats[variant].magic)
-	data := file[prefixSize:]
-	for index := range schema.Tensors {
-		spec := &schema.Tensors[index]
-		size := getQuantizedTensorSize(schema, spec)
-		switch {
-		case spec.Group == protocol.FrozenGroup || spec.DataType != protocol.DataTypeF32:
-		case schema.IsExactInCopy(spec):
-			ditherFloats(data[:size], variant)
-		default:
-			ditherBlocks(data[:size], variant)
-		}
-		data = data[size:]
-	}
-	file = append(file, hash[:]...)
-	return binary.LittleEndian.AppendUint32(file, crc32.ChecksumIEEE(file))
+	return NewDithering(schema, hash, variant).ComputeResult(file)
 }
 
-func ditherFloats(floats []byte, variant protocol.CopyVariant) {
+// ditherRange converts data, the bytes of a tensor in the 8-bit copy from the element with index
+// firstBlock*ChunkLength on.
+func ditherRange(schema *protocol.Schema, spec *protocol.TensorSpec, data []byte, firstBlock int, variant protocol.CopyVariant) {
+	switch {
+	case spec.Group == protocol.FrozenGroup || spec.DataType != protocol.DataTypeF32:
+	case schema.IsExactInCopy(spec):
+		ditherFloats(data, firstBlock, variant)
+	default:
+		ditherBlocks(data, firstBlock, variant)
+	}
+}
+
+func ditherFloats(floats []byte, firstBlock int, variant protocol.CopyVariant) {
 	for index := range len(floats) / floatSize {
 		element := floats[floatSize*index:]
-		offset := uint32(getDitherOffsets(variant, index/protocol.ChunkLength)[index%protocol.ChunkLength])
+		offset := uint32(getDitherOffsets(variant, firstBlock+index/protocol.ChunkLength)[index%protocol.ChunkLength])
 		bits := binary.LittleEndian.Uint32(element)
 		magnitude := min((bits&math.MaxInt32+0x4000+offset<<15)&^0xffff, maxBfloat16Bits)
 		binary.LittleEndian.PutUint32(element, bits&^math.MaxInt32|magnitude)
@@ -75,10 +75,11 @@ func ditherFloats(floats []byte, variant protocol.CopyVariant) {
 }
 
 // ditherBlocks replaces each value with floor((value + offset) / 2), eight at a time.
-func ditherBlocks(blocks []byte, variant protocol.CopyVariant) {
+func ditherBlocks(blocks []byte, firstBlock int, variant protocol.CopyVariant) {
 	const blockSize, signBits = floatSize + protocol.ChunkLength, 0x8080808080808080
 	for start := 0; start < len(blocks); start += blockSize {
-		values, offsets := blocks[start+floatSize:min(start+blockSize, len(blocks))], getDitherOffsets(variant, start/blockSize)
+		values := blocks[start+floatSize : min(start+blockSize, len(blocks))]
+		offsets := getDitherOffsets(variant, firstBlock+start/blockSize)
 		for ; len(values) >= 8; values, offsets = values[8:], offsets[8:] {
 			biased := binary.LittleEndian.Uint64(values) ^ signBits
 			halved := biased>>1&^signBits + biased&binary.LittleEndian.Uint64(offsets)
@@ -99,10 +100,28 @@ func decodeDitheredBlock(output []float32, block, offsets []byte) {
 	}
 }
 
+// expandRange is the inverse of ditherRange, as far as that is possible.
+func expandRange(schema *protocol.Schema, spec *protocol.TensorSpec, data []byte, firstBlock int, variant protocol.CopyVariant) {
+	if spec.Group == protocol.FrozenGroup || schema.IsExactInCopy(spec) {
+		return
+	}
+	for block := range slices.Chunk(data, floatSize+protocol.ChunkLength) {
+		values, offsets := block[floatSize:], getDitherOffsets(variant, firstBlock)
+		for index, value := range values {
+			values[index] = 2*value - offsets[index]
+		}
+		firstBlock++
+	}
+}
+
 // checkCopy returns the variant of file, if it has the prefix and size of a copy under schema.
-func checkCopy(schema *protocol.Schema, file []byte) (protocol.CopyVariant, error) {
+func checkCopy(schema *protocol.Schema, file tensor.Content) (protocol.CopyVariant, error) {
+	magic := make([]byte, min(int64(len(quantizedFormat.magic)), file.Size()))
+	if err := tensor.ReadRange(file, magic, 0); err != nil {
+		return protocol.PlainCopy, err
+	}
 	for index, format := range copyFormats[1:] {
-		if bytes.HasPrefix(file, []byte(format.magic)) {
+		if string(magic) == format.magic {
 			return protocol.CopyVariant(1 + index), format.checkFile(file, getQuantizedSize(schema)+DitheredTrailerSize)
 		}
 	}
@@ -111,43 +130,13 @@ func checkCopy(schema *protocol.Schema, file []byte) (protocol.CopyVariant, erro
 
 // ParseDitheredCopy returns the variant of file and the hash of its 8-bit copy, if file is an
 // undamaged dithered copy under schema.
-func ParseDitheredCopy(schema *protocol.Schema, file []byte) (variant protocol.CopyVariant, source protocol.Hash, isValid bool) {
+func ParseDitheredCopy(schema *protocol.Schema, file tensor.Content) (variant protocol.CopyVariant, source protocol.Hash, isValid bool) {
 	variant, err := checkCopy(schema, file)
 	if err != nil || variant == protocol.PlainCopy {
 		return variant, source, false
 	}
-	checksumOffset := len(file) - crc32.Size
-	return variant, protocol.Hash(file[len(file)-DitheredTrailerSize:]), crc32.ChecksumIEEE(file[:checksumOffset]) == binary.LittleEndian.Uint32(file[checksumOffset:])
-}
-
-// DeriveCopy is DitherCopy with a new result, which leaves file unchanged.
-func DeriveCopy(schema *protocol.Schema, file []byte, hash protocol.Hash, variant protocol.CopyVariant) []byte {
-	return DitherCopy(schema, append(make([]byte, 0, len(file)+DitheredTrailerSize), file...), hash, variant)
-}
-
-// ExpandDitheredCopy returns an estimate of the 8-bit copy from which file, of variant, derives. Each value
-// of a block is the lower of the two that it may have had.
-func ExpandDitheredCopy(schema *protocol.Schema, file []byte, variant protocol.CopyVariant) []byte {
-	const blockSize = floatSize + protocol.ChunkLength
-	expanded := bytes.Clone(file[:len(file)-DitheredTrailerSize])
-	for _, located := range ListQuantizedTensors(schema) {
-		if schema.Tensors[located.TensorIndex].Group == protocol.FrozenGroup {
-			continue
-		}
-		for start := located.Start; start < located.End; start += blockSize {
-			values, offsets := expanded[start+floatSize:min(start+blockSize, located.End)], getDitherOffsets(variant, (start-located.Start)/blockSize)
-			for index, value := range values {
-				values[index] = 2*value - offsets[index]
-			}
-		}
-	}
-	return expanded
-}
-
-// hashDitheredCopies sets f.Hashes.Dithered.
-func (f *Files) hashDitheredCopies(schema *protocol.Schema) {
-	buffer := make([]byte, 0, len(f.Quantized)+DitheredTrailerSize)
-	for index := range f.Hashes.Dithered {
-		f.Hashes.Dithered[index] = protocol.HashBytes(DitherCopy(schema, append(buffer, f.Quantized...), f.Hashes.Quantized, protocol.CopyVariant(1+index)))
-	}
+	checksum, trailer := crc32.NewIEEE(), make([]byte, DitheredTrailerSize)
+	_, err = io.Copy(checksum, io.NewSectionReader(file, 0, file.Size()-crc32.Size))
+	err = cmp.Or(err, tensor.ReadRange(file, trailer, int(file.Size())-len(trailer)))
+	return variant, protocol.Hash(trailer), err == nil && checksum.Sum32() == binary.LittleEndian.Uint32(trailer[len(source):])
 }

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"bytes"
 	"math"
 	"testing"
 
@@ -55,7 +56,7 @@ func TestMeanOfDitheredCopiesIsThe8BitCopy(t *testing.T) {
 func TestExpandedCopyLacksOnlyTheLowestBitOfTrainedBlocks(t *testing.T) {
 	schema, files := newDitheringFiles(protocol.EncodingSliced8, 1)
 	for variant := protocol.CopyVariant(1); variant <= protocol.DitheredCopyCount; variant++ {
-		expanded := ExpandDitheredCopy(schema, DeriveCopy(schema, files.Quantized, files.Hashes.Quantized, variant), variant)
+		expanded := NewExpansion(schema, variant).ComputeResult(DeriveCopy(schema, files.Quantized, files.Hashes.Quantized, variant))
 		testutil.RequireEqual(t, "size", len(expanded), len(files.Quantized))
 		for _, located := range ListQuantizedTensors(schema) {
 			var maxDifference byte
@@ -78,7 +79,7 @@ func FuzzDamagedDitheredCopyIsRefused(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offset uint, mask byte) {
 		file := DeriveCopy(schema, files.Quantized, files.Hashes.Quantized, 2)
 		file[offset%uint(len(file))] ^= mask
-		variant, source, isValid := ParseDitheredCopy(schema, file)
+		variant, source, isValid := ParseDitheredCopy(schema, bytes.NewReader(file))
 		if isValid != (mask == 0) || isValid && (variant != 2 || source != files.Hashes.Quantized) {
 			t.Errorf("mask %d at offset %d gives variant %d, source %s and validity %t", mask, offset, variant, source, isValid)
 		}

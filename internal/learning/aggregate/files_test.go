@@ -168,18 +168,16 @@ func TestNothingIncludedKeepsAllFiles(t *testing.T) {
 	}
 }
 
-func TestRestoreFilesRefusesNonFiniteValues(t *testing.T) {
+func TestDeriveHashesRefusesNonFiniteValues(t *testing.T) {
 	config := newMixedConfig()
 	files := newFiles(t, &config.Schema, tensor.NewModel(&config.Schema))
-	if restored, err := RestoreFiles(config, files); err != nil || !reflect.DeepEqual(restored, files) {
-		t.Errorf("restored files differ from the valid ones, with error %v", err)
-	}
+	testutil.RequireEqual(t, "hashes of valid files", deriveHashes(config, files), files.Hashes)
 	endWithInfinity := func(file []byte) []byte { return slices.Concat(file[:len(file)-4], []byte{0, 0, 0x80, 0x7f}) }
 	for name, stored := range map[string]*Files{
 		"weight":   {Model: endWithInfinity(files.Model), Quantized: files.Quantized, Optimizer: files.Optimizer},
 		"velocity": {Model: files.Model, Quantized: files.Quantized, Optimizer: endWithInfinity(files.Optimizer)},
 	} {
-		if _, err := RestoreFiles(config, stored); protocol.GetErrorCode(err) != protocol.CodeInvalidValue {
+		if _, err := stored.GetVersion().DeriveHashes(nil, &config.Schema); protocol.GetErrorCode(err) != protocol.CodeInvalidValue {
 			t.Errorf("an infinite %s gives %v, expected code %s", name, err, protocol.CodeInvalidValue)
 		}
 	}

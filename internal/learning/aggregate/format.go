@@ -2,8 +2,10 @@ package aggregate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,12 +24,8 @@ var (
 	optimizerFormat = fileFormat{name: "optimizer state", magic: "FLOP"}
 )
 
-// newFile returns size bytes that are zero after the prefix.
-func (f fileFormat) newFile(size int) []byte {
-	file := make([]byte, size)
-	copy(file, f.magic)
-	binary.LittleEndian.PutUint32(file[len(f.magic):], formatVersion)
-	return file
+func (f fileFormat) newPrefix() []byte {
+	return binary.LittleEndian.AppendUint32([]byte(f.magic), formatVersion)
 }
 
 func (f fileFormat) checkPrefix(file []byte) error {
@@ -37,12 +35,13 @@ func (f fileFormat) checkPrefix(file []byte) error {
 	return protocol.CheckVersion(f.name, uint64(binary.LittleEndian.Uint32(file[len(f.magic):])), formatVersion)
 }
 
-func (f fileFormat) checkFile(file []byte, expectedSize int) error {
-	if err := f.checkPrefix(file); err != nil {
+func (f fileFormat) checkFile(file tensor.Content, expectedSize int) error {
+	prefix := make([]byte, min(prefixSize, file.Size()))
+	if err := cmp.Or(tensor.ReadRange(file, prefix, 0), f.checkPrefix(prefix)); err != nil {
 		return err
 	}
-	if len(file) != expectedSize {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "%s has %d bytes, expected %d", f.name, len(file), expectedSize)
+	if file.Size() != int64(expectedSize) {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "%s has %d bytes, expected %d", f.name, file.Size(), expectedSize)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -31,34 +30,45 @@ func getOptimizerSize(schema *protocol.Schema) int {
 	return size
 }
 
-// applyOptimizer modifies the files model and optimizer.
-func applyOptimizer(config *protocol.Config, bounds []protocol.Float32, layout tensor.FileLayout, model, optimizer []byte, sum *Sum, includedCount int) {
+// optimizerStep holds the constants with which one round changes the elements of a tensor.
+type optimizerStep struct {
+	spec     *protocol.TensorSpec
+	scale    float64
+	maxSteps int32
+	momentum float32
+}
+
+// listOptimizerSteps returns an element for each tensor. That of a frozen one is unused.
+func listOptimizerSteps(config *protocol.Config, base *protocol.ModelHashes, includedCount int) []optimizerStep {
 	schema, parameters := &config.Schema, &config.Parameters
-	sumOffsets, groupLengths := update.ComputeLayout(schema).TensorOffsets, schema.CountGroupElements()
+	bounds, groupLengths := config.ListBounds(base), schema.CountGroupElements()
 	divisor := float64(max(includedCount, int(parameters.MinUpdates)))
-	velocities := optimizer[prefixSize:]
+	steps := make([]optimizerStep, len(schema.Tensors))
 	for index := range schema.Tensors {
-		spec := &schema.Tensors[index]
-		if spec.Group == protocol.FrozenGroup {
-			continue
-		}
-		data := model[layout.Offsets[index]:][:tensor.GetDataSize(spec)]
-		scale := float64(bounds[spec.Group].ToFloat()) / (protocol.StepsPerBound * divisor)
-		maxSteps := computeCoordinateLimit(parameters, spec, groupLengths[spec.Group], divisor)
-		sum.visitRange(sumOffsets[index], spec.CountElements(), func(start int, steps []int32) {
-			switch {
-			case spec.DataType == protocol.DataTypeI64:
-				addRoundedMean(data[integerSize*start:], steps, scale)
-			case hasMomentum(schema, spec):
-				addVelocity(data[floatSize*start:], velocities, steps, maxSteps, float32(scale), parameters.Momentum.ToFloat())
-				velocities = velocities[floatSize*len(steps):]
-			default:
-				addMean(data[floatSize*start:], steps, float32(scale))
+		if spec := &schema.Tensors[index]; spec.Group != protocol.FrozenGroup {
+			steps[index] = optimizerStep{
+				spec: spec, scale: float64(bounds[spec.Group].ToFloat()) / (protocol.StepsPerBound * divisor),
+				maxSteps: computeCoordinateLimit(parameters, spec, groupLengths[spec.Group], divisor),
+				momentum: parameters.Momentum.ToFloat(),
 			}
-		})
-		if spec.IsNonNegative {
-			clampAtZero(data, len(data)/spec.CountElements())
 		}
+	}
+	return steps
+}
+
+// applyToRange modifies the elements of a range of the tensor, and their velocities, which are empty
+// without momentum. steps holds the same range of the sum.
+func (o *optimizerStep) applyToRange(elements, velocities []byte, steps []int32) {
+	switch {
+	case o.spec.DataType == protocol.DataTypeI64:
+		addRoundedMean(elements, steps, o.scale)
+	case len(velocities) > 0:
+		addVelocity(elements, velocities, steps, o.maxSteps, float32(o.scale), o.momentum)
+	default:
+		addMean(elements, steps, float32(o.scale))
+	}
+	if o.spec.IsNonNegative {
+		clampAtZero(elements, len(elements)/len(steps))
 	}
 }
 

@@ -25,19 +25,28 @@ const (
 )
 
 func getQuantizedTensorSize(schema *protocol.Schema, spec *protocol.TensorSpec) int {
+	return getQuantizedRangeSize(schema, spec, spec.CountElements())
+}
+
+// getQuantizedRangeSize returns the size in the copy of elementCount elements from the start of a block.
+func getQuantizedRangeSize(schema *protocol.Schema, spec *protocol.TensorSpec, elementCount int) int {
 	if schema.IsExactInCopy(spec) {
-		return tensor.GetDataSize(spec)
+		return elementCount * tensor.GetElementSize(spec)
 	}
-	elementCount := spec.CountElements()
 	return elementCount + floatSize*((elementCount+protocol.ChunkLength-1)/protocol.ChunkLength)
 }
 
-func getQuantizedSize(schema *protocol.Schema) int {
-	size := prefixSize
+// listCopyOffsets returns the offset of each tensor in the 8-bit copy, followed by the size of that.
+func listCopyOffsets(schema *protocol.Schema) []int {
+	offsets := []int{prefixSize}
 	for index := range schema.Tensors {
-		size += getQuantizedTensorSize(schema, &schema.Tensors[index])
+		offsets = append(offsets, offsets[index]+getQuantizedTensorSize(schema, &schema.Tensors[index]))
 	}
-	return size
+	return offsets
+}
+
+func getQuantizedSize(schema *protocol.Schema) int {
+	return listCopyOffsets(schema)[len(schema.Tensors)]
 }
 
 // QuantizedTensor locates the blocks of a tensor in the 8-bit copy.
@@ -45,58 +54,17 @@ type QuantizedTensor struct{ TensorIndex, Start, End int }
 
 // ListQuantizedTensors returns the tensors that are not exact, in the order of the file.
 func ListQuantizedTensors(schema *protocol.Schema) (tensors []QuantizedTensor) {
-	offset := prefixSize
+	offsets := listCopyOffsets(schema)
 	for index := range schema.Tensors {
-		size := getQuantizedTensorSize(schema, &schema.Tensors[index])
 		if !schema.IsExactInCopy(&schema.Tensors[index]) {
-			tensors = append(tensors, QuantizedTensor{TensorIndex: index, Start: offset, End: offset + size})
+			tensors = append(tensors, QuantizedTensor{TensorIndex: index, Start: offsets[index], End: offsets[index+1]})
 		}
-		offset += size
 	}
 	return tensors
 }
 
-// encodeQuantized returns the 8-bit copy of model, a canonical file with layout. baseCopy is that
-// of its base model, or nil.
-func encodeQuantized(schema *protocol.Schema, layout tensor.FileLayout, model, baseCopy []byte) []byte {
-	file := quantizedFormat.newFile(getQuantizedSize(schema))
-	copy(file, baseCopy)
-	output := file[prefixSize:]
-	for index := range schema.Tensors {
-		spec := &schema.Tensors[index]
-		data, size := model[layout.Offsets[index]:][:tensor.GetDataSize(spec)], getQuantizedTensorSize(schema, spec)
-		switch {
-		case schema.IsExactInCopy(spec):
-			copy(output, data)
-		case spec.Group == protocol.FrozenGroup:
-			quantizeTensor(output, data, protocol.EncodingInt8)
-		default:
-			quantizeTensor(output, data, schema.Groups[spec.Group].Encoding)
-		}
-		output = output[size:]
-	}
-	return file
-}
-
-// restoreQuantized returns storedCopy if it derives from model, and otherwise a copy that does. A
-// group may have had another encoding when the model was computed.
-func restoreQuantized(schema *protocol.Schema, layout tensor.FileLayout, model, storedCopy []byte) []byte {
-	file := encodeQuantized(schema, layout, model, storedCopy)
-	for _, located := range ListQuantizedTensors(schema) {
-		spec := &schema.Tensors[located.TensorIndex]
-		blocks, storedBlocks := file[located.Start:located.End], storedCopy[located.Start:located.End]
-		for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingInt8} {
-			if spec.Group != protocol.FrozenGroup && !bytes.Equal(blocks, storedBlocks) {
-				copy(blocks, storedBlocks)
-				quantizeTensor(blocks, model[layout.Offsets[located.TensorIndex]:][:tensor.GetDataSize(spec)], encoding)
-			}
-		}
-	}
-	return file
-}
-
-// quantizeTensor overwrites the blocks of the base model, at the start of output, from little-endian floats.
-func quantizeTensor(output, data []byte, encoding protocol.Encoding) {
+// quantizeBlocks overwrites the blocks of the base model, at the start of output, from little-endian floats.
+func quantizeBlocks(output, data []byte, encoding protocol.Encoding) {
 	maxValue, hasStableScales := stableMaxValues[encoding.GetCodeWidth()]
 	for floats := range slices.Chunk(data, floatSize*protocol.ChunkLength) {
 		block := output[:floatSize+len(floats)/floatSize]
@@ -134,41 +102,49 @@ func storeBlock(block, floats []byte, scale float32) {
 	}
 }
 
-// DecodeQuantized returns the model that an 8-bit or dithered copy under schema represents.
-func DecodeQuantized(schema *protocol.Schema, file []byte) (*tensor.Model, error) {
+// OpenCopy returns the lazy model that an 8-bit or dithered copy under schema represents.
+func OpenCopy(schema *protocol.Schema, file tensor.Content) (*tensor.Model, error) {
 	variant, err := checkCopy(schema, file)
 	if err != nil {
 		return nil, err
 	}
-	data := file[prefixSize:]
-	model := &tensor.Model{Tensors: make([]tensor.Tensor, len(schema.Tensors))}
-	for index := range schema.Tensors {
-		spec := &schema.Tensors[index]
-		size := getQuantizedTensorSize(schema, spec)
-		if schema.IsExactInCopy(spec) {
-			model.Tensors[index] = tensor.DecodeTensor(spec, data[:size])
-		} else {
-			model.Tensors[index] = decodeBlocks(spec, data[:size], variant)
-		}
-		data = data[size:]
-	}
-	return model, nil
+	offsets := listCopyOffsets(schema)
+	return tensor.NewLazyModel(schema.Tensors, func(output *tensor.Tensor, tensorIndex, start int) error {
+		spec, count := &schema.Tensors[tensorIndex], len(output.Floats)+len(output.Integers)
+		offset := offsets[tensorIndex] + getQuantizedRangeSize(schema, spec, start)
+		return tensor.VisitRange(file, offset, getQuantizedRangeSize(schema, spec, count), func(data []byte) {
+			switch {
+			case schema.IsExactInCopy(spec):
+				output.LoadElements(data)
+			case spec.Group == protocol.FrozenGroup:
+				decodeBlocks(output.Floats, data, 0, protocol.PlainCopy)
+			default:
+				decodeBlocks(output.Floats, data, start/protocol.ChunkLength, variant)
+			}
+		})
+	}), nil
 }
 
-func decodeBlocks(spec *protocol.TensorSpec, data []byte, variant protocol.CopyVariant) tensor.Tensor {
-	floats := make([]float32, spec.CountElements())
-	remaining := floats
+// DecodeQuantized is OpenCopy for a model with its elements.
+func DecodeQuantized(schema *protocol.Schema, file []byte) (*tensor.Model, error) {
+	model, err := OpenCopy(schema, bytes.NewReader(file))
+	if err != nil {
+		return nil, err
+	}
+	return model.Load()
+}
+
+func decodeBlocks(floats []float32, data []byte, blockIndex int, variant protocol.CopyVariant) {
 	for block := range slices.Chunk(data, floatSize+protocol.ChunkLength) {
 		scale, values := tensor.LoadFloat(block), block[floatSize:]
-		output := remaining[:len(values)]
-		if variant != protocol.PlainCopy && spec.Group != protocol.FrozenGroup {
-			decodeDitheredBlock(output, block, getDitherOffsets(variant, (len(floats)-len(remaining))/protocol.ChunkLength))
+		output := floats[:len(values)]
+		if variant != protocol.PlainCopy {
+			decodeDitheredBlock(output, block, getDitherOffsets(variant, blockIndex))
 		} else {
 			for index, value := range values {
 				output[index] = float32(int8(value)) * scale
 			}
 		}
-		remaining = remaining[len(values):]
+		floats, blockIndex = floats[len(values):], blockIndex+1
 	}
-	return tensor.Tensor{Name: spec.Name, DataType: spec.DataType, Shape: spec.Shape, Floats: floats}
 }

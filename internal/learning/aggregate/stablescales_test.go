@@ -36,6 +36,10 @@ func TestStableBlockHasTheSpecifiedScaleAndValue(t *testing.T) {
 	}
 }
 
+func deriveHashes(config *protocol.Config, files *Files) protocol.ModelHashes {
+	return testutil.RequireValue(files.GetVersion().DeriveHashes(nil, &config.Schema))
+}
+
 func TestNextCopyKeepsTheScalesOfItsBase(t *testing.T) {
 	config := newMixedConfig()
 	config.Schema.Groups[0].Encoding = protocol.EncodingRotated1Bit
@@ -47,7 +51,7 @@ func TestNextCopyKeepsTheScalesOfItsBase(t *testing.T) {
 	for expectedScale, baseCopy := range map[float32][]byte{1: base.Quantized, 2: larger.Quantized} {
 		base.Quantized = baseCopy
 		next := runRound(t, config, base, make([]byte, config.Schema.GetBlobSize()))
-		if scale := tensor.LoadFloat(next.Quantized[scaleOffset:]); scale != expectedScale || testutil.RequireValue(RestoreFiles(config, next)).Hashes != next.Hashes {
+		if scale := tensor.LoadFloat(next.Quantized[scaleOffset:]); scale != expectedScale || deriveHashes(config, next) != next.Hashes {
 			t.Errorf("scale is %v, expected %v in a copy that an auditor accepts", scale, expectedScale)
 		}
 	}
@@ -68,10 +72,10 @@ func TestCopyOfAnotherEncodingIsAValidBase(t *testing.T) {
 		corrupt.Quantized = bytes.Clone(base.Quantized)
 		corrupt.Quantized[quantizedTensors[0].End-1]++
 		for _, config.Schema.Groups[0].Encoding = range encodings {
-			if testutil.RequireValue(RestoreFiles(config, base)).Hashes != base.Hashes || runRound(t, config, base).Hashes != base.Hashes {
+			if deriveHashes(config, base) != base.Hashes || runRound(t, config, base).Hashes != base.Hashes {
 				t.Errorf("encoding %s does not keep the base model", config.Schema.Groups[0].Encoding)
 			}
-			if bytes.Equal(testutil.RequireValue(RestoreFiles(config, &corrupt)).Quantized, corrupt.Quantized) {
+			if deriveHashes(config, &corrupt).Quantized == protocol.HashBytes(corrupt.Quantized) {
 				t.Errorf("encoding %s accepts a copy with a wrong value", config.Schema.Groups[0].Encoding)
 			}
 		}

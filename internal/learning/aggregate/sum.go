@@ -1,233 +1,185 @@
-// Package aggregate adds updates and derives the next model from their sum. It performs
-// no I/O, and its results are bit-identical on every architecture.
+// Package aggregate adds updates and derives the next model from their sum. Its results are
+// bit-identical on every architecture.
 //
 // Add the included blobs of a round to a Sum, in any order and grouping, and pass it to
-// ComputeNextModel. docs/model-formats.md specifies the arithmetic and the four byte
+// WriteNextModel. docs/model-formats.md specifies the arithmetic and the four byte
 // formats: encoded sum, model, 8-bit copy and optimizer state.
 //
+// No rule relates elements of different chunks or blocks, so all work is divided into tiles: ranges of
+// parameters that are read, computed and written independently. The caller supplies the files, and the
+// Scheduler that runs the tiles. See journal/streaming.md.
+//
 // Functions are safe for concurrent use. A Sum is safe for concurrent reads; AddBlobs,
-// Merge, MergeEncoded, Subtract and Reset need exclusive access to their receiver.
+// AddValues, MergeEncoded and Negate need exclusive access to their receiver.
 package aggregate
 
 import (
-	"encoding/binary"
 	"math"
 
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// maxPartialMultiplier is the sum of multipliers up to which biased bytes cannot overflow a
-// 16-bit lane.
-const maxPartialMultiplier = math.MaxUint16 / math.MaxUint8
-
-type chunkTotals = [protocol.ChunkLength]int32
-
-// partialSum holds the most recent additions to one chunk in 16-bit lanes, so that one
-// multiplication handles four values and an addition touches half as much memory.
-type partialSum struct {
-	// lanes[i][0] holds the sums of multiplier*(value+128) for the values 8i, 8i+2, 8i+4
-	// and 8i+6, and lanes[i][1] for the four values between them.
-	lanes [protocol.ChunkLength / 8][2]uint64
-	// multiplierSum is so small that no lane overflows.
-	multiplierSum int32
-	// skippedSums holds, for each half of the chunk, the part of multiplierSum that added no codes to it.
-	skippedSums [2]int32
-	// rotatedWidth is zero for int8. Otherwise, lanes holds codes of this width; see addRotatedChunk.
-	rotatedWidth uint8
-}
-
-// addValues is unrolled by hand, because the compiler does not unroll loops.
-func (p *partialSum) addValues(values *[protocol.ChunkLength]byte, multiplier uint64) {
-	for index := range len(p.lanes) / 4 {
-		lanes, words := (*[4][2]uint64)(p.lanes[4*index:4*index+4]), (*[32]byte)(values[32*index:32*index+32])
-		addWord(&lanes[0], binary.LittleEndian.Uint64(words[0:]), multiplier)
-		addWord(&lanes[1], binary.LittleEndian.Uint64(words[8:]), multiplier)
-		addWord(&lanes[2], binary.LittleEndian.Uint64(words[16:]), multiplier)
-		addWord(&lanes[3], binary.LittleEndian.Uint64(words[24:]), multiplier)
-	}
-}
-
-func addWord(lanes *[2]uint64, word, multiplier uint64) {
-	const signBits, evenBytes = 0x8080808080808080, 0x00ff00ff00ff00ff
-	biased := word ^ signBits
-	lanes[0] += (biased & evenBytes) * multiplier
-	lanes[1] += (biased >> 8 & evenBytes) * multiplier
-}
-
-func (p *partialSum) addToTotals(totals *chunkTotals) {
-	if p.rotatedWidth != 0 {
-		p.addCodesToTotals(totals)
-		return
-	}
-	bias := 128 * p.multiplierSum
-	for index := range p.lanes {
-		even, odd, values := p.lanes[index][0], p.lanes[index][1], (*[8]int32)(totals[8*index:8*index+8])
-		values[0] += int32(uint16(even)) - bias
-		values[1] += int32(uint16(odd)) - bias
-		values[2] += int32(uint16(even>>16)) - bias
-		values[3] += int32(uint16(odd>>16)) - bias
-		values[4] += int32(uint16(even>>32)) - bias
-		values[5] += int32(uint16(odd>>32)) - bias
-		values[6] += int32(even>>48) - bias
-		values[7] += int32(odd>>48) - bias
-	}
-}
+// A batch of blobs has at least this size in bytes, and this number of blobs.
+const minBatchSize, minBatchLength = 16 << 20, 4
 
 // Sum is the element-wise int32 sum of update vectors, in steps. It does not overflow
 // for up to protocol.MaxSampleSize in-bound updates, and wraps otherwise. Rotated groups stay
-// rotated, so that ComputeNextModel inverts the rotation once per round.
+// rotated, so that WriteNextModel inverts the rotation once per round.
+//
+// Its value is that of totals, batch and parts together, which loadRange adds up on demand. A sum of
+// encoded sums and less than a batch of blobs therefore needs no memory per parameter.
 type Sum struct {
-	layout   update.Layout
-	blobSize int
-	// A chunk of a sum has protocol.ChunkLength elements, in every encoding.
-	chunkCount int
-	// The value of chunk i is totals[i] plus partials[i]. Each is nil until its first write.
-	totals   []chunkTotals
-	partials []partialSum
-}
+	// Scheduler runs the work of the methods. After it has failed, the sum must be discarded.
+	Scheduler Scheduler
 
-// allocateOnce returns *elements, after allocating count of them if it is nil.
-func allocateOnce[T any](elements *[]T, count int) []T {
-	if *elements == nil {
-		*elements = make([]T, count)
-		// An addition reads before it writes. On a new page, that costs two faults and an
-		// interrupt of every core that runs the process.
-		clear(*elements)
-	}
-	return *elements
-}
-
-func (s *Sum) getWritableTotals(chunkIndex int) *chunkTotals {
-	return &allocateOnce(&s.totals, s.chunkCount)[chunkIndex]
-}
-
-func countChunks(schema *protocol.Schema) int {
-	return update.ComputeLayout(schema).GetLength() / protocol.ChunkLength
+	layout update.Layout
+	// groupBlobOffsets holds the offset of each group in a blob, followed by the blob size.
+	groupBlobOffsets []int
+	// totals is nil until a batch is full.
+	totals []int32
+	// batch holds copies of the latest blobs by slice index, and spareBlobs the memory of earlier ones.
+	batch       [][][]byte
+	batchLength int
+	spareBlobs  [][]byte
+	parts       []encodedSum
 }
 
 // NewSum returns the sum of no updates under schema.
 func NewSum(schema *protocol.Schema) *Sum {
-	return &Sum{layout: update.ComputeLayout(schema), blobSize: schema.GetBlobSize(), chunkCount: countChunks(schema)}
-}
-
-// Reset sets s to zero and keeps its memory.
-func (s *Sum) Reset() {
-	clear(s.totals)
-	clear(s.partials)
+	return &Sum{
+		layout: update.ComputeLayout(schema), groupBlobOffsets: update.ListGroupBlobOffsets(schema),
+		batch: make([][][]byte, schema.CountSlices()),
+	}
 }
 
 // AddBlobs adds blobs, or nothing if one has the wrong size. sliceIndex is Schema.SelectSlice of
-// each of their units. It is fastest for multiples of BatchLength blobs; see journal/kernels.md.
+// each of their units.
+//
+// Blobs wait until they have a byte per parameter together. Their number is then independent of the
+// size of the model, and so is the share of each in the cost of one pass over the totals.
 func (s *Sum) AddBlobs(sliceIndex int, blobs ...[]byte) error {
+	blobSize := s.groupBlobOffsets[len(s.layout.Encodings)]
 	for _, blob := range blobs {
-		if err := update.CheckBlobSize(len(blob), s.blobSize); err != nil {
+		if err := update.CheckBlobSize(len(blob), blobSize); err != nil {
 			return err
 		}
 	}
-	blobOffset := 0
-	for groupIndex, encoding := range s.layout.Encodings {
-		start, end := s.layout.GroupOffsets[groupIndex], s.layout.GroupOffsets[groupIndex+1]
-		remaining := blobs
-		for ; encoding == protocol.EncodingRotated1Bit && len(remaining) >= BatchLength; remaining = remaining[BatchLength:] {
-			s.add1BitBatch(start, end, (*[BatchLength][]byte)(remaining), blobOffset)
+	sliceIndex %= len(s.batch)
+	for _, blob := range blobs {
+		if s.batchLength >= max(minBatchLength, max(minBatchSize, s.layout.GetLength())/blobSize) {
+			if err := s.flushBatch(); err != nil {
+				return err
+			}
 		}
-		for _, blob := range remaining { // Alternating between the blobs would defeat the prefetcher.
-			s.addGroup(start, end, encoding, sliceIndex, blob[blobOffset:])
+		var buffer []byte
+		if last := len(s.spareBlobs) - 1; last >= 0 {
+			buffer, s.spareBlobs = s.spareBlobs[last], s.spareBlobs[:last]
 		}
-		blobOffset += (end - start) / encoding.GetChunkLength() * encoding.GetChunkSize()
+		s.batch[sliceIndex] = append(s.batch[sliceIndex], append(buffer[:0], blob...))
+		s.batchLength++
 	}
 	return nil
 }
 
-// addGroup adds the chunks at the start of data to the elements from start to end.
-func (s *Sum) addGroup(start, end int, encoding protocol.Encoding, sliceIndex int, data []byte) {
-	chunkLength, isSliced, sliceOffset := encoding.GetChunkLength(), encoding.GetSliceCount() > 1, encoding.GetSliceOffset(sliceIndex)
-	for chunk := range update.SplitChunks(encoding, data, (end-start)/chunkLength) {
-		switch {
-		case isSliced:
-			s.addSlicedChunk(start+sliceOffset, chunk)
-		case chunk.IsRotated():
-			s.addRotatedChunk(start/protocol.ChunkLength, chunk)
-		default:
-			s.addInt8Chunk(start/protocol.ChunkLength, chunk)
-		}
-		start += chunkLength
-	}
-}
+// sumTile is a range of the vector that consists of whole chunks of one group.
+type sumTile struct{ groupIndex, start, end int }
 
-func (s *Sum) addInt8Chunk(chunkIndex int, chunk update.Chunk) {
-	multiplier := int32(chunk.GetMultiplier())
-	if multiplier > maxPartialMultiplier {
-		chunk.AddSteps(s.getWritableTotals(chunkIndex)[:])
-		return
-	}
-	s.reservePartial(chunkIndex, multiplier, maxPartialMultiplier).addValues((*[protocol.ChunkLength]byte)(chunk.GetCodes()), uint64(multiplier))
-}
-
-// reservePartial adds multiplier to the multiplierSum of a partial sum, which it first empties into
-// the totals if that would exceed capacity.
-func (s *Sum) reservePartial(chunkIndex int, multiplier, capacity int32) *partialSum {
-	partial := &allocateOnce(&s.partials, s.chunkCount)[chunkIndex]
-	if partial.multiplierSum+multiplier > capacity {
-		partial.addToTotals(s.getWritableTotals(chunkIndex))
-		*partial = partialSum{}
-	}
-	partial.multiplierSum += multiplier
-	return partial
-}
-
-// loadChunk returns the value of a chunk, either in buffer or in the memory of s.
-func (s *Sum) loadChunk(chunkIndex int, buffer *chunkTotals) *chunkTotals {
-	switch {
-	case s.totals == nil:
-		*buffer = chunkTotals{}
-	case s.partials == nil:
-		return &s.totals[chunkIndex]
-	default:
-		*buffer = s.totals[chunkIndex]
-	}
-	if s.partials != nil {
-		s.partials[chunkIndex].addToTotals(buffer)
-	}
-	return buffer
-}
-
-// Merge adds other to s.
-func (s *Sum) Merge(other *Sum) error { return s.addMultiple(other, 1) }
-
-// Subtract undoes Merge(other).
-func (s *Sum) Subtract(other *Sum) error { return s.addMultiple(other, -1) }
-
-func (s *Sum) addMultiple(other *Sum, factor int32) error {
-	if err := other.checkChunkCount(s.chunkCount); err != nil {
-		return err
-	}
-	var buffer chunkTotals
-	for chunkIndex := range s.chunkCount {
-		totals := s.getWritableTotals(chunkIndex)
-		for index, value := range other.loadChunk(chunkIndex, &buffer) {
-			totals[index] += factor * value
+func (s *Sum) listTiles() (tiles []sumTile) {
+	for groupIndex, end := range s.layout.GroupOffsets[1:] {
+		for start := s.layout.GroupOffsets[groupIndex]; start < end; start += tileLength {
+			tiles = append(tiles, sumTile{groupIndex, start, min(start+tileLength, end)})
 		}
 	}
-	return nil
+	return tiles
 }
 
-func (s *Sum) checkChunkCount(expected int) error {
-	if s.chunkCount != expected {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "sum has %d chunks, expected %d", s.chunkCount, expected)
+// flushBatch moves the batch into the totals.
+func (s *Sum) flushBatch() error {
+	tiles, totals := s.listTiles(), s.totals
+	if totals == nil {
+		totals = make([]int32, s.layout.GetLength())
 	}
-	return nil
+	err := s.Scheduler.processTiles(len(tiles), func() []Stage {
+		var buffer []int32 // The kernels visit a tile once per slice, which defeats the prefetcher outside a cache.
+		return []Stage{func(tileIndex int) error {
+			copy(totals[tiles[tileIndex].start:], s.loadBlobRange(tiles[tileIndex], &buffer))
+			return nil
+		}}
+	})
+	for sliceIndex, blobs := range s.batch {
+		s.spareBlobs, s.batch[sliceIndex] = append(s.spareBlobs, blobs...), blobs[:0]
+	}
+	s.totals, s.batchLength = totals, 0
+	return err
 }
 
-// visitRange passes count elements from offset to visit, in consecutive slices. start is
-// the index of a slice's first element, relative to offset.
-func (s *Sum) visitRange(offset, count int, visit func(start int, steps []int32)) {
-	var buffer chunkTotals
-	for start := 0; start < count; {
-		steps := s.loadChunk((offset+start)/protocol.ChunkLength, &buffer)[(offset+start)%protocol.ChunkLength:]
-		steps = steps[:min(len(steps), count-start)]
-		visit(start, steps)
-		start += len(steps)
+// loadBlobRange returns the elements in tile of the totals and the batch, in buffer.
+func (s *Sum) loadBlobRange(tile sumTile, buffer *[]int32) []int32 {
+	steps := resizeBuffer(buffer, tile.end-tile.start)
+	if s.totals == nil {
+		clear(steps)
+	} else {
+		copy(steps, s.totals[tile.start:tile.end])
 	}
+	encoding := s.layout.Encodings[tile.groupIndex]
+	chunkIndex := (tile.start - s.layout.GroupOffsets[tile.groupIndex]) / encoding.GetChunkLength()
+	offset := s.groupBlobOffsets[tile.groupIndex] + chunkIndex*encoding.GetChunkSize()
+	for sliceIndex, blobs := range s.batch {
+		addChunks(steps, encoding, sliceIndex, blobs, offset)
+	}
+	return steps
+}
+
+// loadRange returns the elements in tile, in buffer.
+func (s *Sum) loadRange(tile sumTile, buffer *[]int32) ([]int32, error) {
+	steps := s.loadBlobRange(tile, buffer)
+	for _, part := range s.parts {
+		if err := part.addRange(steps, tile.start); err != nil {
+			return nil, err
+		}
+	}
+	return steps, nil
+}
+
+// loadUnrotatedRange returns count elements of a group from start, in the coordinates of the model.
+func (s *Sum) loadUnrotatedRange(roundNumber uint64, groupIndex, start, count int, buffer *[]int32) ([]int32, error) {
+	encoding, groupStart := s.layout.Encodings[groupIndex], s.layout.GroupOffsets[groupIndex]
+	chunkMask := encoding.GetChunkLength() - 1
+	tile := sumTile{groupIndex, start - (start-groupStart)&chunkMask, start + count + (groupStart-start-count)&chunkMask}
+	steps, err := s.loadRange(tile, buffer)
+	if err != nil {
+		return nil, err
+	}
+	for offset := 0; encoding.IsRotated() && offset < len(steps); offset += protocol.RotatedChunkLength {
+		update.InvertRotation((*[protocol.RotatedChunkLength]int32)(steps[offset:]), encoding, roundNumber, tile.start+offset)
+	}
+	return steps[start-tile.start:][:count], nil
+}
+
+// Negate changes the sign of the blobs that s has so far. It leaves encoded sums as they are.
+func (s *Sum) Negate() error {
+	err := s.flushBatch()
+	for index, total := range s.totals {
+		s.totals[index] = -total
+	}
+	return err
+}
+
+// AddValues adds values*scale, rounded to whole steps, to the elements from offset of a group
+// with the encoding int8. A simulation measures the cost of the encodings against such a sum.
+func (s *Sum) AddValues(offset int, values []float32, scale float64) {
+	if s.totals == nil {
+		s.totals = make([]int32, s.layout.GetLength())
+	}
+	for index, value := range values {
+		s.totals[offset+index] += int32(math.Round(float64(value) * scale))
+	}
+}
+
+func (s *Sum) checkSchema(schema *protocol.Schema) error {
+	if actual, expected := s.layout.GetLength(), update.ComputeLayout(schema).GetLength(); actual != expected {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "sum has %d elements, expected %d", actual, expected)
+	}
+	return nil
 }

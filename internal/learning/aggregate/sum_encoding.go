@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -21,33 +22,34 @@ const (
 	maxNarrowBitWidth = 15
 )
 
+type (
+	chunkTotals = [protocol.ChunkLength]int32
+	packedChunk = [maxChunkSize + packingSlack]byte
+)
+
 // GetMaxEncodedSumSize returns the size limit of an encoded sum under schema.
 func GetMaxEncodedSumSize(schema *protocol.Schema) int {
-	return prefixSize + countChunks(schema)*maxChunkSize
+	return prefixSize + update.ComputeLayout(schema).GetLength()/protocol.ChunkLength*maxChunkSize
 }
 
 // Encode returns the canonical encoding of s.
-func (s *Sum) Encode() []byte {
-	encoded := slices.Grow(sumFormat.newFile(prefixSize), s.estimateEncodedSize())
-	var buffer chunkTotals
-	var packed packedChunk
-	for chunkIndex := range s.chunkCount {
-		encoded = appendChunk(encoded, s.loadChunk(chunkIndex, &buffer), &packed)
-	}
-	return encoded
-}
-
-// AddToEncoded returns the canonical encoding of s plus the sum with the canonical encoding data.
-// It modifies neither, and allocates only the result.
-func (s *Sum) AddToEncoded(data []byte) ([]byte, error) {
-	encoded := slices.Grow(sumFormat.newFile(prefixSize), max(len(data), s.estimateEncodedSize())+s.chunkCount*bytesPerBit)
-	var totals chunkTotals
-	var packed packedChunk
-	err := s.visitEncodedChunks(data, func(chunkIndex int, other *packedChunk, bitWidth uint) uint {
-		totals = *s.loadChunk(chunkIndex, &totals)
-		minBitWidth := addPackedChunk(&totals, other, bitWidth)
-		encoded = appendChunk(encoded, &totals, &packed)
-		return minBitWidth
+func (s *Sum) Encode() ([]byte, error) {
+	tiles := s.listTiles()
+	encoded := slices.Grow(sumFormat.newPrefix(), s.estimateEncodedSize(tiles))
+	err := s.Scheduler.processTiles(len(tiles), func() []Stage {
+		var buffer []int32
+		var records []byte
+		return []Stage{
+			func(tileIndex int) error {
+				steps, err := s.loadRange(tiles[tileIndex], &buffer)
+				records = appendChunks(records[:0], steps)
+				return err
+			},
+			func(int) error {
+				encoded = append(encoded, records...)
+				return nil
+			},
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -55,61 +57,70 @@ func (s *Sum) AddToEncoded(data []byte) ([]byte, error) {
 	return encoded, nil
 }
 
-type packedChunk = [maxChunkSize + packingSlack]byte
-
-func appendChunk(encoded []byte, totals *chunkTotals, scratch *packedChunk) []byte {
-	bitWidth := computeBitWidth(totals)
-	packChunk(scratch, totals, bitWidth)
-	return append(append(encoded, byte(bitWidth)), scratch[:bitWidth*bytesPerBit]...)
+func appendChunks(encoded []byte, steps []int32) []byte {
+	var packed packedChunk
+	for chunk := range slices.Chunk(steps, protocol.ChunkLength) {
+		bitWidth := computeBitWidth((*chunkTotals)(chunk))
+		packChunk(&packed, (*chunkTotals)(chunk), bitWidth)
+		encoded = append(append(encoded, byte(bitWidth)), packed[:bitWidth*bytesPerBit]...)
+	}
+	return encoded
 }
 
-// estimateEncodedSize samples the chunks and adds 3%. A store keeps up to 36 encodings, with their
-// unused capacity.
-func (s *Sum) estimateEncodedSize() (size int) {
-	const stride = 31
-	var buffer chunkTotals
-	for chunkIndex := 0; chunkIndex < s.chunkCount; chunkIndex += stride {
-		size += min(stride, s.chunkCount-chunkIndex) * (1 + int(computeBitWidth(s.loadChunk(chunkIndex, &buffer)))*bytesPerBit)
+// estimateEncodedSize samples the start of up to 64 tiles and adds 3%. A store keeps several encodings,
+// with their unused capacity.
+func (s *Sum) estimateEncodedSize(tiles []sumTile) (size int) {
+	var buffer []int32
+	for sampled := range slices.Chunk(tiles, len(tiles)/64+1) {
+		sample := sampled[0]
+		sample.end = min(sample.end, sample.start+protocol.RotatedChunkLength)
+		steps, _ := s.loadRange(sample, &buffer) // Encode reports the error.
+		chunkSize := len(appendChunks(nil, steps)) * protocol.ChunkLength / (sample.end - sample.start)
+		size += (sampled[len(sampled)-1].end - sample.start) / protocol.ChunkLength * chunkSize
 	}
 	return size + size/32
 }
 
-// DecodeSum parses the canonical encoding of a sum under schema.
-func DecodeSum(schema *protocol.Schema, data []byte) (*Sum, error) {
-	sum := NewSum(schema)
-	if err := sum.MergeEncoded(data); err != nil {
-		return nil, err
-	}
-	return sum, nil
+// encodedSum is an encoding whose records are complete, with the offset of each.
+type encodedSum struct {
+	data         []byte
+	chunkOffsets []uint32
 }
 
-// MergeEncoded adds the sum with the canonical encoding data to s, without decoding it first. After
-// an error, s holds a part of it and must be discarded.
+// MergeEncoded adds the sum with the canonical encoding data, which s retains and never modifies.
+// A bit width that is larger than necessary is reported by the function that reads the sum.
 func (s *Sum) MergeEncoded(data []byte) error {
-	return s.visitEncodedChunks(data, func(chunkIndex int, packed *packedChunk, bitWidth uint) uint {
-		return addPackedChunk(s.getWritableTotals(chunkIndex), packed, bitWidth)
-	})
-}
-
-// visitEncodedChunks parses data, a sum with the schema of s. visit returns the smallest bit width of its chunk.
-func (s *Sum) visitEncodedChunks(data []byte, visit func(chunkIndex int, packed *packedChunk, bitWidth uint) uint) error {
 	if err := sumFormat.checkPrefix(data); err != nil {
 		return err
 	}
-	data = data[prefixSize:]
-	var packed packedChunk
-	for chunkIndex := range s.chunkCount {
-		if len(data) == 0 || data[0] > maxBitWidth || len(data) <= int(data[0])*bytesPerBit {
-			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
+	chunkOffsets, offset := make([]uint32, s.layout.GetLength()/protocol.ChunkLength), prefixSize
+	for chunkIndex := range chunkOffsets {
+		if offset == len(data) || data[offset] > maxBitWidth || len(data)-offset <= int(data[offset])*bytesPerBit {
+			return protocol.Errorf(protocol.CodeMalformed,
+				"chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
 		}
-		bitWidth := uint(data[0])
-		data = data[1+copy(packed[:bitWidth*bytesPerBit], data[1:]):]
-		if expected := visit(chunkIndex, &packed, bitWidth); expected != bitWidth {
-			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum has bit width %d, expected %d", chunkIndex, bitWidth, expected)
-		}
+		chunkOffsets[chunkIndex], offset = uint32(offset), offset+1+int(data[offset])*bytesPerBit
 	}
-	if len(data) != 0 {
-		return protocol.Errorf(protocol.CodeMalformed, "sum has %d bytes after its last chunk", len(data))
+	if offset != len(data) {
+		return protocol.Errorf(protocol.CodeMalformed, "sum has %d bytes after its last chunk", len(data)-offset)
+	}
+	s.parts = append(s.parts, encodedSum{data, chunkOffsets})
+	return nil
+}
+
+// addRange adds the elements from start, the first of a chunk, to steps.
+func (e *encodedSum) addRange(steps []int32, start int) error {
+	var packed packedChunk
+	chunkIndex := start / protocol.ChunkLength
+	for chunk := range slices.Chunk(steps, protocol.ChunkLength) {
+		record := e.data[e.chunkOffsets[chunkIndex]:]
+		bitWidth := uint(record[0])
+		copy(packed[:bitWidth*bytesPerBit], record[1:])
+		if expected := addPackedChunk((*chunkTotals)(chunk), &packed, bitWidth); expected != bitWidth {
+			return protocol.Errorf(protocol.CodeMalformed,
+				"chunk %d of the sum has bit width %d, expected %d", chunkIndex, bitWidth, expected)
+		}
+		chunkIndex++
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ func newEncodingsConfig() *protocol.Config {
 func TestRotatedSumMatchesElementwiseSum(t *testing.T) {
 	schema, random := &newEncodingsConfig().Schema, rand.NewChaCha8([32]byte{})
 	layout := update.ComputeLayout(schema)
-	for _, multiplier := range []uint16{0, 1, 63, 64, 127, 700, math.MaxUint16 / 3, math.MaxUint16/3 + 1, math.MaxUint16} {
+	for _, multiplier := range []uint16{0, 1, 63, 64, 127, 255, 511, 700, math.MaxUint16 / 3, math.MaxUint16/3 + 1, math.MaxUint16} {
 		sums, expected := []*Sum{NewSum(schema), NewSum(schema), NewSum(schema)}, make([]int32, layout.GetLength())
 		var batches [2][][]byte
 		for blobIndex := range 900 {
@@ -43,13 +43,12 @@ func TestRotatedSumMatchesElementwiseSum(t *testing.T) {
 			batches[min(blobIndex%3, 1)] = append(batches[min(blobIndex%3, 1)], blob)
 		}
 		batched := NewSum(schema)
+		testutil.RequireNoError(t, batched.AddBlobs(0, slices.Repeat(batches[0], 3)...))
+		testutil.RequireNoError(t, batched.Negate())
 		testutil.RequireNoError(t, batched.AddBlobs(0, slices.Concat(batches[0], batches[1], batches[0], batches[0], batches[0])...))
-		for range 3 {
-			testutil.RequireNoError(t, batched.Subtract(sums[0]))
-		}
-		testutil.RequireNoError(t, sums[0].Merge(sums[1]))
-		testutil.RequireNoError(t, sums[0].MergeEncoded(sums[2].Encode()))
-		if !bytes.Equal(sums[0].Encode(), encodeReferenceSum(expected)) || !bytes.Equal(batched.Encode(), sums[0].Encode()) {
+		testutil.RequireNoError(t, sums[0].MergeEncoded(encodeSum(sums[1])))
+		testutil.RequireNoError(t, sums[0].MergeEncoded(encodeSum(sums[2])))
+		if !bytes.Equal(encodeSum(sums[0]), encodeReferenceSum(expected)) || !bytes.Equal(encodeSum(batched), encodeSum(sums[0])) {
 			t.Errorf("sum with multipliers up to %d differs from the reference", multiplier)
 		}
 	}

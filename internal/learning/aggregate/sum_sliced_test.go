@@ -45,7 +45,7 @@ func TestSlicedSumMatchesElementwiseSum(t *testing.T) {
 				}
 				testutil.RequireNoError(t, sum.AddBlobs(sliceIndex, blobs...))
 			}
-			if !bytes.Equal(sum.Encode(), encodeReferenceSum(expected)) {
+			if !bytes.Equal(encodeSum(sum), encodeReferenceSum(expected)) {
 				t.Errorf("sum with %s and multipliers up to %d differs from the reference", last, multiplier)
 			}
 		}

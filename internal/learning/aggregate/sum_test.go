@@ -64,14 +64,27 @@ func encodeReferenceSum(steps []int32) []byte {
 	return encoded
 }
 
+func encodeSum(sum *Sum) []byte { return testutil.RequireValue(sum.Encode()) }
+
+// decodeSum returns the elements of an encoded sum under a schema with one group.
+func decodeSum(schema *protocol.Schema, data []byte) (*Sum, []int32, error) {
+	sum := NewSum(schema)
+	if err := sum.MergeEncoded(data); err != nil {
+		return nil, nil, err
+	}
+	steps, err := sum.loadRange(sumTile{end: sum.layout.GetLength()}, new([]int32))
+	return sum, steps, err
+}
+
 func checkSum(t *testing.T, sum *Sum, blobs [][]byte) {
 	t.Helper()
 	expected := encodeReferenceSum(computeReferenceSum(blobs))
-	if !bytes.Equal(sum.Encode(), expected) {
+	if !bytes.Equal(encodeSum(sum), expected) {
 		t.Fatalf("sum of %d blobs differs from the reference", len(blobs))
 	}
-	extended, err := sum.AddToEncoded(encodeReferenceSum(computeReferenceSum(blobs[:1])))
-	if err != nil || !bytes.Equal(extended, encodeReferenceSum(computeReferenceSum(slices.Concat(blobs, blobs[:1])))) {
+	extended := *sum
+	err := extended.MergeEncoded(encodeReferenceSum(computeReferenceSum(blobs[:1])))
+	if err != nil || !bytes.Equal(encodeSum(&extended), encodeReferenceSum(computeReferenceSum(slices.Concat(blobs, blobs[:1])))) {
 		t.Fatalf("sum of %d blobs and an encoded one has error %v, or differs from the reference", len(blobs), err)
 	}
 }
@@ -92,13 +105,12 @@ func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {
 		for _, blob := range blobs[:100] {
 			testutil.RequireNoError(t, streamed.AddBlobs(0, blob))
 		}
-		batched.Reset()
+		batched = NewSum(schema)
 		testutil.RequireNoError(t, batched.AddBlobs(0, blobs[100:200]...))
-		decoded, err := DecodeSum(schema, batched.Encode())
-		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[200:250]...))
-		testutil.RequireNoError(t, merged.Merge(streamed))
-		testutil.RequireNoError(t, merged.Merge(decoded))
+		testutil.RequireNoError(t, merged.MergeEncoded(encodeSum(streamed)))
+		testutil.RequireNoError(t, merged.flushBatch())
+		testutil.RequireNoError(t, merged.MergeEncoded(encodeSum(batched)))
 		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[250:]...))
 		checkSum(t, merged, blobs)
 	}
@@ -120,7 +132,7 @@ func TestLargestSampleAtTheBoundFitsInt32(t *testing.T) {
 	copy(blob, []byte{0, 4, 64})
 	sum := NewSum(newVectorSchema(1))
 	testutil.RequireNoError(t, sum.AddBlobs(0, slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
-	if actual := sum.loadChunk(0, new(chunkTotals))[0]; actual != protocol.MaxSampleSize*protocol.StepsPerBound {
+	if actual := testutil.RequireValue(sum.loadRange(sum.listTiles()[0], new([]int32)))[0]; actual != protocol.MaxSampleSize*protocol.StepsPerBound {
 		t.Errorf("sum is %d", actual)
 	}
 }
@@ -129,7 +141,7 @@ func TestWrongSizesLeaveSumUnchanged(t *testing.T) {
 	schema := newVectorSchema(300)
 	blob, sum := newRandomBlob(rand.New(rand.NewPCG(2, 2)), schema, 9), NewSum(schema)
 	for index, err := range []error{
-		sum.AddBlobs(0, blob, blob[1:]), sum.Merge(NewSum(newVectorSchema(1))),
+		sum.AddBlobs(0, blob, blob[1:]), sum.checkSchema(newVectorSchema(1)),
 	} {
 		if protocol.GetErrorCode(err) != protocol.CodeSizeMismatch {
 			t.Errorf("call %d gives %v, expected a size mismatch", index, err)
@@ -146,9 +158,9 @@ func TestEveryBitWidthIsDecoded(t *testing.T) {
 			steps[index] = int32(int64(random.Uint64N(1<<width)) - int64(1)<<width/2)
 		}
 		expected := encodeReferenceSum(steps)
-		sum, err := DecodeSum(schema, expected)
+		sum, decoded, err := decodeSum(schema, expected)
 		testutil.RequireNoError(t, err)
-		if !slices.Equal(sum.totals[0][:], steps) || !bytes.Equal(sum.Encode(), expected) || len(expected) > GetMaxEncodedSumSize(schema) {
+		if !slices.Equal(decoded, steps) || !bytes.Equal(encodeSum(sum), expected) || len(expected) > GetMaxEncodedSumSize(schema) {
 			t.Errorf("width %d differs from the reference or exceeds the size limit", width)
 		}
 	}
@@ -167,7 +179,7 @@ var invalidSums = map[string]protocol.ErrorCode{
 
 func TestDecodeSumRefusesOtherEncodings(t *testing.T) {
 	for data, expected := range invalidSums {
-		if _, err := DecodeSum(newVectorSchema(300), []byte(data)); protocol.GetErrorCode(err) != expected {
+		if _, _, err := decodeSum(newVectorSchema(300), []byte(data)); protocol.GetErrorCode(err) != expected {
 			t.Errorf("%q gives %v, expected code %s", data, err, expected)
 		}
 	}
@@ -180,7 +192,7 @@ func FuzzDecodeSum(f *testing.F) {
 		f.Add([]byte(data))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if sum, err := DecodeSum(schema, data); err == nil && !bytes.Equal(sum.Encode(), data) {
+		if sum, _, err := decodeSum(schema, data); err == nil && !bytes.Equal(encodeSum(sum), data) {
 			t.Error("accepted an encoding that is not canonical")
 		}
 	})

@@ -14,11 +14,14 @@
 package patch
 
 import (
+	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -43,35 +46,52 @@ type Base struct {
 	schema  *protocol.Schema
 	variant protocol.CopyVariant
 	hash    protocol.Hash
-	content []byte
+	content tensor.Content
+	// memory is nil unless the content is in memory. Conversions are then too.
+	memory  []byte
 	tensors []aggregate.QuantizedTensor
 }
 
-// NewBase returns the base for patches to copies under schema. Any content of their size gives right
+// OpenBase returns the base for patches to copies under schema. Any content of their size gives right
 // results; a similar copy gives small patches. hash is that of content, unless content is a dithered
-// copy, which names its 8-bit copy itself.
-func NewBase(schema *protocol.Schema, hash protocol.Hash, content []byte) (*Base, error) {
+// copy, which names its 8-bit copy itself. The base reads content one segment at a time.
+func OpenBase(schema *protocol.Schema, hash protocol.Hash, content tensor.Content) (*Base, error) {
 	base := &Base{schema: schema, hash: hash, content: content, tensors: aggregate.ListQuantizedTensors(schema)}
 	if variant, source, isDithered := aggregate.ParseDitheredCopy(schema, content); isDithered {
 		base.variant, base.hash = variant, source
-	} else if _, size, _ := aggregate.GetFileSizes(schema); len(content) != size {
-		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "base of a patch has %d bytes, expected %d", len(content), size)
+	} else if _, size, _ := aggregate.GetFileSizes(schema); content.Size() != int64(size) {
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "base of a patch has %d bytes, expected %d", content.Size(), size)
 	}
 	return base, nil
+}
+
+// NewBase is OpenBase for a copy in memory.
+func NewBase(schema *protocol.Schema, hash protocol.Hash, content []byte) (*Base, error) {
+	base, err := OpenBase(schema, hash, bytes.NewReader(content))
+	if err == nil {
+		base.memory = content
+	}
+	return base, err
 }
 
 // ConvertToVariant returns the base for patches to copies of variant. A dithered copy converts only to
 // the 8-bit copy, of which it gives an estimate.
 func (b *Base) ConvertToVariant(variant protocol.CopyVariant) (converted *Base, isPossible bool) {
+	var conversion *aggregate.Conversion
 	converted = new(*b)
 	switch converted.variant = variant; {
 	case b.variant == variant:
+		return converted, true
 	case b.variant == protocol.PlainCopy:
-		converted.content = aggregate.DeriveCopy(b.schema, b.content, b.hash, variant)
+		conversion = aggregate.NewDithering(b.schema, b.hash, variant)
 	case variant == protocol.PlainCopy:
-		converted.hash, converted.content = ToggleVariant(b.hash, b.variant), aggregate.ExpandDitheredCopy(b.schema, b.content, b.variant)
+		converted.hash, conversion = ToggleVariant(b.hash, b.variant), aggregate.NewExpansion(b.schema, b.variant)
 	default:
 		return nil, false
+	}
+	if converted.content = conversion.OpenResult(b.content); b.memory != nil {
+		converted.memory = conversion.ComputeResult(b.memory)
+		converted.content = bytes.NewReader(converted.memory)
 	}
 	return converted, true
 }
@@ -116,14 +136,36 @@ func (b *Base) listSpans(start, end int) iter.Seq[span] {
 	}
 }
 
-// AppendPatch appends to output the patch of a segment of target, which has the size of the base.
-func (b *Base) AppendPatch(output, target []byte, segmentIndex int) []byte {
-	offset, size := protocol.LocateSegment(len(b.content), segmentIndex)
-	buffers := workspaces.Get().(*workspace)
-	defer workspaces.Put(buffers)
-	streams, predictions := &buffers.streams, predictor{base: b.content}
+// window holds segments of a copy, with the scales of all blocks that overlap them.
+type window struct {
+	data   []byte
+	offset int
+}
+
+// loadSegments reads the segment with segmentIndex, and those after it in the file up to segmentCount.
+func (w *window) loadSegments(content tensor.Content, segmentIndex, segmentCount int) error {
+	offset, _ := protocol.LocateSegment(int(content.Size()), segmentIndex)
+	w.offset = max(0, offset-blockSize)
+	size := min(int(content.Size()), offset+segmentCount*protocol.SegmentSize+scaleSize) - w.offset
+	w.data = slices.Grow(w.data[:0], size)[:size]
+	return tensor.ReadRange(content, w.data, w.offset)
+}
+
+func (w *window) getBytes(current span) []byte {
+	return w.data[current.start-w.offset : current.end-w.offset]
+}
+
+// ReadAt reads a range of the copy within w.
+func (w *window) ReadAt(buffer []byte, offset int64) (int, error) {
+	return copy(buffer, w.data[int(offset)-w.offset:]), nil
+}
+
+// appendPatch appends to output the patch of the segment in the windows of buffers.
+func (b *Base) appendPatch(output []byte, buffers *workspace, segmentIndex int) []byte {
+	offset, size := protocol.LocateSegment(int(b.content.Size()), segmentIndex)
+	streams, predictions := &buffers.streams, predictor{base: &buffers.base}
 	for current := range b.listSpans(offset, offset+size) {
-		actual, stream := target[current.start:current.end], streams[current.streamIndex]
+		actual, stream := buffers.target.getBytes(current), streams[current.streamIndex]
 		streams[current.streamIndex] = slices.Grow(stream, len(actual))[:len(stream)+len(actual)]
 		subtractBytes(streams[current.streamIndex][len(stream):], actual, predictions.predictSpan(current))
 		predictions.recordSpan(current, actual)
@@ -137,17 +179,17 @@ func (b *Base) AppendPatch(output, target []byte, segmentIndex int) []byte {
 
 // ApplyPatch fills segment from patch, which may be hostile. The caller verifies the result.
 func (b *Base) ApplyPatch(segment, patch []byte, segmentIndex int) error {
-	offset, size := protocol.LocateSegment(len(b.content), segmentIndex)
-	if offset < 0 || size != len(segment) {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "copy of %d bytes has no segment %d of %d bytes", len(b.content), segmentIndex, len(segment))
+	offset, size := protocol.LocateSegment(int(b.content.Size()), segmentIndex)
+	if offset < 0 || segmentIndex < 0 || size != len(segment) {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "copy of %d bytes has no segment %d of %d bytes", b.content.Size(), segmentIndex, len(segment))
 	}
 	buffers := workspaces.Get().(*workspace)
 	defer workspaces.Put(buffers)
 	streams, err := buffers.readStreams(patch)
-	if err != nil {
+	if err = cmp.Or(err, buffers.base.loadSegments(b.content, segmentIndex, 1)); err != nil {
 		return err
 	}
-	predictions := predictor{base: b.content}
+	predictions := predictor{base: &buffers.base}
 	for current := range b.listSpans(offset, offset+size) {
 		stream, spanSize := streams[current.streamIndex], current.end-current.start
 		if len(stream) < spanSize {

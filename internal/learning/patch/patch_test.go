@@ -36,6 +36,16 @@ func newTestBase(schema *protocol.Schema, content []byte) *Base {
 	return testutil.RequireValue(NewBase(schema, protocol.HashBytes(content), content))
 }
 
+// AppendPatch appends to output the patch of a segment of target.
+func (b *Base) AppendPatch(output, target []byte, segmentIndex int) []byte {
+	buffers := workspaces.Get().(*workspace)
+	defer workspaces.Put(buffers)
+	if buffers.base.loadSegments(b.content, segmentIndex, 1) != nil || buffers.target.loadSegments(bytes.NewReader(target), segmentIndex, 1) != nil {
+		panic("copy lacks the segment")
+	}
+	return b.appendPatch(output, buffers, segmentIndex)
+}
+
 // checkRoundTrip returns the size of the patches of all segments.
 func checkRoundTrip(t *testing.T, base *Base, target []byte) (patchSize int) {
 	t.Helper()
@@ -64,11 +74,28 @@ func TestAnyContentIsRestoredAtEveryBlockAlignment(t *testing.T) {
 	}
 }
 
+func TestFileGivesTheRecordsOfACopyInMemory(t *testing.T) {
+	schema := newSchema(protocol.EncodingRotated1Bit, 100, 9*protocol.SegmentSize+77, 2000)
+	content, target := newCopy(schema, 1, 0), newCopy(schema, 1, 0.01)
+	chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(target), len(target)))
+	inMemory, inFile := newTestBase(schema, content), testutil.RequireValue(OpenBase(schema, protocol.HashBytes(content), bytes.NewReader(content)))
+	for _, variant := range []protocol.CopyVariant{2, protocol.PlainCopy} {
+		inMemory, _ = inMemory.ConvertToVariant(variant)
+		inFile, _ = inFile.ConvertToVariant(variant)
+	}
+	for segmentIndex, record := range testutil.RequireValue(inFile.EncodeRecords(target, chain)) {
+		if !bytes.HasSuffix(record, inMemory.AppendPatch(nil, target, segmentIndex)) {
+			t.Errorf("record of segment %d differs", segmentIndex)
+		}
+	}
+	checkRoundTrip(t, inFile, target)
+}
+
 func TestSingleChangedByteIsRestored(t *testing.T) {
 	schema := newSchema(protocol.EncodingRotated1Bit, 100, 2000)
 	base := newTestBase(schema, newCopy(schema, 1, 0))
-	for offset := range base.content {
-		target := bytes.Clone(base.content)
+	for offset := range base.memory {
+		target := bytes.Clone(base.memory)
 		target[offset]--
 		checkRoundTrip(t, base, target)
 	}
@@ -105,7 +132,7 @@ func FuzzApplyPatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, patch []byte, segmentIndex int) {
 		segment := make([]byte, len(content))
 		err := base.ApplyPatch(segment, patch, segmentIndex%4)
-		if err != nil && protocol.GetErrorCode(err) == "" || !bytes.Equal(base.content, content) {
+		if err != nil && protocol.GetErrorCode(err) == "" || !bytes.Equal(base.memory, content) {
 			t.Errorf("error %v has no code, or the base was modified", err)
 		} else if err == nil {
 			checkRoundTrip(t, base, segment)

@@ -19,7 +19,7 @@ const (
 
 // predictor predicts the spans of a segment in order.
 type predictor struct {
-	base []byte
+	base *window
 	// scaleRatio converts the base's values of the current block to its new scale.
 	scaleRatio float32
 	rescaled   [protocol.ChunkLength]byte
@@ -27,7 +27,7 @@ type predictor struct {
 
 // predictSpan returns bytes that are valid until the next call.
 func (p *predictor) predictSpan(current span) []byte {
-	baseBytes := p.base[current.start:current.end]
+	baseBytes := p.base.getBytes(current)
 	if current.streamIndex != valueStream || p.scaleRatio == 1 {
 		return baseBytes
 	}
@@ -44,7 +44,7 @@ func (p *predictor) recordSpan(current span, actual []byte) {
 		return
 	}
 	p.scaleRatio = 0
-	if ratio := tensor.LoadFloat(p.base[current.start:]) / tensor.LoadFloat(actual); ratio > 0 && ratio <= maxScaleRatio {
+	if ratio := tensor.LoadFloat(p.base.getBytes(current)) / tensor.LoadFloat(actual); ratio > 0 && ratio <= maxScaleRatio {
 		p.scaleRatio = ratio
 	}
 }

@@ -2,30 +2,50 @@ package patch
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
+	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // MaxRecordSize limits the payload of a record.
 const MaxRecordSize = sha256.Size + MaxSize
 
-// EncodeRecords returns, for each segment of target, its frame with the patch in place of the
+// segmentsPerRead makes the cost of a read small, and keeps both windows in an L2 cache.
+const segmentsPerRead = 4
+
+// EncodeFile returns, for each segment of target, its frame with the patch in place of the
 // segment, prefixed by protocol.AppendFrame. chain is the complete chain of target.
-func (b *Base) EncodeRecords(target []byte, chain protocol.SegmentChain) ([][]byte, error) {
-	if len(target) != len(b.content) {
-		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "target of a patch has %d bytes, expected %d", len(target), len(b.content))
+func (b *Base) EncodeFile(target tensor.Content, chain protocol.SegmentChain) ([][]byte, error) {
+	if target.Size() != b.content.Size() {
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "target of a patch has %d bytes, expected %d", target.Size(), b.content.Size())
 	}
+	buffers := workspaces.Get().(*workspace)
+	defer workspaces.Put(buffers)
 	records, buffer := make([][]byte, chain.CountVerified()), new([protocol.MaxSegmentFrameSize]byte)
-	for segmentIndex := range records {
-		frame, err := chain.BuildFrame(buffer, bytes.NewReader(target), segmentIndex)
+	// The last segment is the start of the file. In this order, a dithered copy needs no pass for its checksum.
+	for segmentIndex := range slices.Backward(records) {
+		if (len(records)-1-segmentIndex)%segmentsPerRead == 0 {
+			if err := cmp.Or(buffers.base.loadSegments(b.content, segmentIndex, segmentsPerRead),
+				buffers.target.loadSegments(target, segmentIndex, segmentsPerRead)); err != nil {
+				return nil, err
+			}
+		}
+		frame, err := chain.BuildFrame(buffer, &buffers.target, segmentIndex)
 		if err != nil {
 			return nil, err
 		}
-		_, segmentSize := protocol.LocateSegment(len(target), segmentIndex)
-		records[segmentIndex] = protocol.AppendFrame(nil, b.AppendPatch(frame[:len(frame)-segmentSize], target, segmentIndex))
+		_, segmentSize := protocol.LocateSegment(int(target.Size()), segmentIndex)
+		records[segmentIndex] = protocol.AppendFrame(nil, b.appendPatch(frame[:len(frame)-segmentSize], buffers, segmentIndex))
 	}
 	return records, nil
+}
+
+// EncodeRecords is EncodeFile for a target in memory.
+func (b *Base) EncodeRecords(target []byte, chain protocol.SegmentChain) ([][]byte, error) {
+	return b.EncodeFile(bytes.NewReader(target), chain)
 }
 
 // SumRecordSizes returns the size of a body that holds records.

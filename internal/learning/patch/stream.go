@@ -27,6 +27,7 @@ const (
 type workspace struct {
 	streams          [streamCount][]byte
 	differences      []byte
+	base, target     window
 	encoder, decoder fse.Scratch
 }
 

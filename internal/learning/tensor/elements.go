@@ -5,8 +5,6 @@ import (
 	"math"
 
 	"github.com/x448/float16"
-
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // elementFormat converts one safetensors dtype. Exactly one decoding function is set.
@@ -60,25 +58,25 @@ func StoreFloat(data []byte, value float32) {
 	binary.LittleEndian.PutUint32(data, math.Float32bits(value))
 }
 
-// DecodeTensor returns the tensor of spec whose little-endian elements are data.
-func DecodeTensor(spec *protocol.TensorSpec, data []byte) Tensor {
-	return elementFormats[string(spec.DataType)].decodeTensor(spec.Name, spec.Shape, data)
+// LoadElements fills the elements of t from the little-endian ones in data.
+func (t *Tensor) LoadElements(data []byte) {
+	elementFormats[string(t.DataType)].decodeElements(t, data)
 }
 
-func (f elementFormat) decodeTensor(name string, shape []uint32, data []byte) Tensor {
+func (f elementFormat) decodeElements(output *Tensor, data []byte) {
 	if f.bitCount < 8 {
 		data, f.bitCount = unpackElements(data, f.bitCount), 8
 	}
-	if f.decodeFloat != nil {
-		return Tensor{Name: name, DataType: protocol.DataTypeF32, Shape: shape, Floats: decodeElements(data, f.bitCount/8, f.decodeFloat)}
+	for index := range output.Integers {
+		output.Integers[index] = f.decodeInteger(data[index*f.bitCount/8:])
 	}
-	return Tensor{Name: name, DataType: protocol.DataTypeI64, Shape: shape, Integers: decodeElements(data, f.bitCount/8, f.decodeInteger)}
-}
-
-func decodeElements[T any](data []byte, elementSize int, decodeElement func([]byte) T) []T {
-	elements := make([]T, len(data)/elementSize)
-	for index := range elements {
-		elements[index] = decodeElement(data[index*elementSize:])
+	if f.bitCount == 32 { // This avoids a call per element for F32.
+		for index := range output.Floats {
+			output.Floats[index] = LoadFloat(data[4*index : 4*index+4])
+		}
+		return
 	}
-	return elements
+	for index := range output.Floats {
+		output.Floats[index] = f.decodeFloat(data[index*f.bitCount/8:])
+	}
 }

@@ -1,8 +1,11 @@
 package tensor
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,6 +15,9 @@ import (
 // nameEscaper escapes a JSON string without control characters. encoding/json is not
 // used because it also escapes U+2028 and U+2029, which other encoders do not.
 var nameEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+
+// fileOrder is the order of the tensors in a canonical file, which aligns every element.
+var fileOrder = []protocol.DataType{protocol.DataTypeI64, protocol.DataTypeF32}
 
 // FileLayout describes the canonical file of a list of tensors.
 type FileLayout struct {
@@ -24,8 +30,11 @@ type FileLayout struct {
 }
 
 // GetDataSize returns the size in bytes of the elements of spec.
-func GetDataSize(spec *protocol.TensorSpec) int {
-	return elementFormats[string(spec.DataType)].bitCount / 8 * spec.CountElements()
+func GetDataSize(spec *protocol.TensorSpec) int { return GetElementSize(spec) * spec.CountElements() }
+
+// GetElementSize returns the size in bytes of one element of spec.
+func GetElementSize(spec *protocol.TensorSpec) int {
+	return elementFormats[string(spec.DataType)].bitCount / 8
 }
 
 // ComputeFileLayout returns the layout of the canonical file of specs, which are
@@ -34,7 +43,7 @@ func ComputeFileLayout(specs []protocol.TensorSpec) FileLayout {
 	offsets := make([]int, len(specs))
 	entries := make([]string, 0, len(specs))
 	dataSize := 0
-	for _, dataType := range []protocol.DataType{protocol.DataTypeI64, protocol.DataTypeF32} {
+	for _, dataType := range fileOrder {
 		for index := range specs {
 			if spec := &specs[index]; spec.DataType == dataType {
 				offsets[index] = dataSize
@@ -63,17 +72,42 @@ func formatHeaderEntry(spec *protocol.TensorSpec, start, end int) string {
 
 // Encode returns the canonical safetensors file of m.
 func (m *Model) Encode() []byte {
-	layout := ComputeFileLayout(m.ListSpecs())
-	file := make([]byte, layout.Size)
-	copy(file, layout.Header)
-	for index := range m.Tensors {
-		data := file[layout.Offsets[index]:]
-		for elementIndex, value := range m.Tensors[index].Floats {
-			StoreFloat(data[4*elementIndex:], value)
-		}
-		for elementIndex, value := range m.Tensors[index].Integers {
-			binary.LittleEndian.PutUint64(data[8*elementIndex:], uint64(value))
+	file := bytes.NewBuffer(make([]byte, 0, ComputeFileLayout(m.ListSpecs()).Size))
+	if err := m.WriteFile(file); err != nil {
+		panic(err) // Only a lazy model fails.
+	}
+	return file.Bytes()
+}
+
+// WriteFile writes the canonical safetensors file of m, which may be lazy.
+func (m *Model) WriteFile(writer io.Writer) error {
+	specs := m.ListSpecs()
+	_, err := writer.Write(ComputeFileLayout(specs).Header)
+	var buffer Tensor
+	var data []byte
+	for _, dataType := range fileOrder {
+		for index := range specs {
+			if err != nil || specs[index].DataType != dataType {
+				continue
+			}
+			err = m.visitElements(index, &buffer, func(_ int, elements *Tensor) error {
+				size := (len(elements.Floats) + len(elements.Integers)) * GetElementSize(&specs[index])
+				data = slices.Grow(data[:0], size)[:size]
+				elements.StoreElements(data)
+				_, err := writer.Write(data)
+				return err
+			})
 		}
 	}
-	return file
+	return err
+}
+
+// StoreElements writes the little-endian elements of t to the start of data.
+func (t *Tensor) StoreElements(data []byte) {
+	for index, value := range t.Floats {
+		StoreFloat(data[4*index:], value)
+	}
+	for index, value := range t.Integers {
+		binary.LittleEndian.PutUint64(data[8*index:], uint64(value))
+	}
 }

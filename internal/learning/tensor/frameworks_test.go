@@ -53,7 +53,11 @@ func TestReadStopsAfterTheDeclaredData(t *testing.T) {
 	}
 }
 
-func TestParseTrainedRemovesTheRoundingOfTheBase(t *testing.T) {
+func parseTrained(file []byte, base *Model) (*Model, error) {
+	return loadOpened(OpenTrained(bytes.NewReader(file), base))
+}
+
+func TestOpenTrainedRemovesTheRoundingOfTheBase(t *testing.T) {
 	// The trainer leaves the first two elements as it loaded them, and adds 1 to the third.
 	for dataType, test := range map[string]struct {
 		tie  float32
@@ -64,7 +68,7 @@ func TestParseTrainedRemovesTheRoundingOfTheBase(t *testing.T) {
 		"F8_E4M3": {1 + 0x1p-4, "\x38\xbc\x40"},
 	} {
 		base := &Model{Tensors: []Tensor{newFloatTensor("a", test.tie, -1.4999, test.tie)}}
-		trained, err := ParseTrained(buildSingleTensorFile(dataType, "[3]", test.data), base)
+		trained, err := parseTrained(buildSingleTensorFile(dataType, "[3]", test.data), base)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, dataType+" elements", [3]float32(trained.Tensors[0].Floats), [3]float32{test.tie, -1.4999, test.tie + 1})
 	}
@@ -93,7 +97,7 @@ func TestOnlyFrozenTensorsHoldInfinities(t *testing.T) {
 	_, err := InferSchema(model, SchemaOptions{})
 	checkError(t, err, "--freeze")
 	schema := testutil.RequireValue(InferSchema(model, SchemaOptions{FrozenPatterns: []string{"*/mask:0"}}))
-	testutil.RequireNoError(t, testutil.RequireValue(ParseTrained(model.Encode(), model)).CheckSchema(schema))
+	testutil.RequireNoError(t, testutil.RequireValue(parseTrained(model.Encode(), model)).CheckSchema(schema))
 	checkError(t, protocol.CheckFieldVersions("schema", schema, protocol.Version1), "needs protocol version 2")
 	model.Tensors[1].Floats[0] = float32(math.NaN())
 	checkError(t, model.CheckSchema(schema), "has NaN")

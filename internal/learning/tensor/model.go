@@ -1,5 +1,5 @@
 // Package tensor holds models in memory, reads and writes safetensors files, and
-// infers a schema from a model. It performs no I/O.
+// infers a schema from a model. It reads only what the caller supplies.
 //
 // A safetensors file is a little-endian uint64 header size, a JSON header that maps
 // each tensor name to its dtype, shape and data_offsets, and the tensor data. Parse
@@ -10,6 +10,7 @@
 package tensor
 
 import (
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -32,6 +33,10 @@ type Tensor struct {
 type Model struct {
 	// Tensors is sorted bytewise by name, like the tensors of a schema.
 	Tensors []Tensor
+
+	// readRange is nil unless the model is lazy, and closer unless it then owns a file.
+	readRange RangeReader
+	closer    io.Closer
 }
 
 // NewModel returns a model of schema in which every element is zero.
@@ -57,7 +62,7 @@ func (m *Model) Clone() *Model {
 		tensors[index].Floats = slices.Clone(tensors[index].Floats)
 		tensors[index].Integers = slices.Clone(tensors[index].Integers)
 	}
-	return &Model{Tensors: tensors}
+	return &Model{Tensors: tensors, readRange: m.readRange}
 }
 
 // FindTensor returns the tensor with name, or nil.
@@ -84,6 +89,24 @@ func (m *Model) ListSpecs() []protocol.TensorSpec {
 // and shapes, and that every element is finite, or infinite in a verbatim tensor.
 // Then m.Tensors and schema.Tensors have the same indexes.
 func (m *Model) CheckSchema(schema *protocol.Schema) error {
+	if err := m.CheckShapes(schema); err != nil {
+		return err
+	}
+	for index := range m.Tensors {
+		tensor, spec := &m.Tensors[index], &schema.Tensors[index]
+		if count := len(tensor.Floats) + len(tensor.Integers); count != spec.CountElements() {
+			return protocol.Errorf(protocol.CodeInvalidValue,
+				"tensor %q has %d elements, expected %d for shape %v", spec.Name, count, spec.CountElements(), spec.Shape)
+		}
+		if err := CheckFloats(spec, tensor.Floats, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckShapes is CheckSchema without the elements. m may be lazy.
+func (m *Model) CheckShapes(schema *protocol.Schema) error {
 	for index := range schema.Tensors {
 		spec := &schema.Tensors[index]
 		tensor := m.FindTensor(spec.Name)
@@ -109,12 +132,16 @@ func (t *Tensor) checkSpec(spec *protocol.TensorSpec) error {
 	if !slices.Equal(t.Shape, spec.Shape) {
 		return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has shape %v, expected %v", t.Name, t.Shape, spec.Shape)
 	}
-	if count := len(t.Floats) + len(t.Integers); count != spec.CountElements() {
-		return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has %d elements, expected %d for shape %v", t.Name, count, spec.CountElements(), spec.Shape)
-	}
-	for index, value := range t.Floats {
+	return nil
+}
+
+// CheckFloats requires that floats, the elements of the tensor of spec from start on, are finite, or
+// infinite in a verbatim tensor.
+func CheckFloats(spec *protocol.TensorSpec, floats []float32, start int) error {
+	for index, value := range floats {
 		if !protocol.NewFloat32(value).IsFinite() && (!spec.IsVerbatim || !isInfinite(value)) {
-			return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has %v at index %d, expected a finite value", t.Name, value, index)
+			return protocol.Errorf(protocol.CodeInvalidValue,
+				"tensor %q has %v at index %d, expected a finite value", spec.Name, value, start+index)
 		}
 	}
 	return nil

@@ -27,12 +27,14 @@ func newFormatError(format string, arguments ...any) error {
 	return protocol.Errorf(protocol.CodeMalformed, "safetensors: "+format, arguments...)
 }
 
-// Parse reads a safetensors file. It converts floating-point and complex tensors to F32,
-// converts integer and boolean tensors to I64, and drops metadata. It refuses data that
-// overlaps or belongs to no tensor.
-func Parse(file []byte) (*Model, error) {
-	model, _, err := parseFile(file)
-	return model, err
+// Parse is OpenModel for a model with its elements.
+func Parse(file []byte) (*Model, error) { return loadOpened(OpenModel(bytes.NewReader(file))) }
+
+func loadOpened(model *Model, err error) (*Model, error) {
+	if err != nil {
+		return nil, err
+	}
+	return model.Load()
 }
 
 // Read is Parse for a stream, of which it reads at most one byte more than the header declares.
@@ -45,29 +47,7 @@ func Read(reader io.Reader) (*Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeModel(entries, dataSize, data)
-}
-
-// parseFile also returns the header entry of each tensor.
-func parseFile(file []byte) (*Model, []headerEntry, error) {
-	remainder := bytes.NewBuffer(file)
-	entries, dataSize, err := readHeader(remainder)
-	if err != nil {
-		return nil, nil, err
-	}
-	model, err := decodeModel(entries, dataSize, remainder.Bytes())
-	return model, entries, err
-}
-
-func decodeModel(entries []headerEntry, dataSize uint64, data []byte) (*Model, error) {
-	if uint64(len(data)) != dataSize {
-		return nil, newFormatError("read %d bytes of tensor data, expected %d", len(data), dataSize)
-	}
-	model := &Model{Tensors: make([]Tensor, len(entries))}
-	for index, entry := range entries {
-		model.Tensors[index] = elementFormats[entry.DataType].decodeTensor(entry.name, entry.Shape, data[entry.DataOffsets[0]:entry.DataOffsets[1]])
-	}
-	return model, nil
+	return loadOpened(openData(entries, dataSize, bytes.NewReader(data)))
 }
 
 // readHeader returns the valid entries of a file, sorted by name, and the size of their data.

@@ -63,3 +63,9 @@ type Trainer interface {
 	// error affects only this round, and its message contains no data value.
 	Train(ctx context.Context, request *Request) (*Result, error)
 }
+
+// LazyModelReader is a Trainer that passes models on in files, and so accepts a lazy Request.Model in
+// every task. Result.Model is then lazy too, and the caller closes it.
+type LazyModelReader interface {
+	AcceptLazyModels()
+}

@@ -3,7 +3,6 @@ package update
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 
@@ -20,57 +19,37 @@ const ClipFraction = 0.99
 var ErrZeroUpdate = errors.New("update is zero after quantization: the trainer did not change the model, or l2_bound is far too large")
 
 // EncodeModel returns the in-bound blob for the change from base, the decoded 8-bit copy, to
-// trained. The same arguments give the same blob.
+// trained. The same arguments give the same blob. Either model may be lazy, and is read at least twice.
 func EncodeModel(config *protocol.Config, base, trained *tensor.Model, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
-	delta, err := ComputeDelta(&config.Schema, base, trained)
+	delta, err := newModelDelta(&config.Schema, base, trained)
 	if err != nil {
 		return nil, err
 	}
-	return EncodeDelta(config, delta, round, unit)
-}
-
-// ComputeDelta returns the vector trained - base, without the frozen tensors.
-func ComputeDelta(schema *protocol.Schema, base, trained *tensor.Model) ([]float32, error) {
-	if err := base.CheckSchema(schema); err != nil {
-		return nil, fmt.Errorf("base model: %w", err)
-	}
-	if err := trained.CheckSchema(schema); err != nil {
-		return nil, fmt.Errorf("trained model: %w", err)
-	}
-	layout := ComputeLayout(schema)
-	delta := make([]float32, layout.GetLength())
-	for index := range schema.Tensors {
-		if schema.Tensors[index].Group == protocol.FrozenGroup {
-			continue
-		}
-		differences, baseTensor := delta[layout.TensorOffsets[index]:], &base.Tensors[index]
-		for elementIndex, value := range trained.Tensors[index].Floats {
-			differences[elementIndex] = value - baseTensor.Floats[elementIndex]
-		}
-		for elementIndex, value := range trained.Tensors[index].Integers {
-			differences[elementIndex] = float32(value - baseTensor.Integers[elementIndex])
-		}
-	}
-	return delta, nil
+	return encodeVector(config, delta.readRange, round, unit)
 }
 
 // ComputeNorm returns the L2 norm of values.
-func ComputeNorm(values []float32) float64 {
-	var total float64
+func ComputeNorm(values []float32) float64 { return math.Sqrt(addSquares(0, values)) }
+
+func addSquares(total float64, values []float32) float64 {
 	for _, value := range values {
 		total += float64(value) * float64(value)
 	}
-	return math.Sqrt(total)
+	return total
 }
 
 // EncodeDelta clips each group of delta and rounds it stochastically, with a seed of
 // round and unit. Every group of the result is within its bound in round, and no
 // other round gives the same blob.
 func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
-	layout := ComputeLayout(&config.Schema)
-	if len(delta) != layout.GetLength() {
-		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "delta has %d elements, expected %d", len(delta), layout.GetLength())
+	if expected := ComputeLayout(&config.Schema).GetLength(); len(delta) != expected {
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "delta has %d elements, expected %d", len(delta), expected)
 	}
+	return encodeVector(config, func(start, end int) ([]float32, error) { return delta[start:end], nil }, round, unit)
+}
+
+func encodeVector(config *protocol.Config, delta vectorReader, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
+	layout := ComputeLayout(&config.Schema)
 	seed := protocol.HashValue([]any{round.Number, unit})
 	random := rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:]))
 	sliceIndex := config.Schema.SelectSlice(round.Number, round.BaseModel.Model, unit)
@@ -82,13 +61,17 @@ func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round
 }
 
 // quantizeDelta also returns a lower bound on the entropy of the blob, in bits.
-func quantizeDelta(config *protocol.Config, delta []float32, round *protocol.Round, sliceIndex, ditheredOffset int, random *rand.PCG) (blob []byte, entropy int, err error) {
+func quantizeDelta(config *protocol.Config, delta vectorReader, round *protocol.Round, sliceIndex, ditheredOffset int, random *rand.PCG) (blob []byte, entropy int, err error) {
 	layout := ComputeLayout(&config.Schema)
 	blob = make([]byte, config.Schema.GetBlobSize())
 	bounds, isZero, remaining := config.ListBounds(&round.BaseModel), true, blob
 	for groupIndex, group := range config.Schema.Groups {
 		start, end := layout.GroupOffsets[groupIndex], layout.GroupOffsets[groupIndex+1]
-		norm := ComputeNorm(delta[start:end])
+		var squaredNorm float64
+		if err := delta.visitRanges(start, end, func(_ int, values []float32) { squaredNorm = addSquares(squaredNorm, values) }); err != nil {
+			return nil, 0, err
+		}
+		norm := math.Sqrt(squaredNorm)
 		if math.IsNaN(norm) || math.IsInf(norm, 0) {
 			return nil, 0, protocol.Errorf(protocol.CodeInvalidValue, "delta of group %q has norm %v, expected a finite value", group.Name, norm)
 		}
@@ -97,9 +80,11 @@ func quantizeDelta(config *protocol.Config, delta []float32, round *protocol.Rou
 		quantizer := groupQuantizer{
 			encoding: group.Encoding, roundNumber: round.Number, sliceIndex: sliceIndex, groupOffset: start, ditheredOffset: ditheredOffset, random: random,
 		}
-		if quantizer.quantizeGroup(remaining, delta[start:end], scale) != 0 {
-			isZero = false
+		quantizedNorm, err := quantizer.quantizeGroup(remaining, delta, end, scale)
+		if err != nil {
+			return nil, 0, err
 		}
+		isZero = isZero && quantizedNorm == 0
 		entropy += quantizer.entropy
 		remaining = remaining[(end-start)/group.Encoding.GetChunkLength()*group.Encoding.GetChunkSize():]
 	}
@@ -122,26 +107,33 @@ type groupQuantizer struct {
 	entropy int
 }
 
-// quantizeGroup writes values*scale to chunks and returns the squared norm. If
-// rounding exceeds the bound, it repeats with a smaller scale.
-func (q *groupQuantizer) quantizeGroup(chunks []byte, values []float32, scale float64) uint64 {
-	chunkLength := q.encoding.GetChunkLength()
+// quantizeGroup writes the elements of delta up to groupEnd, times scale, to chunks and returns the squared
+// norm. If rounding exceeds the bound, it repeats with a smaller scale.
+func (q *groupQuantizer) quantizeGroup(chunks []byte, delta vectorReader, groupEnd int, scale float64) (uint64, error) {
+	chunkLength, chunkSize := q.encoding.GetChunkLength(), q.encoding.GetChunkSize()
 	for ; ; scale *= ClipFraction {
 		var squaredNorm uint64
 		q.entropy = 0
-		for chunkIndex := range len(values) / chunkLength {
-			chunk, start := NewChunk(q.encoding, chunks[chunkIndex*q.encoding.GetChunkSize():]), chunkIndex*chunkLength
-			if chunk.IsRotated() {
-				chunk.quantizeRotated(values[start:start+chunkLength], scale, deriveRotation(q.roundNumber, q.groupOffset+start), q.encoding.GetSliceOffset(q.sliceIndex), q.random)
-				q.entropy += minBlobEntropy * min(1, int(chunk.GetMultiplier())) // Each round has its own rotation.
-			} else {
-				q.entropy += chunk.quantizeInt8((*[protocol.ChunkLength]float32)(values[start:]), scale, q.groupOffset+start == q.ditheredOffset, q.random)
+		err := delta.visitRanges(q.groupOffset, groupEnd, func(start int, values []float32) {
+			for ; len(values) > 0; start, values = start+chunkLength, values[chunkLength:] {
+				chunk := NewChunk(q.encoding, chunks[(start-q.groupOffset)/chunkLength*chunkSize:])
+				q.quantizeChunk(chunk, values[:chunkLength], start, scale)
+				squaredNorm += chunk.computeSquaredNorm()
 			}
-			squaredNorm += chunk.computeSquaredNorm()
+		})
+		if err != nil || squaredNorm <= protocol.MaxSquaredNorm {
+			return squaredNorm, err
 		}
-		if squaredNorm <= protocol.MaxSquaredNorm {
-			return squaredNorm
-		}
+	}
+}
+
+// quantizeChunk stores values, the elements of the vector from start on, times scale.
+func (q *groupQuantizer) quantizeChunk(chunk Chunk, values []float32, start int, scale float64) {
+	if chunk.IsRotated() {
+		chunk.quantizeRotated(values, scale, deriveRotation(q.roundNumber, start), q.encoding.GetSliceOffset(q.sliceIndex), q.random)
+		q.entropy += minBlobEntropy * min(1, int(chunk.GetMultiplier())) // Each round has its own rotation.
+	} else {
+		q.entropy += chunk.quantizeInt8((*[protocol.ChunkLength]float32)(values), scale, start == q.ditheredOffset, q.random)
 	}
 }
 

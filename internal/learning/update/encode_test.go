@@ -69,8 +69,9 @@ func TestEncodedDeltaIsInBoundAndCloseToClippedDelta(t *testing.T) {
 
 func TestQuantizeGroupShrinksUntilInBound(t *testing.T) {
 	values := slices.Repeat([]float32{1.0 / 16}, protocol.ChunkLength)
-	squaredNorm := (&groupQuantizer{random: rand.NewPCG(1, 1)}).quantizeGroup(make([]byte, protocol.ChunkSize), values, 1.05*protocol.StepsPerBound)
-	if squaredNorm > protocol.MaxSquaredNorm || squaredNorm < protocol.ClippedSquaredNorm {
+	readValues := func(int, int) ([]float32, error) { return values, nil }
+	squaredNorm, err := (&groupQuantizer{random: rand.NewPCG(1, 1)}).quantizeGroup(make([]byte, protocol.ChunkSize), readValues, len(values), 1.05*protocol.StepsPerBound)
+	if err != nil || squaredNorm > protocol.MaxSquaredNorm || squaredNorm < protocol.ClippedSquaredNorm {
 		t.Errorf("squared norm is %d, expected slightly below %d", squaredNorm, protocol.MaxSquaredNorm)
 	}
 }

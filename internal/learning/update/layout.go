@@ -50,6 +50,15 @@ func ComputeLayout(schema *protocol.Schema) Layout {
 // GetLength returns the length of the vector.
 func (l Layout) GetLength() int { return l.GroupOffsets[len(l.GroupOffsets)-1] }
 
+// ListGroupBlobOffsets returns the offset of each group in a blob under schema, followed by the blob size.
+func ListGroupBlobOffsets(schema *protocol.Schema) []int {
+	offsets := make([]int, len(schema.Groups)+1)
+	for groupIndex, chunkCount := range schema.CountGroupChunks() {
+		offsets[groupIndex+1] = offsets[groupIndex] + chunkCount*schema.Groups[groupIndex].Encoding.GetChunkSize()
+	}
+	return offsets
+}
+
 // CheckBlobSize returns an error with code protocol.CodeSizeMismatch unless the sizes
 // are equal.
 func CheckBlobSize(actualSize, expectedSize int) error {

@@ -26,12 +26,9 @@ type incompleteChunk struct {
 
 // NewNormWriter returns a NormWriter for one blob under schema.
 func NewNormWriter(schema *protocol.Schema) *NormWriter {
-	offsets := make([]int, len(schema.Groups)+1)
-	for groupIndex, chunkCount := range schema.CountGroupChunks() {
-		offsets[groupIndex+1] = offsets[groupIndex] + chunkCount*schema.Groups[groupIndex].Encoding.GetChunkSize()
-	}
 	return &NormWriter{
-		groups: schema.Groups, groupOffsets: offsets, squaredNorms: make([]uint64, len(schema.Groups)), incompleteChunks: map[int]*incompleteChunk{},
+		groups: schema.Groups, groupOffsets: ListGroupBlobOffsets(schema), squaredNorms: make([]uint64, len(schema.Groups)),
+		incompleteChunks: map[int]*incompleteChunk{},
 	}
 }
 

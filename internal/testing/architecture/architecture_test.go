@@ -27,7 +27,7 @@ var groupPattern = regexp.MustCompile(`^internal/((ledger|learning|daemons|platf
 var layers = [][]string{
 	{"protocol", "version"},
 	{"tensor", "update", "series"},
-	{"aggregate", "suspect", "patch"},
+	{"aggregate", "suspect", "patch", "tiles"},
 	{"checkpoint", "notice"},
 	{"governance", "release", "round"},
 	{"chain"},

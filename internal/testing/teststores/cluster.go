@@ -65,7 +65,7 @@ type Cluster struct {
 	startTime time.Time
 	client    *transport.Client
 	// includedBlobs belongs to the current round.
-	includedBlobs [][]byte
+	includedBlobs []Blob
 }
 
 // Node is one store.

@@ -31,15 +31,15 @@ func ListHolderSets(depots protocol.DepotSet, size int) (holderSets []protocol.D
 	return holderSets
 }
 
-// NewBlob returns a seeded update of the unit at unitIndex in the open round. Its values are
-// from -15 to 15 times multiplier: in bound for 1 up to 19 million parameters.
+// NewBlob returns a seeded update of the unit at unitIndex in the open round. Its code bytes are
+// from -15 to 15 times multiplier: in bound for 1 up to 19 million parameters. All groups have one encoding.
 func (c *Cluster) NewBlob(unitIndex int, holders protocol.DepotSet, multiplier uint16) Blob {
 	snapshot := c.Chain.GetSnapshot()
 	random := rand.New(rand.NewPCG(snapshot.State.Round.Number, uint64(unitIndex)))
 	data := make([]byte, 0, snapshot.Config.Schema.GetBlobSize())
 	for len(data) < cap(data) {
 		data = append(data, byte(multiplier), byte(multiplier>>8))
-		for range protocol.ChunkLength {
+		for range snapshot.Config.Schema.Groups[0].Encoding.GetChunkSize() - 2 {
 			data = append(data, byte(random.IntN(31)-15))
 		}
 	}
@@ -95,7 +95,7 @@ func (c *Cluster) CommitBlobs(blobs []Blob) {
 	}
 	for index, committed := range c.AppendNext(entries...).Updates {
 		if committed.Exclusion == nil {
-			c.includedBlobs = append(c.includedBlobs, blobs[index].Data)
+			c.includedBlobs = append(c.includedBlobs, blobs[index])
 		}
 	}
 	c.Publish()
@@ -106,7 +106,10 @@ func (c *Cluster) CloseRound() {
 	c.AppendCutoff()
 	if snapshot := c.Chain.GetSnapshot(); snapshot.Manifest != nil {
 		sum := aggregate.NewSum(&snapshot.Config.Schema)
-		testutil.RequireNoError(c.test, sum.AddBlobs(0, c.includedBlobs...)) // NewBlob is int8, which has one slice.
+		for _, blob := range c.includedBlobs {
+			sliceIndex := snapshot.Config.Schema.SelectSlice(blob.Key.Round, c.Model.Hashes.Model, blob.Key.Unit)
+			testutil.RequireNoError(c.test, sum.AddBlobs(sliceIndex, blob.Data))
+		}
 		model, err := aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, c.Model, sum, snapshot.Manifest.ListIncludedUpdates())
 		testutil.RequireNoError(c.test, err)
 		c.Model = model

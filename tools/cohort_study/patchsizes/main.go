@@ -50,7 +50,7 @@ func computeMeanPatchSize(schema *protocol.Schema, round int, variant protocol.C
 func computePatchSize(schema *protocol.Schema, baseRound, round int, variant protocol.CopyVariant) int {
 	readCopy := func(round int) []byte {
 		content := readFile(strconv.Itoa(round))
-		return aggregate.DitherCopy(schema, content, protocol.HashBytes(content), variant)
+		return aggregate.DeriveCopy(schema, content, protocol.HashBytes(content), variant)
 	}
 	base, target := requireValue(patch.NewBase(schema, protocol.Hash{}, readCopy(baseRound))), readCopy(round)
 	chain := requireValue(protocol.ComputeSegmentChain(bytes.NewReader(target), len(target)))

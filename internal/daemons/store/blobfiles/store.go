@@ -44,15 +44,19 @@ type Options struct {
 	// ReserveBytes is the free space below which new blobs are refused. Zero selects
 	// DefaultReserveBytes.
 	ReserveBytes uint64
+	// GetModelBytes, unless nil, returns the space that the next model needs, which blobs also leave
+	// free. A round whose updates are saved but whose model does not fit would stall.
+	GetModelBytes func() uint64
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
 
 // Store is a directory of blobs.
 type Store struct {
-	fs           vfs.FS
-	directory    string
-	reserveBytes uint64
+	fs            vfs.FS
+	directory     string
+	reserveBytes  uint64
+	getModelBytes func() uint64
 
 	files       vfs.SharedFiles
 	corruptions corruptionSet
@@ -84,16 +88,20 @@ func Open(options Options) (*Store, error) {
 	if options.ReserveBytes == 0 {
 		options.ReserveBytes = DefaultReserveBytes
 	}
+	if options.GetModelBytes == nil {
+		options.GetModelBytes = func() uint64 { return 0 }
+	}
 	factory := promauto.With(options.Registerer)
 	return &Store{
-		fs:           options.FS,
-		directory:    options.Directory,
-		reserveBytes: options.ReserveBytes,
-		files:        vfs.SharedFiles{FS: options.FS},
-		corruptions:  corruptionSet{keys: map[Key]bool{}},
-		queue:        writeQueue{wakeups: make(chan struct{}, 1)},
-		writeLock:    make(chan struct{}, 1),
-		claims:       map[uint64]map[protocol.PublicKey]Key{},
+		fs:            options.FS,
+		directory:     options.Directory,
+		reserveBytes:  options.ReserveBytes,
+		getModelBytes: options.GetModelBytes,
+		files:         vfs.SharedFiles{FS: options.FS},
+		corruptions:   corruptionSet{keys: map[Key]bool{}},
+		queue:         writeQueue{wakeups: make(chan struct{}, 1)},
+		writeLock:     make(chan struct{}, 1),
+		claims:        map[uint64]map[protocol.PublicKey]Key{},
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_store_blob_written_bytes_total", Help: "Bytes of blobs made durable.",
 		}),
@@ -234,9 +242,11 @@ func (s *Store) listReadableBlobs(round uint64) (keys []Key, err error) {
 func (s *Store) HasPendingWrites() bool { return s.pendingBytes.Load() > 0 }
 
 // CheckSpace returns an error with code protocol.CodeDiskFull if size more bytes would
-// reach into the reserve. A filesystem that cannot report its usage passes; its writes
+// reach into the reserve or the space of the next model. A filesystem that cannot report its usage passes; its writes
 // still fail with that code.
-func (s *Store) CheckSpace(size int) error { return s.checkReserve(size, s.reserveBytes) }
+func (s *Store) CheckSpace(size int) error {
+	return s.checkReserve(size, s.reserveBytes+s.getModelBytes())
+}
 
 func (s *Store) checkReserve(size int, reserveBytes uint64) error {
 	usage, err := s.fs.GetDiskUsage(s.directory)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -38,8 +39,12 @@ type checkedFile struct {
 	onCorruption func()
 }
 
+var blockBuffers = sync.Pool{New: func() any { return new([checksumBlockSize]byte) }}
+
 // ReadAt requires a range within the file, as io.SectionReader guarantees.
 func (f *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	blockBuffer := blockBuffers.Get().(*[checksumBlockSize]byte)
+	defer blockBuffers.Put(blockBuffer)
 	for remaining := buffer; len(remaining) > 0; {
 		skippedSize := offset % checksumBlockSize
 		size := len(remaining) / checksumBlockSize * checksumBlockSize
@@ -48,7 +53,7 @@ func (f *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 				return 0, err
 			}
 		} else {
-			block := make([]byte, min(checksumBlockSize, f.file.Size()-offset+skippedSize))
+			block := blockBuffer[:min(checksumBlockSize, f.file.Size()-offset+skippedSize)]
 			if err := f.readBlocks(block, offset-skippedSize); err != nil {
 				return 0, err
 			}

@@ -20,8 +20,8 @@ func TestReadsReturnNoByteThatChangedAfterTheVerification(t *testing.T) {
 	path := filepath.Join(directory, hash.String())
 	for _, damagedOffset := range []int{0, 4095, 4096, 70_000, len(content) - 1} {
 		store := testutil.RequireValue(Open(vfs.Default, directory, 0, slog.New(slog.DiscardHandler)))
-		testutil.RequireNoError(t, store.PutFile(hash, content))
-		file, _, err := store.OpenFile(hash)
+		testutil.RequireNoError(t, putFile(store, content))
+		file, err := store.OpenFile(hash)
 		testutil.RequireNoError(t, err)
 		for range 100 {
 			start := random.IntN(len(content))
@@ -37,7 +37,7 @@ func TestReadsReturnNoByteThatChangedAfterTheVerification(t *testing.T) {
 		damaged[damagedOffset] ^= 1
 		testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
 		testutil.RequireNoError(t, os.Chtimes(path, file.ModificationTime, file.ModificationTime)) // As when a disk flips a bit.
-		if file, _, err = store.OpenFile(hash); err == nil {
+		if file, err = store.OpenFile(hash); err == nil {
 			_, err = file.ReadAt(make([]byte, 1), int64(damagedOffset))
 			testutil.RequireNoError(t, file.Close())
 		}

@@ -1,9 +1,9 @@
 // Package modelfiles stores models, their 8-bit copies and optimizer states.
 //
 // A file is <directory>/<SHA-256 in hexadecimal> and holds the raw content. It appears
-// atomically, and is durable when PutFile returns. A read that finds a hash mismatch
+// atomically, and is durable when the Commit of its Draft returns. A read that finds a hash mismatch
 // deletes the file, so a corrupt file and a missing one are repaired in the same way.
-// The files prepared-<index> mean nothing after a restart.
+// Open removes the subdirectory of the drafts.
 //
 // A Store is safe for concurrent use.
 package modelfiles
@@ -19,6 +19,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -37,20 +38,18 @@ const verificationLifetime = time.Minute
 type Store struct {
 	fs        vfs.FS
 	directory string
-	// reserveBytes is the disk space that PutFile leaves free.
+	// reserveBytes is the disk space that drafts leave free.
 	reserveBytes uint64
 	logger       *slog.Logger
 	files        vfs.SharedFiles
 	changes      notify.Signal
-	// writes and checks merge the concurrent operations on one hash.
-	writes, checks singleflight.Group
+	// checks merges the concurrent checks of one file.
+	checks singleflight.Group
+	// draftCount numbers the drafts.
+	draftCount atomic.Uint64
 
 	mutex         sync.Mutex
 	verifications map[protocol.Hash]verification
-	// preparedPaths holds an empty path for a file that is not durable yet.
-	preparedPaths map[protocol.Hash]string
-	// preparationLock is held while a prepared file is written or renamed.
-	preparationLock chan struct{}
 
 	pinMutex sync.Mutex
 	pins     []Pin
@@ -73,9 +72,9 @@ func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog
 	}
 	s := &Store{
 		fs: filesystem, files: vfs.SharedFiles{FS: filesystem}, directory: directory, reserveBytes: reserveBytes, logger: logger,
-		verifications: map[protocol.Hash]verification{}, preparedPaths: map[protocol.Hash]string{}, preparationLock: make(chan struct{}, 1),
+		verifications: map[protocol.Hash]verification{},
 	}
-	return s, s.loadPins()
+	return s, errors.Join(s.removeDrafts(), s.loadPins())
 }
 
 func (s *Store) getPath(hash protocol.Hash) string { return s.fs.PathJoin(s.directory, hash.String()) }
@@ -99,22 +98,6 @@ func (s *Store) WaitForPresence(ctx context.Context, hash protocol.Hash, isPrese
 // AnnounceChange makes WaitForPresence look at the directory again.
 func (s *Store) AnnounceChange() { s.changes.Broadcast() }
 
-// PutFile durably stores data, whose SHA-256 the caller has verified to be hash. It fails with
-// protocol.CodeDiskFull if data would reach into the reserve.
-func (s *Store) PutFile(hash protocol.Hash, data []byte) error {
-	_, err, _ := s.writes.Do(hash.String(), func() (any, error) {
-		defer s.changes.Broadcast()
-		if s.renamePreparedFile(hash) {
-			return nil, vfs.SyncDirectory(s.fs, s.directory)
-		}
-		if err := s.CheckSpace(len(data)); err != nil {
-			return nil, err
-		}
-		return nil, s.writeFile(s.getPath(hash), data)
-	})
-	return err
-}
-
 // writeFile also recreates the directory if it was removed while the store runs.
 func (s *Store) writeFile(path string, data []byte) error {
 	err := vfs.WriteFileAtomic(s.fs, path, data)
@@ -126,67 +109,43 @@ func (s *Store) writeFile(path string, data []byte) error {
 	return err
 }
 
-// CheckSpace fails with protocol.CodeDiskFull if a file of size bytes would reach into the reserve.
-func (s *Store) CheckSpace(size int) error {
-	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+uint64(size) {
-		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but the model file needs %d and the ledger's reserve is %d",
+// CheckSpace fails with protocol.CodeDiskFull if files of size bytes would reach into the reserve.
+func (s *Store) CheckSpace(size uint64) error {
+	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+size {
+		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but model files need %d and the ledger's reserve is %d",
 			usage.AvailBytes, size, s.reserveBytes)
 	}
 	return nil
 }
 
-// ReadFile returns the verified content of a file. The error for a missing or corrupt
-// file matches fs.ErrNotExist.
-func (s *Store) ReadFile(hash protocol.Hash) ([]byte, error) {
-	data, err := vfs.ReadFile(s.fs, s.getPath(hash))
-	if err != nil {
-		return nil, err
-	}
-	return data, s.checkHash(hash, protocol.HashBytes(data))
-}
-
-// ReadFileInto is ReadFile for a file whose size is that of buffer.
-func (s *Store) ReadFileInto(hash protocol.Hash, buffer []byte) error {
-	file, size, err := s.OpenFile(hash)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if size != int64(len(buffer)) {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "model file %s has %d bytes, expected %d", hash, size, len(buffer))
-	}
-	_, err = io.ReadFull(file, buffer)
-	return err
-}
-
-// OpenFile returns a verified file, which the caller closes, and its size. The error for a
+// OpenFile returns a verified file, which the caller closes. The error for a
 // missing or corrupt file matches fs.ErrNotExist. Its readers share one descriptor.
-func (s *Store) OpenFile(hash protocol.Hash) (*vfs.Reader, int64, error) {
-	return s.openVerifiedFile(hash, verificationLifetime)
+func (s *Store) OpenFile(hash protocol.Hash) (*vfs.Reader, error) {
+	return s.openVerifiedFile(s.getPath(hash), hash, verificationLifetime)
 }
 
 // VerifyFile hashes a file without holding it in memory, and returns its size. The error
 // for a missing or corrupt file matches fs.ErrNotExist.
 func (s *Store) VerifyFile(hash protocol.Hash) (int64, error) {
-	file, size, err := s.openVerifiedFile(hash, 0)
+	file, err := s.openVerifiedFile(s.getPath(hash), hash, 0)
 	if err != nil {
 		return 0, err
 	}
-	return size, file.Close()
+	return file.Size(), file.Close()
 }
 
 // openVerifiedFile relies on a check that is younger than maxCheckAge. Otherwise it hashes the open
 // file, and not its path, at which a repair may have replaced it.
-func (s *Store) openVerifiedFile(hash protocol.Hash, maxCheckAge time.Duration) (*vfs.Reader, int64, error) {
-	file, err := s.files.Open(s.getPath(hash))
+func (s *Store) openVerifiedFile(path string, hash protocol.Hash, maxCheckAge time.Duration) (*vfs.Reader, error) {
+	file, err := s.files.Open(path)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	checksums, isVerified := s.findVerification(hash, file, maxCheckAge)
 	if !isVerified {
 		result, err, _ := s.checks.Do(fmt.Sprint(hash, file.ModificationTime, file.Size()), func() (any, error) { return s.checkContent(hash, file) })
 		if err != nil {
-			return nil, 0, errors.Join(err, file.Close())
+			return nil, errors.Join(err, file.Close())
 		}
 		if checksums, _ = result.(blockChecksums); maxCheckAge > 0 {
 			s.recordVerification(hash, verification{time.Now(), file.ModificationTime, file.Size(), checksums})
@@ -195,7 +154,7 @@ func (s *Store) openVerifiedFile(hash protocol.Hash, maxCheckAge time.Duration) 
 	// The hash decides about the deletion, because a repair may have replaced the file since.
 	checked := &checkedFile{file: file.SectionReader, hash: hash, checksums: checksums, onCorruption: func() { _, _ = s.VerifyFile(hash) }}
 	file.SectionReader = io.NewSectionReader(checked, 0, file.Size())
-	return file, file.Size(), nil
+	return file, nil
 }
 
 func (s *Store) checkContent(hash protocol.Hash, file *vfs.Reader) (blockChecksums, error) {

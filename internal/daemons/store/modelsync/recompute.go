@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -26,8 +27,7 @@ func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model 
 		return err
 	}
 	// The base model and the blobs are downloaded only if the result fits.
-	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&config.Schema)
-	if err := s.config.Models.CheckSpace(modelSize + quantizedSize + optimizerSize); err != nil {
+	if err := s.config.Models.CheckSpace(aggregate.GetVersionSize(&config.Schema)); err != nil {
 		return err
 	}
 	if s.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
@@ -36,28 +36,22 @@ func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model 
 		}
 	}
 	s.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
-	base := &aggregate.Files{Hashes: manifest.BaseModel}
-	if base.Model, err = s.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
-		return err
-	}
-	if base.Quantized, err = s.config.Models.ReadFile(manifest.BaseModel.Quantized); err != nil {
-		return err
-	}
-	if base.Optimizer, err = s.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
-		return err
-	}
-	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
-	if err := s.config.Blobs.AddBlobs(ctx, sum, &config.Schema, manifest, updates); err != nil {
-		return err
-	}
-	files, err := aggregate.ComputeNextModel(config, manifest.Round, base, sum, updates)
+	base, closeBase, err := s.config.Models.OpenModel(manifest.BaseModel)
 	if err != nil {
 		return err
 	}
-	if err := checkModelHashes(files.Hashes, model); err != nil {
+	defer closeBase()
+	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
+	sum.Scheduler = tiles.NewScheduler(ctx)
+	if err := s.config.Blobs.ReadBlobs(ctx, &config.Schema, manifest, updates, sum.AddBlobs); err != nil {
+		return err
+	}
+	if err := s.storeModel(&config.Schema, model, func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
+		return aggregate.WriteNextModel(config, manifest.Round, base, sum, updates, outputs)
+	}); err != nil {
 		return fmt.Errorf("recompute round %d: %w", summary.Round, err)
 	}
-	return s.PutModel(files)
+	return nil
 }
 
 // findProducingSummary returns the aggregated round whose result the first summaryCount

@@ -1,11 +1,15 @@
 package modelsync
 
 import (
+	"cmp"
+	"context"
+	"crypto/sha256"
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -52,12 +56,11 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 }
 
 func (s *Syncer) hasIntactModel(model protocol.ModelHashes) bool {
-	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
-		if file, _, err := s.config.Models.OpenFile(hash); err != nil || file.Close() != nil {
-			return false
-		}
+	_, closeFiles, err := s.config.Models.OpenModel(model)
+	if err == nil {
+		closeFiles()
 	}
-	return true
+	return err == nil
 }
 
 // receiveModel stores the files of model. schema is nil if they cannot be derived from a model file.
@@ -67,34 +70,38 @@ func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashe
 		return errMissing
 	}
 	modelSize, _, _ := aggregate.GetFileSizes(schema)
-	safetensors, err := transport.ReadLimited(content, modelSize)
+	upload, err := s.config.Models.CreateDraft(modelSize)
 	if err != nil {
 		return err
 	}
-	if len(safetensors) == 0 {
+	defer upload.Discard()
+	hasher := sha256.New()
+	size, err := io.Copy(io.MultiWriter(hasher, upload), io.LimitReader(content, int64(modelSize)+1))
+	switch {
+	case err != nil:
+		return err
+	case size == 0:
 		return errMissing
+	case size > int64(modelSize):
+		return protocol.Errorf(protocol.CodeTooLarge, "body exceeds the limit of %d bytes", modelSize)
 	}
 	// Anyone can repeat a signed proposal, so only a sender of the right file takes a slot, and only once it is complete.
-	if err := protocol.CheckHash("model file", protocol.HashBytes(safetensors), model.Model); err != nil {
+	if err := protocol.CheckHash("model file", protocol.Hash(hasher.Sum(nil)), model.Model); err != nil {
 		return err
 	}
 	defer s.stagingCount.Add(-1)
 	if s.stagingCount.Add(1) > maxConcurrentStagings {
 		return protocol.Errorf(protocol.CodeOverloaded, "store is already writing %d models", maxConcurrentStagings)
 	}
-	files, err := deriveModelFiles(schema, safetensors, model)
-	if err != nil {
-		return err
-	}
-	return s.PutModel(files)
+	return s.storeModel(schema, model, newInitialModelWriter(schema, io.NewSectionReader(upload, 0, size)))
 }
 
-func deriveModelFiles(schema *protocol.Schema, safetensors []byte, expected protocol.ModelHashes) (*aggregate.Files, error) {
-	files, err := aggregate.NewInitialFiles(schema, safetensors)
-	if err != nil {
-		return nil, err
+// newInitialModelWriter returns a function that nothing cancels: a sender that gives up finds the
+// model stored when it repeats its request.
+func newInitialModelWriter(schema *protocol.Schema, safetensors tensor.Content) func(aggregate.Outputs) (protocol.ModelHashes, error) {
+	return func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
+		return aggregate.WriteInitialModel(tiles.NewScheduler(context.Background()), schema, safetensors, outputs)
 	}
-	return files, checkModelHashes(files.Hashes, expected)
 }
 
 func checkModelHashes(actual, expected protocol.ModelHashes) error {
@@ -107,15 +114,14 @@ func checkModelHashes(actual, expected protocol.ModelHashes) error {
 }
 
 // StoreInitialModel checks the file in every case, and stores it unless it has expired.
-func (s *Syncer) StoreInitialModel(safetensors []byte) error {
-	genesis := &s.config.Mirror.GetNetwork().Genesis
-	files, err := deriveModelFiles(&genesis.Config.Schema, safetensors, genesis.Model)
-	if err != nil {
-		return err
+func (s *Syncer) StoreInitialModel(safetensors tensor.Content) error {
+	genesis, state := &s.config.Mirror.GetNetwork().Genesis, &s.config.Mirror.GetSnapshot().State
+	write := newInitialModelWriter(&genesis.Config.Schema, safetensors)
+	hasExpired := s.config.Mirror.GetRetainedRounds().ModelsFrom > 0 &&
+		state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model
+	if !hasExpired && !s.config.Models.HasModel(genesis.Model) {
+		return s.storeModel(&genesis.Config.Schema, genesis.Model, write)
 	}
-	state := &s.config.Mirror.GetSnapshot().State
-	if s.config.Models.HasModel(genesis.Model) || s.config.Mirror.GetRetainedRounds().ModelsFrom > 0 && state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model {
-		return nil
-	}
-	return s.PutModel(files)
+	hashes, err := write(aggregate.Outputs{})
+	return cmp.Or(err, checkModelHashes(hashes, genesis.Model))
 }

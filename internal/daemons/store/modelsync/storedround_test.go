@@ -1,6 +1,7 @@
 package modelsync_test
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"sync"
@@ -39,11 +40,12 @@ func TestLateTaskOfAnEarlierRoundKeepsTheStoredRound(t *testing.T) {
 		follower, disk := cluster.NewMirror(crashfs.New()), &blockingFS{FS: crashfs.New(), released: make(chan struct{})}
 		testutil.RunUntilCleanup(t, follower.Run)
 		cluster.PublishTo(follower)
+		models := testutil.RequireValue(modelfiles.Open(disk, "models", 0, logger))
 		syncer := modelsync.New(modelsync.Config{
-			Mirror: follower, Models: testutil.RequireValue(modelfiles.Open(disk, "models", 0, logger)),
+			Mirror: follower, Models: models,
 			WaitForComputation: func(context.Context, uint64) {}, Logger: logger,
 		})
-		testutil.RequireNoError(t, syncer.PutModel(cluster.Model))
+		testutil.RequireNoError(t, syncer.StoreInitialModel(bytes.NewReader(cluster.Model.Model)))
 
 		disk.shouldBlock.Store(true)
 		stopSyncer, releaseDisk := testutil.RunUntilCleanup(t, syncer.Run), sync.OnceFunc(func() { close(disk.released) })

@@ -5,12 +5,11 @@ package modelsync
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
@@ -96,39 +95,29 @@ func (s *Syncer) FetchModelFile(ctx context.Context, file ModelFile, preferredDe
 		_ = s.config.Models.WaitForPresence(ctx, file.Hash, true) // Fails only with ctx.
 		cancel()
 	})
-	data, err := s.downloadModelFile(ctx, file, preferredDepots)
-	switch {
-	case s.config.Models.HasFile(file.Hash):
+	err := s.downloadModelFile(ctx, file, preferredDepots)
+	if s.config.Models.HasFile(file.Hash) {
 		return nil
-	case err != nil:
-		return err
-	default:
-		return s.config.Models.PutFile(file.Hash, data)
 	}
+	return err
 }
 
 // ReplaceModelFile overwrites the local copy of file with a verified one from a peer.
 func (s *Syncer) ReplaceModelFile(ctx context.Context, file ModelFile) error {
-	data, err := s.downloadModelFile(ctx, file, protocol.AllDepots)
-	if err != nil {
-		return err
-	}
-	return s.config.Models.PutFile(file.Hash, data)
+	return s.downloadModelFile(ctx, file, protocol.AllDepots)
 }
 
-func (s *Syncer) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) ([]byte, error) {
-	if err := s.config.Models.CheckSpace(file.Size); err != nil {
-		return nil, err
-	}
+func (s *Syncer) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) error {
 	remote := &peers.File{
 		Path: FormatModelFilePath(file.Hash), Hash: file.Hash, Size: file.Size, Stores: s.config.Peers.ListAllStores(), PreferredDepots: preferredDepots,
 	}
-	data, err := s.config.Peers.FetchFile(ctx, remote, s.config.Observer)
-	remote.Stores = s.config.Peers.ListFormerStores()
-	if err != nil && len(remote.Stores) > 0 {
-		return s.config.Peers.FetchFile(ctx, remote, s.config.Observer)
-	}
-	return data, err
+	return s.config.Models.WriteFile(file.Hash, file.Size, func(output io.WriterAt) error {
+		err := s.config.Peers.DownloadFile(ctx, remote, s.config.Observer, output)
+		if remote.Stores = s.config.Peers.ListFormerStores(); err != nil && len(remote.Stores) > 0 {
+			return s.config.Peers.DownloadFile(ctx, remote, s.config.Observer, output)
+		}
+		return err
+	})
 }
 
 // keepBaseModel keeps the base model of the round of snapshot on disk. If no peer serves it,
@@ -239,30 +228,32 @@ func (s *Syncer) findModelSigners(height uint64) protocol.DepotSet {
 	return protocol.AllDepots
 }
 
-// LoadBaseModel returns the verified inputs of the optimizer. It waits for missing files,
+// OpenBaseModel returns the verified inputs of the optimizer. It waits for missing files,
 // which keepBaseModel fetches.
-func (s *Syncer) LoadBaseModel(ctx context.Context, model protocol.ModelHashes) (*aggregate.Files, error) {
-	base := &aggregate.Files{Hashes: model}
-	loadFile := func(hash protocol.Hash, data *[]byte) error {
-		return hedge.RetryUntilSuccess(ctx, s.config.Logger, "read the base model", func() (err error) {
-			if err = s.config.Models.WaitForPresence(ctx, hash, true); err == nil {
-				*data, err = s.config.Models.ReadFile(hash)
+func (s *Syncer) OpenBaseModel(ctx context.Context, model protocol.ModelHashes) (base *aggregate.Version, closeFiles func(), err error) {
+	err = hedge.RetryUntilSuccess(ctx, s.config.Logger, "read the base model", func() (err error) {
+		for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
+			if err := s.config.Models.WaitForPresence(ctx, hash, true); err != nil {
+				return err
 			}
-			return err
-		})
-	}
-	var reads errgroup.Group
-	reads.Go(func() error { return loadFile(model.Model, &base.Model) })
-	reads.Go(func() error { return loadFile(model.Quantized, &base.Quantized) })
-	reads.Go(func() error { return loadFile(model.Optimizer, &base.Optimizer) })
-	return base, reads.Wait()
+		}
+		base, closeFiles, err = s.config.Models.OpenModel(model)
+		return err
+	})
+	return base, closeFiles, err
 }
 
-// PutModel returns after the three files are durable.
-func (s *Syncer) PutModel(files *aggregate.Files) error {
-	var writes errgroup.Group
-	writes.Go(func() error { return s.config.Models.PutFile(files.Hashes.Quantized, files.Quantized) })
-	writes.Go(func() error { return s.config.Models.PutFile(files.Hashes.Model, files.Model) })
-	writes.Go(func() error { return s.config.Models.PutFile(files.Hashes.Optimizer, files.Optimizer) })
-	return writes.Wait()
+// storeModel makes the files that write produces durable, if they have the expected hashes.
+func (s *Syncer) storeModel(schema *protocol.Schema, expected protocol.ModelHashes,
+	write func(aggregate.Outputs) (protocol.ModelHashes, error),
+) error {
+	draft, err := s.config.Models.WriteModel(schema, write)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if err := checkModelHashes(draft.Hashes, expected); err != nil {
+		return err
+	}
+	return draft.Commit()
 }

@@ -29,8 +29,8 @@ type Observer interface {
 	RecordMisbehavior(depotIndex int, reason string)
 }
 
-// FetchFile returns the verified content of file, which it downloads from all depots at once.
-func (p *Pool) FetchFile(ctx context.Context, file *File, observer Observer) ([]byte, error) {
+// DownloadFile writes the verified content of file to output. It downloads from all depots at once.
+func (p *Pool) DownloadFile(ctx context.Context, file *File, observer Observer, output io.WriterAt) error {
 	striped := hedge.StripedFile[[]Peer]{
 		Hash: file.Hash, Size: file.Size, Sources: p.groupByDepot(file.Stores, file.PreferredDepots),
 		RequestsPerSource: (stripesPerDepot + file.OtherCount) / (1 + file.OtherCount),
@@ -46,14 +46,10 @@ func (p *Pool) FetchFile(ctx context.Context, file *File, observer Observer) ([]
 		},
 		OnCorruption: func(stores []Peer, err error) { observer.RecordMisbehavior(stores[0].DepotIndex, err.Error()) },
 	}
-	content := make([]byte, file.Size)
-	if err := striped.Download(ctx, func(segment []byte, offset int64) error {
-		copy(content[offset:], segment)
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	return content, nil
+	return striped.Download(ctx, func(segment []byte, offset int64) error {
+		_, err := output.WriteAt(segment, offset)
+		return err
+	})
 }
 
 // groupByDepot returns the other stores among stores by depot, so that many stores gain a hostile

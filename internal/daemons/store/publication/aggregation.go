@@ -29,13 +29,12 @@ type aggregation struct {
 	schema      *protocol.Schema
 	self        peers.Peer
 	accumulator *runningsums.Accumulator
+	writer      *modelWriter
 	offers      *offers
 	// sets has an immutable key set: the holder sets of the included updates, and that of the total.
 	sets map[protocol.DepotSet]*holderSet
 	// temporarySums bounds the memory of the sums that are being assembled.
 	temporarySums *semaphore.Weighted
-	// files is nil until the model has been computed.
-	files atomic.Pointer[aggregate.Files]
 	// computationEnded is closed when the model is on disk, or will not be computed.
 	computationEnded chan struct{}
 	tasks            sync.WaitGroup
@@ -50,6 +49,8 @@ type aggregation struct {
 type holderSet struct {
 	holders protocol.DepotSet
 	updates []protocol.CommittedUpdate
+	// isSmall is true if the result consists of the blobs, which are smaller than their sum.
+	isSmall bool
 	result  atomic.Pointer[completeSum]
 	// ctx ends once result is set, or with the aggregation.
 	ctx    context.Context
@@ -60,7 +61,7 @@ type holderSet struct {
 func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapshot *chain.Snapshot, manifest *protocol.Manifest) *aggregation {
 	a := &aggregation{
 		Publisher: p, self: work.self, snapshot: snapshot, manifest: manifest, schema: &snapshot.Config.Schema, accumulator: work.accumulator,
-		offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
+		writer: &work.writer, offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
 		temporarySums: semaphore.NewWeighted(maxTemporarySums), computationEnded: make(chan struct{}),
 	}
 	included, blobSizes := manifest.ListIncludedUpdates(), map[protocol.DepotSet]int64{}
@@ -70,12 +71,16 @@ func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapsho
 		updatesByHolders[update.Holders] = append(updatesByHolders[update.Holders], update)
 		blobSizes[update.Holders] += blobSize
 	}
+	minSummedCount := runningsums.CountMinSummedUpdates(a.schema)
 	for holders, updates := range updatesByHolders {
 		set := &holderSet{holders: holders, updates: updates}
+		set.isSmall = holders != sumexchange.TotalHolders && len(updates) < minSummedCount
 		set.ctx, set.cancel = context.WithCancel(ctx)
 		a.sets[holders] = set
 	}
-	a.exchange = sumexchange.New(sumexchange.Config{DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes})
+	a.exchange = sumexchange.New(sumexchange.Config{
+		DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes, MinExchangedSize: int64(minSummedCount) * blobSize,
+	})
 	return a
 }
 
@@ -98,7 +103,9 @@ func (a *aggregation) run(ctx, roundContext context.Context) {
 	// Other depots may need these sums, also if this store reuses or downloads the total.
 	ownSets := a.assignHolderSets()[a.self]
 	a.requestSums(ownSets)
-	foreignCount := len(slices.DeleteFunc(ownSets, func(holders protocol.DepotSet) bool { return holders.Contains(a.self.DepotIndex) }))
+	foreignCount := len(slices.DeleteFunc(ownSets, func(holders protocol.DepotSet) bool {
+		return holders.Contains(a.self.DepotIndex) || a.sets[holders].isSmall
+	}))
 	timer := time.NewTimer(sumexchange.Never)
 	for startTime := time.Now(); ctx.Err() == nil; {
 		changed, liveDepots := a.inputs.Watch(), a.config.Peers.GetLiveDepots()
@@ -127,10 +134,13 @@ func (a *aggregation) run(ctx, roundContext context.Context) {
 // executeStep starts the work of ready. This store downloads about foreignCount sums at once.
 func (a *aggregation) executeStep(ready *sumexchange.Ready, foreignCount int) {
 	for _, holders := range ready.Assemblies {
-		if holders == sumexchange.TotalHolders {
-			a.startResolving(a.sets[holders], "compute total", a.computeTotal)
-		} else {
-			a.startResolving(a.sets[holders], "assemble sum", a.assembleSumWhenAvailable)
+		switch set := a.sets[holders]; {
+		case holders == sumexchange.TotalHolders:
+			a.startResolving(set, "compute total", a.computeTotal)
+		case set.isSmall:
+			a.startResolving(set, "collect blobs", a.collectBlobs)
+		default:
+			a.startResolving(set, "assemble sum", a.assembleSumWhenAvailable)
 		}
 	}
 	for _, download := range ready.Downloads {
@@ -168,7 +178,9 @@ func (a *aggregation) resolveSum(set *holderSet, sum *completeSum) {
 		return
 	}
 	a.applyInput(func(exchange *sumexchange.Exchange) { exchange.RecordSum(set.holders) })
-	set.cancel()
+	if set.cancel(); set.isSmall {
+		return
+	}
 	a.offers.addSum(set.holders, sum.EncodedSum)
 	a.publishAttestation(&sumexchange.Attestation{Sum: &sumexchange.SumStatement{
 		Manifest: a.offers.manifestHash, Holders: set.holders, Hash: sum.Chain.GetHash(), Size: uint32(len(sum.Data)),
@@ -192,58 +204,12 @@ func (a *aggregation) downloadSum(ctx context.Context, download *sumexchange.Dow
 	if statement.Holders != sumexchange.TotalHolders {
 		file.OtherCount = max(0, foreignCount-1)
 	}
-	data, err := a.config.Peers.FetchFile(ctx, file, a.metrics)
-	if err != nil {
+	data := make(aggregate.MemoryFile, file.Size)
+	if err := a.config.Peers.DownloadFile(ctx, file, a.metrics, data); err != nil {
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("downloaded").Inc()
 	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
-}
-
-func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
-	startTime, total := time.Now(), a.sets[sumexchange.TotalHolders]
-	var sumDuration time.Duration
-	if a.files.Load() == nil {
-		base, err := a.ModelSyncer.LoadBaseModel(roundContext, a.manifest.BaseModel)
-		if err != nil {
-			return err
-		}
-		sum, err := total.waitForSum(ctx)
-		if err != nil {
-			return err
-		}
-		sumDuration = time.Since(startTime)
-		decoded := sum.decoded
-		if decoded == nil {
-			if decoded, err = aggregate.DecodeSum(a.schema, sum.Data); err != nil {
-				return err
-			}
-		}
-		files, err := aggregate.ComputeNextModel(a.snapshot.Config, a.manifest.Round, base, decoded, total.updates)
-		if err != nil {
-			return err
-		}
-		a.files.Store(files)
-	}
-	files, round := a.files.Load(), a.manifest.Round
-	defer a.config.OnModelComputed(a.snapshot, files)
-	if a.isSpeculative() {
-		a.metrics.speculativeModels.Inc()
-		if !a.config.Blobs.HasPendingWrites() { // Those would be delayed, and would make the files obsolete.
-			a.config.Models.PrepareFiles(ctx, map[protocol.Hash][]byte{
-				files.Hashes.Model: files.Model, files.Hashes.Quantized: files.Quantized, files.Hashes.Optimizer: files.Optimizer,
-			})
-		}
-		return nil
-	}
-	if err := a.ModelSyncer.PutModel(files); err != nil {
-		return err
-	}
-	a.publishAttestation(&sumexchange.Attestation{Model: &protocol.ModelStatement{Round: round, Manifest: a.offers.manifestHash, Model: files.Hashes}})
-	a.metrics.attestationSeconds.Observe(time.Since(startTime).Seconds())
-	a.config.Logger.Info("attested model", "round", round, "model", files.Hashes.Model, "included_count", len(total.updates),
-		"holder_set_count", len(a.sets)-1, "sum_duration", sumDuration, "duration", time.Since(startTime))
-	return nil
 }
 
 var errAggregationFinished = protocol.Errorf(protocol.CodeRoundClosed, "aggregation of the manifest has finished")

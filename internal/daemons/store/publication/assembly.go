@@ -1,25 +1,52 @@
 package publication
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// completeSum is the read-only sum of all updates of one or more holder sets, in at least one
-// of two forms. The result of a holderSet always has the encoded form with its chain.
+// completeSum is the read-only sum of all updates of one or more holder sets. That of a small set consists
+// of its blobs, and that of any other holderSet of the encoded sum with its chain.
 type completeSum struct {
 	EncodedSum
-	decoded *aggregate.Sum
+	blobs []slicedBlob
 }
 
-func newCompleteSum(sum *aggregate.Sum) *completeSum {
-	return &completeSum{EncodedSum: newEncodedSum(sum.Encode())}
+type slicedBlob struct {
+	sliceIndex int
+	data       []byte
+}
+
+// newSum returns a sum whose work stops when ctx ends.
+func (a *aggregation) newSum(ctx context.Context) *aggregate.Sum {
+	sum := aggregate.NewSum(a.schema)
+	sum.Scheduler = tiles.NewScheduler(ctx)
+	return sum
+}
+
+func encodeCompleteSum(sum *aggregate.Sum) (*completeSum, error) {
+	data, err := sum.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
+}
+
+// collectBlobs resolves a small set. A later aggregation with the same set reuses the blobs.
+func (a *aggregation) collectBlobs(ctx context.Context, set *holderSet) (*completeSum, error) {
+	result := &completeSum{}
+	return result, a.blobs.ReadBlobs(ctx, a.schema, a.manifest, set.updates, func(sliceIndex int, blobs ...[]byte) error {
+		result.blobs = append(result.blobs, slicedBlob{sliceIndex, bytes.Clone(blobs[0])})
+		return nil
+	})
 }
 
 var errTooManyMissingBlobs = errors.New("running sums lack more blobs than a speculation fetches")
@@ -68,7 +95,7 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 		return nil, err
 	}
 	defer a.temporarySums.Release(1)
-	combined := aggregate.NewSum(a.schema)
+	combined := a.newSum(ctx)
 	var errs []error
 	if len(local.Members) > 0 {
 		errs = append(errs, combined.MergeEncoded(local.Encoded))
@@ -80,7 +107,7 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("assembled").Inc()
-	return newCompleteSum(combined), nil
+	return encodeCompleteSum(combined)
 }
 
 func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.DepotSet) (runningsums.Sum, error) {
@@ -88,16 +115,15 @@ func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.De
 }
 
 // correctSum adds the missing updates, and subtracts those that a failover left on several
-// stores of this depot.
+// stores of this depot. sum has no blobs yet.
 func (a *aggregation) correctSum(ctx context.Context, sum *aggregate.Sum, counts *runningsums.UpdateCounts) error {
 	if repeated := counts.ListRepeated(); len(repeated) > 0 {
-		surplus := aggregate.NewSum(a.schema)
-		if err := a.blobs.AddBlobs(ctx, surplus, a.schema, a.manifest, repeated); err != nil {
+		if err := a.blobs.ReadBlobs(ctx, a.schema, a.manifest, repeated, sum.AddBlobs); err != nil {
 			return err
 		}
-		if err := sum.Subtract(surplus); err != nil {
+		if err := sum.Negate(); err != nil {
 			return err
 		}
 	}
-	return a.blobs.AddBlobs(ctx, sum, a.schema, a.manifest, counts.ListMissing())
+	return a.blobs.ReadBlobs(ctx, a.schema, a.manifest, counts.ListMissing(), sum.AddBlobs)
 }

@@ -33,7 +33,7 @@ const (
 	speculationRetryDelay = time.Second
 )
 
-// Limits on memory and concurrency. A sum takes 6 bytes per parameter and a blob 1.
+// Limits on memory and concurrency.
 const (
 	// maxTemporarySums limits the sums that are assembled from parts at once.
 	maxTemporarySums = 4

@@ -7,6 +7,7 @@
 //
 // Shortly before the deadline, whenever no update commits, stores do the same for a speculative
 // manifest, up to model files that lack only their names. The cutoff then leaves only the work that changed.
+// A further update cancels a speculation between two tiles.
 //
 // Only model files are written to disk. Every sum is checked against the manifest or against
 // three signatures, so a crash at any point leads to the same model.
@@ -32,7 +33,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -52,10 +54,10 @@ type Config struct {
 	// OnDamagedBlob reports a committed blob whose local replica is unreadable. It does not block.
 	OnDamagedBlob func(blobfiles.Key)
 	// OnModelComputed reports a final or speculative result of the round of a snapshot. It does not block.
-	OnModelComputed func(*chain.Snapshot, *aggregate.Files)
+	OnModelComputed func(*chain.Snapshot, *modelfiles.ModelDraft)
 	// InitialModel is the safetensors file of the genesis model. If it is nil, the model is
 	// fetched from peers, so at least one store of a new network needs it.
-	InitialModel []byte
+	InitialModel tensor.Content
 	Logger       *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -112,6 +114,7 @@ type roundWork struct {
 	number      uint64
 	self        peers.Peer
 	accumulator *runningsums.Accumulator
+	writer      modelWriter
 	tasks       sync.WaitGroup
 }
 
@@ -124,19 +127,21 @@ func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *ch
 	if !isMember {
 		return nil
 	}
-	work := &roundWork{number: mirror.GetRoundNumber(snapshot), self: self}
+	ctx, cancel := context.WithCancel(ctx)
+	work := &roundWork{number: mirror.GetRoundNumber(snapshot), self: self, writer: modelWriter{ctx: ctx}}
 	work.accumulator = runningsums.NewAccumulator(runningsums.Config{
 		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex, Round: work.number, Schema: &snapshot.Config.Schema,
 		DueTime: getSpeculationTime(&snapshot.State.Round), OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
+		Scheduler: tiles.NewScheduler(ctx),
 	})
+	defer work.writer.discardLatest()
 	defer work.tasks.Wait()
+	defer cancel()
 	work.tasks.Go(func() { work.accumulator.Run(roundContext) })
 	cutoff, speculation := p.speculateUntilCutoff(roundContext, work)
 	if cutoff == nil {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	current := p.newAggregation(ctx, work, cutoff, cutoff.Manifest)
 	p.startAggregation(ctx, roundContext, work, current, speculation)
 	<-current.computationEnded

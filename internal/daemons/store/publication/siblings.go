@@ -71,9 +71,9 @@ func (p *Publisher) GetSubtotal(ctx context.Context, manifest protocol.Hash, hol
 			return nil, protocol.Errorf(protocol.CodeNotFound, "manifest %s has no holder set %07b", manifest, holders)
 		}
 	}
-	subtotal := current.newSharedSum()
-	if err := current.addSums(ctx, subtotal, holderSets); err != nil {
+	parts, err := current.waitForSums(ctx, holderSets)
+	if err != nil {
 		return nil, err
 	}
-	return subtotal.sum.Encode(), nil
+	return current.addSums(ctx, parts)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -27,7 +26,11 @@ func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (
 		snapshot := view.Snapshot
 		if ctx.Err() != nil || mirror.GetRoundNumber(snapshot) != work.number {
 			return nil, nil
-		} else if snapshot.Manifest != nil {
+		}
+		if previous != nil {
+			work.writer.cancelOutdated(countIncludedUpdates(view.Updates))
+		}
+		if snapshot.Manifest != nil {
 			return snapshot, previous
 		}
 		viewContext, cancel := context.WithCancel(ctx)
@@ -44,6 +47,15 @@ func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (
 		}
 		<-viewContext.Done()
 	}
+}
+
+func countIncludedUpdates(updates []chain.Update) (count int) {
+	for index := range updates {
+		if updates[index].Exclusion == nil {
+			count++
+		}
+	}
+	return count
 }
 
 // waitForUpdateOrCutoff also returns when the round of view or ctx ends.
@@ -76,9 +88,6 @@ func (a *aggregation) reuseResults(previous *aggregation) {
 	for holders, previousSet := range previous.sets {
 		if set, sum := a.sets[holders], previousSet.result.Load(); sum != nil && len(set.updates) == len(previousSet.updates) {
 			a.resolveSum(set, sum)
-			if holders == sumexchange.TotalHolders {
-				a.files.Store(previous.files.Load())
-			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/protocol"
@@ -33,42 +33,45 @@ func (a *aggregation) assignHolderSets() map[peers.Peer][]protocol.DepotSet {
 
 // computeTotal adds the subtotals of this depot's stores.
 func (a *aggregation) computeTotal(ctx context.Context, _ *holderSet) (*completeSum, error) {
-	total := a.newSharedSum()
-	group, ctx := errgroup.WithContext(ctx)
+	var subtotals [][]*completeSum
+	var mutex sync.Mutex
+	group, groupContext := errgroup.WithContext(ctx)
 	for store, holderSets := range a.assignHolderSets() {
 		group.Go(func() error {
-			if a.config.Peers.IsSelf(store) {
-				return a.addSums(ctx, total, holderSets)
-			}
-			subtotal, err := a.fetchSubtotal(ctx, store, holderSets)
-			if err != nil {
-				return err
-			}
-			return total.mergeSum(subtotal)
+			parts, err := a.fetchSubtotal(groupContext, store, holderSets)
+			mutex.Lock()
+			defer mutex.Unlock()
+			subtotals = append(subtotals, parts)
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	result := newCompleteSum(total.sum)
-	result.decoded = total.sum
-	return result, nil
+	data, err := a.addSums(ctx, slices.Concat(subtotals...))
+	if err != nil {
+		return nil, err
+	}
+	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
 }
 
-// fetchSubtotal returns the sum of holderSets from sibling, whose work this store repeats if it fails or is late.
-func (a *aggregation) fetchSubtotal(ctx context.Context, sibling peers.Peer, holderSets []protocol.DepotSet) (result *completeSum, err error) {
+// fetchSubtotal returns the parts of the sum of holderSets, for which store is responsible. This store
+// repeats the work of a sibling that fails or is late.
+func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holderSets []protocol.DepotSet) (result []*completeSum, err error) {
+	if a.config.Peers.IsSelf(store) {
+		return a.waitForSums(ctx, holderSets)
+	}
 	err = hedge.Run(ctx, hedge.Plan[int]{
 		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: siblingTimeout, TargetDuration: siblingTimeout}),
 		Sources: []int{0, 1}, GetGroup: func(methodIndex int) int { return methodIndex },
 		Try: func(ctx context.Context, methodIndex int, attempt *hedge.Attempt) (err error) {
-			subtotal := &completeSum{}
+			parts := []*completeSum{{}}
 			if methodIndex == 0 {
-				subtotal.Data, err = a.fetchFromSibling(ctx, sibling, formatSumPath(a.offers.manifestHash, "subtotals", holderSets...))
+				parts[0].Data, err = a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "subtotals", holderSets...))
 			} else {
-				local := a.newSharedSum()
-				subtotal.decoded, err = local.sum, a.addSums(ctx, local, holderSets)
+				parts, err = a.waitForSums(ctx, holderSets)
 			}
-			return hedge.StoreResult(attempt, &result, subtotal, err)
+			return hedge.StoreResult(attempt, &result, parts, err)
 		},
 		OnFailure: func(int, int, error) (time.Duration, bool) { return hedge.NoRetry, false },
 	})
@@ -83,35 +86,35 @@ func (a *aggregation) requestSums(holderSets []protocol.DepotSet) {
 	})
 }
 
-// addSums adds the sums of holderSets, which are in the manifest, to destination as they are resolved.
-func (a *aggregation) addSums(ctx context.Context, destination *sharedSum, holderSets []protocol.DepotSet) error {
+// waitForSums returns the sums of holderSets, which are in the manifest, once all are resolved.
+func (a *aggregation) waitForSums(ctx context.Context, holderSets []protocol.DepotSet) (sums []*completeSum, err error) {
 	a.requestSums(holderSets)
-	group, ctx := errgroup.WithContext(ctx)
-	for _, holders := range holderSets {
-		group.Go(func() error {
-			sum, err := a.sets[holders].waitForSum(ctx)
-			if err != nil {
-				return err
-			}
-			return destination.mergeSum(sum)
-		})
+	sums = make([]*completeSum, len(holderSets))
+	for index, holders := range holderSets {
+		if sums[index], err = a.sets[holders].waitForSum(ctx); err != nil {
+			return nil, err
+		}
 	}
-	return group.Wait()
+	return sums, nil
 }
 
-// sharedSum is a sum to which several goroutines add. It is discarded after an error.
-type sharedSum struct {
-	mutex sync.Mutex
-	sum   *aggregate.Sum
-}
-
-func (a *aggregation) newSharedSum() *sharedSum { return &sharedSum{sum: aggregate.NewSum(a.schema)} }
-
-func (s *sharedSum) mergeSum(other *completeSum) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if other.decoded != nil {
-		return s.sum.Merge(other.decoded)
+// addSums returns the encoded sum of parts, in one pass over all of them.
+func (a *aggregation) addSums(ctx context.Context, parts []*completeSum) ([]byte, error) {
+	sum := a.newSum(ctx)
+	for _, part := range parts {
+		var err error
+		if part.blobs == nil {
+			err = sum.MergeEncoded(part.Data)
+		}
+		for _, blob := range part.blobs {
+			err = cmp.Or(err, sum.AddBlobs(blob.sliceIndex, blob.data))
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return s.sum.MergeEncoded(other.Data)
+	if len(parts) == 1 && parts[0].blobs == nil {
+		return parts[0].Data, nil
+	}
+	return sum.Encode()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -228,7 +229,9 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile)
 	if r.isFetchedBySyncer(file.Hash) {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "model file %s has not been fetched or computed yet", file.Hash)
 	}
-	if err := r.config.Models.CheckSpace(file.Size); err != nil {
+	// An earlier model must not take the space of the next one.
+	nextModelSize := aggregate.GetVersionSize(&r.config.Mirror.GetSnapshot().Config.Schema)
+	if err := r.config.Models.CheckSpace(uint64(file.Size) + nextModelSize); err != nil {
 		return err
 	}
 	if err := r.waitForQuota(ctx, r.downloadLimiter, file.Size); err != nil {

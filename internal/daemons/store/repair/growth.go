@@ -56,9 +56,8 @@ func (r *Repairer) estimateDiskDaysLeft() *float64 {
 		return max(float64(retention)-float64(snapshot.CountAggregatedRounds(retainedFrom)), 0) + 1
 	}
 	blobs := growth{float64(r.blobBytesPerRound.Load()), countGrowthRounds(state.Retention.BlobRounds, state.BlobsRetainedFrom)}
-	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&snapshot.Config.Schema)
 	models := growth{
-		float64(modelSize + quantizedSize + optimizerSize),
+		float64(aggregate.GetVersionSize(&snapshot.Config.Schema)),
 		max(blobs.roundCount, countGrowthRounds(state.Retention.ModelRounds, state.ModelsRetainedFrom)),
 	}
 	// The ledger never expires, and the validator usually keeps its copy on the same disk.

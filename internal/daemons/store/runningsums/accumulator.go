@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -29,6 +30,8 @@ type Config struct {
 	Schema     *protocol.Schema
 	// DueTime is the ledger time from which the sums may be needed at any moment.
 	DueTime time.Time
+	// Scheduler runs the passes, and ends those that the store no longer needs.
+	Scheduler aggregate.Scheduler
 	// OnAddedBlob is called for each blob that enters a running sum.
 	OnAddedBlob func()
 }
@@ -38,9 +41,10 @@ type Config struct {
 type Accumulator struct {
 	config   Config
 	progress notify.Signal
-	// workerSlots bounds the workspaces in use.
+	// workerSlots bounds the memory of the passes.
 	workerSlots chan struct{}
-	workspaces  sync.Pool
+	// minSummedCount is the result of CountMinSummedUpdates.
+	minSummedCount int
 
 	mutex sync.Mutex
 	sets  map[protocol.DepotSet]*holderSet
@@ -62,23 +66,14 @@ type pendingBlob struct {
 	sliceIndex  int
 }
 
-// workspace is the memory of one pass.
-type workspace struct {
-	sum   *aggregate.Sum
-	blobs [][]byte
-}
-
 // NewAccumulator returns an accumulator without sums.
 func NewAccumulator(config Config) *Accumulator {
-	a := &Accumulator{
-		config: config, sets: map[protocol.DepotSet]*holderSet{}, workerSlots: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxAccumulationWorkers)),
+	passSize := passBytesPerElement * int64(update.ComputeLayout(config.Schema).GetLength())
+	workerCount := max(1, min(runtime.GOMAXPROCS(0), maxAccumulationWorkers, int(maxAccumulationBytes/passSize)))
+	return &Accumulator{
+		config: config, sets: map[protocol.DepotSet]*holderSet{}, workerSlots: make(chan struct{}, workerCount),
+		minSummedCount: CountMinSummedUpdates(config.Schema),
 	}
-	a.workspaces.New = func() any {
-		blobSize := config.Schema.GetBlobSize()
-		batchLength := max(1, min(aggregate.BatchLength, maxBatchBytes/blobSize))
-		return &workspace{sum: aggregate.NewSum(config.Schema), blobs: slices.Collect(slices.Chunk(make([]byte, batchLength*blobSize), blobSize))}
-	}
-	return a
 }
 
 // Run follows the updates of the round, and adds the largest sets early enough that little work
@@ -96,7 +91,7 @@ func (a *Accumulator) Run(ctx context.Context) {
 		}
 		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime()))
 		if delay <= 0 {
-			_, _ = a.runPass(ctx, largestSet, len(view.Updates)) // Fails only with ctx.
+			_, _ = a.runPass(ctx, largestSet, len(view.Updates)) // Fails only with ctx or the scheduler, which ends after ctx.
 			continue
 		}
 		select {
@@ -139,6 +134,9 @@ func (a *Accumulator) listUpdates(updates []chain.Update) (largestSet *holderSet
 	}
 	blobSize := int64(a.config.Schema.GetBlobSize())
 	for _, set := range a.sets {
+		if len(set.sum.Members)+len(set.pending) < a.minSummedCount {
+			continue
+		}
 		pendingBytes += int64(len(set.pending)) * blobSize
 		if largestSet == nil || len(set.pending) > len(largestSet.pending) {
 			largestSet = set
@@ -177,8 +175,9 @@ func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount i
 	sum := set.sum
 	blobs := set.pending[:sort.Search(len(set.pending), func(index int) bool { return set.pending[index].updateIndex >= updateCount })]
 	a.mutex.Unlock()
-	if len(blobs) > 0 {
-		sum = a.addBlobs(sum, blobs)
+	sum, err := a.addBlobs(sum, blobs)
+	if err != nil {
+		return Sum{}, err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -187,28 +186,25 @@ func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount i
 }
 
 // addBlobs skips the blobs that are not on the disk.
-func (a *Accumulator) addBlobs(previous Sum, blobs []pendingBlob) Sum {
-	work := a.workspaces.Get().(*workspace)
-	defer a.workspaces.Put(work)
-	work.sum.Reset()
-	members, batchLength := slices.Clip(previous.Members), 0
-	for index, blob := range blobs {
-		if a.config.Source.readLocalBlob(blob.key, work.blobs[batchLength]) == nil {
-			members, batchLength = append(members, blob.key.Unit), batchLength+1
+func (a *Accumulator) addBlobs(previous Sum, blobs []pendingBlob) (_ Sum, err error) {
+	if len(blobs) == 0 {
+		return previous, nil
+	}
+	sum, buffer := aggregate.NewSum(a.config.Schema), make([]byte, a.config.Schema.GetBlobSize())
+	sum.Scheduler = a.config.Scheduler
+	if previous.Encoded != nil {
+		err = sum.MergeEncoded(previous.Encoded)
+	}
+	members := slices.Clip(previous.Members)
+	for _, blob := range blobs {
+		if err == nil && a.config.Source.readLocalBlob(blob.key, buffer) == nil {
+			members, err = append(members, blob.key.Unit), sum.AddBlobs(blob.sliceIndex, buffer)
 			a.config.OnAddedBlob()
 		}
-		if batchLength == len(work.blobs) || index == len(blobs)-1 || blobs[index+1].sliceIndex != blob.sliceIndex {
-			_ = work.sum.AddBlobs(blob.sliceIndex, work.blobs[:batchLength]...) // Fails only for another size.
-			batchLength = 0
-		}
 	}
-	switch {
-	case len(members) == len(previous.Members):
-		return previous
-	case previous.Encoded == nil:
-		return Sum{Members: members, Encoded: work.sum.Encode()}
-	default:
-		encoded, _ := work.sum.AddToEncoded(previous.Encoded) // Fails only for an encoding that is not canonical.
-		return Sum{Members: members, Encoded: encoded}
+	if err != nil || len(members) == len(previous.Members) {
+		return previous, err
 	}
+	encoded, err := sum.Encode()
+	return Sum{Members: members, Encoded: encoded}, err
 }

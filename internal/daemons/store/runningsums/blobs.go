@@ -11,7 +11,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -49,23 +48,25 @@ func (s *BlobSource) readBlob(ctx context.Context, key blobfiles.Key, holders pr
 	return nil
 }
 
-// AddBlobs adds the blobs of updates, which manifest lists, to sum. It fetches the blobs that are not local, and
-// repeats a failed fetch until ctx ends.
-func (s *BlobSource) AddBlobs(ctx context.Context, sum *aggregate.Sum, schema *protocol.Schema, manifest *protocol.Manifest, updates []protocol.CommittedUpdate) error {
+// ReadBlobs passes the blobs of updates, which manifest lists, to add, one at a time and in buffers that it
+// reuses. It fetches the blobs that are not local, and repeats a failed fetch until ctx ends.
+func (s *BlobSource) ReadBlobs(ctx context.Context, schema *protocol.Schema, manifest *protocol.Manifest,
+	updates []protocol.CommittedUpdate, add func(sliceIndex int, blobs ...[]byte) error,
+) error {
 	queue := make(chan *protocol.CommittedUpdate, len(updates))
 	for index := range updates {
 		queue <- &updates[index]
 	}
 	close(queue)
-	var sumMutex sync.Mutex
+	var addMutex sync.Mutex
 	addBlob := func(update *protocol.CommittedUpdate, blob []byte) error {
 		key := blobfiles.NewUpdateKey(manifest.Round, update)
 		if err := hedge.RetryUntilSuccess(ctx, s.Logger, "read blob", func() error { return s.readBlob(ctx, key, update.Holders, blob) }); err != nil {
 			return err
 		}
-		sumMutex.Lock()
-		defer sumMutex.Unlock()
-		return errors.Join(ctx.Err(), sum.AddBlobs(schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, update.Unit), blob))
+		addMutex.Lock()
+		defer addMutex.Unlock()
+		return errors.Join(ctx.Err(), add(schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, update.Unit), blob))
 	}
 	var workers errgroup.Group
 	for range min(len(updates), maxBlobReadsPerSum) {

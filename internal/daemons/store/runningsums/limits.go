@@ -13,10 +13,12 @@ const (
 
 // Limits on memory and concurrency.
 const (
-	// maxAccumulationWorkers limits the running sums to which blobs are added at once.
-	maxAccumulationWorkers = 8
-	// maxBatchBytes limits the blobs that one worker holds in memory, unless that is one blob.
-	maxBatchBytes = 2 << 20
+	// maxAccumulationWorkers and maxAccumulationBytes limit the passes that run at once, unless that is one.
+	// Each pass uses all cores for its tiles.
+	maxAccumulationWorkers = 4
+	maxAccumulationBytes   = 256 << 20
+	// passBytesPerElement is the memory of a pass: the totals, a batch of blobs and the result.
+	passBytesPerElement = 6
 	// maxBlobReadsPerSum limits the blobs that are read or fetched at once for one sum.
 	maxBlobReadsPerSum = 8
 	// maxMemberListSize limits the encoded units of a running sum.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -15,6 +16,13 @@ type Sum struct {
 	Members []protocol.PublicKey
 	// Encoded is the canonical encoding, which the store also offers to its peers. It is nil without members.
 	Encoded []byte
+}
+
+// CountMinSummedUpdates returns the number of updates from which a holder set has a sum of its own. An
+// encoded sum has about a byte per element, however few its updates. Fewer blobs are smaller than that, so
+// each depot adds them to its total directly.
+func CountMinSummedUpdates(schema *protocol.Schema) int {
+	return update.ComputeLayout(schema).GetLength()/schema.GetBlobSize() + 1
 }
 
 // ErrAhead means that a running sum is newer than a speculative manifest.

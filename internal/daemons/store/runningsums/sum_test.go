@@ -19,7 +19,7 @@ import (
 
 func FuzzDecodeRunningSum(f *testing.F) {
 	f.Add(Sum{}.Encode())
-	f.Add(Sum{Encoded: aggregate.NewSum(&testchain.NewConfig(1).Schema).Encode(), Members: []protocol.PublicKey{{1}, {2}}}.Encode())
+	f.Add(Sum{Encoded: testutil.RequireValue(aggregate.NewSum(&testchain.NewConfig(1).Schema).Encode()), Members: []protocol.PublicKey{{1}, {2}}}.Encode())
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if sum, err := DecodeSum(body); err == nil && !bytes.Equal(sum.Encode(), body) {
@@ -43,7 +43,7 @@ func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
 		if index%7 != 0 { // A sibling has the others.
 			testutil.RequireNoError(t, blobs.PutBlob(blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope), blob))
 			testutil.RequireNoError(t, reference.AddBlobs(0, blob))
-			expected[index+1] = Sum{Members: append(slices.Clip(expected[index].Members), protocol.PublicKey{byte(index)}), Encoded: reference.Encode()}
+			expected[index+1] = Sum{Members: append(slices.Clip(expected[index].Members), protocol.PublicKey{byte(index)}), Encoded: testutil.RequireValue(reference.Encode())}
 		}
 	}
 	accumulator.listUpdates(updates)

@@ -18,7 +18,6 @@ type loadingCache[Key comparable, Value any] struct {
 }
 
 // getValue returns the cached result of load for key. It keeps the last maxCount successful results.
-// It calls the method MarkEvicted of an evicted one, as that of transport.CachedBuffer.
 // ctx is that of the request, whose address waits for its turn, or else never ends.
 func (c *loadingCache[Key, Value]) getValue(ctx context.Context, key Key, maxCount int, load func() (Value, error)) (value Value, _ error) {
 	if value, isCached := c.values.Load(key); isCached {
@@ -38,10 +37,7 @@ func (c *loadingCache[Key, Value]) getValue(ctx context.Context, key Key, maxCou
 	}
 	c.values.Store(key, value)
 	if c.keys = append(c.keys, key); len(c.keys) > maxCount {
-		evicted, _ := c.values.LoadAndDelete(c.keys[0])
-		if shared, isShared := evicted.(interface{ MarkEvicted() }); isShared {
-			shared.MarkEvicted()
-		}
+		c.values.Delete(c.keys[0])
 		c.keys = c.keys[1:]
 	}
 	return value, nil

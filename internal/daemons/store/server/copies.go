@@ -3,18 +3,17 @@ package server
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// maxCachedCopies covers the copies of the base model, the released model and the candidate.
-const maxCachedCopies = 3 * (1 + protocol.DitheredCopyCount)
+// maxCachedCopyFormats covers the copies of the base model, the released model and the candidate.
+const maxCachedCopyFormats = 3 * (1 + protocol.DitheredCopyCount)
 
 // usedCopy is a copy that units download now. A dithered one is not on disk: the store derives it
 // from source, the hash of the 8-bit copy.
@@ -60,38 +59,41 @@ func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) err
 	return nil
 }
 
-// loadCopy returns the schema and the verified content of used, which all requests share.
-func (h *ModelHandlers) loadCopy(ctx context.Context, used usedCopy) (loadedCopy, error) {
-	loaded, err := h.copies.getValue(ctx, used, maxCachedCopies, func() (loadedCopy, error) {
+// fileOpener returns the verified model file with hash.
+type fileOpener = func(hash protocol.Hash) (*vfs.Reader, error)
+
+// copyFormat is what all readers of a copy share. dithering is nil for an 8-bit copy.
+type copyFormat struct {
+	schema    *protocol.Schema
+	dithering *aggregate.Conversion
+}
+
+// openCopy returns the verified content of used, which the caller closes, and its schema. A dithered
+// copy is derived as it is read, so no reader holds more than a range of it in memory.
+func (h *ModelHandlers) openCopy(ctx context.Context, used usedCopy, openFile fileOpener) (*vfs.Reader, *protocol.Schema, error) {
+	file, err := openFile(used.source)
+	if err != nil {
+		return nil, nil, err
+	}
+	format, err := h.copyFormats.getValue(ctx, used, maxCachedCopyFormats, func() (copyFormat, error) {
 		config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), used.config)
 		if err != nil {
-			return loadedCopy{}, err
+			return copyFormat{}, err
 		}
-		content, err := h.readCopy(nil, &config.Schema, used.source, used.variant)
-		return newLoadedCopy(&config.Schema, content), err
+		format := copyFormat{schema: &config.Schema}
+		if used.variant != protocol.PlainCopy {
+			// This computes the checksum in the trailer once, and not for each of the first readers.
+			format.dithering = aggregate.NewDithering(format.schema, used.source, used.variant)
+			content := format.dithering.OpenResult(file.SectionReader)
+			_, err = content.ReadAt(make([]byte, 1), content.Size()-1)
+		}
+		return format, err
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = h.explainMissingFile(used.source)
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
 	}
-	return loaded, err
-}
-
-type loadedCopy struct {
-	*transport.CachedBuffer
-	schema  *protocol.Schema
-	content []byte
-}
-
-func newLoadedCopy(schema *protocol.Schema, content []byte) loadedCopy {
-	return loadedCopy{transport.NewCachedBuffer(len(content)), schema, content}
-}
-
-// readCopy overwrites buffer with a variant of the 8-bit copy that has the hash source.
-func (h *ModelHandlers) readCopy(buffer []byte, schema *protocol.Schema, source protocol.Hash, variant protocol.CopyVariant) ([]byte, error) {
-	_, size, _ := aggregate.GetFileSizes(schema)
-	buffer = slices.Grow(buffer[:0], size+aggregate.DitheredTrailerSize)[:size]
-	if err := h.Models.ReadFileInto(source, buffer); err != nil {
-		return nil, err
+	if format.dithering != nil {
+		file.SectionReader = format.dithering.OpenResult(file.SectionReader)
 	}
-	return aggregate.DitherCopy(schema, buffer, source, variant), nil
+	return file, format.schema, nil
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -21,14 +20,6 @@ import (
 func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
 	const bodySize, uncachedCount, cachedPatchCount = 16 << 20, 8, 12
 	body := make([]byte, bodySize)
-	synctest.Test(t, func(t *testing.T) {
-		var handlers ModelHandlers
-		actual := stalledreaders.CountHeldResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-			loaded, _ := handlers.copies.getValue(context.Background(), usedCopy{hash: hash}, maxCachedCopies, func() (loadedCopy, error) { return newLoadedCopy(nil, body), nil })
-			return handlers.serveCopy(writer, request, hash, transport.CacheImmutable, loaded)
-		})
-		testutil.RequireEqual(t, "held copies", actual, maxCachedCopies+uncachedCount)
-	})
 	synctest.Test(t, func(t *testing.T) {
 		var patches patchCache
 		actual := stalledreaders.CountHeldResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {

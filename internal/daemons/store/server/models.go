@@ -1,10 +1,8 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"net/http"
 
@@ -12,10 +10,12 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -34,7 +34,7 @@ type ModelHandlers struct {
 
 	peerTransfers peerTransferLimiter
 	chains        loadingCache[protocol.Hash, protocol.SegmentChain]
-	copies        loadingCache[usedCopy, loadedCopy]
+	copyFormats   loadingCache[usedCopy, copyFormat]
 	patches       patchCache
 	forecast      patchForecast
 	proposals     proposalDecoder
@@ -92,50 +92,40 @@ func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Re
 	return h.serveFile(writer, request, hash, transport.CacheImmutable)
 }
 
-// serveFile streams a verified file from the page cache or h.copies.
-func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) error {
-	if used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash); used.variant != protocol.PlainCopy {
-		loaded, err := h.loadCopy(request.Context(), used)
-		if err != nil {
-			return err
-		}
-		return h.serveCopy(writer, request, hash, cacheControl, loaded)
+// serveFile streams a verified file from the page cache.
+func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) (err error) {
+	var file *vfs.Reader
+	used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash)
+	if used.variant == protocol.PlainCopy {
+		file, err = h.Models.OpenFile(hash)
+	} else {
+		file, _, err = h.openCopy(request.Context(), used, h.Models.OpenFile)
 	}
-	file, size, err := h.Models.OpenFile(hash)
 	if errors.Is(err, fs.ErrNotExist) {
-		return h.explainMissingFile(hash)
+		return h.explainMissingFile(used.source)
 	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	return h.serveContent(writer, request, hash, cacheControl, file, size)
-}
-
-func (h *ModelHandlers) serveCopy(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string, loaded loadedCopy) error {
-	defer loaded.Track(request)()
-	return h.serveContent(writer, request, hash, cacheControl, bytes.NewReader(loaded.content), int64(len(loaded.content)))
-}
-
-func (h *ModelHandlers) serveContent(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string, file io.ReaderAt, size int64) error {
 	header := writer.Header()
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", selectCacheControl(request, cacheControl))
 	if request.URL.Query().Has(httpapi.QuerySegment) {
-		chain, err := h.getSegmentChain(request.Context(), hash, file, int(size))
+		chain, err := h.getSegmentChain(request.Context(), hash, file)
 		if err != nil {
 			return err
 		}
 		return transport.ServeSegments(writer, request, chain, file)
 	}
 	header.Set("Etag", `"`+hash.String()+`"`)
-	transport.ServeContent(writer, request, "", io.NewSectionReader(file, 0, size))
+	transport.ServeContent(writer, request, "", file)
 	return nil
 }
 
-// getSegmentChain returns the chain of the file with hash, which has size bytes.
-func (h *ModelHandlers) getSegmentChain(ctx context.Context, hash protocol.Hash, file io.ReaderAt, size int) (protocol.SegmentChain, error) {
+// getSegmentChain returns the chain of the file with hash.
+func (h *ModelHandlers) getSegmentChain(ctx context.Context, hash protocol.Hash, file tensor.Content) (protocol.SegmentChain, error) {
 	return h.chains.getValue(ctx, hash, maxCachedChains, func() (protocol.SegmentChain, error) {
-		segmentChain, err := protocol.ComputeSegmentChain(file, size)
+		segmentChain, err := protocol.ComputeSegmentChain(file, int(file.Size()))
 		if err == nil && segmentChain.GetHash() != hash {
 			err = protocol.Errorf(protocol.CodeNotYetAvailable, "model file %s of this store is corrupt", hash)
 		}

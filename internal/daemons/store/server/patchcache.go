@@ -52,7 +52,7 @@ type encodedPatch struct {
 type patchCache struct {
 	initialization sync.Once
 	encodings      singleflight.Group
-	// workerSlots bounds the memory of the running encoders, which hold two copies each.
+	// workerSlots bounds the running encoders.
 	workerSlots chan struct{}
 	// publicMutex admits one anonymous reader's encoder, and guards addressBudgets. The budgets count its microseconds.
 	publicMutex    sync.Mutex

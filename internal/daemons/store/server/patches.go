@@ -1,10 +1,8 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"net/http"
-	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -40,7 +38,9 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
 		_, isBaseUsed := findUsedCopy(&snapshot.State, key.base.hash)
 		isExempt := isSampled || isBaseUsed
-		encoded = h.patches.getPatch(key, transport.ParseAddressPrefix(request.RemoteAddr), isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) })
+		encoded = h.patches.getPatch(key, transport.ParseAddressPrefix(request.RemoteAddr), isExempt, func() (*encodedPatch, error) {
+			return h.encodePatch(key, h.Models.OpenFile)
+		})
 		if encoded != nil && isSampled {
 			h.forecast.recordRequest(key)
 		}
@@ -71,35 +71,32 @@ func (h *ModelHandlers) findPatchKey(name protocol.Hash, target usedCopy) (key p
 	return patchKey{}, false
 }
 
-func (h *ModelHandlers) encodePatch(key patchKey) (*encodedPatch, error) {
-	target, err := h.loadCopy(context.Background(), key.target) // Other requests wait for the patch too.
+// encodePatch returns the patch of key, whose target openTarget finds. It reads both copies in ranges.
+func (h *ModelHandlers) encodePatch(key patchKey, openTarget fileOpener) (*encodedPatch, error) {
+	ctx := context.Background() // Other requests wait for the patch too.
+	target, schema, err := h.openCopy(ctx, key.target, openTarget)
 	if err != nil {
 		return nil, err
 	}
-	return h.encodeRecords(target.schema, key, target.content)
-}
-
-var baseBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// encodeRecords returns the patch of key. target is the verified content of key.target.
-func (h *ModelHandlers) encodeRecords(schema *protocol.Schema, key patchKey, target []byte) (*encodedPatch, error) {
-	baseContent := baseBuffers.Get().(*[]byte)
-	defer baseBuffers.Put(baseContent)
-	var err error
-	if *baseContent, err = h.readCopy(*baseContent, schema, key.base.hash, key.base.variant); err != nil {
-		return nil, err
-	}
-	base, err := patch.NewBase(schema, key.base.hash, *baseContent)
+	defer target.Close()
+	baseFile, err := h.Models.OpenFile(key.base.hash)
 	if err != nil {
 		return nil, err
 	}
-	base, _ = base.ConvertToVariant(key.target.variant) // A key has no two different dithered variants.
-	segmentChain, err := h.getSegmentChain(context.Background(), key.target.hash, bytes.NewReader(target), len(target))
+	defer baseFile.Close()
+	base, err := patch.OpenBase(schema, key.base.hash, baseFile)
 	if err != nil {
 		return nil, err
 	}
-	records, err := base.EncodeRecords(target, segmentChain)
-	snapshot := h.Mirror.GetSnapshot()
-	cacheLimit := computePatchCacheLimit(len(target), len(snapshot.Units.Active), snapshot.State.Round.SampledCount)
-	return &encodedPatch{contentSize: len(target), records: records, cacheLimit: cacheLimit}, err
+	// The file is an 8-bit copy, and a key has no two different dithered variants.
+	base, _ = base.ConvertToVariant(key.base.variant)
+	base, _ = base.ConvertToVariant(key.target.variant)
+	segmentChain, err := h.getSegmentChain(ctx, key.target.hash, target)
+	if err != nil {
+		return nil, err
+	}
+	records, err := base.EncodeFile(target, segmentChain)
+	snapshot, size := h.Mirror.GetSnapshot(), int(target.Size())
+	cacheLimit := computePatchCacheLimit(size, len(snapshot.Units.Active), snapshot.State.Round.SampledCount)
+	return &encodedPatch{contentSize: size, records: records, cacheLimit: cacheLimit}, err
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"net/netip"
@@ -11,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -34,7 +33,7 @@ const (
 // nextModel is what the round of snapshot will probably produce.
 type nextModel struct {
 	snapshot *chain.Snapshot
-	files    *aggregate.Files
+	files    *modelfiles.ModelDraft
 }
 
 // patchBase is a variant of the 8-bit copy with hash.
@@ -103,7 +102,7 @@ func (f *patchForecast) waitForPending(ctx context.Context, timeout time.Duratio
 }
 
 // AnnounceModel reports a possible result of the round of snapshot. It does not block.
-func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *aggregate.Files) {
+func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *modelfiles.ModelDraft) {
 	h.forecast.swapPending(&nextModel{snapshot: snapshot, files: files})
 	h.forecast.changed.Broadcast()
 }
@@ -116,7 +115,13 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 		if next.snapshot.Manifest == nil && h.forecast.waitForPending(ctx, state.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime())-preparationLeadTime) {
 			continue
 		}
-		_, _ = h.getSegmentChain(context.Background(), next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
+		var chainPreparation sync.WaitGroup
+		chainPreparation.Go(func() {
+			if file, err := next.files.OpenFile(next.files.Hashes.Model); err == nil {
+				defer file.Close()
+				_, _ = h.getSegmentChain(context.Background(), next.files.Hashes.Model, file) // A request reports a failure.
+			}
+		})
 		keys := h.forecast.listLikelyPatches(state, &next.files.Hashes)
 		usedTargets := []protocol.Hash{next.files.Hashes.Quantized}
 		for _, model := range state.Release.ListModels() {
@@ -124,12 +129,9 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 		}
 		h.patches.retainTargets(usedTargets)
 		h.patches.preparePatches(keys, func() bool { return ctx.Err() != nil || h.forecast.hasPending() }, func(key patchKey) (*encodedPatch, error) {
-			schema := &next.snapshot.Config.Schema
-			target, _ := h.copies.getValue(context.Background(), key.target, maxCachedCopies, func() (loadedCopy, error) { // It cannot fail.
-				return newLoadedCopy(schema, aggregate.DeriveCopy(schema, next.files.Quantized, key.target.source, key.target.variant)), nil
-			})
-			return h.encodeRecords(schema, key, target.content)
+			return h.encodePatch(key, next.files.OpenFile)
 		})
+		chainPreparation.Wait()
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 // Package sumexchange decides how a store obtains the sums of one manifest, and counts the
 // attestations of the depots. A sum is assembled from running sums and blobs, or downloaded once
 // three depots have signed it. The cheaper method starts first, and the other beside it if it is late.
+// The blobs of a small holder set are always fetched.
 //
 // An Exchange has no goroutines, clock or I/O, and is not safe for concurrent use. Its caller runs
 // this loop:
@@ -28,6 +29,8 @@ type Config struct {
 	DepotIndex int
 	// BlobSizes holds, for each holder set, the total size of its included blobs.
 	BlobSizes map[protocol.DepotSet]int64
+	// MinExchangedSize is the size of the blobs below which no depot signs or serves their sum.
+	MinExchangedSize int64
 }
 
 // Exchange is the state machine of one store and one manifest.
@@ -122,7 +125,9 @@ func (e *Exchange) stepSum(now time.Duration, holders, liveDepots protocol.Depot
 	sum.requestTime = min(sum.requestTime, now)
 	isLocal := holders == TotalHolders || holders.Contains(e.config.DepotIndex)
 	needsAssembly := isLocal || sum.hasDownloadFailed
-	if signed := sum.findQuorum(); signed == nil {
+	if holders != TotalHolders && e.config.BlobSizes[holders] < e.config.MinExchangedSize {
+		needsAssembly = true
+	} else if signed := sum.findQuorum(); signed == nil {
 		needsAssembly = needsAssembly || ready.hasElapsed(now, e.getSignatureDeadline(holders, liveDepots))
 	} else {
 		sum.quorumTime = min(sum.quorumTime, now)

@@ -27,7 +27,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -143,8 +142,8 @@ func New(config Config) (*Trainer, error) {
 
 // Train implements trainer.Trainer.
 func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained *trainer.Result, err error) {
-	err = t.runTask(ctx, request, new(t.template), func(result *resultFile, baseSize int) error {
-		model, err := readTrainedModel(t.template.TrainedModelPath, request.Model, getMaxTrainedModelSize(baseSize))
+	err = t.runTask(ctx, request, new(t.template), func(result *resultFile) error {
+		model, err := readTrainedModel(t.template.TrainedModelPath, request.Model)
 		if err != nil {
 			return fmt.Errorf("trainer command returned an invalid model: %w", err)
 		}
@@ -153,6 +152,9 @@ func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained 
 	})
 	return trained, err
 }
+
+// AcceptLazyModels implements trainer.LazyModelReader.
+func (t *Trainer) AcceptLazyModels() {}
 
 // ListArchitectures implements trainer.ArchitectureLister.
 func (t *Trainer) ListArchitectures() []protocol.Architecture {
@@ -172,7 +174,7 @@ func (t *Trainer) CanEvaluate() bool { return t.canEvaluate.Load() }
 func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss float64, err error) {
 	content := t.template
 	content.Version, content.Task = contractVersion, taskEvaluate
-	err = t.runTask(ctx, request, &content, func(result *resultFile, _ int) error {
+	err = t.runTask(ctx, request, &content, func(result *resultFile) error {
 		loss = result.getHeldOutLoss()
 		return nil
 	})
@@ -183,7 +185,7 @@ func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss 
 func (t *Trainer) CanPredict() bool { return t.canPredict.Load() }
 
 // runTask runs the program, and calls readOutput with a valid result while its files exist.
-func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content *requestFile, readOutput func(result *resultFile, baseSize int) error) (err error) {
+func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content *requestFile, readOutput func(result *resultFile) error) (err error) {
 	if err := t.workLock.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("wait for the previous run of the trainer command: %w", err)
 	}
@@ -199,14 +201,10 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	if err := t.writeSeries(request.Clock, content); err != nil {
 		return err
 	}
-	// The caller and baseFile each leave garbage of the size of the model, which would add to the peak.
-	t.releaseMemory()
-	baseFile := request.Model.Encode()
-	baseSize := len(baseFile)
-	if err := errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700), os.WriteFile(content.BaseModelPath, baseFile, 0o600)); err != nil {
+	if err := errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700), writeModel(content.BaseModelPath, request.Model)); err != nil {
 		return fmt.Errorf("write the input of the trainer command: %w", err)
 	}
-	t.releaseMemory()
+	t.releaseMemory() // The garbage of the caller would add to the peak of the program.
 	// The wait for the previous run and the preparation count only toward a deadline of ctx.
 	timeLeft := request.TimeLeft
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -227,7 +225,7 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	if err != nil {
 		return err
 	}
-	return readOutput(result, baseSize)
+	return readOutput(result)
 }
 
 func (t *Trainer) releaseMemory() {
@@ -267,23 +265,4 @@ func (t *Trainer) readResult(task string) (*resultFile, error) {
 		return nil, trainer.ErrNoData
 	}
 	return result, nil
-}
-
-func readTrainedModel(path string, base *tensor.Model, maxSize int64) (*tensor.Model, error) {
-	data, err := readOutputFile(path, maxSize)
-	if err != nil {
-		return nil, err
-	}
-	return tensor.ParseTrained(data, base)
-}
-
-func readOutputFile(path string, maxSize int64) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() || info.Size() > maxSize {
-		return nil, fmt.Errorf("%s is not a regular file of at most %d bytes", path, maxSize)
-	}
-	return os.ReadFile(path)
 }

@@ -36,7 +36,7 @@ func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, timeSe
 func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, timeSeries *series.Series, hourCount int) (crowding.Predictions, error) {
 	predictions, content := slices.Repeat([]float32{float32(math.NaN())}, len(timeSeries.Counts)+hourCount), t.template
 	content.Version, content.Task, content.endHour = contractVersion, taskPredict, timeSeries.StartHour+int64(len(predictions))
-	err := t.runTask(ctx, request, &content, func(result *resultFile, _ int) error {
+	err := t.runTask(ctx, request, &content, func(result *resultFile) error {
 		if expected := len(content.series.Counts) + content.HorizonHours; len(result.Predictions) != expected {
 			return fmt.Errorf("trainer command returned %d predictions, expected %d: one for each row of the data and each of horizon_hours", len(result.Predictions), expected)
 		}

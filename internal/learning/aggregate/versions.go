@@ -1,0 +1,182 @@
+package aggregate
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Version is one model version, whose files the caller has verified against Hashes.
+type Version struct {
+	// Model is the canonical safetensors file.
+	Model tensor.Content
+	// Quantized is the 8-bit copy that units download. Its scales are an input of the next version.
+	Quantized tensor.Content
+	// Optimizer is the momentum state.
+	Optimizer tensor.Content
+	Hashes    protocol.ModelHashes
+}
+
+// Outputs receives the files of a version, in concurrent writes that do not overlap. A file whose
+// field is nil is only hashed. After an error, the files are incomplete.
+type Outputs struct{ Model, Quantized, Optimizer io.WriterAt }
+
+// GetFileSizes returns the exact sizes of the files of every model under schema.
+func GetFileSizes(schema *protocol.Schema) (modelSize, quantizedSize, optimizerSize int) {
+	return tensor.ComputeFileLayout(schema.Tensors).Size, getQuantizedSize(schema), getOptimizerSize(schema)
+}
+
+// GetVersionSize returns the sum of the results of GetFileSizes.
+func GetVersionSize(schema *protocol.Schema) uint64 {
+	modelSize, quantizedSize, optimizerSize := GetFileSizes(schema)
+	return uint64(modelSize) + uint64(quantizedSize) + uint64(optimizerSize)
+}
+
+// WriteInitialModel writes the files of the model in any safetensors file, with zero momentum. The model
+// must match schema, which is valid, and be finite.
+func WriteInitialModel(scheduler Scheduler, schema *protocol.Schema, safetensors tensor.Content, outputs Outputs) (
+	hashes protocol.ModelHashes, err error,
+) {
+	loadElements, err := openCheckedModel(schema, safetensors)
+	if err == nil {
+		pass := newModelPass(schema)
+		pass.loadTile = func(tile *modelTile, buffers *tileBuffers) error {
+			clear(buffers.optimizer)
+			return loadElements(tile, buffers)
+		}
+		hashes, err = pass.writeFiles(scheduler, outputs)
+	}
+	if err != nil {
+		return hashes, fmt.Errorf("initial model: %w", err)
+	}
+	return hashes, nil
+}
+
+// openCheckedModel returns the function that fills buffers.model from a safetensors file. It refuses what
+// tensor.Model.CheckSchema does.
+func openCheckedModel(schema *protocol.Schema, safetensors tensor.Content) (func(*modelTile, *tileBuffers) error, error) {
+	model, err := tensor.OpenModel(safetensors)
+	if err != nil {
+		return nil, err
+	}
+	return func(tile *modelTile, buffers *tileBuffers) error {
+		elements, err := model.ReadElements(tile.tensorIndex, tile.start, tile.count, &buffers.elements)
+		elements.StoreElements(buffers.model)
+		return cmp.Or(err, tensor.CheckFloats(&schema.Tensors[tile.tensorIndex], elements.Floats, tile.start))
+	}, model.CheckShapes(schema)
+}
+
+// newPass checks the sizes and headers of v, and returns a pass that starts from it.
+func (v *Version) newPass(schema *protocol.Schema) (*modelPass, error) {
+	pass := newModelPass(schema)
+	pass.baseCopy = v.Quantized
+	header := make([]byte, min(int64(len(pass.layout.Header)), v.Model.Size()))
+	if err := tensor.ReadRange(v.Model, header, 0); err != nil {
+		return nil, err
+	}
+	if v.Model.Size() != int64(pass.layout.Size) || !bytes.Equal(header, pass.layout.Header) {
+		return nil, protocol.Errorf(protocol.CodeMalformed,
+			"base model of %d bytes is not a canonical file of the schema", v.Model.Size())
+	}
+	return pass, cmp.Or(optimizerFormat.checkFile(v.Optimizer, getOptimizerSize(schema)),
+		quantizedFormat.checkFile(v.Quantized, getQuantizedSize(schema)))
+}
+
+// DeriveHashes checks the model and optimizer state of a version that was computed elsewhere, and returns
+// the hashes that it has with copies that derive from the model. Those are v.Hashes if its 8-bit copy does.
+// It refuses NaN and infinity, whose conversion to an integer differs between processors.
+func (v *Version) DeriveHashes(scheduler Scheduler, schema *protocol.Schema) (hashes protocol.ModelHashes, err error) {
+	pass, err := v.newPass(schema)
+	if err != nil {
+		return hashes, err
+	}
+	loadElements, err := openCheckedModel(schema, v.Model)
+	if err != nil {
+		return hashes, err
+	}
+	pass.hasDitheredCopies = v.Hashes.HasDitheredCopies()
+	pass.loadTile = func(tile *modelTile, buffers *tileBuffers) error {
+		if err := tensor.ReadRange(v.Optimizer, buffers.optimizer, tile.optimizer.offset); err != nil {
+			return err
+		}
+		for offset := 0; offset < len(buffers.optimizer); offset += floatSize {
+			if !protocol.Float32(binary.LittleEndian.Uint32(buffers.optimizer[offset:])).IsFinite() {
+				return protocol.Errorf(protocol.CodeInvalidValue,
+					"optimizer state has a non-finite velocity at offset %d", tile.optimizer.offset+offset)
+			}
+		}
+		return loadElements(tile, buffers)
+	}
+	hasChanged := make([]atomic.Bool, len(schema.Tensors))
+	pass.onChangedBlocks = func(tensorIndex int) { hasChanged[tensorIndex].Store(true) }
+	hashes, err = pass.writeFiles(scheduler, Outputs{})
+	// A group may have had another encoding when the model was computed.
+	for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingInt8} {
+		needsPass := false
+		for index := range hasChanged {
+			if hasChanged[index].Swap(false) && schema.Tensors[index].Group != protocol.FrozenGroup {
+				pass.encodings[index], needsPass = encoding, true
+			}
+		}
+		if needsPass && err == nil {
+			hashes, err = pass.writeFiles(scheduler, Outputs{})
+		}
+	}
+	hashes.BoundReduction = v.Hashes.BoundReduction
+	return hashes, err
+}
+
+// WriteNextModel applies the optimizer to base with the sum of a round's included updates, writes the
+// result, and returns its hashes. It uses sum.Scheduler. If included is empty, the result equals base.
+func WriteNextModel(config *protocol.Config, roundNumber uint64, base *Version, sum *Sum,
+	included []protocol.CommittedUpdate, outputs Outputs,
+) (hashes protocol.ModelHashes, err error) {
+	schema := &config.Schema
+	pass, err := base.newPass(schema)
+	if err != nil {
+		return hashes, err
+	}
+	if err := sum.checkSchema(schema); err != nil {
+		return hashes, err
+	}
+	if len(included) == 0 {
+		return base.Hashes, base.CopyFiles(outputs)
+	}
+	optimizerSteps := listOptimizerSteps(config, &base.Hashes, len(included))
+	pass.hasDitheredCopies = config.Parameters.HasDitheredCopies
+	pass.loadTile = func(tile *modelTile, buffers *tileBuffers) error {
+		err := cmp.Or(tensor.ReadRange(base.Model, buffers.model, tile.model.offset),
+			tensor.ReadRange(base.Optimizer, buffers.optimizer, tile.optimizer.offset))
+		groupIndex := schema.Tensors[tile.tensorIndex].Group
+		if err != nil || groupIndex == protocol.FrozenGroup {
+			return err
+		}
+		start := sum.layout.TensorOffsets[tile.tensorIndex] + tile.start
+		steps, err := sum.loadUnrotatedRange(roundNumber, groupIndex, start, tile.count, &buffers.steps)
+		if err == nil {
+			optimizerSteps[tile.tensorIndex].applyToRange(buffers.model, buffers.optimizer, steps)
+		}
+		return err
+	}
+	hashes, err = pass.writeFiles(sum.Scheduler, outputs)
+	hashes.BoundReduction = computeBoundReduction(config, &base.Hashes, included)
+	return hashes, err
+}
+
+// CopyFiles writes the files of v to outputs.
+func (v *Version) CopyFiles(outputs Outputs) error {
+	copyFile := func(output io.WriterAt, file tensor.Content) (err error) {
+		if output != nil {
+			_, err = io.Copy(io.NewOffsetWriter(output, 0), io.NewSectionReader(file, 0, file.Size()))
+		}
+		return err
+	}
+	return cmp.Or(copyFile(outputs.Model, v.Model), copyFile(outputs.Quantized, v.Quantized),
+		copyFile(outputs.Optimizer, v.Optimizer))
+}
