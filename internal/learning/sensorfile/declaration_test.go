@@ -200,8 +200,8 @@ func TestSortedTimesOfAServiceDateBelongToTheNextDay(t *testing.T) {
 
 // The declaration cannot detect a count that has lost digits in the last column of a line with an ending.
 func TestLineThatIsTornInsideItsCountShowsOnlyBeforeAnotherColumn(t *testing.T) {
-	checkRead(t, Declaration{}, buildDayFile("timestamp,boardings,status", "07:00,41,ok", "08:00,4", "09:00,17,ok"),
-		"2026-01-05 07:00,41 | 2026-01-05 08:00, | 2026-01-05 09:00,17", 1)
+	checkRead(t, Declaration{}, buildDayFile("timestamp,boardings,status", "07:00,41,ok", "08:00,4", "09:00,17,ok", "10:00,2"),
+		"2026-01-05 07:00,41 | 2026-01-05 08:00, | 2026-01-05 09:00,17", 2)
 	checkFile(t, buildDayFile("timestamp,boardings,note", "07:00,41", "08:00,4,rain", "09:00,17"), "2026-01-05 07:00,41 | 2026-01-05 08:00,4 | 2026-01-05 09:00,17")
 }
 

@@ -46,6 +46,7 @@ func TestRegularSeriesKeepsItsHoursInEveryNotation(t *testing.T) {
 		{"timestamp", newJitterFormat("2006-01-02 15:04:05.000", 0, -5*time.Millisecond, 0)},
 		{"timestamp", newJitterFormat(time.DateTime, time.Second, -2*time.Second, -time.Second)},
 		{"timestamp", newShiftedFormat(time.Hour-time.Millisecond, "2006-01-02 15:04:05.000")},
+		{"timestamp", newJitterFormat(time.DateTime, 20*time.Minute, 2*time.Minute, 57*time.Minute)},
 		{"Timestamp (GMT)", newShiftedFormat(5*time.Hour, time.DateTime)},
 		{"Timestamp [Z]", newShiftedFormat(5*time.Hour, time.DateTime)},
 		{"Timestamp (UTC-06:00)", newShiftedFormat(-time.Hour, time.DateTime)},

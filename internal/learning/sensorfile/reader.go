@@ -262,10 +262,10 @@ func (r *reader) getKey(row *csvtable.Row) (key string) {
 // parseRowCount returns NaN for a gap marker, and with a cause for an unusable count.
 func (r *reader) parseRowCount(row *csvtable.Row) (float64, cause) {
 	// Some writers omit empty fields at the end of a line. Where the lines above rarely do, this one is torn.
-	const minLongRowsPerShort = 9
+	const minLongRowsPerShort, minShortRowCount = 9, 3
 	if !row.EndsEarlyAt(countColumn) {
 		r.longRowCount++
-	} else if r.shortRowCount++; r.longRowCount > minLongRowsPerShort*(r.shortRowCount-1) {
+	} else if r.shortRowCount++; r.longRowCount >= max(r.shortRowCount, minLongRowsPerShort*(r.shortRowCount-minShortRowCount)) {
 		return math.NaN(), causeTornCount
 	}
 	text, separator := normalizeField(row.Fields[countColumn]), &r.conventions[decimalSeparator]

@@ -26,6 +26,8 @@ type timeHistory struct {
 	previousTimeText string
 	// earlyHourCount counts the changes of the time to one in the last seconds of an hour.
 	earlyHourCount int
+	// midHourCount counts the hourly rows that are near no full hour.
+	midHourCount int
 	// bareDay and midnightDay are the latest days with a row that has no time of day, and with one of 00:00.
 	bareDay, midnightDay int64
 	// writtenHours has a bit for each hour of the day in a timestamp.
@@ -204,7 +206,7 @@ func (r *reader) chooseShift(line int, written *timestamp) (shift int64, isCerta
 	case second >= secondsPerHour-maxJitterSeconds && !hasEndLabel:
 		// Spreadsheets save 07:00 as 06:59:59.995, and some exports label each hour with its last second.
 		if written.localSeconds != r.history.previousSeconds {
-			if r.history.earlyHourCount++; r.history.earlyHourCount == hoursPerDay {
+			if r.history.earlyHourCount++; r.history.earlyHourCount == minMisreadCount {
 				side.addVote(secondInterpretation)
 			}
 		}
@@ -219,9 +221,12 @@ func (r *reader) chooseShift(line int, written *timestamp) (shift int64, isCerta
 		side.addVote(secondInterpretation)
 		isCertain = side.choice == secondInterpretation
 	default:
+		r.history.midHourCount++
 		isCertain = true
 	}
-	return shift, isCertain || r.kind == sampleRows
+	// Where the rows above are at any minute of their hours, neither side of the full hour is special.
+	isSpread := float64(r.history.midHourCount) > maxMisreadFraction*float64(r.longRowCount+r.shortRowCount)
+	return shift, isCertain || isSpread || r.kind == sampleRows
 }
 
 // applyDayStart moves written to the next day if it is in the night after its date, and records its time of day.
