@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -39,16 +38,16 @@ func newSensorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		output, declaration := command.OutOrStdout(), proposal.Declaration
+		output, timeSeries, report := command.OutOrStdout(), proposal.Series, proposal.Report
 		if _, err := fmt.Fprintln(output, "\n"+section); err != nil {
 			return err
 		}
-		if declaration.Stop = cmp.Or(declaration.Stop, proposal.Stop); proposal.Stop != "" {
-			printLine(output, "# The file has several stops, and each unit selects its own with the key stop. These are the hours of %q.", proposal.Stop)
+		if proposal.Stop != "" {
+			printLine(output, "# The file has several stops. Each unit selects its own with the key stop.")
+			printLine(output, "# These are the hours of %q.", proposal.Stop)
 		}
-		timeSeries, report, err := sensorfile.ReadFile(arguments[0], declaration)
-		if err != nil {
-			return newUsageError("the proposal does not read the file: %w", err)
+		if proposal.ReadErr != nil {
+			return newUsageError("%s: the proposal does not read the file: %w", arguments[0], proposal.ReadErr)
 		}
 		gapCount := len(timeSeries.Counts) - timeSeries.CountReadings()
 		printLine(output, "# %s and %s, %s", formatCount(timeSeries.CountReadings(), "hour"), formatCount(gapCount, "gap"), report)

@@ -254,3 +254,9 @@ func TestDamagedLineAmongTripsOfSeveralStopsGivesEachAGap(t *testing.T) {
 	stops := testutil.RequireValue(ReadStops(path, trips))
 	testutil.RequireEqual(t, "counts", fmt.Sprint(stops[0].Series.Counts, stops[1].Series.Counts), "[1 NaN 7] [2 NaN 8]")
 }
+
+func TestTripThatIsTornBeforeItsStopGivesAGap(t *testing.T) {
+	checkRead(t, Declaration{RowType: rowTypeTrip, Stop: "A"},
+		buildDayFile("timestamp,boardings,stop_id", "06:10,1,A", "07:10,2,A", "07:20,3", "07:30,4,A", "07:40,5,B", "08:10,6,A"),
+		"2026-01-05 06:00,1 | 2026-01-05 07:00, | 2026-01-05 08:00,6", 3)
+}

@@ -86,6 +86,17 @@ func (p *fileProfile) groupRows(columns ...int) map[string][]profileRow {
 func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 	slices.SortStableFunc(p.rows, func(a, b profileRow) int { return cmp.Compare(a.seconds, b.seconds) })
 	names := append([]string{r.table.GetHeaderField(stopColumn)}, r.table.ListHeaderFields()...)
+	findColumn := func(name string) int {
+		return slices.IndexFunc(names, func(other string) bool { return strings.EqualFold(strings.TrimSpace(other), name) })
+	}
+	for _, rule := range proposal.Declaration.Exclude {
+		if name, value, _ := strings.Cut(rule, "="); findColumn(name) >= 0 {
+			p.rows = slices.DeleteFunc(p.rows, func(row profileRow) bool { return strings.EqualFold(row.getKey(findColumn(name)), value) })
+		}
+	}
+	if len(p.rows) == 0 {
+		return
+	}
 	columns := p.proposeExclusions(proposal, names)
 	interval := p.findInterval(columns)
 	isTrip := r.kind == tripRows || interval == 0
@@ -103,6 +114,12 @@ func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 		others := slices.Delete(slices.Clone(columns), index, index+1)
 		if count, _ := p.countRepeats(others, interval); count <= repeatCount+len(p.rows)/1000 && columns[index] > 0 {
 			columns = others
+		}
+	}
+	if declared := proposal.Declaration.KeyColumns; len(declared) > 0 {
+		columns = slices.DeleteFunc(columns, func(column int) bool { return column > 0 })
+		for _, name := range declared {
+			columns = append(columns, max(0, findColumn(name)))
 		}
 	}
 	var keyNames []string

@@ -3,12 +3,13 @@ package sensorfile
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
 // Proposal is a declaration that fits the rows of a file. It comes from statistics, which a reader never uses, so
@@ -20,6 +21,10 @@ type Proposal struct {
 	// Stop is the stop from whose rows the proposal derives, if the file has several. The declaration omits it, so
 	// that it serves all of them.
 	Stop string
+	// Series and Report are the result of the declaration, unless ReadErr still refuses the file.
+	Series  *series.Series
+	Report  *Report
+	ReadErr error
 }
 
 // Propose completes known with the keys that the file at path appears to need.
@@ -92,20 +97,14 @@ func (p *Proposal) examineFile(file *os.File) error {
 		}
 		isComplete = !p.answerRefusal(r.checkConventions())
 	}
-	if len(profile.rows) > 0 {
-		profile.proposeKeys(p, r)
-	}
+	profile.proposeKeys(p, r)
 	for {
 		selected := p.Declaration
 		if profile.hasOtherStops {
 			p.Stop, selected.Stop = profile.stop, profile.stop
 		}
-		r, err := readAll(file, selected, readerOptions{})
-		if err == nil {
-			_, _, err = r.buildSeries(r.current, math.MaxInt64)
-		}
-		if !p.answerRefusal(err) {
-			return nil // The caller reads the file, and reports any other error beside the proposal.
+		if p.Series, p.Report, p.ReadErr = Read(file, selected); !p.answerRefusal(p.ReadErr) {
+			return nil
 		}
 	}
 }

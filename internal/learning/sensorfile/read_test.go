@@ -342,3 +342,15 @@ func TestFilesWithoutACountForEachTimeAreRefused(t *testing.T) {
 	requireRefusal(t, Declaration{}, "date,0,1,2,boardings\n2026-01-05,4,5,6,15\n2026-01-06,7,8,9,24\n", "no timestamp has a time of day")
 	requireRefusal(t, Declaration{}, "timestamp,card_id\n2026-01-05 07:01,17\n", "no header row")
 }
+
+func BenchmarkReadYearOfMinutes(b *testing.B) {
+	file := []byte("timestamp,door,boardings\n")
+	for index := range 2 * 365 * hoursPerDay * 60 {
+		file = fmt.Appendf(file, "%s,d%d,%d\n", formatTestTime(0, index/2), index%2, index%7)
+	}
+	b.SetBytes(int64(len(file)))
+	for b.Loop() {
+		_, _, err := Read(bytes.NewReader(file), declareDoors(1, 2))
+		testutil.RequireNoError(b, err)
+	}
+}

@@ -122,12 +122,13 @@ func (r *reader) readRows() error {
 }
 
 func (r *reader) handleRow(row *csvtable.Row) error {
+	// Where the stop selects rows, a line that ends before it may be of any stop.
+	isTorn := !row.HasField(countColumn) || !row.HasField(stopColumn) && (r.Stop != "" || len(r.stops) > 2)
 	switch stop := row.Fields[stopColumn]; {
 	case r.isOtherHeader(row):
 		return fmt.Errorf("line %d: header has other columns than the first; split the file there, "+
 			"or give both parts the same columns", row.Line)
-	// A torn line may be of the selected stop.
-	case r.Stop != "" && r.Stop != allStops && r.Stop != stop && (row.HasField(countColumn) || !strings.HasPrefix(r.Stop, stop)):
+	case r.Stop != "" && r.Stop != allStops && r.Stop != stop && (!isTorn || !strings.HasPrefix(r.Stop, stop)):
 		r.otherStopCount++
 	case r.isUnitRow(row):
 		zoneText, _ := r.getTimeHeader(func(column int) string { return row.Fields[column] })
@@ -135,7 +136,7 @@ func (r *reader) handleRow(row *csvtable.Row) error {
 			r.units = row.Fields
 		}
 	case slices.ContainsFunc(row.Fields[timestampColumn:stopColumn], containsTotal), r.isRepeatedText(row), r.isExcluded(row):
-	case !row.HasField(countColumn):
+	case isTorn:
 		r.addDamagedLine(row.Line, causeMalformedLine)
 	default:
 		return r.addRow(row)
