@@ -50,7 +50,8 @@ func newSensorCommand() *cobra.Command {
 			return newUsageError("%s: the proposal does not read the file: %w", arguments[0], proposal.ReadErr)
 		}
 		gapCount := len(timeSeries.Counts) - timeSeries.CountReadings()
-		printLine(output, "# %s and %s, %s", formatCount(timeSeries.CountReadings(), "hour"), formatCount(gapCount, "gap"), report)
+		printLine(output, "# %s and %s, %s", formatCount(timeSeries.CountReadings(), "hour"),
+			formatCount(gapCount, "gap"), report)
 		firstIndex := 0
 		if *hourCount > 0 {
 			firstIndex = len(timeSeries.Counts) - int(min(*hourCount, uint(len(timeSeries.Counts))))

@@ -34,7 +34,8 @@ func (f *sensorFlags) register(command *cobra.Command) {
 // registerColumns adds all flags but --time-zone.
 func (f *sensorFlags) registerColumns(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.path, "sensor", "", "TOML `FILE` with the section [sensor], as \"sensor init\" prints it; flags override its keys")
+	flags.StringVar(&f.path, "sensor", "",
+		"TOML `FILE` with the section [sensor], as \"sensor init\" prints it; flags override its keys")
 	for _, setting := range f.declaration.ListSettings() {
 		name := strings.ReplaceAll(setting.Key, "_", "-")
 		usage := strings.ToLower(setting.Description[:1]) + strings.TrimSuffix(setting.Description[1:], ".")
@@ -81,14 +82,17 @@ func (f *sensorFlags) readSeries(command *cobra.Command, path, networkTimeZone s
 }
 
 // readStops is readSeries for all stops in paths.
-func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkTimeZone string) ([]sensorfile.StopSeries, error) {
+func (f *sensorFlags) readStops(
+	command *cobra.Command, paths []string, networkTimeZone string,
+) ([]sensorfile.StopSeries, error) {
 	declaration, err := f.loadDeclaration(networkTimeZone)
 	if err != nil {
 		return nil, err
 	}
-	files, err := simulator.RunParallel(command.Context(), len(paths), runtime.GOMAXPROCS(0), func(_ context.Context, index int) ([]sensorfile.StopSeries, error) {
-		return sensorfile.ReadStops(paths[index], declaration)
-	})
+	files, err := simulator.RunParallel(command.Context(), len(paths), runtime.GOMAXPROCS(0),
+		func(_ context.Context, index int) ([]sensorfile.StopSeries, error) {
+			return sensorfile.ReadStops(paths[index], declaration)
+		})
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
@@ -118,7 +122,8 @@ func removeStuckPeriods(command *cobra.Command, stops []sensorfile.StopSeries, i
 			hourCount += stop.Series.RemoveFinalStuckPeriod()
 		}
 		if hourCount > 0 {
-			printLine(command.ErrOrStderr(), "warning: %s: ignored %s in which the sensor was stuck, as a unit does", stop.Name, formatCount(hourCount, "hour"))
+			printLine(command.ErrOrStderr(), "warning: %s: ignored %s in which the sensor was stuck, as a unit does",
+				stop.Name, formatCount(hourCount, "hour"))
 		}
 	}
 }
@@ -128,13 +133,15 @@ func removeStuckPeriods(command *cobra.Command, stops []sensorfile.StopSeries, i
 func describeStops(command *cobra.Command, stops []sensorfile.StopSeries) {
 	output, stuckCount := command.ErrOrStderr(), 0
 	for index, stop := range stops {
-		if index < maxDescribedStopCount || stop.Report.CountSkippedLines() > 0 || !stop.Report.HasSameInterpretation(stops[index-1].Report) {
+		if index < maxDescribedStopCount || stop.Report.CountSkippedLines() > 0 ||
+			!stop.Report.HasSameInterpretation(stops[index-1].Report) {
 			printLine(output, "%s: %s, %s", stop.Name, formatCount(stop.Series.CountReadings(), "hour"), stop.Report)
 		}
 		if stuckHours := stop.Series.CountStuckHours(); stuckHours > 0 {
 			stuckCount++
 			if stuckCount <= maxDescribedStopCount {
-				printLine(output, "warning: %s: the last %d hourly counts are equal, so a unit would report a stuck sensor and no data", stop.Name, stuckHours)
+				printLine(output, "warning: %s: the last %d hourly counts are equal, so a unit would report a stuck "+
+					"sensor and no data", stop.Name, stuckHours)
 			}
 		}
 	}

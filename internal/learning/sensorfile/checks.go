@@ -44,13 +44,14 @@ func (r *reader) checkTimes(s *stopRows, hours []int64) error {
 		!slices.ContainsFunc(days, func(day int64) bool { return getDayOfMonth(day) != getDayOfMonth(days[0]) })
 	switch history := &r.history; {
 	case len(r.zones.offsets) > maxStatedOffsets:
-		return fmt.Errorf("timestamps have more than %d different offsets, which may be the ends of ranges longer than "+
-			"an hour; write a row for each hour, as YYYY-MM-DD hh:mm", maxStatedOffsets)
+		return fmt.Errorf("timestamps have more than %d different offsets, which may be the ends of ranges "+
+			"longer than an hour; write a row for each hour, as YYYY-MM-DD hh:mm", maxStatedOffsets)
 	case history.hasNumericDates && hasScatteredDays && r.DateOrder == "":
 		return newMissingKeyError("date_order", "days are whole months or years apart, so day and month may be swapped")
 	case len(hours) >= hoursPerDay && history.instantCount == 0 && history.writtenHours&^hoursOfTwelveHourClock == 0 &&
 		history.writtenHours&noonAndOne == noonAndOne:
-		return errors.New("every hour is from 1 to 12, as with a 12-hour clock without AM and PM; write times from 00:00 to 23:59")
+		return errors.New("every hour is from 1 to 12, as with a 12-hour clock without AM and PM; write times from " +
+			"00:00 to 23:59")
 	default:
 		return nil
 	}
@@ -69,7 +70,8 @@ func (r *reader) checkConventions() error {
 		{midnightDate, "service_day_start", "00:00 may be at the start or at the end of its date"},
 	} {
 		if c := &r.conventions[check.index]; c.isUnreliable(r.longRowCount + r.shortRowCount) {
-			return newMissingKeyError(check.key, "line %d: %s, and the other lines do not decide it", c.ambiguousLine, check.cause)
+			return newMissingKeyError(check.key, "line %d: %s, and the other lines do not decide it", c.ambiguousLine,
+				check.cause)
 		}
 	}
 	return nil
@@ -79,7 +81,8 @@ func (r *reader) checkConventions() error {
 // know. The remaining rows would be a biased sample, such as only the mornings.
 func (r *reader) checkLines(s *stopRows) error {
 	if r.otherStopCount > 0 && s.lineCount == s.skipped[causeMalformedLine].count {
-		return fmt.Errorf("no row has the stop %q; check %s and %s", r.Stop, formatSetting("stop"), formatSetting("stop_column"))
+		return fmt.Errorf("no row has the stop %q; check %s and %s", r.Stop, formatSetting("stop"),
+			formatSetting("stop_column"))
 	}
 	unreadableCount, mainCause := 0, noCause
 	for reason := range causeUnsetClock {
@@ -118,11 +121,14 @@ func (r *reader) checkFaults(s *stopRows, hours []int64, report *Report) error {
 			fault == causeRepeatedRow && r.RepeatedRow == repeatedRowGap {
 			continue
 		}
-		if 2*r.history.coarseTimeCount > s.lineCount && (fault == causeRepeatedRow || r.Interval != "" && fault == causeSeveralTimes) {
-			return errors.New("serial days have too few decimals to tell the rows apart; save them with five decimals, or as YYYY-MM-DD hh:mm")
+		if 2*r.history.coarseTimeCount > s.lineCount &&
+			(fault == causeRepeatedRow || r.Interval != "" && fault == causeSeveralTimes) {
+			return errors.New("serial days have too few decimals to tell the rows apart; save them with five " +
+				"decimals, or as YYYY-MM-DD hh:mm")
 		}
 		// A name such as "count" suits a flow too, so it implies a mean only for declared rows.
-		if fault == causeSeveralTimes && r.Aggregation+r.Interval == "" && r.aggregation != aggregationSum && r.aggregation != aggregationIncrease {
+		if fault == causeSeveralTimes && r.Aggregation+r.Interval == "" && r.aggregation != aggregationSum &&
+			r.aggregation != aggregationIncrease {
 			fault = causeUnknownAggregation
 		}
 		return &MissingKeyError{causes[fault].key,
@@ -148,7 +154,8 @@ func (r *reader) checkSeries(timeSeries *series.Series) error {
 	}
 	distance := max(1, slices.Index(distanceCounts[:], slices.Max(distanceCounts[:])))
 	hasDistantRows := distance > 1 && hoursPerDay%distance == 0 && readingCount >= hoursPerDay &&
-		2*distanceCounts[distance] > readingCount && float64(distanceCounts[1]) <= maxMisreadFraction*float64(readingCount)
+		2*distanceCounts[distance] > readingCount &&
+		float64(distanceCounts[1]) <= maxMisreadFraction*float64(readingCount)
 	switch {
 	// The local time of London or Lisbon alternates between the offsets 0 and +01:00.
 	case r.location == nil && !r.hasLocalTimes() && offsets[0] && !offsets[secondsPerHour]:
@@ -157,8 +164,10 @@ func (r *reader) checkSeries(timeSeries *series.Series) error {
 	case r.Aggregation == "" && r.aggregation != aggregationIncrease && isRunningTotal(timeSeries, r.aggregation):
 		return newMissingKeyError("aggregation",
 			"%s decreases rarely or only once a day, as a running total does", r.table.ColumnNames[countColumn])
-	case r.history.writtenHours == 1 && len(timeSeries.Counts) > 2 && (hoursOfDay&(hoursOfDay-1) == 0 || r.MissingRow == missingRowZero):
-		return newMissingKeyError("time_column", "no timestamp has a time of day, and the file needs a reading for each hour")
+	case r.history.writtenHours == 1 && len(timeSeries.Counts) > 2 &&
+		(hoursOfDay&(hoursOfDay-1) == 0 || r.MissingRow == missingRowZero):
+		return newMissingKeyError("time_column",
+			"no timestamp has a time of day, and the file needs a reading for each hour")
 	case hasDistantRows && r.Aggregation+r.Interval == "" && r.aggregation == aggregationSum && r.kind == intervalRows:
 		return newMissingKeyError("aggregation", "rows are %d hours apart, so each may count several hours", distance)
 	default:
@@ -173,22 +182,27 @@ func (r *reader) checkMeaning(hourCount int) error {
 	switch {
 	case r.ServiceDayStart == "" && r.hasNightOfServiceDate():
 		return newMissingKeyError("service_day_start",
-			"line %d: a time before 05:00 may be on its service date, as with the start 00:00, or on the next day", history.nightLine)
+			"line %d: a time before 05:00 may be on its service date, as with the start 00:00, or on the next day",
+			history.nightLine)
 	case r.summaryLine > 0:
 		return newMissingKeyError("exclude", "line %d: a row with a label such as All may be a subtotal", r.summaryLine)
 	case r.label != "" || hourCount == 0:
 		return nil
 	case r.aggregation == aggregationIncrease:
-		return newMissingKeyError("interval_label", labelCause+"a running total may include the interval after its timestamp")
+		return newMissingKeyError("interval_label",
+			labelCause+"a running total may include the interval after its timestamp")
 	case r.kind == tripRows || r.serviceDayStartSeconds > 0:
 		return nil
 	case history.hasDayEnd && history.hasFirstHour && !history.hasDayStart && !history.hasServiceDayTime:
-		return newMissingKeyError("interval_label", labelCause+"days end with a row for midnight, and none starts with one")
+		return newMissingKeyError("interval_label",
+			labelCause+"days end with a row for midnight, and none starts with one")
 	}
 	// A growing file of start labels also ends at midnight once a day.
 	r.hasEndedDuringDay = r.hasEndedDuringDay || history.latestSeconds%secondsPerDay >= 60
-	if !r.hasEndedDuringDay && hourCount >= hoursPerDay && history.earliestSeconds%secondsPerDay/60*60 == r.intervalSeconds {
-		return newMissingKeyError("interval_label", labelCause+"the rows run from one interval after midnight to midnight")
+	if !r.hasEndedDuringDay && hourCount >= hoursPerDay &&
+		history.earliestSeconds%secondsPerDay/60*60 == r.intervalSeconds {
+		return newMissingKeyError("interval_label",
+			labelCause+"the rows run from one interval after midnight to midnight")
 	}
 	return nil
 }

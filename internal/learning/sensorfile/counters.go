@@ -15,7 +15,9 @@ type counterReadings struct {
 }
 
 func (s *stopRows) addCounterReading(hour int64, keyIndex int, second int64, total float64) {
-	index := slices.IndexFunc(s.counters[hour], func(counter counterReadings) bool { return counter.keyIndex == keyIndex })
+	index := slices.IndexFunc(s.counters[hour], func(counter counterReadings) bool {
+		return counter.keyIndex == keyIndex
+	})
 	if index < 0 {
 		s.counters[hour] = append(s.counters[hour], counterReadings{keyIndex, second, total, total, total, false})
 		return
@@ -52,7 +54,8 @@ func (s *stopRows) computeIncreases(hours []int64) map[int64]float64 {
 		for _, readings := range s.counters[hour] {
 			state := &states[readings.keyIndex]
 			hasEnd := s.findFault(hour) == noCause &&
-				(s.kind == tripRows && total.missingCount == 0 || readings.lastSecond >= secondsPerHour-s.intervalSeconds && s.kind != tripRows)
+				(s.kind == tripRows && total.missingCount == 0 ||
+					readings.lastSecond >= secondsPerHour-s.intervalSeconds && s.kind != tripRows)
 			isDecrease, isReset := readings.minTotal < state.total, total.getLocalHour(hour)%hoursPerDay == s.resetHour
 			increase, lostTotal := math.NaN(), 0.0
 			switch {
@@ -61,7 +64,8 @@ func (s *stopRows) computeIncreases(hours []int64) map[int64]float64 {
 				increase = readings.lastTotal
 			case isDecrease || readings.hasDecrease:
 				// A total that returns to its earlier level had a wrong reading in between.
-				if lostTotal = max(state.total, readings.maxTotal); state.earlierTotal > 0 && readings.lastTotal >= state.earlierTotal {
+				lostTotal = max(state.total, readings.maxTotal)
+				if state.earlierTotal > 0 && readings.lastTotal >= state.earlierTotal {
 					increases[state.hour], lostTotal = math.NaN(), 0
 				}
 			case isReset: // The reset was omitted, or the hour has more passengers than the day before.

@@ -19,8 +19,9 @@ type numberFormat struct {
 func newNumberFormat(decimalSeparator, thousandsSeparator string) numberFormat {
 	integer := `(?:\d+|[1-9]\d{0,2}(?:[ '’` + thousandsSeparator + `]\d{3})+)`
 	separator := regexp.QuoteMeta(decimalSeparator)
+	mantissa := `(?:` + integer + `(?:` + separator + `\d*)?|` + separator + `\d+)`
 	return numberFormat{
-		pattern:    regexp.MustCompile(`^[+-]?(?:` + integer + `(?:` + separator + `\d*)?|` + separator + `\d+)(?:[eE][+-]?\d+)?$`),
+		pattern:    regexp.MustCompile(`^[+-]?` + mantissa + `(?:[eE][+-]?\d+)?$`),
 		normalizer: strings.NewReplacer(decimalSeparator, ".", thousandsSeparator, "", " ", "", "'", "", "’", ""),
 	}
 }

@@ -69,7 +69,8 @@ func (s Setting) IsSet() bool { return reflect.ValueOf(s.Value).Elem().Len() > 0
 func (d *Declaration) ListSettings() (settings []Setting) {
 	for field, value := range reflect.ValueOf(d).Elem().Fields() {
 		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
-		settings = append(settings, Setting{key, strings.ReplaceAll(field.Tag.Get("comment"), "\n", " "), value.Addr().Interface()})
+		settings = append(settings,
+			Setting{key, strings.ReplaceAll(field.Tag.Get("comment"), "\n", " "), value.Addr().Interface()})
 	}
 	return settings
 }
@@ -157,7 +158,8 @@ func (d Declaration) parse() (*parsedDeclaration, error) {
 	require(d.Interval == "" || d.RowType != rowTypeTrip, "interval is set, but row_type is trip")
 	require(len(d.ExpectedKeys) == 0 || len(d.KeyColumns) > 0 || d.Stop == allStops,
 		"expected_keys is set, but key_columns is empty")
-	require(len(d.ExpectedKeys) <= maxKeyCount, "expected_keys has %d keys, limit is %d", len(d.ExpectedKeys), maxKeyCount)
+	require(len(d.ExpectedKeys) <= maxKeyCount, "expected_keys has %d keys, limit is %d", len(d.ExpectedKeys),
+		maxKeyCount)
 	return parsed, err
 }
 

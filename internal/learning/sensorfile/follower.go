@@ -69,7 +69,8 @@ func (f *Follower) readFile(file *os.File, declaration *parsedDeclaration, minHo
 	f.tail.file, f.reader = file, nil
 	// An update of the system's database can change the offsets of a zone.
 	if r != nil && (r.TimeZone != declaration.TimeZone || minHour+hoursPerDay < r.minHour || !f.tail.isAppended(info) ||
-		!slices.Equal(series.NewZone(declaration.location, minHour, maxHour), series.NewZone(r.location, minHour, maxHour))) {
+		!slices.Equal(series.NewZone(declaration.location, minHour, maxHour),
+			series.NewZone(r.location, minHour, maxHour))) {
 		r = nil
 	}
 	r, err = continueReading(r, func(previous *reader) (*reader, error) {
@@ -123,7 +124,8 @@ func (f *fileTail) Read(buffer []byte) (int, error) {
 		if block == len(f.checksums) {
 			f.checksums = append(f.checksums, 0)
 		}
-		f.checksums[block], f.offset = crc32.Update(f.checksums[block], crc32.IEEETable, buffer[:size]), f.offset+int64(size)
+		f.checksums[block] = crc32.Update(f.checksums[block], crc32.IEEETable, buffer[:size])
+		f.offset += int64(size)
 	}
 	return size, err
 }
@@ -144,7 +146,8 @@ func (f *fileTail) isAppended(info os.FileInfo) bool {
 		f.uncheckedCount = blockCount
 	}
 	for range min(f.uncheckedCount, maxCheckedBlockCount) {
-		if f.nextBlock, f.uncheckedCount = (f.nextBlock+1)%blockCount, f.uncheckedCount-1; !f.isBlockUnchanged(f.nextBlock) {
+		f.nextBlock, f.uncheckedCount = (f.nextBlock+1)%blockCount, f.uncheckedCount-1
+		if !f.isBlockUnchanged(f.nextBlock) {
 			return false
 		}
 	}

@@ -71,7 +71,8 @@ func (r *reader) fillSeries(s *stopRows, hours []int64, report *Report) *series.
 		case hour == unendedHour:
 			report.gapCauses[hour] = causeUnendedLine
 		// The open hour and the first reading of a running total are no damage.
-		case reason == causeIncompleteHour && hour == lastHour, reason == causeUnknownIncrease && (index == 0 || hour == lastHour):
+		case reason == causeIncompleteHour && hour == lastHour,
+			reason == causeUnknownIncrease && (index == 0 || hour == lastHour):
 			report.gapCauses[hour] = reason
 		case reason != noCause:
 			report.addGap(hour, total, reason)
@@ -121,7 +122,8 @@ func (s *stopRows) computeCount(hour int64, increases map[int64]float64) (float6
 // of one moves the later rows to the other. The rows may end before the second, and an undeclared hourly file may
 // have 24 rows on every day.
 func (s *stopRows) isOrderReliable(repeatedHours [2]int64) bool {
-	mayLackHour := s.Interval == "" && len(s.keyColumns) == 0 || s.hours[repeatedHours[1]+1] == nil && s.hours[repeatedHours[1]+2] == nil
+	mayLackHour := s.Interval == "" && len(s.keyColumns) == 0 ||
+		s.hours[repeatedHours[1]+1] == nil && s.hours[repeatedHours[1]+2] == nil
 	for _, hour := range repeatedHours {
 		switch total := s.hours[hour]; {
 		case s.lineFaults[hour] != noCause, total == nil && !mayLackHour:

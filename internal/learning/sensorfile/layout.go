@@ -45,17 +45,20 @@ func (d *parsedDeclaration) buildFormat() csvtable.Format {
 		countColumn: {
 			Names: append(slices.Clone(levelNames), "boardings"),
 			FallbackNames: []string{
-				"ridership", "entries", "boarding", "total_boardings", "ons", "riders", "validations", "taps", "occupancy",
+				"ridership", "entries", "boarding", "total_boardings", "ons", "riders", "validations", "taps",
+				"occupancy",
 			},
 			IsRequired: true,
 		},
 		timestampColumn: {
-			Names: []string{"timestamp", "datetime"}, FallbackNames: []string{"transit_timestamp", "unix_time", "epoch"},
+			Names:         []string{"timestamp", "datetime"},
+			FallbackNames: []string{"transit_timestamp", "unix_time", "epoch"},
 		},
 		dateColumn: {Names: []string{"date"}, FallbackNames: serviceDateNames},
 		timeColumn: {Names: []string{"time"}, FallbackNames: []string{
 			"hour", "hour_of_day", "departure_time", "service_departure_time", "arrival_time", "service_arrival_time",
-			"start_time", "interval_start", "period_start", "hour_beginning", "interval_end", "period_end", "hour_ending",
+			"start_time", "interval_start", "period_start", "hour_beginning", "interval_end", "period_end",
+			"hour_ending",
 			"end_time",
 		}},
 		stopColumn: {FallbackNames: []string{
@@ -97,7 +100,8 @@ type layout struct {
 	aggregation string
 	// keyColumns holds the indexes of the columns whose fields form the key of a row.
 	keyColumns []int
-	// expectedKeys maps the declared keys, after normalizeField, to consecutive indexes. It is empty if any key may occur.
+	// expectedKeys maps the declared keys, after normalizeField, to consecutive indexes. It is empty if any key may
+	// occur.
 	expectedKeys map[string]int
 	// hasTripIDs tells that the trip column identifies a trip.
 	hasTripIDs bool
@@ -160,7 +164,9 @@ func (l *layout) countExpectedRows() int {
 
 // chooseAggregation returns the aggregation that columnName implies, or "".
 func chooseAggregation(columnName string) string {
-	words := strings.FieldsFunc(strings.ToLower(columnName), func(character rune) bool { return !unicode.IsLetter(character) })
+	words := strings.FieldsFunc(strings.ToLower(columnName), func(character rune) bool {
+		return !unicode.IsLetter(character)
+	})
 	hasWordOf := func(list ...string) bool {
 		return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(list, word) })
 	}

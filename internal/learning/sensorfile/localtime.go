@@ -101,7 +101,8 @@ func (r *reader) resolveTime(s *stopRows, line int, written timestamp, shift int
 	var resolved rowTime
 	if !written.isInstant && clock.location != nil {
 		var isValid bool
-		if counted, resolved.repeatedHours, isValid = r.resolveLocalTime(s, clock, written.localSeconds, shift, keyHash); !isValid {
+		counted, resolved.repeatedHours, isValid = r.resolveLocalTime(s, clock, written.localSeconds, shift, keyHash)
+		if !isValid {
 			return resolved, causeSkippedTime
 		}
 	}
@@ -111,8 +112,9 @@ func (r *reader) resolveTime(s *stopRows, line int, written timestamp, shift int
 		return resolved, causeMixedTimeKinds
 	}
 	resolved.zonedTime = r.clock.convertTime(counted)
+	label := zonedTime{written.localSeconds, counted.offsetSeconds}
 	if isInstant && resolved.offsetSeconds != counted.offsetSeconds && r.conversion.line == 0 &&
-		r.clock.convertTime(zonedTime{written.localSeconds, counted.offsetSeconds}).offsetSeconds != counted.offsetSeconds {
+		r.clock.convertTime(label).offsetSeconds != counted.offsetSeconds {
 		r.conversion = offsetConversion{line, counted.offsetSeconds, resolved.offsetSeconds}
 	}
 	return resolved, noCause
@@ -157,7 +159,8 @@ func (r *reader) resolveLocalTime(
 		}
 		seconds, offsets = moved, labelOffsets
 	case count == 1:
-		if state.pendingHours[0] != 0 && (state.isDescending != (seconds < state.pendingSeconds) || s.damagedLineCount > 0) {
+		if state.pendingHours[0] != 0 &&
+			(state.isDescending != (seconds < state.pendingSeconds) || s.damagedLineCount > 0) {
 			s.addFaults(state.pendingHours[:], causeRepeatedHour)
 		}
 		state.previousSeconds, state.pendingHours = seconds, repeatedHours
@@ -165,12 +168,14 @@ func (r *reader) resolveLocalTime(
 	}
 	repeatedHours = getHours(seconds, offsets)
 	distance := max(seconds-state.previousSeconds, state.previousSeconds-seconds)
-	if r.countExpectedRows() == 0 || s.damagedLineCount > 0 || state.previousSeconds != 0 && distance > maxNeighborSeconds {
+	if r.countExpectedRows() == 0 || s.damagedLineCount > 0 ||
+		state.previousSeconds != 0 && distance > maxNeighborSeconds {
 		s.addFaults(repeatedHours[:], causeRepeatedHour)
 	}
 	occurrence := state.sightings[getCell(seconds)] % 2
 	state.sightings[getCell(seconds)]++
-	if state.pendingHours, state.pendingSeconds, state.isDescending = repeatedHours, seconds, isDescending; isDescending {
+	state.pendingHours, state.pendingSeconds, state.isDescending = repeatedHours, seconds, isDescending
+	if isDescending {
 		occurrence = 1 - occurrence
 	}
 	return zonedTime{seconds, offsets[occurrence]}, repeatedHours, true

@@ -36,7 +36,8 @@ func (s *stopRows) findPlausibleRange(hours []int64) (firstHour, lastHour int64)
 		}
 		cluster, total := &clusters[len(clusters)-1], s.hours[hour]
 		cluster.addCluster(hourCluster{hour, hour, 1, total.firstLine, total.lastLine})
-		if maxHourCount = max(maxHourCount, cluster.hourCount); index > 0 && total.firstLine > s.hours[hours[index-1]].firstLine {
+		maxHourCount = max(maxHourCount, cluster.hourCount)
+		if index > 0 && total.firstLine > s.hours[hours[index-1]].firstLine {
 			ascendingCount++
 		}
 	}

@@ -87,11 +87,15 @@ func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 	slices.SortStableFunc(p.rows, func(a, b profileRow) int { return cmp.Compare(a.seconds, b.seconds) })
 	names := append([]string{r.table.GetHeaderField(stopColumn)}, r.table.ListHeaderFields()...)
 	findColumn := func(name string) int {
-		return slices.IndexFunc(names, func(other string) bool { return strings.EqualFold(strings.TrimSpace(other), name) })
+		return slices.IndexFunc(names, func(other string) bool {
+			return strings.EqualFold(strings.TrimSpace(other), name)
+		})
 	}
 	for _, rule := range proposal.Declaration.Exclude {
 		if name, value, _ := strings.Cut(rule, "="); findColumn(name) >= 0 {
-			p.rows = slices.DeleteFunc(p.rows, func(row profileRow) bool { return strings.EqualFold(row.getKey(findColumn(name)), value) })
+			p.rows = slices.DeleteFunc(p.rows, func(row profileRow) bool {
+				return strings.EqualFold(row.getKey(findColumn(name)), value)
+			})
 		}
 	}
 	if len(p.rows) == 0 {
@@ -103,7 +107,8 @@ func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 	if isTrip {
 		interval = 1
 		if r.kind != tripRows && proposal.Declaration.Interval == "" {
-			proposal.propose("row_type", rowTypeTrip, "the times are irregular; is each row a trip, a passenger or a sample at its exact time?")
+			proposal.propose("row_type", rowTypeTrip,
+				"the times are irregular; is each row a trip, a passenger or a sample at its exact time?")
 		}
 	} else if interval < secondsPerHour {
 		proposal.propose("interval", strings.Replace((time.Duration(interval)*time.Second).String(), "m0s", "m", 1), "")
@@ -140,7 +145,8 @@ func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 	groups := p.groupRows(columns...)
 	isTotal := p.proposeAggregation(proposal, r, groups, interval)
 	if len(columns) > 0 && (!isTrip || isTotal) {
-		proposal.propose("expected_keys", slices.Sorted(maps.Keys(groups)), "does each stop with this sensor have exactly these?")
+		proposal.propose("expected_keys", slices.Sorted(maps.Keys(groups)),
+			"does each stop with this sensor have exactly these?")
 	}
 	if !isTrip && !isTotal {
 		p.proposeMissingRow(proposal, len(groups), interval)
@@ -150,7 +156,8 @@ func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 		if history.hasDayEnd && !history.hasDayStart || p.rows[0].seconds%secondsPerDay/60*60 == interval {
 			label = labelEnd
 		}
-		proposal.propose("interval_label", label, "is a timestamp the start or the end of the interval that its row counts?")
+		proposal.propose("interval_label", label,
+			"is a timestamp the start or the end of the interval that its row counts?")
 	}
 	if r.history.hasWrappingDate && r.hasNightOfServiceDate() {
 		// The service day starts in the last hour of the night without rows.
@@ -163,7 +170,8 @@ func (p *fileProfile) proposeKeys(proposal *Proposal, r *reader) {
 		proposal.propose("service_day_start", fmt.Sprintf("%02d:00", startHour), defaultAnswers["service_day_start"][1])
 	}
 	if isTrip || proposal.Declaration.MissingRow == missingRowZero || proposal.Declaration.RepeatedRow != "" {
-		proposal.propose("settle_delay", "", "how long after the end of an hour, such as 2h, can its rows still arrive or change?")
+		proposal.propose("settle_delay", "",
+			"how long after the end of an hour, such as 2h, can its rows still arrive or change?")
 	}
 }
 
@@ -173,7 +181,9 @@ func (p *fileProfile) proposeExclusions(proposal *Proposal, names []string) (col
 	hasSummaryLabel := false
 	for column, name := range names[:min(len(names), maxProfileColumns)] {
 		groups := p.groupRows(column)
-		isLabel := func(value string) bool { return value != "" && math.IsNaN(parseNumber(value)) && !isGapMarker(value) }
+		isLabel := func(value string) bool {
+			return value != "" && math.IsNaN(parseNumber(value)) && !isGapMarker(value)
+		}
 		values := slices.Sorted(maps.Keys(groups))
 		if column == 0 && !p.combinesStops || len(values) < 2 || column > 0 && len(values) > maxProfileKeys ||
 			column > 0 && !slices.ContainsFunc(values, isLabel) && !keyNamePattern.MatchString(name) {
@@ -182,7 +192,8 @@ func (p *fileProfile) proposeExclusions(proposal *Proposal, names []string) (col
 		columns = append(columns, column)
 		for _, value := range values {
 			share := sumCounts(groups[value]) / sumCounts(p.rows)
-			if hasSummaryLabel = hasSummaryLabel || isSummaryLabel(value); isSummaryLabel(value) && math.Abs(share-0.5) < 0.02 {
+			hasSummaryLabel = hasSummaryLabel || isSummaryLabel(value)
+			if isSummaryLabel(value) && math.Abs(share-0.5) < 0.02 {
 				rules = append(rules, name+"="+value)
 				p.rows = slices.DeleteFunc(p.rows, func(row profileRow) bool { return row.getKey(column) == value })
 			}
@@ -209,7 +220,8 @@ func (p *fileProfile) findInterval(columns []int) int64 {
 	groups := p.groupRows(columns...)
 	for _, interval := range []int64{3600, 1800, 1200, 900, 720, 600, 360, 300, 120, 60, 30, 15, 10, 5, 1} {
 		removeDelay := func(seconds int64) int64 {
-			if delay := (seconds + maxJitterSeconds) % interval; delay <= maxLongEndDelaySeconds && interval > maxLongEndDelaySeconds {
+			delay := (seconds + maxJitterSeconds) % interval
+			if delay <= maxLongEndDelaySeconds && interval > maxLongEndDelaySeconds {
 				return seconds + maxJitterSeconds - delay
 			}
 			return seconds
@@ -264,7 +276,9 @@ func (p *fileProfile) countRepeats(columns []int, interval int64) (rowCount, hou
 }
 
 // proposeAggregation reports whether the counts of groups are running totals.
-func (p *fileProfile) proposeAggregation(proposal *Proposal, r *reader, groups map[string][]profileRow, interval int64) bool {
+func (p *fileProfile) proposeAggregation(
+	proposal *Proposal, r *reader, groups map[string][]profileRow, interval int64,
+) bool {
 	// A daily profile falls about as often as it rises.
 	const minIncreasesPerDecrease = 6
 	var decreases dailyHistogram
@@ -290,7 +304,8 @@ func (p *fileProfile) proposeAggregation(proposal *Proposal, r *reader, groups m
 		if r.label == labelEnd && interval == secondsPerHour {
 			hour = (hour + hoursPerDay - 1) % hoursPerDay
 		}
-		proposal.propose("counter_reset", fmt.Sprintf("%02d:00", hour), "does the total restart from zero at this time each day?")
+		proposal.propose("counter_reset", fmt.Sprintf("%02d:00", hour),
+			"does the total restart from zero at this time each day?")
 	}
 	return isTotal
 }
@@ -308,6 +323,7 @@ func (p *fileProfile) proposeMissingRow(proposal *Proposal, keyCount int, interv
 		value = missingRowZero
 	}
 	if lacksRows || !hasZero && int64(len(hours)) < spanHours {
-		proposal.propose("missing_row", value, "is a missing row a lost reading (gap), or an interval without passengers or service (zero)?")
+		proposal.propose("missing_row", value,
+			"is a missing row a lost reading (gap), or an interval without passengers or service (zero)?")
 	}
 }

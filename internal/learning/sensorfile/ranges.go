@@ -29,7 +29,9 @@ func (p *timestampParser) cutTimeRange(text string) (withStart string, isRange b
 
 // findRangeStart returns the start as hh:mm. A start without AM or PM takes the one that puts it
 // shortly before the end, so 11-12 PM starts at 11 AM.
-func (p *timestampParser) findRangeStart(startText, startMeridiem, endText, endMeridiem string) (start string, isRange bool) {
+func (p *timestampParser) findRangeStart(
+	startText, startMeridiem, endText, endMeridiem string,
+) (start string, isRange bool) {
 	listTimes := func(text, meridiem, otherMeridiem string) []candidate[timestamp] {
 		switch {
 		case meridiem != "":

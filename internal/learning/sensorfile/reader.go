@@ -71,13 +71,15 @@ type reader struct {
 }
 
 // newReader reads the header of file. previous is the pass whose conventions proved stale, or nil.
-func newReader(file io.Reader, declaration *parsedDeclaration, options readerOptions, previous *reader) (*reader, error) {
+func newReader(
+	file io.Reader, declaration *parsedDeclaration, options readerOptions, previous *reader,
+) (*reader, error) {
 	format := declaration.buildFormat()
 	format.IsGrowing = options.isGrowing
 	table, err := csvtable.Open(file, format)
 	if errors.Is(err, csvtable.ErrNoHeader) {
-		return nil, fmt.Errorf("%w: %w; name other columns with %s and %s, or reshape a table with one column per stop "+
-			"to the columns timestamp, stop_id and count",
+		return nil, fmt.Errorf("%w: %w; name other columns with %s and %s, or reshape a table with one column "+
+			"per stop to the columns timestamp, stop_id and count",
 			ErrNotSensorFile, err, formatSetting("count_column"), formatSetting("timestamp_column"))
 	} else if err != nil {
 		return nil, err
@@ -135,7 +137,8 @@ func (r *reader) handleRow(row *csvtable.Row) error {
 		if r.zones.readHeader(zoneText); row.Fields[countColumn] != "" { // Otherwise it may be a torn row.
 			r.units = row.Fields
 		}
-	case slices.ContainsFunc(row.Fields[timestampColumn:stopColumn], containsTotal), r.isRepeatedText(row), r.isExcluded(row):
+	case slices.ContainsFunc(row.Fields[timestampColumn:stopColumn], containsTotal), r.isRepeatedText(row),
+		r.isExcluded(row):
 	case isTorn:
 		r.addDamagedLine(row.Line, causeMalformedLine)
 	default:
@@ -266,7 +269,8 @@ func (r *reader) parseRowCount(row *csvtable.Row) (float64, cause) {
 	const minLongRowsPerShort, minShortRowCount = 9, 3
 	if !row.EndsEarlyAt(countColumn) {
 		r.longRowCount++
-	} else if r.shortRowCount++; r.longRowCount >= max(r.shortRowCount, minLongRowsPerShort*(r.shortRowCount-minShortRowCount)) {
+	} else if r.shortRowCount++; r.longRowCount >= max(r.shortRowCount,
+		minLongRowsPerShort*(r.shortRowCount-minShortRowCount)) {
 		return math.NaN(), causeTornCount
 	}
 	text, separator := normalizeField(row.Fields[countColumn]), &r.conventions[decimalSeparator]
@@ -308,7 +312,8 @@ func (r *reader) hasRows() bool { return r.current.lineCount > 0 || r.longRowCou
 
 func (r *reader) isExcluded(row *csvtable.Row) bool {
 	for index, value := range r.excludedValues {
-		if column := firstKeyColumn + len(r.KeyColumns) + index; row.HasField(column) && normalizeField(row.Fields[column]) == value {
+		column := firstKeyColumn + len(r.KeyColumns) + index
+		if row.HasField(column) && normalizeField(row.Fields[column]) == value {
 			return true
 		}
 	}
@@ -333,7 +338,8 @@ func (r *reader) isUnitRow(row *csvtable.Row) bool {
 
 // isRepeatedText reports whether row is a title or the units of an appended export.
 func (r *reader) isRepeatedText(row *csvtable.Row) bool {
-	mayBeReading := strings.ContainsAny(row.Fields[countColumn], digits) && strings.ContainsAny(getTimeText(row), digits)
+	mayBeReading := strings.ContainsAny(row.Fields[countColumn], digits) &&
+		strings.ContainsAny(getTimeText(row), digits)
 	if mayBeReading || !r.table.IsTitle(row) && !slices.Equal(row.Fields, r.units) {
 		return false
 	}

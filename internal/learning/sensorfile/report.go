@@ -48,13 +48,14 @@ const (
 
 // causes holds the message of each cause, and the key that can remove it.
 var causes = [causeCount]struct{ message, key string }{
-	noCause:               {message: "hour has no row"},
-	causeMalformedLine:    {message: "line is torn, or has NUL bytes, a stray quote or more fields than the header"},
-	causeInvalidTimestamp: {message: "timestamp is not a date and time of day like those of the other lines; write it as YYYY-MM-DD hh:mm"},
-	causeMixedTimeKinds:   {"timestamps with and without an offset are mixed", "time_zone"},
-	causeInvalidCount:     {message: "count is not a number with the separators of the other lines"},
-	causeCountOutOfRange:  {message: fmt.Sprintf("count is out of range, expected 0 to %d", int(maxCount))},
-	causeYearOutOfRange:   {message: fmt.Sprintf("year is out of range, expected %d to %d", minYear, maxYear)},
+	noCause:            {message: "hour has no row"},
+	causeMalformedLine: {message: "line is torn, or has NUL bytes, a stray quote or more fields than the header"},
+	causeInvalidTimestamp: {message: "timestamp is not a date and time of day like those of the other lines; write " +
+		"it as YYYY-MM-DD hh:mm"},
+	causeMixedTimeKinds:  {"timestamps with and without an offset are mixed", "time_zone"},
+	causeInvalidCount:    {message: "count is not a number with the separators of the other lines"},
+	causeCountOutOfRange: {message: fmt.Sprintf("count is out of range, expected 0 to %d", int(maxCount))},
+	causeYearOutOfRange:  {message: fmt.Sprintf("year is out of range, expected %d to %d", minYear, maxYear)},
 
 	causeUnsetClock:  {message: "year is 1970, from a clock that was not set"},
 	causeSkippedTime: {message: "local time does not exist in the time zone"},
@@ -62,23 +63,28 @@ var causes = [causeCount]struct{ message, key string }{
 	causeOutlierDate: {message: "date is far from those of the other lines"},
 	causeFutureTime:  {message: "timestamp is in the future; check the sensor's clock and the time zone"},
 
-	causeSeveralStops:       {"hour has rows of several stops", "stop"},
-	causeUnexpectedKey:      {"hour has a row whose key is neither expected nor excluded", "expected_keys"},
-	causeSeveralTimes:       {"one interval has rows at several times, which are shorter intervals or, by row_type, trips", "interval"},
-	causeScatteredTime:      {"hourly timestamps fall both before and after the full hour", "interval"},
-	causeSeveralKeys:        {"rows of one time differ in another column, as doors and routes do", "key_columns"},
-	causeRepeatedRow:        {"timestamp repeats, in a row that may replace the earlier one or add to it", "repeated_row"},
+	causeSeveralStops:  {"hour has rows of several stops", "stop"},
+	causeUnexpectedKey: {"hour has a row whose key is neither expected nor excluded", "expected_keys"},
+	causeSeveralTimes: {"one interval has rows at several times, which are shorter intervals or, by row_type, " +
+		"trips", "interval"},
+	causeScatteredTime: {"hourly timestamps fall both before and after the full hour", "interval"},
+	causeSeveralKeys:   {"rows of one time differ in another column, as doors and routes do", "key_columns"},
+	causeRepeatedRow: {"timestamp repeats, in a row that may replace the earlier one or add to it",
+		"repeated_row"},
 	causeUnknownAggregation: {"hour has several rows, which may add up or average", "aggregation"},
 
-	causeDistantRepeat:   {message: fmt.Sprintf("row repeats the time of one that is over %d rows above it", recordWindowRows)},
+	causeDistantRepeat: {message: fmt.Sprintf("row repeats the time of one that is over %d rows above it",
+		recordWindowRows)},
 	causeIncompleteHour:  {message: "a row of an interval or of an expected key is missing, so the hour is incomplete"},
 	causeMissingCount:    {message: "a row of the hour has no count"},
 	causeDamagedNeighbor: {message: "a damaged line may belong to the hour"},
 	causeUnendedLine:     {message: "last line has no ending yet"},
-	causeRepeatedHour:    {message: "rows of the hour that the clock repeats cannot be told apart; write timestamps with their offset"},
-	causeDayTotal:        {message: "row without a time of day may be the total of its day"},
-	causeUnknownIncrease: {message: "running total lacks the last reading of this hour or of the one before, or decreases without a counter_reset"},
-	causeDuplicateRow:    {message: "row is a duplicate"},
+	causeRepeatedHour: {message: "rows of the hour that the clock repeats cannot be told apart; write timestamps " +
+		"with their offset"},
+	causeDayTotal: {message: "row without a time of day may be the total of its day"},
+	causeUnknownIncrease: {message: "running total lacks the last reading of this hour or of the one before, or " +
+		"decreases without a counter_reset"},
+	causeDuplicateRow: {message: "row is a duplicate"},
 }
 
 // String returns the message of c with its remedy.

@@ -131,7 +131,8 @@ func (s *stopRows) addReading(current *reading, key string) error {
 	if len(s.expectedKeys) == 0 && s.kind == intervalRows && len(s.keyColumns) > 0 {
 		if keyIndex, isExpected = s.keyIndexes[key]; !isExpected {
 			if keyIndex = len(s.keyIndexes); keyIndex == maxKeyCount {
-				return fmt.Errorf("line %d: key_columns have more than %d values, expected doors or routes", current.line, maxKeyCount)
+				return fmt.Errorf("line %d: key_columns have more than %d values, expected doors or routes",
+					current.line, maxKeyCount)
 			}
 			s.keyIndexes[strings.Clone(key)] = keyIndex
 		}

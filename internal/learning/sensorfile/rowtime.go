@@ -64,7 +64,8 @@ func (r *reader) parseRowTime(row *csvtable.Row) (timestamp, cause) {
 		written.localSeconds, written.hasTimeOfDay = written.localSeconds+int64(written.roundedSeconds), true
 	}
 	nearest := (written.localSeconds + r.intervalSeconds/2) / r.intervalSeconds * r.intervalSeconds
-	if r.Interval != "" && max(nearest-written.localSeconds, written.localSeconds-nearest) <= int64(written.maxErrorSeconds) {
+	if r.Interval != "" &&
+		max(nearest-written.localSeconds, written.localSeconds-nearest) <= int64(written.maxErrorSeconds) {
 		written.localSeconds = nearest
 	}
 	return written, noCause
@@ -253,7 +254,8 @@ func (r *reader) applyDayStart(line int, written *timestamp, shift int64) {
 	}
 	// A file that starts with its newest row passes from 00:00 to 23:00.
 	if previous/secondsPerDay == seconds/secondsPerDay &&
-		(second < maxNightSeconds && previous-seconds > secondsPerDay/2 || seconds-previous >= secondsPerDay-secondsPerHour) {
+		(second < maxNightSeconds && previous-seconds > secondsPerDay/2 ||
+			seconds-previous >= secondsPerDay-secondsPerHour) {
 		history.hasWrappingDate = true
 	}
 	if r.serviceDayStartSeconds > 0 {

@@ -19,11 +19,14 @@ var (
 	abbreviationPattern = regexp.MustCompile(`[A-Z]{3,}`)
 	zoneNamePattern     = regexp.MustCompile(`[A-Za-z]+(?:/[A-Za-z0-9_+-]+)+|[A-Z]{3}\d[A-Z]{3}`)
 	// zoneAreaPattern matches the start of a text that can only be meant as the name of a zone.
-	zoneAreaPattern = regexp.MustCompile(`(?i)^(?:africa|america|antarctica|asia|atlantic|australia|brazil|canada|chile|etc|europe|indian|mexico|pacific|us)/`)
+	zoneAreaPattern = regexp.MustCompile(`(?i)^(?:africa|america|antarctica|asia|atlantic|australia|brazil|canada|` +
+		`chile|etc|europe|indian|mexico|pacific|us)/`)
 
 	abbreviationOffsetHours = map[string]int32{
-		"hst": -10, "akst": -9, "akdt": -8, "pst": -8, "pdt": -7, "mst": -7, "mdt": -6, "cst": -6, "cdt": -5, "est": -5, "edt": -4,
-		"wet": 0, "bst": 1, "cet": 1, "cest": 2, "eet": 2, "eest": 3, "jst": 9, "aest": 10, "aedt": 11, "nzst": 12, "nzdt": 13,
+		"hst": -10, "akst": -9, "akdt": -8, "pst": -8, "pdt": -7, "mst": -7, "mdt": -6, "cst": -6, "cdt": -5, "est": -5,
+		"edt": -4,
+		"wet": 0, "bst": 1, "cet": 1, "cest": 2, "eet": 2, "eest": 3, "jst": 9, "aest": 10, "aedt": 11, "nzst": 12,
+		"nzdt": 13,
 	}
 )
 
@@ -71,7 +74,9 @@ func (z *statedZones) readHeader(text string) {
 	case match != nil:
 		offset := parseClockGroups([]string{"", "", "", "", "", match[1], match[2], match[3]})
 		location = time.FixedZone("", int(offset.value.offsetSeconds))
-	case headerUTCPattern.MatchString(text) && !slices.ContainsFunc(abbreviations, func(word string) bool { return abbreviationOffsetHours[strings.ToLower(word)] != 0 }):
+	case headerUTCPattern.MatchString(text) && !slices.ContainsFunc(abbreviations, func(word string) bool {
+		return abbreviationOffsetHours[strings.ToLower(word)] != 0
+	}):
 		location = time.UTC
 	default:
 		offsets := map[int32]bool{}
@@ -104,6 +109,7 @@ func (z *statedZones) applyAbbreviation(written *timestamp) {
 		}
 	} else if offsetHours, isKnown := abbreviationOffsetHours[written.abbreviation]; isKnown && z.ownOffsets != nil {
 		// CST is another offset in China than in Chicago.
-		written.offsetSeconds, written.isInstant = cmp.Or(z.ownOffsets[written.abbreviation], offsetHours*secondsPerHour), true
+		written.offsetSeconds, written.isInstant = cmp.Or(z.ownOffsets[written.abbreviation],
+			offsetHours*secondsPerHour), true
 	}
 }

@@ -36,9 +36,10 @@ var (
 	dateSeparators = strings.NewReplacer("/", " ", "-", " ", ".", " ", ",", " ")
 
 	// Layouts of dates whose separators are replaced by single spaces.
-	unambiguousLayouts = []string{"2006 1 2", "2 Jan 2006", "2 Jan 06", "2 January 2006", "Jan 2 2006", "January 2 2006"}
-	dayFirstLayouts    = []string{"2 1 2006", "2 1 06"}
-	monthFirstLayouts  = []string{"1 2 2006", "1 2 06"}
+	unambiguousLayouts = []string{"2006 1 2", "2 Jan 2006", "2 Jan 06", "2 January 2006", "Jan 2 2006",
+		"January 2 2006"}
+	dayFirstLayouts   = []string{"2 1 2006", "2 1 06"}
+	monthFirstLayouts = []string{"1 2 2006", "1 2 06"}
 )
 
 // timestamp is a time as a file states it. Its offset is zero unless isInstant.
@@ -78,7 +79,8 @@ func (p *timestampParser) parseTimestamp(text string) [2]candidate[timestamp] {
 			p.dateText, p.dates = text[:end], dates
 		}
 	}
-	if rest, hasSameDate := strings.CutPrefix(text, p.dateText); hasSameDate && len(rest) > 1 && (rest[0] == ' ' || rest[0] == 't') && strings.Contains(rest, ":") {
+	rest, hasSameDate := strings.CutPrefix(text, p.dateText)
+	if hasSameDate && len(rest) > 1 && (rest[0] == ' ' || rest[0] == 't') && strings.Contains(rest, ":") {
 		if timeOfDay := p.parseTime(rest[1:]); timeOfDay.isValid {
 			return addTimeOfDay(p.dates, timeOfDay)
 		}
@@ -113,11 +115,14 @@ func (p *timestampParser) parseDates(text string) [2]candidate[timestamp] {
 
 // parseFields returns the value of the timestamp, date and time columns of a row. hasTimeColumn
 // tells an empty timeText from a missing column.
-func (p *timestampParser) parseFields(timestampText, dateText, timeText string, hasTimeColumn bool) [2]candidate[timestamp] {
+func (p *timestampParser) parseFields(
+	timestampText, dateText, timeText string, hasTimeColumn bool,
+) [2]candidate[timestamp] {
 	switch {
 	case timestampText != "":
 		candidates := p.parseText(timestampText)
-		if timeOfDay := p.parseTimeField(timeText); timeOfDay.isValid && !candidates[0].value.hasTimeOfDay && !candidates[1].value.hasTimeOfDay {
+		timeOfDay := p.parseTimeField(timeText)
+		if timeOfDay.isValid && !candidates[0].value.hasTimeOfDay && !candidates[1].value.hasTimeOfDay {
 			return addTimeOfDay(candidates, timeOfDay)
 		}
 		return candidates
@@ -177,7 +182,8 @@ func parseNumber(text string) float64 {
 // parseTime returns a time of day as a timestamp on 1970-01-01.
 func (p *timestampParser) parseTime(text string) candidate[timestamp] {
 	// Without their seconds, the times of a file fit into the cache.
-	if len(text) < len("15:04:05") || text[2] != ':' || text[5] != ':' || text[6] < '0' || text[6] > '5' || text[7] < '0' || text[7] > '9' {
+	if len(text) < len("15:04:05") || text[2] != ':' || text[5] != ':' || text[6] < '0' || text[6] > '5' ||
+		text[7] < '0' || text[7] > '9' {
 		return p.parseCachedTime(text)
 	}
 	suffix := text[8:]
@@ -220,7 +226,8 @@ func parseClockGroups(groups []string) candidate[timestamp] {
 	}
 	hour, minute, second, meridiem := parseGroup(0), parseGroup(1), parseGroup(2), groups[3]
 	abbreviation, sign, offsetHours, offsetMinutes := groups[4], groups[5], parseGroup(6), parseGroup(7)
-	if hour >= maxServiceDayHours || minute > 59 || second > 59 || offsetHours > 14 || offsetMinutes > 59 || (meridiem != "" && (hour < 1 || hour > 12)) {
+	if hour >= maxServiceDayHours || minute > 59 || second > 59 || offsetHours > 14 || offsetMinutes > 59 ||
+		(meridiem != "" && (hour < 1 || hour > 12)) {
 		return candidate[timestamp]{}
 	}
 	switch meridiem {
@@ -229,13 +236,15 @@ func parseClockGroups(groups []string) candidate[timestamp] {
 	case "p":
 		hour = hour%12 + 12
 	}
-	value := zonedTime{int64(hour*secondsPerHour + minute*60 + second), int32(offsetHours*secondsPerHour + offsetMinutes*60)}
+	value := zonedTime{int64(hour*secondsPerHour + minute*60 + second),
+		int32(offsetHours*secondsPerHour + offsetMinutes*60)}
 	if sign == "-" {
 		value.offsetSeconds = -value.offsetSeconds
 	}
 	// The offset of another abbreviation depends on the time zone of the stop.
 	isInstant := sign != "" || abbreviation == "z" || abbreviation == "utc" || abbreviation == "gmt"
-	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true, isAfterMidnight: hour >= hoursPerDay, abbreviation: strings.Clone(abbreviation)}, true}
+	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true,
+		isAfterMidnight: hour >= hoursPerDay, abbreviation: strings.Clone(abbreviation)}, true}
 }
 
 func parseDate(text string, numericLayouts []string) candidate[timestamp] {
@@ -263,7 +272,8 @@ func convertDays(days float64, text string) timestamp {
 	rounded, maxError := math.Round(minutes), hoursPerDay*60/2/math.Pow10(max(2, len(decimals)))+epsilon
 	for _, step := range []float64{60, 15, 5} {
 		// A whole minute may be exact, with its trailing zeros removed.
-		if nearest := step * math.Round(minutes/step); math.Abs(minutes-rounded) > epsilon && math.Abs(minutes-nearest) <= maxError {
+		nearest := step * math.Round(minutes/step)
+		if math.Abs(minutes-rounded) > epsilon && math.Abs(minutes-nearest) <= maxError {
 			rounded = nearest
 			break
 		}
@@ -296,8 +306,10 @@ func parseNumericTimestamp(text string) candidate[timestamp] {
 	}
 	for _, unitsPerSecond := range []float64{1, 1e3, 1e6, 1e9} {
 		// A spreadsheet that shows 1.7735E+09 saves only those digits.
-		if seconds := value / unitsPerSecond; seconds >= 9e8 && seconds < endUnixSeconds && !strings.Contains(text, "e") {
-			written := timestamp{zonedTime: zonedTime{localSeconds: int64(seconds)}, isInstant: true, hasTimeOfDay: true, isUnixTime: true}
+		seconds := value / unitsPerSecond
+		if seconds >= 9e8 && seconds < endUnixSeconds && !strings.Contains(text, "e") {
+			written := timestamp{zonedTime: zonedTime{localSeconds: int64(seconds)}, isInstant: true,
+				hasTimeOfDay: true, isUnixTime: true}
 			if len(text) == len("2006010215") && text[:2] == "20" {
 				_, err := time.Parse("20060102", text[:8])
 				written.mayBeDateAndHour = err == nil && text[8:] <= "24"
