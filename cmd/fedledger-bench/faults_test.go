@@ -4,13 +4,10 @@ package main
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
 	"github.com/ciderlane/fedledger/internal/bench/scenario"
@@ -47,55 +44,8 @@ func runScenarioWith(t *testing.T, executable string, text []byte) *scenario.Rep
 	return report
 }
 
-// runScenarioFile runs a file in scenarios/ with all its checks. It reduces a large fleet to 100 units, and
-// lifts the limits of recovery time, which TestScenariosAtTheirStatedLimits checks on free cores.
-func runScenarioFile(t *testing.T, fileName string) *scenario.Report {
-	t.Helper()
-	const maxUnitCount, reducedUnitCount, reducedSampleSize, maxRecoverySeconds = 200, 100, 60, 120
-	path := filepath.Join("..", "..", "scenarios", fileName)
-	original := testutil.RequireValue(scenario.Load(path))
-	var settings table
-	testutil.RequireNoError(t, toml.Unmarshal(testutil.RequireValue(os.ReadFile(path)), &settings))
-	if original.Fleet.UnitCount > maxUnitCount {
-		minUpdateCount := reducedSampleSize * original.Rounds.MinUpdates / original.Rounds.SampleSize / 2 // Dropout varies more in a small sample.
-		maps.Copy(settings["rounds"].(table), table{"sample_size": reducedSampleSize, "min_updates": minUpdateCount, "retention": 0})
-		// Spread arrivals give a small fleet enough blocks for every validator to lead. A Byzantine one
-		// leads only in the third quarter of a round, which ends at 9 s.
-		lastArrivalSeconds := 2
-		if fileName == "byzantine.toml" {
-			lastArrivalSeconds = 8
-		}
-		maps.Copy(settings["fleet"].(table), table{"units": reducedUnitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": lastArrivalSeconds}})
-	}
-	for _, fault := range settings["faults"].([]any) {
-		if fault := fault.(table); fault["max_recovery_seconds"] != nil {
-			fault["max_recovery_seconds"] = maxRecoverySeconds
-		}
-	}
-	return requireNoViolation(t, testutil.RequireValue(toml.Marshal(settings)))
-}
-
-func TestExternalFaultScenarios(t *testing.T) {
-	for _, fileName := range []string{
-		"byzantine.toml", "faults/stopped-pairs.toml", "faults/lost-disks.toml", "faults/deadline.toml", "faults/partition.toml",
-		"faults/outages.toml", "faults/power-loss.toml", "faults/clock-steps.toml", "faults/stalls.toml", "faults/sliced.toml",
-	} {
-		t.Run(fileName, func(t *testing.T) {
-			t.Parallel()
-			runScenarioFile(t, fileName)
-		})
-	}
-	t.Run("faults/full-disks.toml", func(t *testing.T) {
-		t.Parallel()
-		rounds := runScenarioFile(t, "faults/full-disks.toml").Rounds
-		if !slices.ContainsFunc(rounds[3:], func(round *scenario.RoundReport) bool { return round.CommittedCount == 0 }) {
-			t.Error("every round after the third has updates, expected none while the disks are full")
-		}
-	})
-}
-
-// TestScenariosAtTheirStatedLimits runs the files unchanged. Each needs about six free cores, so CI runs only those with
-// limits of recovery time, in a step of their own.
+// TestScenariosAtTheirStatedLimits also counts processor time against the limits, so each file needs about six
+// free cores. CI runs the files in virtual time instead, in package wholesystem.
 func TestScenariosAtTheirStatedLimits(t *testing.T) {
 	paths := testutil.RequireValue(filepath.Glob("../../scenarios/faults/*.toml"))
 	for _, path := range append(paths, "../../scenarios/byzantine.toml") {

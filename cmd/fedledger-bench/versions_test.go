@@ -13,7 +13,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// These files name version 3, in which TestExternalFaultScenarios runs them.
+// These files name version 3, in which package wholesystem runs them. Here their kills, pauses and power losses
+// are real signals, and their limits of recovery time include processor time.
 func TestExternalOutagesAndPowerLossInTheLatestVersion(t *testing.T) {
 	for _, fileName := range []string{"outages.toml", "power-loss.toml"} {
 		t.Run(fileName, func(t *testing.T) {

@@ -60,7 +60,8 @@ func (d *VolatileDisk) CopyAfterCrash(source, destination string, survivalRate f
 	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
 		return err
 	}
-	return d.dropChanges(func(path string) string { return destination + strings.TrimPrefix(path, source) }, survivalRate, random)
+	locate := func(path string) string { return destination + strings.TrimPrefix(path, source) }
+	return d.dropChanges(locate, survivalRate, random)
 }
 
 // dropChanges undoes unsynced changes in the files at the results of locate.

@@ -96,7 +96,7 @@ func (d *Deployment) RunProcess(ctx context.Context, name string, output io.Writ
 	return d.RunObserver(ctx, output)
 }
 
-// RunWithUnitObserver calls run with a function that adds the events of one of Scenario.DaemonCount units to the history.
+// RunWithUnitObserver calls run with a function that records the events of a unit daemon in the history.
 func (d *Deployment) RunWithUnitObserver(unitIndex int, run func(observe func(client.Event)) error) error {
 	return d.runWithRecorder(fmt.Sprint("daemon-", unitIndex), func(recorder *history.Recorder) error {
 		observe := d.newUnitObserver(recorder, "daemon")

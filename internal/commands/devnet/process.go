@@ -76,7 +76,9 @@ type Supervisor struct {
 // Start starts a process.
 func (s *Supervisor) Start(spec ProcessSpec) (*Process, error) {
 	pathPrefix := filepath.Join(s.Directory, spec.Name)
-	process := &Process{Name: spec.Name, arguments: spec.Arguments, logPath: pathPrefix + ".log", exited: make(chan struct{})}
+	process := &Process{
+		Name: spec.Name, arguments: spec.Arguments, logPath: pathPrefix + ".log", exited: make(chan struct{}),
+	}
 	if s.StartChild != nil {
 		if err := s.addProcess(process, func() (Child, error) { return s.StartChild(spec) }); err != nil {
 			return nil, err

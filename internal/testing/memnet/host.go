@@ -73,7 +73,9 @@ func (h *Host) listSockets() []socket {
 }
 
 // bindSocket stores the result of create under address, in which port 0 selects a dynamic port.
-func bindSocket[S socket](h *Host, sockets *map[string]S, network, address string, create func(address string) S) (S, error) {
+func bindSocket[S socket](h *Host, sockets *map[string]S, network, address string,
+	create func(address string) S,
+) (S, error) {
 	var none S
 	name, port, err := net.SplitHostPort(address)
 	if err != nil {
@@ -123,7 +125,9 @@ func (h *Host) OpenPacketListener(_ context.Context, network, address string) (n
 func (h *Host) openPacketSocket(network, address string, remoteAddress net.Addr) (*packetSocket, error) {
 	return bindSocket(h, &h.network.packetSockets, network, address, func(address string) *packetSocket {
 		changed := sync.NewCond(&h.network.mutex)
-		return &packetSocket{host: h, localAddress: newDatagramAddress(address), remoteAddress: remoteAddress, changed: changed}
+		return &packetSocket{
+			host: h, localAddress: newDatagramAddress(address), remoteAddress: remoteAddress, changed: changed,
+		}
 	})
 }
 

@@ -56,7 +56,8 @@ func (m mutation) writeOverlay(t *testing.T) string {
 func (m mutation) buildExecutable(t *testing.T, packagePath string, arguments ...string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "executable")
-	command := exec.CommandContext(t.Context(), "go", append(arguments, m.writeOverlay(t), "-vet=off", "-ldflags=-s", "-o", path, packagePath)...)
+	arguments = append(arguments, m.writeOverlay(t), "-vet=off", "-ldflags=-s", "-o", path, packagePath)
+	command := exec.CommandContext(t.Context(), "go", arguments...)
 	command.Dir = repositoryRoot
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("build of %s: %v\n%s", packagePath, err, output)

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,7 +28,10 @@ var (
 	cellularConditions = memnet.Conditions{Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond, LossRate: 0.005}
 )
 
-// crashProbability is that of a crash after each download, offer and receipt of a unit daemon.
+// A unit writes files after eventsBeforeWrites, so a crash then finds unsynced ones.
+var eventsBeforeWrites = []client.EventKind{client.EventModel, client.EventSubmit, client.EventReceipt}
+
+// crashProbability is that of a crash after each of eventsBeforeWrites.
 const crashProbability = 0.12
 
 // DaemonReport tells what one unit daemon did in all its runs.
@@ -82,8 +86,7 @@ func (s *system) runDaemon(ctx context.Context, daemonIndex, unitIndex int, obse
 		if event.Kind == client.EventReceipt {
 			report.ReceiptRounds = append(report.ReceiptRounds, event.Round)
 		}
-		// The writes of a unit follow these events, so a crash then finds unsynced ones.
-		isBeforeWrite := event.Kind == client.EventModel || event.Kind == client.EventSubmit || event.Kind == client.EventReceipt
+		isBeforeWrite := slices.Contains(eventsBeforeWrites, event.Kind)
 		if daemonIndex > 0 && isBeforeWrite && random.Float64() < crashProbability {
 			p.endAtRandom(random)
 		}

@@ -116,7 +116,8 @@ func (p *process) buildRuntime(log io.Writer) scenario.Runtime {
 
 // start calls run in a new goroutine, with the log file of the process.
 func (p *process) start(run func(ctx context.Context, log *os.File) error) error {
-	log, err := os.OpenFile(filepath.Join(p.system.root.Directory, p.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	logPath := filepath.Join(p.system.root.Directory, p.name+".log")
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}

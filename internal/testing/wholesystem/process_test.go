@@ -32,7 +32,8 @@ func TestCrashHidesEveryLaterEffectOfTheProgram(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := &system{t: t, root: &scenario.Deployment{Scenario: &scenario.Scenario{}, Directory: t.TempDir()}}
 			p := s.newProcess("program", filepath.Join(s.root.Directory, "data"), false)
-			path, listener := filepath.Join(p.dataDirectory, "file"), testutil.RequireValue(s.network.OpenListener(t.Context(), "tcp", "peer:1"))
+			path := filepath.Join(p.dataDirectory, "file")
+			listener := testutil.RequireValue(s.network.OpenListener(t.Context(), "tcp", "peer:1"))
 			testutil.RequireNoError(t, p.start(func(ctx context.Context, _ *os.File) error {
 				connection := testutil.RequireValue(p.getHost(netip.Addr{}).OpenConnection(ctx, "tcp", "peer:1"))
 				err := vfs.MakeDirectory(p.disk, p.dataDirectory)

@@ -25,7 +25,7 @@ func watchVirtualClock(name string, tickCount *atomic.Int64) (stop func()) {
 		}
 		var profile strings.Builder
 		_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A strings.Builder never fails.
-		fmt.Fprintf(os.Stderr, "the virtual clock of %s has stood still for a minute; these goroutines wait for a mutex:\n", name)
+		fmt.Fprintf(os.Stderr, "the virtual clock of %s stood still for a minute; goroutines in mutex waits:\n", name)
 		for stack := range strings.SplitSeq(profile.String(), "\n\n") {
 			if strings.Contains(stack, "Mutex).Lock") || strings.Contains(stack, "Mutex).RLock") {
 				fmt.Fprintf(os.Stderr, "%s\n\n", stack)

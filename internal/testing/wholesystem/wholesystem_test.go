@@ -13,9 +13,9 @@ import (
 )
 
 var (
-	scenarioPath = flag.String("scenario", "", "absolute path of the file that TestScenarioFile runs")
+	scenarioPath = flag.String("scenario", "", "path of the file that TestScenarioFile runs")
 	isHostile    = flag.Bool("hostile", false, "add hostileOptions to TestScenarioFile")
-	reportPath   = flag.String("report", "", "file that receives the report of TestScenarioFile, which then accepts violations")
+	reportPath   = flag.String("report", "", "file for the report of TestScenarioFile, which then accepts violations")
 )
 
 // hostileOptions adds what no scenario file can describe.
