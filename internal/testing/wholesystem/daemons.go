@@ -94,8 +94,9 @@ func (s *system) runDaemon(ctx context.Context, daemonIndex, unitIndex int, obse
 	err = p.start(func(ctx context.Context, log *os.File) error {
 		instance, err := unit.New(unit.Config{
 			Network: network, FS: p.disk, Directory: p.dataDirectory, Key: devnet.DeriveUnitKey(s.root.Seed, unitIndex),
-			Trainer: randomTrainer{}, DialContext: host.OpenConnection, Observer: onEvent,
-			Logger: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug})),
+			Trainer: randomTrainer{}, DialContext: host.OpenConnection, DialDatagram: host.OpenConnection,
+			Observer: onEvent,
+			Logger:   slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 		})
 		if err != nil {
 			return err
