@@ -63,6 +63,9 @@ func requireReport(t *testing.T, arguments ...string) *scenario.Report {
 		if round.DepotCPUSeconds <= 0 || round.RequestsPerUnit <= 0 || round.ConnectionsPerUnit <= 0 {
 			t.Errorf("round %d lacks its CPU time, requests or connections: %+v", round.Round, round)
 		}
+		if phases := round.Phases; round.BytesPerPeriod == 0 || phases.Limit.Seconds <= 0 || phases.Receipt.Last != round.TransferSeconds {
+			t.Errorf("round %d has %d bytes and the phases %+v", round.Round, round.BytesPerPeriod, phases)
+		}
 	}
 	if report.AuditedRoundCount != 2 || report.TransferSecondsMax <= 0 || report.ValidatorClientRequestCount != 0 {
 		t.Errorf("unexpected report %s", &output)
@@ -78,6 +81,10 @@ catchup = { units = 10, round = 2, missed_rounds = 3 }`)
 	report := requireReport(t, "run", path, "--directory", directory)
 	if catchup := report.CatchupReport; catchup == nil || catchup.RoundsBehindMin < 3 || catchup.BytesMax == 0 {
 		t.Errorf("catch-up report is %+v, expected at least 3 missed rounds", catchup)
+	}
+	// A busy machine can only lower the rate.
+	if limit := report.Phases.Limit; limit.LinkCount != 6 || limit.LinkBytesPerSecond > 100e6/8 {
+		t.Errorf("limit is %+v, expected 6 links of at most 100 Mbit/s", limit)
 	}
 	if expected := 6*2 + 2 + 1; len(report.Processes) != expected {
 		t.Errorf("report has %d processes, expected %d", len(report.Processes), expected)

@@ -263,3 +263,23 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestMissedRoundCarriesTheConnectionAttempts(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{Units: devnet.ListUnits(testSeed, 1)}, func(t *testing.T, network *mockstore.Network) {
+		var events []Event
+		s, err := startSimulator(t.Context(), Config{
+			Network: network.Network, DialContext: network.DialContext, Seed: testSeed, UnitCount: 1,
+			OnEvent: func(event Event) { events = append(events, event) },
+		})
+		testutil.RequireNoError(t, err)
+		defer s.closeClients()
+		s.rounds = []protocol.Round{*s.watcher.GetView().GetRound()}
+		s.units[0].link.dialCount.Store(5)
+		s.units[0].reportMissedRounds(0, 1)
+		testutil.RequireEqual(t, "events of the open round", len(events), 0)
+		s.units[0].reportMissedRounds(0, 2)
+		if len(events) != 1 || events[0].Outcome != OutcomeSkipped || events[0].ConnectionCount != 5 {
+			t.Errorf("events are %+v, expected one skipped round with 5 connections", events)
+		}
+	})
+}

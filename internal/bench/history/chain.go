@@ -150,7 +150,8 @@ func (c *checker) checkCheckpoint(event *Event, signed signedCheckpoint) {
 		c.reportf(RuleDurability, "%s accepted log size %d, but the honest stores end with size %d", event.Client, size, len(c.chain))
 	}
 	key := hashValue(signed)
-	if c.verifiedCheckpoints[key] {
+	// The blocks that an interrupted probe did not read may have changed the validator keys.
+	if c.verifiedCheckpoints[key] || c.Coverage.IsInterrupted && size-1 > uint64(len(c.chain)) {
 		return
 	}
 	c.verifiedCheckpoints[key] = true

@@ -81,6 +81,14 @@ type testRun struct {
 // for each update, and a reader that follows every block. Clients act at the time of the block.
 func recordRun(t *testing.T, ledger *testhistory.History, filter testhistory.Filter, probeTimeout time.Duration) *testRun {
 	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
+	defer cancel()
+	return recordRunUntil(ctx, t, ledger, filter)
+}
+
+// recordRunUntil is recordRun with a final probe that ends with ctx.
+func recordRunUntil(ctx context.Context, t *testing.T, ledger *testhistory.History, filter testhistory.Filter) *testRun {
+	t.Helper()
 	directory := t.TempDir()
 	recorder := requireValue(CreateRecorder(directory, "test"))
 	recorder.Append(Event{Kind: KindGenesis, Body: requireValue(ledger.Network.FormatFile())})
@@ -91,8 +99,6 @@ func recordRun(t *testing.T, ledger *testhistory.History, filter testhistory.Fil
 	for index := range stores {
 		stores[index] = Store{Depot: index, Name: "store", URL: url}
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
-	defer cancel()
 	NewProber(http.DefaultClient, recorder, stores).RunFinalProbe(ctx, stores)
 	if err := recorder.Close(); err != nil {
 		t.Fatal(err)

@@ -2,13 +2,19 @@ package history
 
 import (
 	"bytes"
+	"context"
 	"net/http"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestProberRepeatsARangeOnlyAfterOverload(t *testing.T) {
@@ -31,5 +37,73 @@ func TestProberRepeatsARangeOnlyAfterOverload(t *testing.T) {
 				t.Errorf("after code %s, served is %t with error %v, expected %t", code, isServed, err, isServedExpected)
 			}
 		}
+	})
+}
+
+// deadlineContext reports the cancellation of its parent as a timeout.
+type deadlineContext struct{ context.Context }
+
+func (c deadlineContext) Err() error {
+	if c.Context.Err() == nil {
+		return nil
+	}
+	return context.DeadlineExceeded
+}
+
+func TestContentThatExpiresDuringTheLastPassIsNotMissing(t *testing.T) {
+	ledger := testhistory.New(testchain.Options{Retention: protocol.Retention{BlobRounds: 1}})
+	ledger.AppendRounds(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	expireBlobs := sync.OnceFunc(func() {
+		ledger.AppendRounds(2)
+		time.AfterFunc(probeInterval/2, cancel)
+	})
+	run := recordRunUntil(deadlineContext{ctx}, t, ledger, func(path string, body []byte) []byte {
+		if strings.HasPrefix(path, "/v1/blobs/") {
+			expireBlobs()
+			return nil
+		} else if strings.HasPrefix(path, "/v1/models/") {
+			<-ctx.Done()
+		}
+		return body
+	})
+	if result := Check(run.Record); len(result.Violations) > 0 || result.Coverage.UnprobedReplicaCount == 0 || result.Coverage.IsInterrupted {
+		t.Errorf("result is %+v, expected no violation and unprobed model files", result)
+	}
+}
+
+func TestInterruptedProbeIsIncomplete(t *testing.T) {
+	for _, missingPrefix := range []string{"/v1/rounds/2", "/v1/models/"} {
+		ctx, cancel := context.WithCancel(t.Context())
+		run := recordRunUntil(ctx, t, buildLedger(), func(path string, body []byte) []byte {
+			if strings.HasPrefix(path, missingPrefix) {
+				time.AfterFunc(probeInterval/2, cancel)
+				return nil
+			}
+			return body
+		})
+		cancel()
+		if result := Check(run.Record); len(result.Violations) > 0 || !result.Coverage.IsInterrupted {
+			t.Errorf("without %s, result is %+v, expected an interruption and no violation", missingPrefix, result)
+		}
+	}
+}
+
+func TestTimeoutOfAModelFileGrowsWithItsSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var memory memnet.Network
+		client := &http.Client{Transport: &http.Transport{DialContext: memory.OpenConnection}}
+		content := make([]byte, 3*maxConcurrentRanges*rangeBytes)
+		for delay, isServedExpected := range map[time.Duration]bool{responseTimeout * 4 / 10: true, responseTimeout * 6 / 10: false} {
+			url := memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				time.Sleep(delay)
+				http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+			}))
+			if _, err := (&Prober{client: client}).fetchPath(t.Context(), Store{URL: url}, "/v1/models/"); (err == nil) != isServedExpected {
+				t.Errorf("with a delay of %v per range, the error is %v, expected success: %t", delay, err, isServedExpected)
+			}
+		}
+		time.Sleep(responseTimeout) // The handlers of cancelled requests end.
 	})
 }

@@ -74,3 +74,26 @@ func TestRoundsThatMustAggregateDoNotCountTowardTheFractionOfTheOthers(t *testin
 		testutil.RequireEqual(t, fmt.Sprintf("violation count with %d saved updates", savedCount), merger.report.ViolationCount, expectedViolationCount)
 	}
 }
+
+func TestStallWithinTheFaultModelIsAViolation(t *testing.T) {
+	const deadlineSecond = 100
+	for name, test := range map[string]struct {
+		fault                  string
+		depots                 []int
+		stallSeconds           int64
+		expectedViolationCount int
+	}{
+		"short stall":           {`"kill"`, []int{0}, 30, 0},
+		"two depots":            {`"kill"`, []int{0, 1}, 42, 1},
+		"three depots":          {`"kill"`, []int{0, 1, 2}, 42, 0},
+		"disks with free space": {`"full_disk", free_mib = 560`, []int{0, 1, 2}, 42, 1},
+		"full disks":            {`"full_disk"`, []int{0, 1, 2}, 42, 0},
+	} {
+		merger := newMerger(requireScenario(t, fmt.Sprintf(`faults = [{ action = %s, round = 1, depots = [0] }]`, test.fault)))
+		merger.report.Faults = []*FaultEvent{{Action: merger.scenario.Faults[0].Action, Depots: newDepotSet(test.depots)}}
+		round := &RoundEvent{Ordinal: 1}
+		round.Opening.Round.Deadline, round.Summary.Time = 1000*deadlineSecond, protocol.Timestamp(1000*(deadlineSecond+test.stallSeconds))
+		merger.checkStall(round)
+		testutil.RequireEqual(t, name+": violation count", merger.report.ViolationCount, test.expectedViolationCount)
+	}
+}

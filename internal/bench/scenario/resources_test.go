@@ -18,6 +18,7 @@ func TestCoresAreDividedAmongDepots(t *testing.T) {
 		{LimitSettings{CoreCount: 2}, []int{0, 0, 1}, "{[[4 5] [6 7] [] [] [] [] []] [8]}"},
 		{LimitSettings{CoreCount: 2}, []int{2}, "{[[] [] [8 4] [] [] [] []] [5 6 7]}"},
 		{LimitSettings{CoreCount: 1, SharedCores: true}, []int{0, 6}, "{[[4] [] [] [] [] [] [4]] [5 6 7 8]}"},
+		{LimitSettings{CoreCount: 2, Depots: []int{5}}, []int{0, 1, 5}, "{[[] [] [] [] [] [4 5] []] [6 7 8]}"},
 		{LimitSettings{CoreCount: 2}, []int{0, 1, 2}, "limits.cores = 2 needs 7 cores on this machine, but 5 are available"},
 	} {
 		var nodes []devnet.Node
@@ -30,5 +31,13 @@ func TestCoresAreDividedAmongDepots(t *testing.T) {
 			actual = err.Error()
 		}
 		testutil.RequireEqual(t, "assignment", actual, test.expected)
+	}
+}
+
+func TestLimitsApplyOnlyToTheSelectedNodes(t *testing.T) {
+	settings := requireScenario(t, `limits = { depots = [4], process = "validator", fsync_seconds = 0.5 }`)
+	for _, node := range devnet.NewLoopbackLayout(1, 1).ListNodes() {
+		isLimited := settings.getLimits(node).SyncLatency > 0
+		testutil.RequireEqual(t, "limit of "+node.String(), isLimited, node.String() == "depot-4/validator")
 	}
 }

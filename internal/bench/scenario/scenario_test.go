@@ -29,8 +29,10 @@ func TestParseNamesInvalidKey(t *testing.T) {
 		"depots.stopped = [7]":                "depots.stopped is 7",
 		"fleet.dropout.mid_upload = 1.5":      "dropout",
 		"fleet.arrival_seconds.kind = 'zipf'": "arrival_seconds",
-		"catchup.round = 4":                   "catchup.round is 4",
-		"version = 9":                         "version 9",
+		"limits.depots = [7]":                 "limits.depots is 7",
+		"faults = [{ action = 'jitter', round = 1, depots = [0], run_seconds = 1 }]": "pause_seconds is 0",
+		"catchup.round = 4": "catchup.round is 4",
+		"version = 9":       "version 9",
 	} {
 		if _, err := Parse("test.toml", []byte("fleet.units = 10\n"+text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%q) returned %v, expected an error with %q", text, err, expected)

@@ -30,6 +30,7 @@ func TestConcurrentSyncsShareEachDiskLimit(t *testing.T) {
 				})
 			}
 			writers.Wait()
+			testutil.RequireEqual(t, "time in fsync", disk.GetSyncDuration(), time.Since(startTime))
 			if actual := time.Since(startTime); actual > expected || actual < expected*98/100 {
 				t.Errorf("the writes under %+v took %v, expected %v", limits, actual, expected)
 			}
