@@ -3,14 +3,11 @@ package validator
 import (
 	"context"
 	"encoding/hex"
-	"fmt"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
-	"github.com/ciderlane/fedledger/internal/daemons/validator/votelog"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/protocol"
@@ -39,46 +36,73 @@ func (v *Validator) enqueueInput(ctx context.Context, sender protocol.PublicKey,
 	}
 }
 
-func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) error {
+func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) (err error) {
+	writer := newDiskWriter(v)
+	defer writer.goroutines.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var sends []engine.Send
-	for {
-		v.observeTransfers()
-		ready, err := v.engine.Step(v.readClocks())
-		if err == nil {
-			err = v.persistWrites(ready)
+	// syncerWrite, unless nil, waits for an empty queue, because it uses the database and may replace the engine.
+	var syncerWrite ledgersync.Write
+	for err == nil {
+		// The checkpoint of a released block shares a write to each peer with its commit certificate.
+		sends := v.releaseSteps(ctx, &writer.queue, startReceiver)
+		if syncerWrite != nil && writer.queue.GetLength() == 0 {
+			if err, syncerWrite = v.executeWrite(syncerWrite), nil; err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
+		inputs, syncerWrites, wakeup := v.inputs, v.syncer.GetWrites(), timer.C
+		if length := writer.queue.GetLength(); length >= maxQueuedSteps || length > 0 && (syncerWrite != nil || v.getStatusAge() > maxStatusAge) {
+			inputs, syncerWrites, wakeup = nil, nil, nil
+		} else {
+			for range len(v.inputs) {
+				v.applyInput(<-v.inputs)
+			}
+			v.observeTransfers()
+			ready, err := v.engine.Step(v.readClocks())
+			if err != nil {
+				return err
+			}
+			timer.Reset(ready.Wakeup - time.Since(v.startTime))
+			sends = append(sends, writer.queue.AddStep(ready)...)
+			sends = append(sends, v.releaseSteps(ctx, &writer.queue, startReceiver)...)
 		}
-		if ready.Peers != nil {
-			v.replaceLinks(ctx, ready.Peers, startReceiver)
-		}
-		sends = append(sends, ready.Sends...)
-		v.reportEvents(ready)
-		v.publishState()
-		if len(ready.Commits) > 0 {
-			continue // The next step signs the checkpoint, which shares a write with the commit certificate.
-		}
+		writer.startWrites()
 		v.transmitSends(sends)
-		sends = nil
-		timer.Reset(ready.Wakeup - time.Since(v.startTime))
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-timer.C:
-		case write := <-v.syncer.GetWrites():
-			if err := v.executeWrite(write); err != nil {
-				return err
-			}
-		case first := <-v.inputs:
+		case <-wakeup:
+		case result := <-writer.results:
+			err = writer.applyResult(result)
+		case syncerWrite = <-syncerWrites:
+		case first := <-inputs:
 			v.applyInput(first)
 		}
-		for range len(v.inputs) {
-			v.applyInput(<-v.inputs)
-		}
 	}
+	return err
+}
+
+// releaseSteps publishes the steps whose writes are durable, and returns their messages.
+func (v *Validator) releaseSteps(ctx context.Context, queue *engine.WriteQueue, startReceiver func(*link)) (sends []engine.Send) {
+	snapshot := v.view.Load().snapshot
+	released := queue.TakeReleased()
+	for _, ready := range released {
+		v.engine.MarkDurable(ready)
+		if ready.Peers != nil {
+			v.replaceLinks(ctx, ready.Peers, startReceiver)
+		}
+		if len(ready.Commits) > 0 {
+			snapshot = ready.Commits[len(ready.Commits)-1].Result.Snapshot
+		}
+		sends = append(sends, ready.Sends...)
+		v.reportEvents(ready)
+	}
+	v.publishLedger(snapshot)
+	if len(released) > 0 {
+		v.publishStatus(released[len(released)-1].Status)
+	}
+	return sends
 }
 
 func (v *Validator) executeWrite(write ledgersync.Write) error {
@@ -86,7 +110,11 @@ func (v *Validator) executeWrite(write ledgersync.Write) error {
 		return err
 	}
 	v.verifier.clearCaches() // The new engine has none of the pending updates.
-	return v.startEngine()
+	if err := v.startEngine(); err != nil {
+		return err
+	}
+	v.publishLedger(v.engine.GetSnapshot())
+	return nil
 }
 
 func (v *Validator) applyInput(queued input) {
@@ -108,37 +136,6 @@ func (v *Validator) applyInput(queued input) {
 			v.verifier.markUpdateKnown(&entry.Update.Envelope.Envelope)
 		}
 	}
-}
-
-func (v *Validator) persistWrites(ready *engine.Ready) error {
-	if len(ready.Commits) == 0 && ready.SigningRecord == nil {
-		return nil
-	}
-	defer prometheus.NewTimer(v.metrics.writeDuration).ObserveDuration()
-	if err := v.writeLedger(ready); err != nil || ready.SigningRecord == nil {
-		return err
-	}
-	return v.votes.AppendChange(&votelog.Content{SigningRecord: *ready.SigningRecord, Records: ready.Records})
-}
-
-func (v *Validator) writeLedger(ready *engine.Ready) error {
-	if len(ready.Commits) == 0 {
-		return nil
-	}
-	batch := v.db.NewBatch()
-	for _, commit := range ready.Commits {
-		batch.AppendBlock(commit.Result, commit.Certificate)
-		if commit.Result.PrepareSample != nil {
-			go commit.Result.PrepareSample()
-		}
-	}
-	if ready.Checkpoint != nil {
-		batch.PutCheckpoint(ready.Checkpoint)
-	}
-	if err := batch.Commit(); err != nil {
-		return fmt.Errorf("write ledger at height %d: %w", v.db.GetSize(), err)
-	}
-	return nil
 }
 
 // transmitSends queues all messages before it wakes the writers, so that each peer gets one write.
@@ -200,8 +197,9 @@ type ledgerView struct {
 	replaced chan struct{}
 }
 
-func (v *Validator) publishState() {
-	snapshot, checkpoint := v.engine.GetSnapshot(), v.engine.GetCheckpoint()
+// publishLedger requires that snapshot is the last durable one. The engine's checkpoint never exceeds it.
+func (v *Validator) publishLedger(snapshot *chain.Snapshot) {
+	checkpoint := v.engine.GetCheckpoint()
 	if previous := v.view.Load(); previous == nil || previous.snapshot != snapshot || previous.checkpoint != checkpoint {
 		v.view.Store(&ledgerView{snapshot: snapshot, checkpoint: checkpoint, replaced: make(chan struct{})})
 		if previous != nil {
@@ -211,10 +209,12 @@ func (v *Validator) publishState() {
 			v.config.Logger.Error("this validator needs a newer release", "error", err)
 		}
 	}
-	status := v.engine.GetStatus()
+}
+
+func (v *Validator) publishStatus(status engine.Status) {
 	v.statusTime.Store(int64(time.Since(v.startTime)))
 	v.metrics.setStatus(&status)
-	v.metrics.ignoredClockStep.Set(float64(v.engine.GetIgnoredClockStep()) / 1000)
+	v.metrics.ignoredClockStep.Set(float64(status.IgnoredClockStep) / 1000)
 	if previous := v.status.Swap(&status); previous == nil || previous.Mode != status.Mode || previous.IsReady != status.IsReady {
 		v.config.Logger.Info("validator state changed", "mode", status.Mode, "ready", status.IsReady, "height", status.Height,
 			"live_peer_count", status.LivePeerCount)

@@ -45,7 +45,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		droppedMessages:   newCounter("dropped_messages_total", "Messages dropped because the send queue of a peer was full."),
 		malformedMessages: newCounter("malformed_messages_total", "Peer messages that could not be decoded."),
 		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "write_seconds", Help: "Duration of the ledger write of one step, including fsync.",
+			Name: metricPrefix + "write_seconds", Help: "Duration of one write of the ledger or the vote log, including fsync.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),
 		}),
 	}

@@ -1,8 +1,8 @@
 // Package validator is the validator daemon. It executes the writes and sends of package
 // engine, exchanges messages with its peers, and serves entries and feeds to stores.
 //
-// One goroutine owns the engine. It takes all queued input, runs one step, makes the
-// writes durable, and only then sends and publishes. A failed write ends
+// One goroutine owns the engine. It takes all queued input and runs one step. Other goroutines make the
+// writes of that step durable, and only then are its votes sent and its blocks published. A failed write ends
 // Run, so it never yields a vote. Connections decode messages and verify entry signatures
 // on their own goroutines.
 //
@@ -117,7 +117,8 @@ func New(config Config) (*Validator, error) {
 		v.depots[depotIndex] = newDepotLimits()
 	}
 	v.links.Store(&map[protocol.PublicKey]*link{})
-	v.publishState()
+	v.publishLedger(v.engine.GetSnapshot())
+	v.publishStatus(v.engine.GetStatus())
 	registerReadiness(config.Registerer, func() bool { return v.GetStatus().IsReady })
 	return v, nil
 }
@@ -151,7 +152,7 @@ func (v *Validator) openEngine() (err error) {
 func (v *Validator) startEngine() (err error) {
 	write, err := v.votes.GetContent().SigningRecord.CoverLedger(v.db, v.db.GetSize()-1)
 	if write != nil {
-		err = v.persistWrites(write)
+		err = v.votes.AppendChange((*votelog.Content)(write))
 	}
 	if err != nil {
 		return err

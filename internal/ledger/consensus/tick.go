@@ -243,7 +243,9 @@ func (in *Instance) prepareProposal(now Instant, transferTime time.Duration) {
 // bound. isTimely is false if that is more than a view timeout away, or if blockTime is
 // below the lower bound, which widens with the view and with transferTime.
 func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant, transferTime time.Duration) (validFrom time.Duration, isTimely bool) {
-	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(in.config.ViewTimeout<<min((in.view-1)/viewsPerDoubling, maxDoublings))*protocol.Milliseconds(in.view)
+	// A slow leader's proposal is as old as the timeout that has adapted to it.
+	timeout := max(in.config.ViewTimeout<<min((in.view-1)/viewsPerDoubling, maxDoublings), in.GetTimeout())
+	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(timeout)*protocol.Milliseconds(in.view)
 	if blockTime < now.Wall.Add(-maxAge-protocol.NewMilliseconds(transferTime)) {
 		return Never, false
 	}

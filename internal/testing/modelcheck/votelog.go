@@ -11,13 +11,8 @@ type VoteLogModel struct {
 
 const maxFrameCount = 4
 
-// The steps of an append, in order.
 const (
-	phaseIdle = iota
-	phaseFrameWritten
-	phaseFrameSynced
-	phaseHeaderWritten
-	phaseHeaderSynced
+	phaseRunning = iota
 	phaseStopped
 	// phaseLost means that the log was found damaged, which is a lost disk in RestartModel.
 	phaseLost
@@ -33,7 +28,9 @@ type logState struct {
 	cached, durable logFile
 	// size counts the frames that the running process knows, and sentCount those whose vote was ever sent.
 	phase, size, sentCount uint8
-	hasDamage              bool
+	// syncedCount and confirmedCount are the frames that the process knows to be durable, and covered by a durable header.
+	syncedCount, confirmedCount uint8
+	hasDamage                   bool
 }
 
 // openLog is the start of the process.
@@ -45,7 +42,7 @@ func (m VoteLogModel) openLog(s logState) logState {
 		s.phase = phaseLost
 		return s
 	}
-	s.phase = phaseHeaderSynced // The engine repeats the votes that it finds.
+	s.phase, s.syncedCount, s.confirmedCount = phaseRunning, s.size, s.size // The engine repeats the votes that it finds.
 	if !m.CanOpenWithoutRewrite {
 		s.cached = logFile{validFrames: 1<<s.size - 1, syncedSize: s.size}
 		s.durable = s.cached
@@ -53,33 +50,28 @@ func (m VoteLogModel) openLog(s logState) logState {
 	return s
 }
 
-// advanceProcess returns the name and the result of the next step of the process.
-func (m VoteLogModel) advanceProcess(s logState) (string, logState) {
-	s.phase++
-	switch s.phase - 1 {
-	case phaseIdle:
-		s.cached.validFrames |= 1 << s.size
-		s.size++
-		return "write frame", s
-	case phaseFrameWritten:
-		if !m.CanWriteHeaderBeforeFrameSync {
-			s.durable.validFrames |= 1 << (s.size - 1)
+// addProcessSteps adds the steps of a running process. They may come in any order, which covers an fsync
+// that confirms earlier frames while it syncs later ones.
+func (m VoteLogModel) addProcessSteps(addStep func(name string, change func(*logState))) {
+	addStep("write frame", func(s *logState) {
+		if s.size < maxFrameCount {
+			s.cached.validFrames |= 1 << s.size
+			s.size++
 		}
-		return "sync frame", s
-	case phaseFrameSynced:
-		s.cached.syncedSize, s.cached.isHeaderDamaged = s.size, false
-		return "write header", s
-	case phaseHeaderWritten:
-		if !m.CanSendBeforeHeaderSync {
-			s.durable = s.cached
+	})
+	addStep("write header", func(s *logState) {
+		if s.cached.syncedSize, s.cached.isHeaderDamaged = s.syncedCount, false; m.CanWriteHeaderBeforeFrameSync {
+			s.cached.syncedSize = s.size
 		}
-		return "sync header", s
-	case phaseHeaderSynced:
-		s.phase, s.sentCount = phaseIdle, max(s.sentCount, s.size)
-		return "send vote", s
-	default:
-		return "start", m.openLog(s)
-	}
+	})
+	addStep("sync", func(s *logState) {
+		s.durable, s.syncedCount, s.confirmedCount = s.cached, s.size, max(s.confirmedCount, s.cached.syncedSize)
+	})
+	addStep("send votes", func(s *logState) {
+		if s.sentCount = max(s.sentCount, s.confirmedCount); m.CanSendBeforeHeaderSync {
+			s.sentCount = max(s.sentCount, s.cached.syncedSize)
+		}
+	})
 }
 
 func (m VoteLogModel) listSteps(state logState) iter.Seq2[string, logState] {
@@ -94,9 +86,10 @@ func (m VoteLogModel) listSteps(state logState) iter.Seq2[string, logState] {
 		if state.phase == phaseLost {
 			return
 		}
-		if state.phase != phaseIdle || state.size < maxFrameCount {
-			name, next := m.advanceProcess(state)
-			addStep(name, func(s *logState) { *s = next })
+		if state.phase == phaseRunning {
+			m.addProcessSteps(addStep)
+		} else {
+			addStep("start", func(s *logState) { *s = m.openLog(*s) })
 		}
 		addStep("kill", func(s *logState) { s.phase = phaseStopped })
 		addStep("lose power", func(s *logState) { s.phase, s.cached = phaseStopped, s.durable })
@@ -122,7 +115,7 @@ func (m VoteLogModel) listSteps(state logState) iter.Seq2[string, logState] {
 
 // FindForgottenVote searches for a running process that lacks a sent vote. RestartModel assumes that there is none.
 func (m VoteLogModel) FindForgottenVote() Result {
-	return searchStates(logState{}, m.listSteps, func(s logState) bool { return s.phase < phaseStopped && s.size < s.sentCount })
+	return searchStates(logState{}, m.listSteps, func(s logState) bool { return s.phase == phaseRunning && s.size < s.sentCount })
 }
 
 // FindFalseDamage searches for a log that counts as lost after kills and power losses alone. At three

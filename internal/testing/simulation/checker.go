@@ -55,14 +55,17 @@ func newChecker(w *world) checker {
 
 func (c *checker) getSnapshot() *chain.Snapshot { return c.results[len(c.results)-1].Snapshot }
 
-func (c *checker) checkWrites(n *node, ready *engine.Ready) {
+func (c *checker) checkVoteChange(n *node, change *engine.VoteChange) {
+	if !n.role.isByzantine() && !change.SigningRecord.IsComplete && !n.disk.isBackup {
+		c.world.reportViolation("node %d discards a signing record that holds all its votes", n.index)
+	}
+}
+
+func (c *checker) checkLedgerWrite(n *node, commits []engine.Commit, signed *protocol.SignedCheckpoint) {
 	if n.role.isByzantine() {
 		return
 	}
-	if record := ready.SigningRecord; record != nil && !record.IsComplete && !n.disk.isBackup {
-		c.world.reportViolation("node %d discards a signing record that holds all its votes", n.index)
-	}
-	for _, commit := range ready.Commits {
+	for _, commit := range commits {
 		snapshot := commit.Result.Snapshot
 		c.checkDecision(snapshot.Header.Height, snapshot.BlockHash)
 		if c.world.err == nil && snapshot.Header.Height == uint64(len(c.results)) {
@@ -72,7 +75,7 @@ func (c *checker) checkWrites(n *node, ready *engine.Ready) {
 			c.log.Append(snapshot.BlockHash)
 		}
 	}
-	if signed := ready.Checkpoint; signed != nil {
+	if signed != nil {
 		c.checkCheckpoint(n, signed, protocol.Quorum)
 	}
 }
@@ -126,17 +129,23 @@ func (c *checker) checkCheckpoint(n *node, signed *protocol.SignedCheckpoint, th
 	c.checkSignatures(signers, signed.Checkpoint.BuildMessage(c.world.fixture.Network.ID), signed.Signatures, threshold)
 }
 
-func (c *checker) checkSends(n *node, ready *engine.Ready) {
+func (c *checker) checkEquivocations(n *node, equivocations []consensus.Equivocation) {
 	if n.role.isByzantine() {
 		return
 	}
-	for _, equivocation := range ready.Equivocations {
+	for _, equivocation := range equivocations {
 		c.equivocationCount++
 		if !slices.ContainsFunc(c.world.nodes, func(other *node) bool { return other.depotIndex == equivocation.DepotIndex && other.role.isByzantine() }) {
 			c.reportDoubleVote("node %d accuses honest depot %d", n.index, equivocation.DepotIndex)
 		}
 	}
-	for _, send := range ready.Sends {
+}
+
+func (c *checker) checkSends(n *node, sends []engine.Send) {
+	if n.role.isByzantine() {
+		return
+	}
+	for _, send := range sends {
 		message := send.Message
 		if message.Checkpoint != nil {
 			c.checkCheckpoint(n, message.Checkpoint, 1)

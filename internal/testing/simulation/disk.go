@@ -53,18 +53,18 @@ func (d *disk) appendCommit(commit engine.Commit) {
 	}
 }
 
-func (d *disk) writeLedger(ready *engine.Ready) {
-	for _, commit := range ready.Commits {
+func (d *disk) writeLedger(commits []engine.Commit, signed *protocol.SignedCheckpoint) {
+	for _, commit := range commits {
 		d.appendCommit(commit)
 	}
-	if signed := ready.Checkpoint; signed != nil && (d.latest == nil || signed.Checkpoint.Size > d.latest.Checkpoint.Size) {
+	if signed != nil && (d.latest == nil || signed.Checkpoint.Size > d.latest.Checkpoint.Size) {
 		d.latest = signed
 	}
 }
 
-func (d *disk) writeVotes(ready *engine.Ready) {
+func (d *disk) writeVotes(change engine.VoteChange) {
 	content := votelog.Content{SigningRecord: d.signingRecord, Records: d.records}
-	content.ApplyChange(&votelog.Content{SigningRecord: *ready.SigningRecord, Records: ready.Records})
+	content.ApplyChange((*votelog.Content)(&change))
 	d.signingRecord, d.records = content.SigningRecord, content.Records
 }
 

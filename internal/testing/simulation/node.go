@@ -30,9 +30,10 @@ type node struct {
 	// engine is nil while the process is down. The fields below are lost with it.
 	engine *engine.Engine
 	peers  map[protocol.PublicKey]bool
-	// writing is the step whose fsync is in progress, and inputs arrived since it began.
-	writing *engine.Ready
-	inputs  []func()
+	queue  engine.WriteQueue
+	// ledgerWrite, unless nil, and voteChanges are the writes in progress.
+	ledgerWrite func()
+	voteChanges []engine.VoteChange
 	// stepTime is the time of the earliest scheduled step.
 	stepTime time.Duration
 }
@@ -65,7 +66,7 @@ func (n *node) startProcess() {
 	if err != nil {
 		n.world.reportViolation("cover the ledger of node %d: %v", n.index, err)
 	} else if write != nil {
-		n.disk.writeVotes(write)
+		n.disk.writeVotes(*write)
 	}
 	config := engine.Config{
 		Key: n.key, Scheme: hashScheme{}, Storage: n.disk, VerifyEntry: verifyEntry,
@@ -82,21 +83,19 @@ func (n *node) startProcess() {
 	n.runStep()
 }
 
-// crashProcess stops the process. Each write in progress may or may not survive.
+// crashProcess stops the process. The write of the ledger may or may not survive, and so may each prefix of
+// that of the vote log.
 func (n *node) crashProcess() {
-	if ready := n.writing; ready != nil {
-		n.persistWrites(ready, n.world.drawChance(0.5), n.world.drawChance(0.5))
+	if n.ledgerWrite != nil && n.world.drawChance(0.5) {
+		n.ledgerWrite()
 	}
-	n.engine, n.peers, n.writing, n.inputs = nil, nil, nil, nil
+	n.writeVotes(n.voteChanges[:n.world.random.IntN(len(n.voteChanges)+1)])
+	n.engine, n.peers, n.queue, n.ledgerWrite, n.voteChanges = nil, nil, engine.WriteQueue{}, nil, nil
 }
 
-// deliverInput applies input at once, or after the fsync in progress.
+// deliverInput applies input, unless the process is down.
 func (n *node) deliverInput(input func()) {
-	switch {
-	case n.engine == nil:
-	case n.writing != nil:
-		n.inputs = append(n.inputs, input)
-	default:
+	if n.engine != nil {
 		input()
 		n.scheduleStep(n.world.now + n.world.drawDuration(n.world.maxWriteLatency/4))
 	}
@@ -122,43 +121,77 @@ func (n *node) runStep() {
 		n.world.reportViolation("step of node %d: %v", n.index, err)
 		return
 	}
-	if ready.Wakeup <= n.world.now && len(ready.Commits) == 0 {
+	if ready.Wakeup <= n.world.now {
 		n.world.reportViolation("node %d requests a wakeup at %v, which is a busy loop", n.index, ready.Wakeup)
 	}
-	if len(ready.Commits) == 0 && ready.SigningRecord == nil {
-		n.finishStep(ready)
-		return
+	n.transmitSends(n.queue.AddStep(ready))
+	n.advanceQueue()
+	n.scheduleStep(max(ready.Wakeup, n.world.now))
+}
+
+// advanceQueue starts the writes that are due, and releases the steps that are durable.
+func (n *node) advanceQueue() {
+	if commits, checkpoint := n.queue.StartLedgerWrite(); len(commits) > 0 {
+		n.ledgerWrite = func() {
+			n.disk.writeLedger(commits, checkpoint)
+			n.world.checker.checkLedgerWrite(n, commits, checkpoint)
+		}
+		n.scheduleWriteEnd(n.world.maxWriteLatency, func() {
+			n.ledgerWrite()
+			n.ledgerWrite = nil
+			n.queue.FinishLedgerWrite()
+		})
 	}
-	n.writing = ready
-	n.world.scheduleEvent(n.world.drawDuration(n.world.maxWriteLatency), func() {
-		if n.writing == ready {
-			n.writing = nil
-			n.persistWrites(ready, true, true)
-			n.finishStep(ready)
+	if changes, isDue := n.queue.StartVoteLogWrite(); isDue {
+		n.voteChanges = changes
+		n.scheduleWriteEnd(n.world.maxWriteLatency/2, func() { // A vote needs two of these writes.
+			n.writeVotes(changes)
+			n.voteChanges = nil
+			n.queue.FinishVoteLogWrite()
+		})
+	}
+	for _, ready := range n.queue.TakeReleased() {
+		n.releaseStep(ready)
+	}
+}
+
+func (n *node) scheduleWriteEnd(maxLatency time.Duration, finishWrite func()) {
+	scheduledEngine := n.engine
+	n.world.scheduleEvent(n.world.drawDuration(maxLatency), func() {
+		if n.engine == scheduledEngine {
+			finishWrite()
+			n.advanceQueue()
 		}
 	})
 }
 
-func (n *node) persistWrites(ready *engine.Ready, isLedgerSynced, isVoteLogSynced bool) {
-	if !isLedgerSynced {
-		return // The daemon writes the vote log afterwards.
-	}
-	n.disk.writeLedger(ready)
-	n.world.checker.checkWrites(n, ready)
-	if isVoteLogSynced && ready.SigningRecord != nil {
-		n.disk.writeVotes(ready)
+func (n *node) writeVotes(changes []engine.VoteChange) {
+	for _, change := range changes {
+		n.world.checker.checkVoteChange(n, &change)
+		n.disk.writeVotes(change)
 	}
 }
 
-func (n *node) finishStep(ready *engine.Ready) {
+func (n *node) releaseStep(ready *engine.Ready) {
+	if n.engine == nil { // An observer of an earlier message has crashed the process.
+		return
+	}
+	if n.engine.MarkDurable(ready); len(ready.Commits) > 0 {
+		n.scheduleStep(n.world.now)
+	}
 	if ready.Peers != nil {
 		n.peers = map[protocol.PublicKey]bool{}
 		for _, peer := range ready.Peers {
 			n.peers[peer.Key] = true
 		}
 	}
-	n.world.checker.checkSends(n, ready)
-	for _, send := range ready.Sends {
+	n.world.checker.checkEquivocations(n, ready.Equivocations)
+	n.transmitSends(ready.Sends)
+}
+
+func (n *node) transmitSends(sends []engine.Send) {
+	n.world.checker.checkSends(n, sends)
+	for _, send := range sends {
 		if n.attacker != nil {
 			n.attacker.rewriteSend(send)
 			continue
@@ -170,14 +203,6 @@ func (n *node) finishStep(ready *engine.Ready) {
 			n.world.observeSend(n, send.Message)
 		}
 	}
-	if len(n.inputs) > 0 {
-		ready.Wakeup = n.world.now
-	}
-	for _, input := range n.inputs {
-		input()
-	}
-	n.inputs = nil
-	n.scheduleStep(max(ready.Wakeup, n.world.now))
 }
 
 func (n *node) receiveMessage(sender protocol.PublicKey, message *engine.Message) {

@@ -81,7 +81,7 @@ type world struct {
 	// nodes starts with the seven genesis validators. Twins and new keys follow.
 	nodes      []*node
 	conditions networkConditions
-	// maxWriteLatency limits the duration of an fsync, during which a node takes no input.
+	// maxWriteLatency limits the duration of a write of the ledger, and of both writes for a vote.
 	maxWriteLatency time.Duration
 	// observeSend, unless nil, sees each message of an unmodified engine after it is sent.
 	observeSend func(sender *node, message *engine.Message)

@@ -7,7 +7,9 @@
 //	engine.Receive(now, peerKey, message) // any number of inputs
 //	engine.Submit(now, depotIndex, entries)
 //	ready, err := engine.Step(now)
-//	// fsync the writes of ready, transmit ready.Sends, wait for input or ready.Wakeup
+//	transmit(queue.AddStep(ready))
+//	// start the writes of queue; pass each step that it releases to MarkDurable, and transmit its Sends
+//	// wait for input, the end of a write or ready.Wakeup
 package engine
 
 import (
@@ -65,7 +67,7 @@ type Engine struct {
 	application       *application
 	backlog           backlog
 
-	// durableHeight is the height of the last block in Storage.
+	// durableHeight is the height of the last block of a released Ready. Storage may have later ones.
 	durableHeight uint64
 	peers         peerTable
 	pool          pool
@@ -192,17 +194,17 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 	e.requestCheckpoints()
 	e.queueCheckpointWrite()
 	e.queueRecordWrite()
-	if len(e.ready.Commits) > 0 {
-		// The next Step signs the checkpoints of the blocks that this one makes durable.
-		e.ready.Wakeup = now.Monotonic
-	}
 	if e.err != nil {
 		return nil, e.err
 	}
 	ready := e.ready
-	e.ready, e.durableHeight = Ready{}, e.getHeight()
+	e.ready, ready.Status = Ready{}, e.GetStatus()
 	return &ready, nil
 }
+
+// MarkDurable tells the engine that a WriteQueue has released ready. The caller then runs a Step, which signs
+// the checkpoints of its blocks.
+func (e *Engine) MarkDurable(ready *Ready) { e.durableHeight = ready.Status.Height }
 
 // runConsensus ticks the instance, and those of the next heights while they commit.
 func (e *Engine) runConsensus() {

@@ -54,6 +54,7 @@ func (e *testEngine) deliverMessage(depotIndex int, message *Message) *Ready {
 		batch.AppendBlock(commit.Result, commit.Certificate)
 	}
 	testutil.RequireNoError(e.t, batch.Commit())
+	e.MarkDurable(ready)
 	return ready
 }
 

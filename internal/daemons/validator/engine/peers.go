@@ -108,6 +108,9 @@ type peerTable struct {
 
 // refreshPeers rebuilds the table if its inputs changed. A key keeps its state.
 func (e *Engine) refreshPeers() {
+	if e.durableHeight < e.snapshot.Validators.ChangeHeight {
+		return // The retired keys come from Storage, and must not leave the table meanwhile.
+	}
 	table, retiredHeights := &e.peers, e.listRetiredHeights()
 	hasBootstrapPeers := !e.restart.isFinished && len(e.config.BootstrapPeers) > 0
 	if table.rosterHash == e.snapshot.State.Roster && slices.Equal(table.retiredHeights, retiredHeights) && table.hasBootstrapPeers == hasBootstrapPeers {
@@ -247,7 +250,7 @@ func (e *Engine) computeHeartbeatTime(heartbeat *Heartbeat) time.Duration {
 // sendHeartbeats sends a heartbeat when it is due, and when voting starts or stops.
 func (e *Engine) sendHeartbeats() {
 	table := &e.peers
-	heartbeat := Heartbeat{Height: e.getHeight(), IsVoting: e.getMode() == ModeVoting, Stale: e.listStalePeers()}
+	heartbeat := Heartbeat{Height: e.durableHeight, IsVoting: e.getMode() == ModeVoting, Stale: e.listStalePeers()}
 	for _, source := range table.list {
 		if !e.isSilent(source) {
 			e.scheduleWakeup(e.computeSilenceTime(source))

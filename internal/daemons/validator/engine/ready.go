@@ -9,7 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Storage reads what the writes of earlier Ready values have made durable. Old blocks may be
+// Storage reads what the writes of earlier Ready values have made durable, also during a write. Old blocks may be
 // absent or damaged, so a failed read on behalf of a peer only leaves that peer without an answer.
 type Storage interface {
 	checkpoint.HashReader
@@ -35,16 +35,22 @@ type Send struct {
 	Message *Message
 }
 
-// Ready holds the effects of one Step. The caller must make its writes durable before it
-// transmits Sends, publishes a commit or calls the engine again. If a write fails, it must
-// discard the engine.
+// VoteChange is one atomic write to the vote log.
+type VoteChange struct {
+	_             struct{} `cbor:",toarray"`
+	SigningRecord SigningRecord
+	// Records follow the stored ones, or replace them if AbstainThrough or IsComplete changes. They are the
+	// consensus records of height AbstainThrough + 1, after the commit certificate and the block of the height before.
+	Records [][]byte
+}
+
+// Ready holds the effects of one Step. The caller passes it to a WriteQueue, and transmits Sends or publishes
+// anything only once that releases it. If a write fails, the caller must discard the engine.
 type Ready struct {
 	// Commits and Checkpoint are one atomic write to Storage. Checkpoint may be nil, and is nil without Commits.
 	Commits    []Commit
 	Checkpoint *protocol.SignedCheckpoint
-	// SigningRecord, unless nil, and Records are a second atomic write. It comes after the first,
-	// or a power loss could leave a quorum abstaining at a height that none of them has stored.
-	// Records follow the stored ones, or replace them if AbstainThrough or IsComplete changes.
+	// SigningRecord, unless nil, and Records form a VoteChange.
 	SigningRecord *SigningRecord
 	Records       [][]byte
 
@@ -52,6 +58,7 @@ type Ready struct {
 	// Peers replaces the list of peers unless it is nil.
 	Peers         []Peer
 	Equivocations []consensus.Equivocation
+	Status        Status
 	// Wakeup is the monotonic time at which Step must run even without input.
 	Wakeup time.Duration
 }

@@ -23,8 +23,8 @@ type SigningRecord struct {
 
 // CoverLedger returns the write that must replace r, and its consensus records, before storage, which
 // ends at height, is served or passed to New. It returns nil if r suffices. After a crash between the
-// two writes of a Ready, the last commit certificate may hold a vote that r does not cover.
-func (r SigningRecord) CoverLedger(storage Storage, height uint64) (*Ready, error) {
+// writes of the ledger and the vote log, the last commit certificate may hold a vote that r does not cover.
+func (r SigningRecord) CoverLedger(storage Storage, height uint64) (*VoteChange, error) {
 	if !r.IsComplete || r.AbstainThrough >= height {
 		return nil, nil
 	}
@@ -33,7 +33,7 @@ func (r SigningRecord) CoverLedger(storage Storage, height uint64) (*Ready, erro
 		return nil, err
 	}
 	r.AbstainThrough = height
-	return &Ready{SigningRecord: &r, Records: encodeCommitRecords(&committed.Block, &committed.Certificate)}, nil
+	return &VoteChange{SigningRecord: r, Records: encodeCommitRecords(&committed.Block, &committed.Certificate)}, nil
 }
 
 // encodeCommitRecords returns the records that accompany a new AbstainThrough. The key no longer votes

@@ -18,15 +18,15 @@ type latencyWindow struct {
 	initialTimeout time.Duration
 }
 
-// recordLatency runs when the instance has committed. The next height keeps a timeout that has doubled
-// for as long as blocks are that slow. Otherwise saturated validators would repeat the failed views at
-// every height. Two hostile leaders cannot double it, and one fast block resets it.
+// recordLatency runs when the instance has committed. The next height keeps a timeout that has doubled,
+// or takes the short timeout if that is longer, for as long as blocks are that slow. Otherwise saturated validators
+// would repeat the failed views at every height. Two hostile leaders can raise neither, and one fast block resets it.
 func (e *Engine) recordLatency() {
 	e.latency.initialTimeout = e.instance.GetTimeout()
 	if proposalTime, isKnown := e.instance.GetProposalTime(); isKnown {
 		latency := e.now.Monotonic - proposalTime
 		e.latency.addSample(latency)
-		e.latency.initialTimeout = min(e.latency.initialTimeout, 2*latencyFactor*latency)
+		e.latency.initialTimeout = min(max(e.latency.initialTimeout, e.getBaseTimeout()), 2*latencyFactor*latency)
 	}
 }
 

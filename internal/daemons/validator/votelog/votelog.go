@@ -7,7 +7,7 @@
 //	first     format version (8), validator key (32), synced size (8)
 //	others    one change each: a Content in the canonical encoding of package protocol
 //
-// Each append is fsynced, and then the new synced size is. An invalid
+// Each append is fsynced. The next fsync confirms it, by storing the new synced size. An invalid
 // frame above that size is an interrupted append, on which no message depends. One below it is
 // damage, and the log then counts as lost. A Log is not safe for concurrent use.
 package votelog
@@ -25,14 +25,9 @@ import (
 
 var errDamaged = errors.New("vote log is damaged")
 
-// Content is the content of a log, or a change of it. The zero value describes a lost log.
-type Content struct {
-	_             struct{} `cbor:",toarray"`
-	SigningRecord engine.SigningRecord
-	// Records holds the consensus records of height SigningRecord.AbstainThrough + 1. From format
-	// version 2, the commit certificate and the block of the height before precede them.
-	Records [][]byte
-}
+// Content is the content of a log, or a change of it. The zero value describes a lost log. In format
+// version 1, Records lacks the block of the height before.
+type Content engine.VoteChange
 
 // ApplyChange adds change to c, and reports whether it replaced the records of another height.
 func (c *Content) ApplyChange(change *Content) (isNewHeight bool) {
@@ -53,7 +48,8 @@ type Log struct {
 	hasExisted bool
 	// file is nil until path holds a valid log of key.
 	file vfs.File
-	size int64
+	// size is the durable size of file, and confirmedSize the durable value of its header.
+	size, confirmedSize int64
 }
 
 // Create durably replaces the file at path with a log of key that holds content.
@@ -92,21 +88,36 @@ func Open(fs vfs.FS, path string, key protocol.PublicKey, logger *slog.Logger) (
 // HasExisted reports whether Open found a file, valid or not.
 func (l *Log) HasExisted() bool { return l.hasExisted }
 
-// GetContent returns the durable content.
+// GetContent returns the content after the last write.
 func (l *Log) GetContent() Content { return l.content }
 
-// AppendChange makes change durable. After an error, the caller must close the log.
+// AppendChange makes change durable, and confirms it. After an error, the caller must close the log.
 func (l *Log) AppendChange(change *Content) error {
-	if isNewHeight := l.content.ApplyChange(change); l.file == nil || isNewHeight && l.size > compactionSize {
+	if err := l.Write(engine.VoteChange(*change)); err != nil {
+		return err
+	}
+	return l.Write()
+}
+
+// Write appends changes and confirms those of all earlier calls, with one fsync. No message may depend on a
+// change before it is confirmed. After an error, the caller must close the log.
+func (l *Log) Write(changes ...engine.VoteChange) (err error) {
+	var frames []byte
+	needsNewFile := l.file == nil
+	for _, change := range changes {
+		needsNewFile = l.content.ApplyChange((*Content)(&change)) && l.size > compactionSize || needsNewFile
+		frames = append(frames, encodeFrame(protocol.Encode(&change))...)
+	}
+	if needsNewFile {
 		return l.replaceFile()
 	}
-	frameSize, err := l.file.WriteAt(encodeFrame(protocol.Encode(change)), l.size)
-	if err == nil {
-		err = l.file.SyncData()
-	}
-	if err == nil {
-		l.size += int64(frameSize)
+	if l.confirmedSize < l.size {
 		_, err = l.file.WriteAt(l.encodeHeader(), 0)
+	} else if len(frames) == 0 {
+		return nil
+	}
+	if err == nil && len(frames) > 0 {
+		_, err = l.file.WriteAt(frames, l.size)
 	}
 	if err == nil {
 		err = l.file.SyncData()
@@ -114,6 +125,7 @@ func (l *Log) AppendChange(change *Content) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", l.path, err)
 	}
+	l.confirmedSize, l.size = l.size, l.size+int64(len(frames))
 	return nil
 }
 
@@ -124,6 +136,7 @@ func (l *Log) encodeHeader() []byte {
 func (l *Log) replaceFile() error {
 	frame := encodeFrame(protocol.Encode(&l.content))
 	l.size = int64(headerFrameSize + len(frame))
+	l.confirmedSize = l.size
 	if err := errors.Join(l.Close(), vfs.WriteFileAtomic(l.fs, l.path, append(l.encodeHeader(), frame...))); err != nil {
 		return err
 	}

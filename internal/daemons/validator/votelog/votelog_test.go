@@ -152,3 +152,16 @@ func TestDamageToTheLastAppendIsDetectedAfterAPowerLoss(t *testing.T) {
 	data[len(data)-1] ^= 1
 	requireContent(t, openLog(t, newFSWithFile(t, data), logKey), &Content{})
 }
+
+func TestWriteConfirmsOnlyTheChangesOfEarlierCalls(t *testing.T) {
+	fs := crashfs.New()
+	opened := openLog(t, fs, logKey)
+	testutil.RequireNoError(t, opened.AppendChange(buildContent(1, "a")))
+	testutil.RequireNoError(t, opened.Write(engine.VoteChange(*buildContent(1, "b")), engine.VoteChange(*buildContent(1, "c"))))
+	confirmedSize := len(testutil.RequireValue(vfs.ReadFile(fs, logPath)))
+	testutil.RequireNoError(t, opened.Write(engine.VoteChange(*buildContent(1, "d"))))
+	data := testutil.RequireValue(vfs.ReadFile(crashfs.Crash(fs), logPath))
+	requireContent(t, openLog(t, newFSWithFile(t, data), logKey), buildContent(1, "a", "b", "c", "d"))
+	requireContent(t, openLog(t, newFSWithFile(t, data[:len(data)-1]), logKey), buildContent(1, "a", "b", "c"))
+	requireContent(t, openLog(t, newFSWithFile(t, data[:confirmedSize-1]), logKey), &Content{})
+}

@@ -1,0 +1,95 @@
+package validator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// startWithSlowDisk starts a node whose later fsyncs take latency.
+func (c *testCluster) startWithSlowDisk(nodeIndex int, latency time.Duration) {
+	var hasStarted atomic.Bool // Pebble opens under a mutex, on which virtual time cannot wait.
+	n := c.nodes[nodeIndex]
+	n.config.FS = errorfs.Wrap(n.config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if hasStarted.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+			time.Sleep(latency)
+		}
+		return nil
+	}))
+	c.startNodes(nodeIndex)
+	synctest.Wait()
+	hasStarted.Store(true)
+	c.t.Cleanup(func() { hasStarted.Store(false) })
+}
+
+// measureCommitTimes returns the sorted times from the submission of an update to its checkpoint. The updates go
+// to node 0 with pauses, after the first seven have let the timers adapt.
+func (c *testCluster) measureCommitTimes(count int, pause time.Duration) (times []time.Duration) {
+	c.waitForOpenRound(0)
+	for index := range 7 + count {
+		time.Sleep(pause)
+		startTime := time.Now()
+		if c.commitUpdates(0, 1); index >= 7 {
+			times = append(times, time.Since(startTime))
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+// Every quorum needs the slow validator. Its two votes and the block take three fsyncs, one more if it
+// leads, and two more if it must first skip the stopped leaders.
+func TestSlowDiskBesideTwoStoppedValidatorsCostsFewFsyncsPerBlock(t *testing.T) {
+	for _, latency := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
+		t.Run(fmt.Sprint(latency), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				cluster := newTestCluster(t, 40)
+				cluster.startWithSlowDisk(2, latency)
+				cluster.startNodes(0, 1, 3, 4)
+				times := cluster.measureCommitTimes(21, 0)
+				median, worst := times[len(times)/2], times[len(times)-1]
+				t.Logf("median %v, worst %v", median, worst)
+				const forwardingDelay = 126 * time.Millisecond
+				if median > 4*latency+forwardingDelay || worst > 5*latency+forwardingDelay {
+					t.Errorf("median is %v and worst %v, expected at most 4 and 5 fsyncs of %v", median, worst, latency)
+				}
+				testutil.RequireEqual(t, "live peers of node 0", cluster.nodes[0].validator.GetStatus().LivePeerCount, 4)
+			})
+		})
+	}
+}
+
+func TestSlowDiskOutsideTheQuorumDelaysNoBlockByAnFsync(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 60)
+		cluster.startWithSlowDisk(2, 500*time.Millisecond)
+		cluster.startNodes(0, 1, 3, 4, 5, 6)
+		times := cluster.measureCommitTimes(42, 150*time.Millisecond)
+		if worst := times[len(times)-1]; worst >= 500*time.Millisecond {
+			t.Errorf("worst time is %v, expected less than one slow fsync", worst)
+		}
+	})
+}
+
+func TestValidatorWithAHangingDiskSendsNoVoteAndBecomesStale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 8)
+		cluster.startNodes(0, 1, 3, 4)
+		cluster.startWithSlowDisk(2, 20*time.Second)
+		time.Sleep(15 * time.Second)
+		status := cluster.nodes[0].validator.GetStatus()
+		testutil.RequireEqual(t, "height without the hanging validator's vote", status.Height, 0)
+		testutil.RequireEqual(t, "live peers of node 0", status.LivePeerCount, 3)
+		if err := cluster.nodes[2].validator.CheckReadiness(); err == nil || !strings.Contains(err.Error(), "disk may hang") {
+			t.Errorf("readiness is %v, expected an error that names the disk", err)
+		}
+	})
+}

@@ -1,0 +1,45 @@
+# The validator's fsyncs outside its loop
+
+## Problem
+
+With two depots down, every quorum needs each remaining validator. If one of those had an fsync of 0.5 s, a light round took 13 to 18 s instead of 0.65 s, and 69 s with an fsync of 2 s.
+
+The loop ran a step, waited for its writes, and only then sent anything. A block cost five serial fsyncs: an append and its [confirmation](bug-kl1-forgotten-vote.md) for each of two votes, and the ledger. Heartbeats waited too, so the slow validator counted as a third stale one, and nobody skipped the two stopped leaders.
+
+## The limit
+
+A validator must have its prepare vote on disk before its peers can vote to commit, and the block before it signs the checkpoint. With the confirmation, that is three fsyncs in sequence. Its commit vote can hide among them, because it has the four other prepare votes long before they have its own. A round waits for at least four blocks: the opening, the updates, the cutoff and the model. The limit at 0.5 s is therefore 6 s.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Send only heartbeats from another goroutine | Ends the staleness, and leaves five fsyncs. A validator with a dead disk would look alive forever. Not built. |
+| One writer, with group commit | The commit vote is signed milliseconds after the prepare vote's write has begun, so it still gets two fsyncs of its own. Five, computed. |
+| One writer whose fsync both appends and confirms | Four, computed: the block arrives just after the last confirmation has begun. |
+| **The same, and a second writer for the ledger** | Three. Chosen. |
+| No confirmation | Two, but damage to the last append would again look like an interrupted write. |
+
+`engine.WriteQueue` is the order of these writes as a pure state machine, which the daemon and the seeded simulation both run. It holds back consensus messages, restart responses, publication and the status. The engine stops stepping once 16 steps are queued or the disk has released none for 5 s, so a hanging disk still makes its validator stale.
+
+## Each change
+
+`TestSlowDiskBesideTwoStoppedValidatorsCostsFewFsyncsPerBlock` runs five real validators in virtual time, without network delay. The figures are the median and the worst of 21 updates, from submission to checkpoint, and include up to 125 ms of forwarding.
+
+| fsync | Before | With the queue | Also with timers that follow the latency |
+| --- | --- | --- | --- |
+| 0.1 s | 0.63, 0.83 s | 0.43, 0.63 s | The same |
+| 0.5 s | 2.63, 3.63 s | 2.00, 2.63 s | The same |
+| 2 s | A wait exceeded a minute | 10.1, 16.1 s | 8.0, 10.1 s |
+
+A trace of the writes shows three fsyncs for an ordinary block, four when the slow validator leads, and five after the two stopped leaders, whose skip needs a timeout vote.
+
+The timers needed two changes. A doubled view timer was kept, but doubled only after three failed views at one height, so a timer that failed every few blocks never grew. It is now at least three median latencies. And the oldest accepted block time ignored that timer, so a slow leader's proposal was refused as too old.
+
+## Wrong guesses
+
+- I expected three fsyncs at the median. Two of five leaders are the slow one or follow the stopped ones, and back-to-back blocks also wait for a write in progress.
+- A worst case of 289 ms with all seven running looked like a cost of the slow disk. It is the same before and after: the test gives each update to one validator, and the others learn of it only after two heartbeat intervals.
+- A new invariant in the simulation, that no signing record is ahead of its ledger, stopped a seeded bug before it could fork the chain, and so hid what that mutation test shows. The queue's own property test checks that order instead.
+
+3,000 seeds pass, and find the seven seeded bugs. The model of the vote log now lets writes, fsyncs and sends come in any order: 18,199 states without a violation, and its three seeded bugs are found.
