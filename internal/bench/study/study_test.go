@@ -163,3 +163,19 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
 }
+
+func TestLookupTableLearnsAndResistsLikeASmallTable(t *testing.T) {
+	settings := newSmallSettings(40)
+	settings.SampleSize = 10
+	report := testutil.RequireValue(MeasureLookupTables(t.Context(), settings, 4096))
+	clean, attacked := report[noAttackName], report["unused-row"]
+	smallLoss := clean["169 rows"][0].Loss
+	if marked, unmarked := clean["Lookup table"][0].Loss, clean["Unmarked"][0].Loss; marked > 1.1*smallLoss || unmarked < 1.3*smallLoss {
+		t.Errorf("the marked and the unmarked table have the losses %v and %v, and the small one %v", marked, unmarked, smallLoss)
+	}
+	smallSum := attacked["169 rows"][0].UnusedRowSum
+	if marked, unlimited := attacked["Lookup table"][0].UnusedRowSum, attacked["No limit"][0].UnusedRowSum; marked > smallSum || unlimited < 2*smallSum {
+		t.Errorf("the unused row has the sum %v if marked and %v without a limit, and %v in the small table", marked, unlimited, smallSum)
+	}
+	testutil.RequireEqual(t, "lines of the report", strings.Count(report.FormatMarkdown(), "\n"), 10)
+}

@@ -73,10 +73,10 @@ func TestExternalFaultScenarios(t *testing.T) {
 }
 
 // Seed 2 has Byzantine depots, wipes and key rotations, and seed 3 an upgrade from version 1. Seed 2 then runs
-// again in the latest version, and seed 3 with an upgrade to version 4.
+// again with an upgrade to version 5, and seed 3 with one to version 4.
 func TestExternalGeneratedScenarios(t *testing.T) {
 	t.Parallel()
-	for seed, secondVersion := range map[uint32]uint64{2: protocol.LatestVersion, 3: protocol.Version3} {
+	for seed, secondVersion := range map[uint32]uint64{2: protocol.Version4, 3: protocol.Version3} {
 		runInParallel(t, fmt.Sprint(seed), testutil.RequireValue(scenario.Generate(seed)), wholesystem.Options{})
 		text := testutil.RequireValue(scenario.GenerateForVersion(seed, secondVersion))
 		runInParallel(t, fmt.Sprint(seed, " from version ", secondVersion), text, wholesystem.Options{})
