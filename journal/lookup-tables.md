@@ -9,7 +9,7 @@ rounds on the three example stops, against 0.239 for central training. With the 
 ## Options
 
 The other studies cannot compare rules, because no tensor of the built-in network exceeds the floor of 1,024 elements. `fedledger-bench study tables`
-is new: 32,768 rows of 8, `1bit`, 300 rounds, 20% attackers, means of seeds 1 to 3. The seeds differ by at most 8% from the mean, except with one row and no limit (13%).
+is new: 32,768 rows of 8, `1bit`, 300 rounds, 20% attackers, means of seeds 1 to 3. The seeds differ by at most 9% from the mean, except with one row and no limit (13%).
 The rejected rules are in [lookup-limits.patch](alternatives/lookup-limits.patch), for the commit that added the study.
 
 | The bound is spread over | No attack | Opposition | One row | 64 rows | Unused row: loss | Its sum |
