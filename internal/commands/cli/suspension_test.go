@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -23,7 +23,7 @@ func TestMain(m *testing.M) {
 	}
 	noiseDirectory := testutil.RequireValue(os.MkdirTemp("", "fedledger-noise-"))
 	defer os.RemoveAll(noiseDirectory)
-	if err := os.Setenv(sensor.DeviceDirectoryVariable, noiseDirectory); err != nil {
+	if err := os.Setenv(privacy.DeviceDirectoryVariable, noiseDirectory); err != nil {
 		panic(err)
 	}
 	m.Run()

@@ -16,10 +16,10 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
@@ -38,8 +38,8 @@ type unitChecker struct {
 	client      *client.Client
 	key         protocol.PublicKey
 	// source is nil if the unit reads no sensor file.
-	source *sensor.FileSource
-	// trainerSource is source, or a generated series if a trainer command would get unrecorded noisy counts.
+	source *privacy.LogSource
+	// trainerSource is source, or a generated series if a trainer command would get unlogged noisy counts.
 	trainerSource privacy.Source
 	// workDirectory is that of trainer, which is nil unless it has trained.
 	workDirectory string
@@ -155,23 +155,27 @@ func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
 	if c.source == nil {
 		return "none; trainer_command reads its own data, to which the unit adds no noise", nil
 	}
-	c.source.IsReadOnly, c.source.UsesOnlyRecord, c.trainerSource = true, len(c.settings.TrainerCommand) > 0, c.source
+	c.source.IsReadOnly, c.source.UsesOnlyLog, c.trainerSource = true, len(c.settings.TrainerCommand) > 0, c.source
 	view := c.client.GetView()
 	roundConfig, err := c.client.GetConfig(ctx, view.GetState().Config)
 	if err != nil {
 		return "", err
 	}
 	timeSeries, err := c.source.LoadExactSeries(training.NewClock(view, roundConfig))
-	if errors.Is(err, sensor.ErrNotSensorFile) && len(c.settings.TrainerCommand) > 0 {
+	if errors.Is(err, sensorfile.ErrNotSensorFile) && len(c.settings.TrainerCommand) > 0 {
 		return "", fmt.Errorf("%w; for other data, set raw_data = true", err)
 	} else if err != nil {
 		return "", err
 	}
-	if err := checkOwnerCanRead(ctx, c.settings.DataDirectory, c.source.Path); err != nil {
+	if err := checkOwnerCanRead(ctx, c.settings.DataDirectory, c.settings.DataFile); err != nil {
+		return "", err
+	}
+	readings, err := c.source.Read(training.NewClock(view, roundConfig))
+	if err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%s up to %s, %s", formatCount(timeSeries.CountReadings(), "hour"),
-		series.FormatHour(timeSeries.GetLocalHour(len(timeSeries.Counts)-1)), c.source.GetReport()), nil
+		series.FormatHour(timeSeries.GetLocalHour(len(timeSeries.Counts)-1)), readings.Report), nil
 }
 
 // checkTrainer trains on the current model and encodes the update, within one round period.
@@ -197,13 +201,13 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	request := training.NewRequest(view, roundConfig, base, timeLeft)
 	result, err := unitTrainer.Train(ctx, request)
 	var dataNote string
-	if program, isCommand := unitTrainer.(*trainercommand.Trainer); isCommand && errors.Is(err, sensor.ErrUnrecordedHistory) {
+	if program, isCommand := unitTrainer.(*trainercommand.Trainer); isCommand && errors.Is(err, privacy.ErrUnloggedHistory) {
 		c.trainerSource, dataNote = privacy.NewStaticSource(series.GenerateSeries(1, 0), privacy.NoiseKey{}), ", on generated readings, because the unit has not trained yet"
 		if err = program.SetData(c.trainerSource, ""); err == nil {
 			result, err = unitTrainer.Train(ctx, request)
 		}
 	}
-	if errors.Is(err, sensor.ErrWithheldHistory) {
+	if errors.Is(err, privacy.ErrWithheldHistory) {
 		return "not run yet: " + err.Error(), nil
 	} else if err != nil {
 		return "", err

@@ -14,7 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
 
@@ -58,7 +58,7 @@ func (l *launcher) startFleet(ctx context.Context) ([]*Process, error) {
 		if err != nil {
 			return nil, err
 		}
-		process, err := l.cluster.Start(ProcessSpec{Name: name, Arguments: arguments, Environment: []string{sensor.DeviceDirectoryVariable + "=" + noiseDirectory}})
+		process, err := l.cluster.Start(ProcessSpec{Name: name, Arguments: arguments, Environment: []string{privacy.DeviceDirectoryVariable + "=" + noiseDirectory}})
 		if err != nil {
 			return nil, err
 		}

@@ -15,6 +15,7 @@ import (
 type Unit struct {
 	Common
 	DataFile string `toml:"data_file" comment:"Sensor CSV file of the stop, or any path with raw_data."`
+	SensorID string `toml:"sensor_id" comment:"Names the noise log of this stop's sensor. Units of a device with the same value, count column and\nstop share one log. Empty means the absolute path of data_file (docs/privacy.md)."`
 	sensorfile.Declaration
 	IsDataRaw              bool     `toml:"raw_data" comment:"Passes data_file to trainer_command as it is, for data that is no sensor CSV file. The unit then\nadds no noise, so updates may reveal that data (journal/privacy.md)."`
 	TrainOnEarlierReadings bool     `toml:"train_on_earlier_readings" comment:"Lets a unit that is enrolled after the genesis train on the history in data_file, instead of waiting\nfor a week of new readings. Set it only if no unit has trained on that history, which would\notherwise get a second noisy value (journal/privacy.md)."`

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,10 +15,11 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -86,43 +88,66 @@ func buildUnitConfig(network *protocol.Network, settings *config.Unit, environme
 }
 
 // NewSensorSource returns the source that reads data_file, or nil if that is no sensor file.
-func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSystem vfs.FS, logger *slog.Logger) *sensor.FileSource {
+func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSystem vfs.FS, logger *slog.Logger) *privacy.LogSource {
 	if settings.IsDataRaw || settings.DataFile == "" {
 		return nil
 	}
 	keyPath := filepath.Join(settings.DataDirectory, unit.KeyFileName)
 	key, err := keyfile.Read(keyPath)
 	isInGenesis := err == nil && slices.ContainsFunc(genesis.Units, func(enrolled protocol.Unit) bool { return enrolled.Key == key.GetPublicKey() })
-	d := settings.GetDeclaration()
-	options := sensor.Options{
-		TimeZone: d.TimeZone, Aggregation: d.Aggregation, IntervalLabel: d.IntervalLabel, RowType: d.RowType, CountColumn: d.CountColumn,
-		TimestampColumn: d.TimestampColumn, DateColumn: d.DateColumn, TimeColumn: d.TimeColumn, StopColumn: d.StopColumn, Stop: d.Stop,
-	}
-	return &sensor.FileSource{
-		// Only the first units of a new network can presume that a missing record never existed.
+	return &privacy.LogSource{
+		// Only the first units of a new network can presume that a missing log never existed.
 		MayUseEarlierHours: func(clock trainer.Clock) bool {
 			status, err := unit.ReadStatus(fileSystem, settings.DataDirectory)
 			switch {
 			case settings.TrainOnEarlierReadings:
 				return true
-			case err != nil || sensor.HasUsedNoise(fileSystem, settings.DataDirectory):
+			case err != nil || privacy.HasUsedNoise(fileSystem, settings.DataDirectory):
 				return false
 			case status.LastReceiptPath != "":
-				// Release 0.1.0 trained without noise, so its units have receipts but no record of noisy counts.
+				// Release 0.1.0 trained without noise, so its units have receipts but no noise log.
 				return genesis.Version == protocol.Version1
 			default:
 				// A shorter period makes the rounds so far appear shorter.
 				return isInGenesis && clock.IsNetworkNew && clock.Round <= uint64(trainer.MaxNewNetworkAge/max(1, genesis.Config.Parameters.RoundPeriod.ToDuration()))
 			}
 		},
-		Path: settings.DataFile, Options: options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
-		DeviceDirectory: cmp.Or(os.Getenv(sensor.DeviceDirectoryVariable), sensor.DefaultDeviceDirectory),
+		Read: newSensorReader(settings, logger), SensorID: cmp.Or(settings.SensorID, settings.DataFile),
+		FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
+		DeviceDirectory: cmp.Or(os.Getenv(privacy.DeviceDirectoryVariable), privacy.DefaultDeviceDirectory),
 		LoadKey:         func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
 	}
 }
 
+// newSensorReader returns a function that follows data_file, and logs each change of its interpretation.
+func newSensorReader(settings *config.Unit, logger *slog.Logger) func(trainer.Clock) (*privacy.Readings, error) {
+	follower := &sensorfile.Follower{Path: settings.DataFile, Declaration: settings.GetDeclaration()}
+	var previousDetail string
+	return func(clock trainer.Clock) (*privacy.Readings, error) {
+		snapshot, err := follower.Read(clock.Now, clock.TimeZone)
+		if _, lacksKey := errors.AsType[*sensorfile.MissingKeyError](err); lacksKey || errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %w", trainer.ErrNoData, err)
+		} else if err != nil {
+			return nil, err
+		}
+		if detail, skippedCount := snapshot.Report.String(), snapshot.Report.CountSkippedLines(); detail != previousDetail {
+			log := logger.Info
+			if previousDetail = detail; skippedCount > 0 {
+				log = logger.Warn
+			}
+			log("sensor file read", "path", follower.Path, "skipped_lines", skippedCount, "detail", detail)
+		}
+		return &privacy.Readings{
+			Series: snapshot.Series, ModificationTime: snapshot.ModificationTime, SettleDelay: snapshot.SettleDelay,
+			ClockUncertainty: snapshot.ClockUncertainty, HasLocalTimes: snapshot.HasLocalTimes,
+			HasOneRowPerHour: snapshot.HasOneRowPerHour, CountColumn: snapshot.CountColumn, Stop: snapshot.Stop,
+			Path: follower.Path, Report: snapshot.Report,
+		}, nil
+	}
+}
+
 // NewTrainer returns the trainer that settings select, for the source of NewSensorSource.
-func NewTrainer(settings *config.Unit, source *sensor.FileSource, output io.Writer) (trainer.Trainer, error) {
+func NewTrainer(settings *config.Unit, source *privacy.LogSource, output io.Writer) (trainer.Trainer, error) {
 	if len(settings.TrainerCommand) == 0 {
 		return crowding.NewTrainer(source), nil
 	}

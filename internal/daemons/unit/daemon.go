@@ -37,7 +37,6 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -243,7 +242,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.forecastRequests = make(chan struct{}, 1)
 	genesis := &d.config.Network.Genesis.Config.Parameters
 	d.forecastSettings.Store(new(cmp.Or(d.state.Trainer, trainerSettings{TimeZone: genesis.TimeZone, Config: genesis.TrainerConfig})))
-	if source, isFile := d.config.Source.(*sensor.FileSource); isFile {
+	if source, hasLog := d.config.Source.(*privacy.LogSource); hasLog {
 		source.IsEnrolled = d.isEnrolled.Load
 	}
 	couldPredict := d.state.CanPredict

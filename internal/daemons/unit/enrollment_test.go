@@ -10,34 +10,37 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // The unit that it replaces trains until then, so the earlier hours may have a noisy count.
-func TestUnitStartsItsNoiseRecordOnlyAfterItsEnrollment(t *testing.T) {
+func TestUnitStartsItsNoiseLogOnlyAfterItsEnrollment(t *testing.T) {
 	runInVirtualTime(t, notEnrolledOptions, func(t *testing.T, u *testUnit) {
-		directory, file := t.TempDir(), []byte("interval_start,boardings\n")
-		// The daemon's own clock is years before these rows, so only the calls of the test reach the record.
-		now := time.Date(2025, 6, 16, 0, 0, 0, 0, time.UTC)
-		for age := 2 * series.HoursPerWeek; age > 1; age-- {
-			file = fmt.Appendf(file, "%s,%d\n", now.Add(-time.Duration(age)*time.Hour).Format(time.DateTime), age%17)
+		directory, now := t.TempDir(), time.Date(2025, 6, 16, 0, 0, 0, 0, time.UTC)
+		readHours := func(clock trainer.Clock) (*privacy.Readings, error) {
+			if !clock.Now.Equal(now) { // Only the calls of the test reach the log.
+				return nil, trainer.ErrNoData
+			}
+			exact := &series.Series{StartHour: now.Unix()/series.SecondsPerHour - 2*series.HoursPerWeek}
+			for index := range 2*series.HoursPerWeek - 1 {
+				exact.Counts = append(exact.Counts, float32(index%17))
+			}
+			return &privacy.Readings{Series: exact, ModificationTime: now}, nil
 		}
 		u.config.Key = testchain.DeriveKey("new unit", 0)
-		source := &sensor.FileSource{
-			Path: filepath.Join(directory, "stop.csv"), Options: sensor.Options{TimeZone: "UTC"}, Logger: slog.New(slog.DiscardHandler),
+		source := &privacy.LogSource{
+			Read: readHours, Logger: slog.New(slog.DiscardHandler),
 			FS: vfs.Default, Directory: directory, DeviceDirectory: t.TempDir(), MayUseEarlierHours: func(trainer.Clock) bool { return false },
 			LoadKey: func() (*protocol.PrivateKey, error) { return u.config.Key, nil },
 		}
-		testutil.RequireNoError(t, os.WriteFile(source.Path, file, 0o600))
 		u.config.Source, u.config.Trainer = source, crowding.NewTrainer(source)
 		requireRecord := func(expectedCause string, expected bool) {
 			t.Helper()
@@ -54,6 +57,6 @@ func TestUnitStartsItsNoiseRecordOnlyAfterItsEnrollment(t *testing.T) {
 		u.commitAction(protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{{Key: u.config.Key.GetPublicKey(), Name: "new"}}}})
 		u.setFaults(mockstore.Fault(func(http.ResponseWriter, *http.Request, http.Handler) {}).RestrictTo(httpapi.PathUnitReports))
 		u.runRounds(2)
-		requireRecord(sensor.ErrWithheldHistory.Error(), true)
+		requireRecord(privacy.ErrWithheldHistory.Error(), true)
 	})
 }

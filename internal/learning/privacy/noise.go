@@ -31,13 +31,14 @@ func DeriveNoiseKey(key *protocol.PrivateKey) NoiseKey {
 	return NoiseKey(function.Sum(nil))
 }
 
-// DrawCount returns the noisy value of count in the UTC hour. It is above -1, and negative for
+// drawCount returns the noisy value of count in the UTC hour. It is above -1, and negative for
 // half of the zeros, because clamping would bias quiet stops upward.
 //
 // The noise also depends on count. If it did not, two values of one hour would reveal the exact
 // ratio of their counts.
-func (k NoiseKey) DrawCount(hour int64, count float32) float32 {
-	noise := k.drawLaplace(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(hour)), math.Float32bits(count)))
+func (k NoiseKey) drawCount(hour int64, count float32) float32 {
+	label := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(hour)), math.Float32bits(count))
+	noise := k.drawLaplace(label)
 	return float32(math.Expm1(math.Log1p(float64(count)) + float64(NoiseScale*noise)))
 }
 
@@ -75,7 +76,7 @@ func (k NoiseKey) AddNoise(s *series.Series) *series.Series {
 	noisy.Counts = slices.Clone(s.Counts)
 	for index, count := range s.Counts {
 		if !series.IsGap(count) {
-			noisy.Counts[index] = k.DrawCount(s.StartHour+int64(index), count)
+			noisy.Counts[index] = k.drawCount(s.StartHour+int64(index), count)
 		}
 	}
 	return &noisy

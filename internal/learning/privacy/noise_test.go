@@ -25,7 +25,7 @@ func TestPerturbedLossHidesTheTrendOfAUnitButNotOfTheFleet(t *testing.T) {
 func TestNoiseIsLaplaceAndDependsOnKeyAndCount(t *testing.T) {
 	const hourCount = 40_000
 	computeNoise := func(key NoiseKey, hour int64, count float32) float64 {
-		return (math.Log1p(float64(key.DrawCount(hour, count))) - math.Log1p(float64(count))) / NoiseScale
+		return (math.Log1p(float64(key.drawCount(hour, count))) - math.Log1p(float64(count))) / NoiseScale
 	}
 	var actual [5]float64
 	for hour := range int64(hourCount) {

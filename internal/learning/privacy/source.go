@@ -38,7 +38,7 @@ func (s *StaticSource) LoadTrainingSeries(trainer.Clock) (*series.Series, error)
 	timeSeries := *s.GetSeries()
 	timeSeries.Counts = slices.Clone(timeSeries.Counts)
 	timeSeries.RemoveStuckRuns()
-	if err := CheckHistory(&timeSeries); err != nil && !s.AllowsShortHistory {
+	if err := checkHistory(&timeSeries); err != nil && !s.AllowsShortHistory {
 		return nil, err
 	} else if s.IsExact {
 		return &timeSeries, nil
@@ -51,9 +51,10 @@ func (s *StaticSource) LoadExactSeries(trainer.Clock) (*series.Series, error) {
 	return s.GetSeries(), nil
 }
 
-func CheckHistory(timeSeries *series.Series) error {
+func checkHistory(timeSeries *series.Series) error {
 	if readingCount := timeSeries.CountReadings(); readingCount < MinTrainingHours {
-		return fmt.Errorf("%w: %d complete hours have a reading, and training needs %d", trainer.ErrNoData, readingCount, MinTrainingHours)
+		return fmt.Errorf("%w: %d complete hours have a reading, and training needs %d",
+			trainer.ErrNoData, readingCount, MinTrainingHours)
 	}
 	return nil
 }

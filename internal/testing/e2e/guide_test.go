@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -76,7 +76,7 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 		directory := t.TempDir()
 		machines = append(machines, &guideMachine{roles, directory, append(variables,
 			"RELEASE="+release, "ARCHITECTURE="+runtime.GOARCH, "EXCHANGE="+exchange, "PREFIX="+directory+"/prefix",
-			"PATH="+directory+"/prefix/bin:"+os.Getenv("PATH"), "DIRECTORY="+directory+"/state", sensor.DeviceDirectoryVariable+"="+directory+"/noise")})
+			"PATH="+directory+"/prefix/bin:"+os.Getenv("PATH"), "DIRECTORY="+directory+"/state", privacy.DeviceDirectoryVariable+"="+directory+"/noise")})
 		return machines[len(machines)-1]
 	}
 	for depotIndex := range protocol.DepotCount {

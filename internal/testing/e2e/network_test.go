@@ -18,9 +18,9 @@ import (
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 	}
 	executable = filepath.Join(directory, "fedledger")
 	output, err := exec.Command("go", "build", "-o", executable, "github.com/ciderlane/fedledger/cmd/fedledger").CombinedOutput()
-	if err = errors.Join(err, os.Setenv(sensor.DeviceDirectoryVariable, filepath.Join(directory, "noise"))); err == nil {
+	if err = errors.Join(err, os.Setenv(privacy.DeviceDirectoryVariable, filepath.Join(directory, "noise"))); err == nil {
 		m.Run()
 	}
 	if err = errors.Join(err, os.RemoveAll(directory)); err != nil {

@@ -10,10 +10,10 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 const countsFileName, logCountsFileName = "trainer-counts.csv", "trainer-log-counts.csv"
@@ -58,7 +58,7 @@ func (t *Trainer) writeSeries(clock trainer.Clock, content *requestFile) error {
 		return nil
 	}
 	timeSeries, err := t.config.Source.LoadTrainingSeries(clock)
-	if errors.Is(err, sensor.ErrNotSensorFile) {
+	if errors.Is(err, sensorfile.ErrNotSensorFile) {
 		return fmt.Errorf("%w; for other data, set raw_data = true", err)
 	} else if err != nil {
 		return err
