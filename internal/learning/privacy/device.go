@@ -47,6 +47,7 @@ func HasUsedNoise(fileSystem vfs.FS, directory string) bool {
 // deviceLog is the subdirectory of one log. Its user holds the lock of the device directory.
 type deviceLog struct {
 	fs          vfs.FS
+	readings    *Readings
 	directory   string
 	name        protocol.Hash
 	fingerprint *logFile
@@ -58,8 +59,10 @@ type deviceLog struct {
 }
 
 // openDeviceLog reads only the fingerprint. The log need not exist.
-func (s *LogSource) openDeviceLog(name protocol.Hash) (log *deviceLog, err error) {
-	log = &deviceLog{fs: s.FS, directory: s.FS.PathJoin(s.DeviceDirectory, name.String()), name: name}
+func (l *unitLog) openDeviceLog(name protocol.Hash) (log *deviceLog, err error) {
+	s := l.source
+	directory := s.FS.PathJoin(s.DeviceDirectory, name.String())
+	log = &deviceLog{fs: s.FS, readings: l.readings, directory: directory, name: name}
 	for _, fileName := range fingerprintFileNames {
 		log.fingerprint, err = readLogFile(s.FS, s.FS.PathJoin(log.directory, fileName))
 		if err != nil || len(log.fingerprint.entries) > 0 {
@@ -69,18 +72,18 @@ func (s *LogSource) openDeviceLog(name protocol.Hash) (log *deviceLog, err error
 	return log, err
 }
 
-// listOtherLogs opens all logs of the device but that with ownName.
-func (s *LogSource) listOtherLogs(ownName protocol.Hash) (logs []*deviceLog, err error) {
-	fileNames, err := s.FS.List(s.DeviceDirectory)
+// listOtherLogs opens all logs of the device that have another name.
+func (l *unitLog) listOtherLogs() (logs []*deviceLog, err error) {
+	fileNames, err := l.source.FS.List(l.source.DeviceDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, fileName := range slices.Sorted(slices.Values(fileNames)) {
 		name, err := hex.DecodeString(fileName)
-		if err != nil || len(name) != hashSize || protocol.Hash(name) == ownName {
+		if err != nil || len(name) != hashSize || protocol.Hash(name) == l.name {
 			continue
 		}
-		log, err := s.openDeviceLog(protocol.Hash(name))
+		log, err := l.openDeviceLog(protocol.Hash(name))
 		if err != nil {
 			return nil, err
 		}
@@ -91,7 +94,7 @@ func (s *LogSource) listOtherLogs(ownName protocol.Hash) (logs []*deviceLog, err
 
 func (l *deviceLog) readEntries() (err error) {
 	if l.files == nil {
-		l.files, err = readLogFiles(l.fs, l.directory, copyFileName, backupFileName, logFileName)
+		l.files, err = readLogFiles(l.fs, l.readings, l.directory, copyFileName, backupFileName, logFileName)
 		for _, file := range slices.Backward(l.files) {
 			l.entries = mergeEntries(l.entries, file.entries)
 		}
@@ -100,7 +103,8 @@ func (l *deviceLog) readEntries() (err error) {
 }
 
 // readLogFiles takes an unreadable copy for a damaged one if another has entries. Otherwise it may be the only one.
-func readLogFiles(fileSystem vfs.FS, directory string, fileNames ...string) (files []*logFile, err error) {
+func readLogFiles(fileSystem vfs.FS, readings *Readings, directory string, fileNames ...string) ([]*logFile, error) {
+	var files []*logFile
 	var readErr error
 	for _, fileName := range fileNames {
 		path := fileSystem.PathJoin(directory, fileName)
@@ -110,6 +114,7 @@ func readLogFiles(fileSystem vfs.FS, directory string, fileNames ...string) (fil
 		} else if err != nil {
 			return nil, err
 		}
+		file.selectZoneRules(readings)
 		files = append(files, file)
 	}
 	if readErr != nil && !slices.ContainsFunc(files, func(file *logFile) bool { return len(file.entries) > 0 }) {

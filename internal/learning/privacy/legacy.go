@@ -6,18 +6,20 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/ciderlane/fedledger/internal/learning/series"
 )
 
-// decodeLegacyRecord returns the entries for a record of noisy counts or of totals of releases 0.2.0 to 0.4.0.
-func decodeLegacyRecord(version uint64, content []byte) ([]entry, error) {
-	if version == 1 {
-		return decodeVersion1(content)
+// decodeLegacyRecord decodes a record of noisy counts or of totals of releases 0.2.0 to 0.4.0 into f.
+func (f *logFile) decodeLegacyRecord(version uint64, content []byte) (err error) {
+	if f.isLegacy = true; version == 1 {
+		return f.decodeVersion1(content)
 	}
-	return decodeVersion4(content)
+	f.entries, err = decodeVersion4(content)
+	return err
 }
 
 // recordVersion1 is the CBOR format of releases 0.2.0 and 0.3.0.
@@ -32,34 +34,60 @@ type recordVersion1 struct {
 	Counts    []uint32
 }
 
-func decodeVersion1(content []byte) (entries []entry, err error) {
+func (f *logFile) decodeVersion1(content []byte) error {
 	// Gaps can make Counts longer than the limit of protocol.Decode. Those releases accepted times of 100 years.
 	mode, err := cbor.DecOptions{MaxArrayElements: 100 * 366 * series.HoursPerDay}.DecMode()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var record recordVersion1
 	if err := mode.Unmarshal(content, &record); err != nil {
-		return nil, err
+		return err
 	}
 	location, err := series.LoadLocation(record.TimeZone)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	newReadings := func(startHour int64, hourCount int) *Readings {
-		zone := series.NewZone(location, startHour, startHour+int64(hourCount))
-		return &Readings{Series: &series.Series{Zone: zone}, HasLocalTimes: record.HasLocalTimes}
+	location = cmp.Or(location, time.UTC)
+	addEntry := func(kind entryKind, hour int64, count float32) {
+		instant := (hour+1)*series.SecondsPerHour - 1
+		key := entryKey{int32(hour), int16(series.GetOffset(location, instant) / 60), kind}
+		logged := entry{key, record.HasLocalTimes, count}
+		f.entries = append(f.entries, logged)
+		_, offsetSeconds := time.Unix(instant, 0).In(location).Zone()
+		logged.offsetMinutes = int16(offsetSeconds / 60)
+		f.uncorrectedEntries = append(f.uncorrectedEntries, logged)
 	}
 	if record.FloorHour != 0 {
-		entries = append(entries, newReadings(record.FloorHour, 0).newEntry(kindStart, record.FloorHour-1, 0))
+		addEntry(kindStart, record.FloorHour-1, 0)
 	}
-	readings := newReadings(record.StartHour, len(record.Counts))
 	for index, bits := range record.Counts {
 		if count := math.Float32frombits(bits); isValidCount(count) {
-			entries = append(entries, readings.newEntry(kindCount, record.StartHour+int64(index), count))
+			addEntry(kindCount, record.StartHour+int64(index), count)
 		}
 	}
-	return entries, nil
+	return nil
+}
+
+// selectZoneRules takes uncorrectedEntries if they fit readings better. Version 1 has no offsets, and release 0.2.0
+// derived its hours from a database that may lack a recent change of the zone, whereas 0.3.0 corrected that.
+func (f *logFile) selectZoneRules(readings *Readings) {
+	if f.uncorrectedEntries == nil {
+		return
+	}
+	counts, uncorrectedCounts := readings.indexCounts(f.entries), readings.indexCounts(f.uncorrectedEntries)
+	computeError := func(noisy, exact float32) float64 { return math.Abs(math.Log(float64((1 + noisy) / (1 + exact)))) }
+	var errorDifference float64
+	for index, exactCount := range readings.Series.Counts {
+		count, exists := counts[readings.Series.StartHour+int64(index)]
+		uncorrectedCount, hasUncorrected := uncorrectedCounts[readings.Series.StartHour+int64(index)]
+		if exists && hasUncorrected && !series.IsGap(exactCount) {
+			errorDifference += computeError(count, exactCount) - computeError(uncorrectedCount, exactCount)
+		}
+	}
+	if errorDifference > 0 {
+		f.entries = f.uncorrectedEntries
+	}
 }
 
 // Release 0.4.0 keyed a count by the notation of its timestamps, and kept an alias for each further notation.

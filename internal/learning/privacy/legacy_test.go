@@ -138,3 +138,24 @@ func TestRecordOfTheDeviceMigratesAtAnyCrashAndStopsEarlierReleases(t *testing.T
 		})
 	}
 }
+
+// Vancouver has stayed at UTC-07:00 since November 2026. With a database from before that, the first case is the
+// record of release 0.2.0.
+func TestVersion1RecordKeepsItsCountsAtTheirRowsUnderOutdatedZoneRules(t *testing.T) {
+	const timeZone, startIndex = "America/Vancouver", 80 * series.HoursPerWeek
+	location := testutil.RequireValue(series.LoadLocation(timeZone))
+	_, databaseOffset := getTime(startIndex).In(location).Zone()
+	for _, offset := range []int{databaseOffset, -7 * series.SecondsPerHour} {
+		unit, expected := newUnit(newFile(0, 0)), map[int]float32{}
+		unit.offsetHours = -7
+		unit.file.setCounts(startIndex, startIndex+200, 10)
+		unit.file.modificationTime = getTime(startIndex + 220)
+		record := recordVersion1{TimeZone: timeZone, HasLocalTimes: true, StartHour: int64(firstHour + startIndex - offset/series.SecondsPerHour)}
+		for index := startIndex; index < startIndex+200; index++ {
+			expected[index] = NoiseKey{7}.drawCount(int64(index), unit.file.counts[index])
+			record.Counts = append(record.Counts, math.Float32bits(expected[index]))
+		}
+		unit.writeFile(t, unit.getPath(logFileName), encodeRecordFile(1, protocol.Encode(&record)))
+		testutil.RequireEqual(t, "noisy counts", unit.requireCounts(t, startIndex+220), expected)
+	}
+}

@@ -36,6 +36,8 @@ type logFile struct {
 	// isLegacy tells that entries come from a record of an earlier release, which names no sensor.
 	isLegacy bool
 	entries  []entry
+	// uncorrectedEntries is another interpretation of a record of version 1. See selectZoneRules.
+	uncorrectedEntries []entry
 	// appendOffset is the end of the last whole record.
 	appendOffset int64
 }
@@ -75,11 +77,10 @@ func parseLogFile(path string, data []byte) (*logFile, error) {
 			copy(file.name[:], content)
 			break
 		}
-		entries, err := decodeLegacyRecord(version, content)
-		if err != nil {
+		if err := file.decodeLegacyRecord(version, content); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		return &logFile{path: path, isLegacy: true, entries: entries}, nil
+		return file, nil
 	}
 	offset := headerSize
 	for ; offset+recordSize <= len(data); offset += recordSize {

@@ -27,15 +27,15 @@ func (s *LogSource) openLog(readings *Readings, now time.Time) (log *unitLog, er
 	log = &unitLog{source: s, readings: readings, now: now}
 	// Earlier releases named a directory in the same way, after the path of the file.
 	log.name = protocol.HashValue([][]byte{[]byte(s.SensorID), []byte(readings.CountColumn), []byte(readings.Stop)})
-	if log.device, err = s.openDeviceLog(log.name); err != nil {
+	if log.device, err = log.openDeviceLog(log.name); err != nil {
 		return nil, err
 	}
-	others, err := s.listOtherLogs(log.name)
+	others, err := log.listOtherLogs()
 	if err != nil {
 		return nil, err
 	}
 	log.selectDeviceLog(others)
-	if log.copies, err = readLogFiles(s.FS, s.Directory, logFileName, backupFileName); err != nil {
+	if log.copies, err = readLogFiles(s.FS, readings, s.Directory, logFileName, backupFileName); err != nil {
 		return nil, err
 	} else if err := log.device.readEntries(); err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (l *unitLog) skipForeignCopies() error {
 		}
 		l.source.Logger.Warn("the noise log is of another sensor_id, count column or stop; "+
 			"training skips its hours unless the readings are the same", "path", file.path)
-		other, err := l.source.openDeviceLog(file.name)
+		other, err := l.openDeviceLog(file.name)
 		if err == nil {
 			err = other.addEntries(file.entries)
 		}
