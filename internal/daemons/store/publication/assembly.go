@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
@@ -17,7 +18,9 @@ import (
 // of its blobs, and that of any other holderSet of the encoded sum with its chain.
 type completeSum struct {
 	EncodedSum
-	blobs []slicedBlob
+	// fetchedBlobs holds the blobs that this store lacks, and localUpdates the updates whose blobs it has.
+	fetchedBlobs []slicedBlob
+	localUpdates []protocol.CommittedUpdate
 }
 
 type slicedBlob struct {
@@ -40,11 +43,19 @@ func encodeCompleteSum(sum *aggregate.Sum) (*completeSum, error) {
 	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
 }
 
-// collectBlobs resolves a small set. A later aggregation with the same set reuses the blobs.
+// collectBlobs resolves a small set. A later aggregation with the same set reuses the fetched blobs.
 func (a *aggregation) collectBlobs(ctx context.Context, set *holderSet) (*completeSum, error) {
 	result := &completeSum{}
-	return result, a.blobs.ReadBlobs(ctx, a.schema, a.manifest, set.updates, func(sliceIndex int, blobs ...[]byte) error {
-		result.blobs = append(result.blobs, slicedBlob{sliceIndex, bytes.Clone(blobs[0])})
+	var missing []protocol.CommittedUpdate
+	for _, update := range set.updates {
+		if a.config.Blobs.Has(blobfiles.NewUpdateKey(a.manifest.Round, &update)) {
+			result.localUpdates = append(result.localUpdates, update)
+		} else {
+			missing = append(missing, update)
+		}
+	}
+	return result, a.blobs.ReadBlobs(ctx, a.schema, a.manifest, missing, func(sliceIndex int, blobs ...[]byte) error {
+		result.fetchedBlobs = append(result.fetchedBlobs, slicedBlob{sliceIndex, bytes.Clone(blobs[0])})
 		return nil
 	})
 }

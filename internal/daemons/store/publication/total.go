@@ -101,20 +101,25 @@ func (a *aggregation) waitForSums(ctx context.Context, holderSets []protocol.Dep
 // addSums returns the encoded sum of parts, in one pass over all of them.
 func (a *aggregation) addSums(ctx context.Context, parts []*completeSum) ([]byte, error) {
 	sum := a.newSum(ctx)
+	var localUpdates []protocol.CommittedUpdate
 	for _, part := range parts {
 		var err error
-		if part.blobs == nil {
+		if part.fetchedBlobs == nil && part.localUpdates == nil {
 			err = sum.MergeEncoded(part.Data)
 		}
-		for _, blob := range part.blobs {
+		for _, blob := range part.fetchedBlobs {
 			err = cmp.Or(err, sum.AddBlobs(blob.sliceIndex, blob.data))
 		}
 		if err != nil {
 			return nil, err
 		}
+		localUpdates = append(localUpdates, part.localUpdates...)
 	}
-	if len(parts) == 1 && parts[0].blobs == nil {
+	if len(parts) == 1 && parts[0].Data != nil {
 		return parts[0].Data, nil
+	}
+	if err := a.blobs.ReadBlobs(ctx, a.schema, a.manifest, localUpdates, sum.AddBlobs); err != nil {
+		return nil, err
 	}
 	return sum.Encode()
 }
