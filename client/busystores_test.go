@@ -2,14 +2,12 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -39,11 +37,8 @@ func TestSampledUnitKeepsItsPollsInTheBacklogOfFullListeners(t *testing.T) {
 		time.AfterFunc(2*backlogDuration, func() { network.FinishRounds(1) })
 		testutil.RequireValue(c.WaitForRound(t.Context(), c.GetView().GetRound().Number))
 		time.Sleep(shortPeriod)
-		knownissue.ExpectFailure(t, "a connection flood costs updates in short rounds", func() error {
-			if dialCount.Load() > protocol.WeakQuorum {
-				return fmt.Errorf("the unit started %d handshakes, expected %d", dialCount.Load(), protocol.WeakQuorum)
-			}
-			return nil
-		})
+		if dialCount.Load() > protocol.WeakQuorum {
+			t.Errorf("the unit started %d handshakes, expected %d", dialCount.Load(), protocol.WeakQuorum)
+		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -202,8 +203,14 @@ func (c *Client) estimateTimeUntilRound(afterRound uint64) time.Duration {
 // before the round is due, and the loss of the old one is no failure of source.
 func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
 	limits, header := c.newTimeouts(), http.Header{}
+	// A busy store queues the handshake. After a timeout, every unit would wait in the queues of all depots.
+	var handshakeTimeout time.Duration
+	if c.unitKey != nil {
+		handshakeTimeout = flow.MaxAdmissionDelay
+	}
 	if c.isSampledNext() && source.depotIndex >= 0 {
 		c.signAsSampledUnit(header, afterRound+1, source)
+		ctx = transport.WithPollHandshakes(ctx)
 	}
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)
@@ -212,7 +219,8 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
-			Header: header, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
+			HandshakeTimeout: handshakeTimeout,
+			Header:           header, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
 		})
 		cancel()
 		if err == nil && head.head.Last.State.Round.Number > afterRound {

@@ -11,7 +11,7 @@ func (s *Store) openNotices() error {
 	c := &s.config
 	s.notices = notices.NewService(notices.Options{
 		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.mirror.GetDB(), GetHead: s.getNoticeHead,
-		Logger: c.Logger, Registerer: c.Registerer,
+		Admit: s.admission.WaitForNotices, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	return nil
 }

@@ -4,8 +4,12 @@ import (
 	"maps"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -35,8 +39,21 @@ func (s *Store) getNextModelSize() uint64 {
 	return cached.bytes
 }
 
+func (s *Store) registerAdmissionMetrics() {
+	for work, counts := range s.admission.GetDecisionCounts() {
+		for decision := range counts {
+			promauto.With(s.config.Registerer).NewCounterFunc(prometheus.CounterOpts{
+				Name: "fedledger_store_admissions_total", Help: "Public work, by how its wait for the admission ended.",
+				ConstLabels: prometheus.Labels{
+					"work": flow.Work(work).String(), "decision": flow.Decision(decision).String(),
+				},
+			}, func() float64 { return float64(s.admission.GetDecisionCounts()[work][decision]) })
+		}
+	}
+}
+
 // isLinkSaturated reports whether downloads or replicas of the open round wait for the link. Readers
 // and repair do not count, because they take only spare capacity. A slow disk delays the admission of downloads too.
 func (s *Store) isLinkSaturated() bool {
-	return s.pacer.CountRoundBacklog() > 0 || s.admission.HasWaitingDownloads() && !s.blobs.IsBacklogged()
+	return s.pacer.CountRoundBacklog() > 0 || s.admission.CountRequests(flow.WorkDownload) > 0 && !s.blobs.IsBacklogged()
 }

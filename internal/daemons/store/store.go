@@ -45,6 +45,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -77,7 +78,7 @@ type Store struct {
 	submitter  *mirror.Submitter
 	peers      *peers.Pool
 	pacer      *pacing.Pacer
-	admission  *pacing.Admission
+	admission  *admission.Scheduler
 	holder     *replication.Holder
 	replicator *replication.Replicator
 	uploads    *upload.Service
@@ -158,7 +159,8 @@ func (s *Store) openWritePath() (err error) {
 	})
 	s.mirror.Subscribe(s.recordAttesters)
 	s.pacer = pacing.NewPacer(s.peers.GetQueueingDelay, c.Registerer)
-	s.admission = pacing.NewAdmission(c.Registerer)
+	s.admission = transport.NewScheduler(c.Listener)
+	s.registerAdmissionMetrics()
 	s.holder = replication.NewHolder(replication.HolderOptions{
 		Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, FS: c.FS, TemporaryPath: s.getPath(segmentFileName), Logger: c.Logger,
 	})
@@ -281,13 +283,13 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
 			Handler: handler, Key: c.Key, PlainPaths: httpapi.PlainPaths, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
-			AdmitHandshake: s.admission.WaitForHandshake,
+			Admission: s.admission,
 		})
 	})
 	if c.PlainListener != nil {
 		group.Go(func() error {
 			return c.Stack.Serve(ctx, c.PlainListener, transport.ServerOptions{
-				Handler: handler, MaxConnections: maxPlainConnections, Logger: c.Logger,
+				Handler: handler, MaxConnections: maxPlainConnections, Admission: s.admission, Logger: c.Logger,
 			})
 		})
 	}

@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -44,7 +44,7 @@ func TestStreamsOfARetiredKeyDoNotExcludeItsSuccessor(t *testing.T) {
 func TestMessagesWithoutSegmentsAreRateLimited(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const honestRate = 3 * pacing.MaxStartsPerSecond
+		const honestRate = 3 * flow.MaxStartsPerSecond
 		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
 		sender, submitted, startTime := c.newOfferSender(c.getNode(1)), c.newUpdate(0, 0), time.Now()
 		for range 4 {

@@ -202,3 +202,36 @@ const (
 
 // offerBackoff separates the offers of one job to one depot.
 var offerBackoff = Backoff{Min: 25 * time.Millisecond, Max: 2 * time.Second}
+
+// Limits of an Admission. journal/admission-scheduler.md has the measurements.
+const (
+	// A request that waits for another resource than the processor is tried again after AdmissionInterval.
+	// Each signed stage has maxStartsPerInterval, which bounds the transfers that are started but yet to arrive.
+	AdmissionInterval    = 10 * time.Millisecond
+	maxStartsPerInterval = 16
+	// addressRetryInterval separates two connections of an address at its rate limit.
+	addressRetryInterval = time.Second / 2500
+	// MaxStartsPerSecond limits the requests of each signed stage.
+	MaxStartsPerSecond = maxStartsPerInterval * int(time.Second/AdmissionInterval)
+	// For each recent patch, excessDownloadsPerPatch may wait for the link without delaying the openings. Those
+	// of a fleet that needs whole copies would only lengthen the queue.
+	excessDownloadsPerPatch = 8
+	// maxTrialOpeningInterval applies while running excess downloads let no other start.
+	maxTrialOpeningInterval = 500 * time.Millisecond
+	// standingQueueDelay is the hedge delay of a unit's transfers.
+	standingQueueDelay = maxRaceHedgeDelay
+	// A queue of over minRefusalQueueLength refuses a connection after RefusalDelay, which is below the timeouts of
+	// a dial and of a handshake. Its client comes back after one to two times RetryDelay.
+	RefusalDelay          = 20 * time.Second
+	RetryDelay            = 5 * time.Second
+	minRefusalQueueLength = 64
+	// MaxAdmissionDelay is how long a unit that is in no hurry waits for the admission of a connection.
+	MaxAdmissionDelay = RefusalDelay + RetryDelay
+)
+
+// admissionWeights divides the starts of a saturated processor among the shares. Those that continue admitted work
+// or serve other depots have the most.
+var admissionWeights = [workCount]float64{
+	signedShare: 32, WorkRead: 32, WorkPeerHandshake: 32, WorkHandshake: 16, WorkNotice: 16, WorkPlainConnection: 16,
+	WorkPollHandshake: 2, WorkDeferrableHandshake: 2,
+}

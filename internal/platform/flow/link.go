@@ -154,6 +154,17 @@ func (l *Link) TryStartDownload(now time.Time, size int, hasWaitingUploads bool)
 	return true
 }
 
+// TryAdmitDownload is TryStartDownload or TryStartExcessDownload. uploadArrivalTime is that of the oldest waiting
+// upload, or zero without one.
+func (l *Link) TryAdmitDownload(now time.Time, spec TransferSpec, isExcess bool, uploadArrivalTime time.Time) bool {
+	hasWaitingUploads := !uploadArrivalTime.IsZero()
+	if !isExcess {
+		return l.TryStartDownload(now, spec.Size, hasWaitingUploads)
+	}
+	hasUploadBacklog := hasWaitingUploads && l.HasUploadBacklog(now.Sub(uploadArrivalTime))
+	return !hasUploadBacklog && l.TryStartExcessDownload(now, spec, hasWaitingUploads)
+}
+
 // TryStartExcessDownload is TryStartDownload for an excess download, which also waits for the running
 // excess downloads of the units with no more bytes.
 func (l *Link) TryStartExcessDownload(now time.Time, spec TransferSpec, hasWaitingUploads bool) bool {

@@ -18,6 +18,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/admission"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -235,8 +237,8 @@ func TestFleetBehindOneAddressWaitsForNoHandshake(t *testing.T) {
 			if index >= restartCount && index%ratePerSecond == 0 {
 				time.Sleep(time.Second)
 			}
-			testutil.RequireNoError(t, table.handshakes.acquireSlot(connection))
-			table.handshakes.releaseSlot(connection)
+			testutil.RequireNoError(t, connection.admitHandshake(nil))
+			connection.isHandshakeAdmitted.Store(false)
 		}
 		testutil.RequireEqual(t, "duration", time.Since(startTime), (unitCount/ratePerSecond+1)*time.Second)
 	})
@@ -344,6 +346,7 @@ func TestConnectionOutlastsAnOlderOneBetweenTwoRequests(t *testing.T) {
 func TestAddressesTakeTurnsInTheHandshakeQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := newConnectionTable(1)
+		table.scheduler = newSerialScheduler(time.Millisecond)
 		other, floodHost := newAddressedConnection(table, 0), byte(1)
 		for newAddressedConnection(table, floodHost).bucket == other.bucket {
 			floodHost++
@@ -352,9 +355,7 @@ func TestAddressesTakeTurnsInTheHandshakeQueue(t *testing.T) {
 		var handshakes sync.WaitGroup
 		startTime := time.Now()
 		runHandshake := func(connection *serverConnection) {
-			testutil.RequireNoError(t, table.handshakes.acquireSlot(connection))
-			time.Sleep(time.Millisecond)
-			table.handshakes.releaseSlot(connection)
+			testutil.RequireNoError(t, connection.admitHandshake(nil))
 		}
 		for range floodLength {
 			handshakes.Go(func() { runHandshake(newAddressedConnection(table, floodHost)) })
@@ -364,9 +365,10 @@ func TestAddressesTakeTurnsInTheHandshakeQueue(t *testing.T) {
 		otherTime := time.Now()
 		handshakes.Wait()
 		testutil.RequireEqual(t, "duration of the other handshake", otherTime.Sub(startTime), 2*time.Millisecond)
-		if actual, expected := time.Since(startTime), floodLength*time.Millisecond/time.Duration(countHandshakeSlots()); actual < expected {
+		if actual, expected := time.Since(startTime), floodLength*time.Millisecond; actual < expected {
 			t.Errorf("flood took %v, expected at least %v", actual, expected)
 		}
+		time.Sleep(time.Millisecond) // The last turn ends.
 	})
 }
 
@@ -377,12 +379,12 @@ func TestClientThatHasLeftGetsNoHandshake(t *testing.T) {
 	testutil.RequireValue(io.WriteString(client, "unread"))
 	connection := newServerConnection(testutil.RequireValue(listener.Accept()), newConnectionTable(1))
 	defer connection.Close()
-	acquireSlot := func() error {
-		defer connection.table.handshakes.releaseSlot(connection)
-		return connection.table.handshakes.acquireSlot(connection)
+	admit := func() error {
+		defer connection.isHandshakeAdmitted.Store(false)
+		return connection.admitHandshake(nil)
 	}
-	testutil.RequireNoError(t, errors.Join(acquireSlot(), client.Close()))
-	testutil.WaitUntil(t, "the handshake is refused", func() bool { return errors.Is(acquireSlot(), errClientLeft) })
+	testutil.RequireNoError(t, errors.Join(admit(), client.Close()))
+	testutil.WaitUntil(t, "the handshake is refused", func() bool { return errors.Is(admit(), admission.ErrAbandoned) })
 }
 
 func TestOnlyThePlainPathIsServedWithoutTLS(t *testing.T) {
@@ -450,14 +452,25 @@ func TestParkedPollsYieldTheirProtectionToTransfers(t *testing.T) {
 	}
 }
 
-func TestOnlyAddressesOfPeersSkipTheAdmissionOfHandshakes(t *testing.T) {
-	table, errRefused := newConnectionTable(8), errors.New("refused")
-	table.handshakes.admit = func(context.Context) error { return errRefused }
-	peer := newAddressedConnection(table, 0)
-	table.addConnection(peer)
-	testutil.RequireEqual(t, "error before the authentication", errors.Is(table.handshakes.acquireSlot(peer), errRefused), true)
-	peer.authenticateRequest(connectionOwner{key: protocol.PublicKey{1}, isPeer: true})
-	testutil.RequireNoError(t, table.handshakes.acquireSlot(newAddressedConnection(table, 0)))
+func TestOnlyAddressesOfPeersPassTheOtherHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turnDuration, floodLength = time.Second, 100
+		table := newConnectionTable(8)
+		table.scheduler = newSerialScheduler(turnDuration)
+		var flood sync.WaitGroup
+		defer time.Sleep(turnDuration) // The last turn ends.
+		defer flood.Wait()
+		for range floodLength {
+			flood.Go(func() { testutil.RequireNoError(t, newAddressedConnection(table, 0).admitHandshake(nil)) })
+		}
+		synctest.Wait()
+		testutil.RequireEqual(t, "queue before the authentication", table.scheduler.CountRequests(flow.WorkHandshake), floodLength)
+		peer, startTime := newAddressedConnection(table, 0), time.Now()
+		table.addConnection(peer)
+		peer.authenticateRequest(connectionOwner{key: protocol.PublicKey{1}, isPeer: true})
+		testutil.RequireNoError(t, newAddressedConnection(table, 0).admitHandshake(nil))
+		testutil.RequireEqual(t, "wait of at most two turns", time.Since(startTime) <= 2*turnDuration, true)
+	})
 }
 
 func TestFullListenerSkipsConnectionsThatWaitedTooLong(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -52,6 +51,9 @@ type Request struct {
 	// StallTimeout limits the time without progress while connecting, sending and receiving.
 	// Time spent inside Body, or between reads of the response, does not count.
 	StallTimeout time.Duration
+	// HandshakeTimeout, unless zero, replaces StallTimeout from the acceptance of a new connection to the end of its
+	// handshake. A host that does not accept it still fails within StallTimeout.
+	HandshakeTimeout time.Duration
 	// ResponseTimeout limits the time from the end of the request to the response header.
 	// The default is StallTimeout; a long poll needs more.
 	ResponseTimeout time.Duration
@@ -65,12 +67,12 @@ type Client struct {
 
 	mutex sync.Mutex
 	pools map[protocol.PublicKey]connectionPool
-	// reservedNameFlags maps a server key to its serverNameFallback.needsReservedName.
-	reservedNameFlags sync.Map
+	// refusals maps an address to its *refusalMemory, which outlives the connections.
+	refusals sync.Map
 }
 
 type connectionPool struct {
-	transport *serverNameFallback
+	transport *http.Transport
 	wrapped   http.RoundTripper
 }
 
@@ -97,8 +99,7 @@ func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper
 	defer c.mutex.Unlock()
 	pool, isFound := c.pools[serverKey]
 	if !isFound {
-		flag, _ := c.reservedNameFlags.LoadOrStore(serverKey, new(atomic.Bool))
-		pool.transport = newServerNameFallback(func(serverName string) *http.Transport { return c.newTransport(serverKey, serverName) }, flag.(*atomic.Bool))
+		pool.transport = c.newTransport(serverKey)
 		pool.wrapped = pool.transport
 		if c.options.GetRedialBackoff != nil {
 			pool.wrapped = demandTracker{pool.wrapped}
@@ -112,8 +113,8 @@ func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper
 }
 
 // newTransport returns an HTTP/1.1 transport: net/http disables HTTP/2 when dialing is
-// customized. An empty serverName selects the host name of each request.
-func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *http.Transport {
+// customized.
+func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 	// net/http also passes the address of an https proxy to DialTLSContext.
 	var proxyConfigs sync.Map
 	selectProxy := func(request *http.Request) (proxy *url.URL, err error) {
@@ -130,7 +131,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 			return config.(*tls.Config)
 		}
 		host, _, _ := net.SplitHostPort(address) // net/http always adds the port.
-		return newClientConfig(cmp.Or(serverName, host), serverKey, c.options.Key)
+		return newClientConfig(host, serverKey, c.options.Key)
 	}
 	var limiters sync.Map
 	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
@@ -143,6 +144,9 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 				connection = newClientSocket(connection)
 			}
 			if err == nil && isTLS {
+				if onConnected, isSet := ctx.Value(onConnectedKey{}).(func()); isSet {
+					onConnected()
+				}
 				connection, err = startTLS(ctx, connection, selectConfig(address))
 			}
 			if err != nil && ctx.Err() != nil {
@@ -150,11 +154,14 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 			}
 			return connection, err
 		}
-		if c.options.GetRedialBackoff == nil {
-			return connect(ctx)
-		}
-		limiter, _ := limiters.LoadOrStore(address, newDialLimiter())
-		return limiter.(*dialLimiter).runDial(ctx, c.options.GetRedialBackoff(), connect)
+		refusals, _ := c.refusals.LoadOrStore(address, new(refusalMemory))
+		return refusals.(*refusalMemory).runDial(ctx, func() (net.Conn, error) {
+			if c.options.GetRedialBackoff == nil {
+				return connect(ctx)
+			}
+			limiter, _ := limiters.LoadOrStore(address, newDialLimiter())
+			return limiter.(*dialLimiter).runDial(ctx, c.options.GetRedialBackoff(), connect)
+		})
 	}
 	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -165,7 +172,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 		},
 		Proxy: selectProxy,
 		// Inside a proxy's tunnel, net/http performs the handshake itself.
-		TLSClientConfig:        newClientConfig(serverName, serverKey, c.options.Key),
+		TLSClientConfig:        newClientConfig("", serverKey, c.options.Key),
 		TLSHandshakeTimeout:    c.options.StallTimeout,
 		ExpectContinueTimeout:  c.options.StallTimeout,
 		MaxConnsPerHost:        c.options.MaxConnectionsPerHost,
@@ -213,6 +220,9 @@ func wrapRequestError(target Target, request *Request, err error) error {
 	return fmt.Errorf("%s %s%s: %w", cmp.Or(request.Method, http.MethodGet), target.URL, request.Path, err)
 }
 
+// onConnectedKey holds the function that a dial calls before its handshake.
+type onConnectedKey struct{}
+
 func (c *Client) roundTrip(ctx context.Context, target Target, request *Request) (*http.Response, error) {
 	stallTimeout := cmp.Or(request.StallTimeout, c.options.StallTimeout)
 	ctx, monitor := startStallMonitor(ctx, stallTimeout)
@@ -220,8 +230,17 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 	if hasSegments {
 		ctx = httptrace.WithClientTrace(ctx, segments.newTrace(ctx))
 	}
+	var connected sync.Once // A dial may continue after its request has got another connection.
+	if request.HandshakeTimeout > 0 {
+		ctx = context.WithValue(ctx, onConnectedKey{}, func() {
+			connected.Do(func() { monitor.restartTimer(phaseRequest, request.HandshakeTimeout) })
+		})
+	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { monitor.restartTimer(phaseRequest, stallTimeout) },
+		GotConn: func(httptrace.GotConnInfo) {
+			connected.Do(func() {})
+			monitor.restartTimer(phaseRequest, stallTimeout)
+		},
 		WroteRequest: func(httptrace.WroteRequestInfo) {
 			monitor.restartTimer(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
 		},
@@ -238,7 +257,7 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 	response, err := sendRequest(c.getRoundTripper(target.Key), httpRequest)
 	if err != nil {
 		monitor.stop()
-		return nil, convertOverloadAlert(err)
+		return nil, convertOverloadAlert(err, 0) // Inside the tunnel of a proxy, net/http reads the alert.
 	}
 	if monitor.pauseTimer(phaseResponse); hasSegments {
 		segments.isAnswered.Store(true)

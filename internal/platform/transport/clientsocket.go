@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // clientSocket is a client's connection below TLS. Its lifetime ends with Close.
@@ -13,6 +14,8 @@ type clientSocket struct {
 	endLifetime  context.CancelFunc
 	batcher      writeBatcher
 	receivedSize atomic.Int64
+	// retryDelay is set by the first read.
+	retryDelay time.Duration
 }
 
 func newClientSocket(inner net.Conn) net.Conn {
@@ -23,7 +26,9 @@ func newClientSocket(inner net.Conn) net.Conn {
 
 func (c *clientSocket) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
-	c.receivedSize.Add(int64(size))
+	if c.receivedSize.Add(int64(size)) == int64(size) {
+		c.retryDelay = parseRetryDelay(buffer[:size])
+	}
 	return size, err
 }
 

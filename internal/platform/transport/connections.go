@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -68,10 +69,10 @@ func getOldestConnection(connections *list.List) *serverConnection {
 // addressBucket holds the state of the source addresses with one hash.
 type addressBucket struct {
 	// anonymous is guarded by the mutex of the table, and throttledCount by that of its addressThrottle.
-	anonymous                                               connectionQueue
-	throttledCount                                          int
-	resumeSlots, handshakeSlots, deferrableSlots, plainSlot *semaphore.Weighted
-	responseLimiter, handshakeLimiter, plainLimiter         *rate.Limiter
+	anonymous                                       connectionQueue
+	throttledCount                                  int
+	resumeSlots                                     *semaphore.Weighted
+	responseLimiter, handshakeLimiter, plainLimiter *rate.Limiter
 	// hasPeer is set once a peer has authenticated from one of the addresses.
 	hasPeer atomic.Bool
 }
@@ -88,7 +89,7 @@ type connectionTable struct {
 	budget                           *descriptorBudget
 	addressSeed                      maphash.Seed
 	buffers, signedBodies            bufferTable
-	handshakes                       handshakeQueue
+	scheduler                        *admission.Scheduler
 	throttle                         addressThrottle
 
 	mutex sync.Mutex
@@ -106,18 +107,17 @@ func newConnectionTable(maxConnections int) *connectionTable {
 		maxConnections:   maxConnections,
 		maxAnonymousSize: readAnonymousMemoryLimit(),
 		budget:           &processBudget,
+		scheduler:        admission.NewScheduler(nil),
 		addressSeed:      maphash.MakeSeed(),
 		byOwner:          map[connectionOwner][]*serverConnection{},
 	}
 	table.signedBodies.isSigned = true
-	table.handshakes.slots, table.handshakes.admissionSlot = semaphore.NewWeighted(countHandshakeSlots()), semaphore.NewWeighted(1)
 	for index := range table.buckets {
 		bucket := &table.buckets[index]
-		bucket.resumeSlots, bucket.handshakeSlots = semaphore.NewWeighted(resumeSlotsPerBucket), semaphore.NewWeighted(countHandshakeSlots())
-		bucket.deferrableSlots = semaphore.NewWeighted(countHandshakeSlots())
+		bucket.resumeSlots = semaphore.NewWeighted(resumeSlotsPerBucket)
 		bucket.responseLimiter = rate.NewLimiter(responseBytesPerSecond, responseBurstSize)
 		bucket.handshakeLimiter = rate.NewLimiter(handshakesPerSecond, handshakeBurstCount)
-		bucket.plainSlot, bucket.plainLimiter = semaphore.NewWeighted(1), rate.NewLimiter(plainConnectionsPerSecond, plainConnectionBurstCount)
+		bucket.plainLimiter = rate.NewLimiter(plainConnectionsPerSecond, plainConnectionBurstCount)
 	}
 	return table
 }
@@ -201,7 +201,7 @@ func (t *connectionTable) updateConnection(connection *serverConnection, change 
 func closeConnections(connections ...*serverConnection) {
 	for _, connection := range connections {
 		if connection != nil {
-			connection.evict()
+			connection.refuse(evictionRetryDelay)
 		}
 	}
 }

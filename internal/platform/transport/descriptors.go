@@ -29,10 +29,15 @@ type descriptorBudget struct {
 
 // selectBudget returns the budget of the listener at address. Connections in memory take no descriptor.
 func selectBudget(address net.Addr) *descriptorBudget {
-	if _, isInMemory := address.(interface{ IsInMemory() }); isInMemory {
+	if isInMemory(address) {
 		return &descriptorBudget{}
 	}
 	return &processBudget
+}
+
+func isInMemory(address net.Addr) bool {
+	_, isInMemory := address.(interface{ IsInMemory() })
+	return isInMemory
 }
 
 // readConnectionLimit returns how many descriptors the process may use for accepted connections.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -22,6 +23,8 @@ import (
 type ResponseError struct {
 	Status int
 	cause  protocol.Error
+	// retryDelay is zero unless a refused handshake has named one.
+	retryDelay time.Duration
 }
 
 func (e *ResponseError) Error() string { return fmt.Sprintf("%s: %s", e.cause.Code, e.cause.Message) }

@@ -36,6 +36,8 @@ const (
 	// and a request, or the pause between two requests of one operation.
 	evictionCycleDuration    = 2 * time.Second
 	minAnonymousShareDivisor = 8
+	// evictionRetryDelay is named in the refusals of a full listener.
+	evictionRetryDelay = evictionCycleDuration / 2
 	// maxDeferrableBacklogDuration is the time for which deferrable handshakes may delay the others at that limit.
 	maxDeferrableBacklogDuration = evictionCycleDuration / 8
 	// After deferrableBurstCount, one in connectionsPerDeferrable may be an older one.
@@ -81,8 +83,6 @@ const (
 	memoryPerHeaderByte = 20
 	// maxHeaderReadSize limits a handshake and a request header together. crypto/tls would accept 256 KiB.
 	maxHeaderReadSize = 32 << 10
-	// otherTimePerHandshakeTime gives handshakes a quarter of a saturated core.
-	otherTimePerHandshakeTime = 3
 	// An address has handshakesPerSecond after handshakeBurstCount. The 85,000 units behind one carrier NAT
 	// address need up to 2,000 a second, and a restarted fleet of 20,000 sends 4,000 at once.
 	handshakesPerSecond = 2500

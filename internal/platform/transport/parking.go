@@ -148,8 +148,8 @@ func (l *parkingListener) returnConnection(ctx context.Context, connection net.C
 // serveRequest reports whether connection may carry another request.
 func (l *parkingListener) serveRequest(connection *parkedConnection, request *http.Request) (isReusable bool) {
 	// All long polls end at once, and would otherwise need as much memory as if they had not been parked.
-	slots := connection.socket.bucket.resumeSlots
-	if slots.Acquire(request.Context(), 1) != nil {
+	socket, slots := connection.socket, connection.socket.bucket.resumeSlots
+	if !socket.isAuthenticated.Load() && socket.admitRequest() != nil || slots.Acquire(request.Context(), 1) != nil {
 		return false
 	}
 	writer := &parkedWriter{

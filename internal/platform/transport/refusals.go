@@ -5,11 +5,17 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,15 +28,37 @@ const overloadAlert tls.AlertError = 224
 // overloadRecord is the unencrypted, fatal overloadAlert.
 var overloadRecord = []byte{21, 3, 3, 0, 2, 2, byte(overloadAlert)}
 
-// deferrableProtocol is the ALPN value of a handshake that yields to others. A client gains nothing by it.
-const deferrableProtocol = "fedledger-later"
+// retryDelayUnit is that of the byte after overloadRecord, which tells the client when to dial again. A TLS client
+// that does not know that byte stops reading at the alert.
+const retryDelayUnit = 100 * time.Millisecond
 
-type deferrableKey struct{}
+// plainRefusal is the response to a refused connection without TLS.
+var plainRefusal = fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nRetry-After: %.0f\r\nContent-Length: 0\r\n"+
+	"Connection: close\r\n\r\n", flow.RetryDelay.Seconds())
+
+// A handshake with one of these ALPN values yields to others, so a client gains nothing by a false one.
+const (
+	deferrableProtocol = "fedledger-later"
+	pollProtocol       = "fedledger-poll"
+)
+
+type handshakeHintKey struct{}
 
 // WithDeferrableHandshakes returns a context whose requests to pinned targets let other connections go first.
 // A full listener refuses them early with protocol.CodeOverloaded, so the caller must try again later.
 func WithDeferrableHandshakes(ctx context.Context) context.Context {
-	return context.WithValue(ctx, deferrableKey{}, true)
+	return context.WithValue(ctx, handshakeHintKey{}, deferrableProtocol)
+}
+
+// WithPollHandshakes returns a context for the long poll of a sampled unit, whose handshakes yield to transfers.
+func WithPollHandshakes(ctx context.Context) context.Context {
+	return context.WithValue(ctx, handshakeHintKey{}, pollProtocol)
+}
+
+// getHandshakeHint returns the ALPN value that ctx adds to a hello, or the empty string.
+func getHandshakeHint(ctx context.Context) string {
+	hint, _ := ctx.Value(handshakeHintKey{}).(string)
+	return hint
 }
 
 // hasDeferrableHello reports whether the unread bytes of the socket with descriptor offer deferrableProtocol.
@@ -40,50 +68,73 @@ func hasDeferrableHello(descriptor int) bool {
 	return bytes.Contains(hello[:max(0, size)], []byte(deferrableProtocol))
 }
 
-// acquireDeferrableSlot is acquireSlot that lets only a few such handshakes of an address wait before
-// the others. It refuses none, because their clients would return with further connections.
-func (q *handshakeQueue) acquireDeferrableSlot(connection *serverConnection) error {
-	if err := connection.bucket.deferrableSlots.Acquire(connection.lifetime, 1); err != nil {
-		return err
-	}
-	defer connection.bucket.deferrableSlots.Release(1)
-	return q.acquireSlot(connection)
-}
-
 // refuseSocket closes an accepted connection from which nothing has been read.
 func refuseSocket(socket net.Conn) {
 	checkSocket(socket, func(descriptor int) bool {
 		// Unread bytes would turn the close into a reset, which may overtake the alert.
 		var hello [typicalHeaderSize]byte
 		if size, _, _ := unix.Recvfrom(descriptor, hello[:], unix.MSG_DONTWAIT); size > 0 && hello[0] == tlsHandshakeRecordType {
-			sendOverloadRecord(descriptor)
+			sendOverloadRecord(socket, evictionRetryDelay)
 		}
 		return false
 	})
 	_ = socket.Close() // The client has nothing to lose.
 }
 
-// evict closes the connection. If its handshake has got no answer yet, the client learns why.
-func (c *serverConnection) evict() {
+// refuse closes the connection. If its handshake has got no answer yet, the client learns why.
+func (c *serverConnection) refuse(retryDelay time.Duration) {
 	if c.isHelloUnanswered.Swap(false) {
-		checkSocket(c.Conn, func(descriptor int) bool { sendOverloadRecord(descriptor); return false })
+		sendOverloadRecord(c.Conn, retryDelay)
 	}
 	_ = c.Close() // Its handler reports the failure of the next read or write.
 }
 
-// sendOverloadRecord never blocks. If it fails, the client sees a closed connection.
-func sendOverloadRecord(descriptor int) {
-	_ = unix.Send(descriptor, overloadRecord, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+// sendOverloadRecord writes the first bytes to socket, so it never blocks. If it fails, the client sees a closed
+// connection.
+func sendOverloadRecord(socket net.Conn, retryDelay time.Duration) {
+	_, _ = socket.Write(append(slices.Clip(overloadRecord), byte(retryDelay/retryDelayUnit)))
+}
+
+// parseRetryDelay returns the delay in the first bytes from a server, or zero if they are no refusal that names one.
+// A hostile store cannot name a longer one than an honest store.
+func parseRetryDelay(received []byte) time.Duration {
+	if rest, isRefusal := bytes.CutPrefix(received, overloadRecord); isRefusal && len(rest) > 0 {
+		return min(time.Duration(rest[0])*retryDelayUnit, flow.RetryDelay)
+	}
+	return 0
 }
 
 // convertOverloadAlert returns the error of a failed handshake, with overloadAlert as the response that it stands for.
-func convertOverloadAlert(err error) error {
+func convertOverloadAlert(err error, retryDelay time.Duration) error {
 	// crypto/tls exports only the text of a received alert.
 	if remote, _ := errors.AsType[*net.OpError](err); remote != nil && remote.Op == "remote error" && remote.Err.Error() == overloadAlert.Error() {
 		return &ResponseError{
-			Status: http.StatusServiceUnavailable,
-			cause:  protocol.Error{Code: protocol.CodeOverloaded, Message: "store has no room for another connection"},
+			Status: http.StatusServiceUnavailable, retryDelay: retryDelay,
+			cause: protocol.Error{Code: protocol.CodeOverloaded, Message: "store has no room for another connection"},
 		}
 	}
 	return err
+}
+
+// refusalMemory fails the dials to one address for the delay that its last refusal named. It keeps the hints
+// apart, so that a refused poll delays no upload.
+type refusalMemory struct{ byHint sync.Map }
+
+type refusal struct {
+	err       error
+	retryTime time.Time
+}
+
+// runDial calls dial unless a refusal is in force.
+func (m *refusalMemory) runDial(ctx context.Context, dial func() (net.Conn, error)) (net.Conn, error) {
+	if last, isFound := m.byHint.Load(getHandshakeHint(ctx)); isFound && time.Now().Before(last.(refusal).retryTime) {
+		return nil, last.(refusal).err
+	}
+	connection, err := dial()
+	if refused, _ := errors.AsType[*ResponseError](err); refused != nil && refused.retryDelay > 0 {
+		// The random part spreads the return of the clients that were refused together.
+		delay := refused.retryDelay + rand.N(refused.retryDelay)
+		m.byHint.Store(getHandshakeHint(ctx), refusal{err, time.Now().Add(delay)})
+	}
+	return connection, err
 }

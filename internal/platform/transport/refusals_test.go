@@ -1,13 +1,19 @@
 package transport
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/admission"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -26,23 +32,85 @@ func startRequest(ctx context.Context, stack Stack, address string) <-chan error
 	return result
 }
 
-func TestEvictedHandshakeFailsAsOverloaded(t *testing.T) {
+// newSerialScheduler returns a scheduler that starts one request after each turnDuration.
+func newSerialScheduler(turnDuration time.Duration) *admission.Scheduler {
+	return admission.NewScheduler(func() int { time.Sleep(turnDuration); return 1 })
+}
+
+func TestEvictedHandshakeFailsAsOverloadedWithARetryDelay(t *testing.T) {
 	listener := testutil.RequireValue(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	waitingHandshakes := make(chan struct{}, 2)
+	scheduler := admission.NewScheduler(func() int { <-t.Context().Done(); return 1 })
 	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
 		return Stack{}.Serve(ctx, listener, ServerOptions{
 			Handler: http.NotFoundHandler(), Key: testchain.DeriveKey("server", 0), PlainPaths: []string{"/plain"}, MaxConnections: 1,
-			AdmitHandshake: func(ctx context.Context) error {
-				waitingHandshakes <- struct{}{}
-				<-ctx.Done()
-				return ctx.Err()
-			},
+			Admission: scheduler,
 		})
 	})
 	evicted := startRequest(t.Context(), Stack{}, listener.Addr().String())
-	<-waitingHandshakes
+	testutil.WaitUntil(t, "the handshake waits", func() bool { return scheduler.CountRequests(flow.WorkHandshake) == 1 })
 	startRequest(t.Context(), Stack{}, listener.Addr().String())
-	testchain.RequireCode(t, <-evicted, protocol.CodeOverloaded)
+	err := <-evicted
+	testchain.RequireCode(t, err, protocol.CodeOverloaded)
+	refused, _ := errors.AsType[*ResponseError](err)
+	testutil.RequireEqual(t, "retry delay", refused.retryDelay, evictionRetryDelay)
+}
+
+func TestBacklogRefusesHandshakesAndClientHonorsTheRetryTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlogLength = 100
+		var network memnet.Network
+		var dialCount atomic.Int64
+		stack := Stack{Dial: network.OpenConnection}
+		countingStack := Stack{Dial: func(ctx context.Context, protocolName, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			return network.OpenConnection(ctx, protocolName, address)
+		}}
+		listener := testutil.RequireValue(network.OpenListener(t.Context(), "tcp", "127.0.0.1:0"))
+		key, address := testchain.DeriveKey("server", 0), listener.Addr().String()
+		testutil.RunUntilCleanup(t, func(ctx context.Context) error {
+			return stack.Serve(ctx, listener, ServerOptions{
+				Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Key: key, PlainPaths: []string{"/plain"},
+				Admission: newSerialScheduler(time.Second),
+			})
+		})
+		pollContext := WithPollHandshakes(t.Context())
+		client := countingStack.NewClient(ClientOptions{})
+		defer client.Close()
+		countDials := func(ctx context.Context, expected protocol.ErrorCode) int64 {
+			defer client.Close()
+			previousCount := dialCount.Load()
+			_, err := client.Fetch(ctx, NewPinnedTarget(address, key.GetPublicKey()), Request{Path: "/"}, 0)
+			testutil.RequireEqual(t, "error code", protocol.GetErrorCode(err), expected)
+			testutil.RequireEqual(t, "success", err == nil, expected == "")
+			return dialCount.Load() - previousCount
+		}
+		refusalTime := time.Now().Add(flow.RefusalDelay)
+		time.AfterFunc(time.Millisecond, func() {
+			for range backlogLength {
+				startRequest(pollContext, stack, address)
+			}
+		})
+		time.AfterFunc(flow.RefusalDelay, func() { startRequest(pollContext, stack, address) })
+		testutil.RequireEqual(t, "dials of the first poll", countDials(pollContext, protocol.CodeOverloaded), 1)
+		testutil.RequireEqual(t, "time of the refusal", time.Since(refusalTime), 0)
+		testutil.RequireEqual(t, "dials of a transfer", countDials(t.Context(), ""), 1)
+		time.Sleep(time.Until(refusalTime.Add(flow.RetryDelay - time.Millisecond)))
+		testutil.RequireEqual(t, "dials before the retry time", countDials(pollContext, protocol.CodeOverloaded), 0)
+		time.Sleep(time.Minute)
+		testutil.RequireEqual(t, "dials after the retry time", countDials(pollContext, ""), 1)
+		time.Sleep(time.Minute) // The last turns end.
+	})
+}
+
+func FuzzParseRetryDelay(f *testing.F) {
+	f.Add(append(slices.Clone(overloadRecord), 255))
+	f.Add(overloadRecord)
+	f.Fuzz(func(t *testing.T, received []byte) {
+		delay := parseRetryDelay(received)
+		if delay < 0 || delay > flow.RetryDelay || delay > 0 && !bytes.HasPrefix(received, overloadRecord) {
+			t.Errorf("delay of %x is %s, expected 0, or at most %s after a refusal", received, delay, flow.RetryDelay)
+		}
+	})
 }
 
 func TestFullListenerRefusesOldDeferrableHandshakesBeyondTheirShare(t *testing.T) {
@@ -97,17 +165,17 @@ func TestDeferrableHandshakesDelayNoOtherAndAreAllServed(t *testing.T) {
 		testutil.RunUntilCleanup(t, func(ctx context.Context) error {
 			return stack.Serve(ctx, listener, ServerOptions{
 				Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Key: testchain.DeriveKey("server", 0), PlainPaths: []string{"/plain"},
-				AdmitHandshake: func(context.Context) error { time.Sleep(handshakeDuration); return nil },
+				Admission: newSerialScheduler(handshakeDuration),
 			})
 		})
-		startTime, servedCount, slotCount := time.Now(), int(evictionCycleDuration/handshakeDuration), time.Duration(countHandshakeSlots())
+		startTime, servedCount := time.Now(), int(evictionCycleDuration/handshakeDuration)
 		var results []<-chan error
-		for range 2*servedCount + int(slotCount) {
+		for range 2*servedCount + 1 {
 			results = append(results, startRequest(WithDeferrableHandshakes(t.Context()), stack, listener.Addr().String()))
 		}
 		synctest.Wait()
 		testutil.RequireNoError(t, <-startRequest(t.Context(), stack, listener.Addr().String()))
-		if duration := time.Since(startTime); duration > (slotCount+2)*handshakeDuration {
+		if duration := time.Since(startTime); duration > 2*handshakeDuration {
 			t.Errorf("the other handshake took %s", duration)
 		}
 		for _, result := range results {
@@ -116,5 +184,6 @@ func TestDeferrableHandshakesDelayNoOtherAndAreAllServed(t *testing.T) {
 		if duration := time.Since(startTime); duration > time.Duration(len(results)+1)*handshakeDuration {
 			t.Errorf("%d handshakes of %s took %s", len(results)+1, handshakeDuration, duration)
 		}
+		time.Sleep(handshakeDuration) // The last turn ends.
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -36,9 +37,8 @@ type ServerOptions struct {
 	// OnForeignClient is called for each handshake or request that is not from a peer. It
 	// may be nil.
 	OnForeignClient func()
-	// AdmitHandshake, unless nil, returns when the next TLS handshake may start, or with the cause of
-	// ctx. The addresses from which a peer has connected do not wait for it.
-	AdmitHandshake func(ctx context.Context) error
+	// Admission orders the handshakes and anonymous requests, together with other work. Nil selects NewScheduler.
+	Admission *admission.Scheduler
 	// MaxConnections limits the open connections. Zero selects the default. All servers of a
 	// process together also stay within a share of its descriptor limit.
 	MaxConnections int
@@ -108,7 +108,7 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 		return err
 	}
 	table := newConnectionTable(min(cmp.Or(options.MaxConnections, defaultMaxConnections), connectionLimit))
-	table.handshakes.admit = options.AdmitHandshake
+	table.scheduler = cmp.Or(options.Admission, NewScheduler(listener))
 	table.budget = selectBudget(listener.Addr())
 	defer table.budget.addTable(table, connectionLimit)()
 	ctx, cancel := context.WithCancel(ctx)
@@ -210,11 +210,14 @@ func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.R
 	defer o.logPanic(request)
 	state := requestState{parking: parking, logger: o.Logger}
 	connection := request.Context().Value(connectionContextKey{}).(net.Conn)
+	_, isResumed := writer.(*parkedWriter)
 	if parked, isParked := connection.(*parkedConnection); isParked {
 		request.TLS = parked.tlsState
 	}
 	state.connection = findSocket(connection)
-	state.connection.setState(stateServing)
+	// The admission of a handshake or a check-in covers the first request, and parkingListener admits a resumed one.
+	isAdmitted := o.Key != nil && !state.connection.hasReadRequest.Load() || isResumed
+	needsAdmission := state.connection.setState(stateServing) && !isAdmitted
 	state.connection.allowance.addBytes(-requestOverheadSize)
 	if request.Body != http.NoBody {
 		state.connection.hasReadBody.Store(true)
@@ -231,6 +234,8 @@ func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.R
 	} else if o.IsPeerOnly {
 		WriteError(writer, err)
 		return
+	} else if needsAdmission && state.connection.admitRequest() != nil {
+		panic(http.ErrAbortHandler) // The connection or the server has ended.
 	}
 	// The copy keeps the original body visible to net/http, which inspects its type.
 	request = request.WithContext(context.WithValue(request.Context(), requestContextKey{}, state))

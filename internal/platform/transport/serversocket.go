@@ -21,8 +21,8 @@ type serverConnection struct {
 	batcher     writeBatcher
 	allowance   readAllowance
 	// hasWriteDeadline is true while a deadline set by the caller replaces the stall timeout.
-	hasWriteDeadline, hasHandshakeSlot atomic.Bool
-	hasReadBody, hasReadRequest        atomic.Bool
+	hasWriteDeadline, isHandshakeAdmitted atomic.Bool
+	hasReadBody, hasReadRequest           atomic.Bool
 	// isHelloUnanswered holds from the first byte of a handshake to the first write.
 	isHelloUnanswered atomic.Bool
 	// isAuthenticated holds from the authentication of a request to the next idle state, and for a peer.
@@ -67,10 +67,11 @@ func (c *serverConnection) estimateMemorySize() int {
 	return size
 }
 
-func (c *serverConnection) setState(state connectionState) {
+// setState returns whether the connection had no owner.
+func (c *serverConnection) setState(state connectionState) (wasAnonymous bool) {
 	c.hasReadRequest.Store(true)
 	c.table.updateConnection(c, func() {
-		c.state = state
+		c.state, wasAnonymous = state, c.isAnonymous()
 		if state == stateIdle {
 			c.isAuthenticated.Store(c.owner.isPeer)
 			c.receivedSize.Store(0)
@@ -80,6 +81,7 @@ func (c *serverConnection) setState(state connectionState) {
 			}
 		}
 	})
+	return wasAnonymous
 }
 
 func (c *serverConnection) authenticateRequest(owner connectionOwner) {
@@ -95,7 +97,6 @@ func (c *serverConnection) Read(buffer []byte) (int, error) {
 		c.unread = c.unread[size:]
 		return size, nil
 	}
-	c.table.handshakes.releaseSlot(c)
 	size, err := c.table.throttle.readData(c, buffer)
 	if c.isAuthenticated.Load() {
 		return size, err
@@ -111,7 +112,7 @@ func (c *serverConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *serverConnection) Write(data []byte) (int, error) {
-	c.table.handshakes.releaseSlot(c)
+	c.isHandshakeAdmitted.Store(false)
 	c.isHelloUnanswered.Store(false)
 	return c.batcher.writeData(writerFunc(c.writeToSocket), data)
 }
@@ -142,7 +143,6 @@ func (c *serverConnection) SetWriteDeadline(deadline time.Time) error {
 
 func (c *serverConnection) Close() error {
 	c.endLifetime()
-	c.table.handshakes.releaseSlot(c)
 	c.table.removeConnection(c)
 	return c.Conn.Close()
 }

@@ -43,19 +43,9 @@ func (l *sniffingListener) deliverConnection(socket *serverConnection) (isDelive
 	socket.unread = prefix[:size]
 	if prefix[0] == tlsHandshakeRecordType {
 		socket.isHelloUnanswered.Store(true)
-		return l.parking.returnConnection(l.parking.ctx, tls.Server(socket, l.config))
+		// A connection that waits here, or is refused, has no state in crypto/tls and net/http yet.
+		return socket.admitHandshake(socket.unread) == nil &&
+			l.parking.returnConnection(l.parking.ctx, tls.Server(socket, l.config))
 	}
-	return admitPlainConnection(socket) == nil && l.parking.returnConnection(l.parking.ctx, socket)
-}
-
-// admitPlainConnection waits for the turn of socket at its address, and reduces its allowance to a check-in.
-// A client that reconnects thus has a bounded rate, and takes no handshake from the units at its address.
-func admitPlainConnection(socket *serverConnection) error {
-	socket.isPlain = true
-	socket.allowance.addBytes(plainReadAllowance - maxReadAllowance)
-	if err := socket.bucket.plainSlot.Acquire(socket.lifetime, 1); err != nil {
-		return err
-	}
-	defer socket.bucket.plainSlot.Release(1)
-	return waitForToken(socket, socket.bucket.plainLimiter)
+	return socket.admitPlainConnection() == nil && l.parking.returnConnection(l.parking.ctx, socket)
 }

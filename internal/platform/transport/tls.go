@@ -15,9 +15,17 @@ import (
 	"math/big"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A client asks for the Ed25519 certificate with the ALPN value pinnedProtocol, so that its server name is the
+// host name, which proxies and firewalls check. One that cannot set ALPN values sends reservedServerName.
+const (
+	pinnedProtocol     = "fedledger"
+	reservedServerName = "fedledger.invalid"
 )
 
 // ErrKeyMismatch means that a server did not present the pinned key.
@@ -130,27 +138,24 @@ func newServerConfig(options *ServerOptions) (*tls.Config, error) {
 	}
 	web.GetCertificate = newCertificateGetter(webCertificate)
 	web.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		findSocket(hello.Conn).isHelloUnanswered.Store(true)
 		if options.IsPeerOnly || slices.Contains(hello.SupportedProtos, pinnedProtocol) || hello.ServerName == reservedServerName {
-			return pinned, acquireHandshakeSlot(hello)
+			return pinned, admitHandshake(hello)
 		}
-		return nil, acquireHandshakeSlot(hello)
+		return nil, admitHandshake(hello)
 	}
 	return web, nil
 }
 
-// newCertificateGetter acquires the slot of the handshake again, which a HelloRetryRequest releases.
+// newCertificateGetter admits the handshake again after a HelloRetryRequest.
 func newCertificateGetter(certificate *tls.Certificate) func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	return func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		return certificate, acquireHandshakeSlot(hello)
+		return certificate, admitHandshake(hello)
 	}
 }
 
-func acquireHandshakeSlot(hello *tls.ClientHelloInfo) error {
-	connection := findSocket(hello.Conn)
-	if !connection.hasHandshakeSlot.Load() && slices.Contains(hello.SupportedProtos, deferrableProtocol) {
-		return connection.table.handshakes.acquireDeferrableSlot(connection)
-	}
-	return connection.table.handshakes.acquireSlot(connection)
+func admitHandshake(hello *tls.ClientHelloInfo) error {
+	return findSocket(hello.Conn).admitHandshake([]byte(strings.Join(hello.SupportedProtos, ",")))
 }
 
 // clientConnection is an established TLS connection of a client.
@@ -162,14 +167,14 @@ func (c clientConnection) Close() error { return c.NetConn().Close() }
 
 // startTLS completes the handshake on socket, or closes it.
 func startTLS(ctx context.Context, socket net.Conn, config *tls.Config) (net.Conn, error) {
-	if ctx.Value(deferrableKey{}) != nil && slices.Contains(config.NextProtos, pinnedProtocol) {
+	if hint := getHandshakeHint(ctx); hint != "" && slices.Contains(config.NextProtos, pinnedProtocol) {
 		config = config.Clone()
-		config.NextProtos = append(slices.Clip(config.NextProtos), deferrableProtocol)
+		config.NextProtos = append(slices.Clip(config.NextProtos), hint)
 	}
 	connection := clientConnection{tls.Client(socket, config)}
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = socket.Close() // A cancelled handshake has already closed it.
-		return nil, err
+		return nil, convertOverloadAlert(err, findClientSocket(socket).retryDelay)
 	}
 	return connection, nil
 }

@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"consensus"},
 	{"validator/engine"},
 	{"httpapi", "flow", "diagnosis"},
-	{"durable", "vfs", "keyfile", "transport", "hedge", "csvtable", "notify"},
+	{"durable", "vfs", "keyfile", "transport", "admission", "hedge", "csvtable", "notify"},
 	{"archive", "ledgerdb", "store/blobfiles"},
 	{"ledgersync"},
 	{"client", "audit"},

@@ -13,6 +13,7 @@ type job struct {
 	// transfer is nil until the first segment.
 	transfer *flow.Transfer
 	offers   [protocol.DepotCount]*offer
+	request  flow.AdmissionRequest
 	hasEnded bool
 }
 
@@ -37,7 +38,8 @@ func (d *store) serveUpload(upload *attempt, isResumed bool) {
 	if tactic := d.getTactic(owner, RoleEntry); tactic != nil {
 		d.scheduleEvent(tactic.GrantDelay, func() { tryAdmit(); j.grantUpload() })
 	} else {
-		d.waitForAdmission(priorityUpload, &waiter{hasEnded: &j.hasEnded, tryStart: tryAdmit, start: j.grantUpload})
+		j.request = flow.AdmissionRequest{Work: flow.WorkUpload, TryStart: tryAdmit}
+		d.waitForAdmission(&j.request, func() { d.scheduleEvent(0, j.grantUpload) })
 	}
 }
 
@@ -90,6 +92,7 @@ func (j *job) receiveAttestation(depotIndex int) {
 }
 
 func (j *job) endJob() {
+	j.admission.CancelRequest(&j.request)
 	if j.hasEnded {
 		return
 	}

@@ -1,6 +1,7 @@
 package transfersim
 
 import (
+	"math"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -20,9 +21,7 @@ type store struct {
 	link        *flow.Link
 	replication flow.Replication
 	streams     [protocol.DepotCount][]*stream
-	// queues holds the requests that wait for their admission, and startedCounts those of the current batch.
-	queues        [priorityCount][]*waiter
-	startedCounts [priorityCount]int
+	admission   flow.Admission
 	// wakeTime is when the link is next advanced.
 	wakeTime      time.Time
 	outgoingDelay time.Duration
@@ -33,7 +32,8 @@ func newStore(s *simulation, depotIndex int) *store {
 	d.link = flow.NewLink(func() time.Duration { return d.outgoingDelay })
 	d.replication.SetDepots(depotIndex, s.getLiveDepots())
 	s.scheduleEvent(0, d.advanceReplication)
-	s.scheduleEvent(0, d.startBatch)
+	d.admission.RecordCompletion(math.MaxInt) // The processor is no limit here.
+	s.scheduleEvent(0, d.advanceAdmission)
 	return d
 }
 
@@ -50,6 +50,18 @@ func (d *store) advanceReplication() {
 	d.replication.Advance(d.now)
 	d.advanceLink()
 	d.scheduleEvent(flow.AdvanceInterval, d.advanceReplication)
+}
+
+func (d *store) advanceAdmission() {
+	d.admission.Advance(d.now)
+	d.scheduleEvent(flow.AdmissionInterval, d.advanceAdmission)
+}
+
+// waitForAdmission calls start once request is admitted, unless it is cancelled before.
+func (d *store) waitForAdmission(request *flow.AdmissionRequest, start func()) {
+	request.OnDecision = func(flow.Decision) { start() }
+	d.admission.AddRequest(d.now, request)
+	d.admission.Advance(d.now)
 }
 
 func (d *store) requestWrite(write *flow.Write, onGrant func()) {
@@ -81,7 +93,7 @@ func (d *store) servePoll(receiver *unit, onOpening func()) {
 	if d.getTactic(receiver, RoleSource) != nil {
 		answer()
 	} else {
-		d.waitForAdmission(priorityOpening, &waiter{hasEnded: new(false), tryStart: func() bool { return true }, start: answer})
+		d.waitForAdmission(&flow.AdmissionRequest{Work: flow.WorkOpening}, func() { d.scheduleEvent(0, answer) })
 	}
 }
 
@@ -98,7 +110,10 @@ func (d *store) serveDownload(download *attempt, segmentIndex int) {
 			sendHeader()
 		}
 	}
+	spec := flow.TransferSpec{Class: flow.ClassDownload, Size: size}
+	request := &flow.AdmissionRequest{Work: flow.WorkDownload, Link: d.link, Spec: spec}
 	download.onDisconnect = func() {
+		d.admission.CancelRequest(request)
 		if response.closeConnection(); response.transfer != nil {
 			d.link.CloseTransfer(response.transfer)
 		}
@@ -109,17 +124,13 @@ func (d *store) serveDownload(download *attempt, segmentIndex int) {
 		d.scheduleEvent(tactic.GrantDelay, response.sendSegments)
 		return
 	}
-	priority := priorityDownload
 	if segmentIndex > 0 {
-		priority = priorityResumedDownload
+		request.Work = flow.WorkResumedDownload
 	}
-	d.waitForAdmission(priority, &waiter{hasEnded: &response.isClosed, start: response.sendSegments, tryStart: func() bool {
-		if !d.link.TryStartDownload(d.now, size, len(d.queues[priorityUpload]) > 0) {
-			return false
-		}
-		response.transfer = d.link.OpenTransfer(flow.TransferSpec{Class: flow.ClassDownload, Size: size})
-		return true
-	}})
+	d.waitForAdmission(request, func() {
+		response.transfer = d.link.OpenTransfer(spec)
+		d.scheduleEvent(0, response.sendSegments)
+	})
 }
 
 // storeSegment stores the next segment of the blob of owner, from any sender.

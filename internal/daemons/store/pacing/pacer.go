@@ -1,4 +1,4 @@
-// Package pacing decides when a store starts a transfer, and runs its flow.Link in real time.
+// Package pacing runs the flow.Link of a store in real time.
 //
 // Dozens of TCP transfers fill the buffer of a saturated link. Votes, receipts and the
 // acknowledgements of incoming transfers then wait behind them, or are dropped, and the link goes
@@ -79,28 +79,25 @@ func (p *Pacer) SetRoundParameters(round flow.RoundParameters) {
 	p.updateLink(func(time.Time) { p.link.SetRoundParameters(round) })
 }
 
-func (p *Pacer) countRecentPatches() int {
+// CountRecentPatches is flow.Link.CountRecentPatches.
+func (p *Pacer) CountRecentPatches() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.link.CountRecentPatches()
 }
 
-func (p *Pacer) isExcessDownload(unitSize int) bool {
+// IsExcessDownload is flow.Link.IsExcessDownload.
+func (p *Pacer) IsExcessDownload(unitSize int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.link.IsExcessDownload(unitSize)
 }
 
-// tryStartDownload takes the arrival time of the oldest waiting upload, or zero without one.
-func (p *Pacer) tryStartDownload(spec flow.TransferSpec, isExcess bool, uploadArrivalTime time.Time) bool {
+// TryAdmitDownload is flow.Link.TryAdmitDownload.
+func (p *Pacer) TryAdmitDownload(now time.Time, spec flow.TransferSpec, isExcess bool, uploadArrival time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, hasWaitingUploads := time.Now(), !uploadArrivalTime.IsZero()
-	if !isExcess {
-		return p.link.TryStartDownload(now, spec.Size, hasWaitingUploads)
-	}
-	hasUploadBacklog := hasWaitingUploads && p.link.HasUploadBacklog(now.Sub(uploadArrivalTime))
-	return !hasUploadBacklog && p.link.TryStartExcessDownload(now, spec, hasWaitingUploads)
+	return p.link.TryAdmitDownload(now, spec, isExcess, uploadArrival)
 }
 
 // Transfer is an open transfer of a Pacer.

@@ -74,7 +74,9 @@ func (r *Replicator) ReceiveUpload(ctx context.Context, upload *Upload) error {
 	reportContext, stopReports := context.WithCancel(ctx)
 	defer stopReports()
 	reporter.Go(func() {
-		if r.options.Admission.Wait(reportContext, pacing.PriorityUpload, func() bool { return r.tryAdmit(job, upload.IsRepeated) }) == nil {
+		tryStart := func() bool { return r.tryAdmit(job, upload.IsRepeated) }
+		request := flow.AdmissionRequest{Work: flow.WorkUpload, TryStart: tryStart}
+		if r.options.Admission.Wait(reportContext, request) == nil {
 			upload.WasAdmitted = true
 			close(admitted)
 			job.relayProofs(reportContext, upload.Sender)

@@ -3,7 +3,7 @@ package replication
 import (
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 )
 
 // Package flow has the limits of the decisions about transfers.
@@ -16,7 +16,7 @@ const (
 	// A depot may send baseMessageRate messages per second, and two more per sampled unit. A full segment and
 	// the message after it do not count. Compromised units can cause less at an honest entry store: an
 	// offer, a query and a withdrawal per admission, and an offer and a query per repeated offer.
-	baseMessageRate = 3 * pacing.MaxStartsPerSecond
+	baseMessageRate = 3 * flow.MaxStartsPerSecond
 	// maxReportsPerWrite answer one write: for its query, its last segment, a wrong one, and the outcome of its offer.
 	maxReportsPerWrite = 4
 	// maxReportSize limits a Report, and maxUnsentReportsSize those that an entry store has not read.

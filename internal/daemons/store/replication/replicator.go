@@ -13,6 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -30,7 +31,7 @@ type ReplicatorOptions struct {
 	Submitter Submitter
 	Peers     *peers.Pool
 	Pacer     *pacing.Pacer
-	Admission *pacing.Admission
+	Admission *admission.Scheduler
 	Logger    *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -59,6 +60,9 @@ type Replicator struct {
 // NewReplicator returns a Replicator. It needs Run for its timeouts.
 func NewReplicator(options ReplicatorOptions) *Replicator {
 	factory := promauto.With(options.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fedledger_store_replication_backlog", Help: "Uploads that wait for their admission.",
+	}, func() float64 { return float64(options.Admission.CountRequests(flow.WorkUpload)) })
 	return &Replicator{
 		options: options, jobs: map[*IncomingBlob]*Job{}, streams: map[peers.Peer][]*outboundStream{},
 		transferCount: factory.NewCounterVec(prometheus.CounterOpts{

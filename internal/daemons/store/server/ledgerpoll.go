@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -74,9 +75,21 @@ func (h *LedgerHandlers) parkLongPoll(writer http.ResponseWriter, request *http.
 		defer cancel()
 		h.mirror.WaitForRound(ctx, afterRound)
 		if isSampled {
-			h.openings.waitForAdmission(ctx, unit)
+			h.openings.waitForAdmission(ctx, unit, func() bool { return h.waitForOpenRound(ctx, unit) })
 		}
 	})
+}
+
+// waitForOpenRound returns once the head has an open round or ctx has ended, and reports whether that samples unit.
+func (h *LedgerHandlers) waitForOpenRound(ctx context.Context, unit protocol.PublicKey) (isSampled bool) {
+	snapshot, err := h.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
+		return !next.State.Round.IsClosed(next.State.Round.Number)
+	})
+	if err != nil {
+		return false
+	}
+	h.mirror.WaitForRound(ctx, snapshot.State.Round.Number-1)
+	return snapshot.IsSampled(unit)
 }
 
 type extensionKey struct{ knownSize, headSize uint64 }

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -16,7 +18,7 @@ import (
 type Openings struct {
 	// StoreKey is the key to which an authorization must be bound.
 	StoreKey  protocol.PublicKey
-	Admission *pacing.Admission
+	Admission *admission.Scheduler
 
 	// waitingUnits holds the key of each unit that has a poll in Admission.
 	waitingUnits sync.Map
@@ -38,11 +40,18 @@ func (o *Openings) authenticateUnit(snapshot *chain.Snapshot, header http.Header
 	return unit, isSampled && authorization.IsValid(snapshot.NetworkID, o.StoreKey)
 }
 
-// waitForAdmission is called once the round has opened. It also returns when ctx ends, and at once for
-// a further poll of unit, which would delay other units.
-func (o *Openings) waitForAdmission(ctx context.Context, unit protocol.PublicKey) {
-	if _, isWaiting := o.waitingUnits.LoadOrStore(unit, nil); !isWaiting {
-		defer o.waitingUnits.Delete(unit)
-		_ = o.Admission.Wait(ctx, pacing.PriorityOpening, func() bool { return true }) // A poll that times out gets the head as well.
+// waitForAdmission is called once the round of the poll has opened. It also returns when ctx ends, and at once for
+// a further poll of unit, which would delay other units. A poll that outlasts its round keeps no position in the
+// queue. It is an opening again if waitForOpenRound reports that unit is sampled, and otherwise a read.
+func (o *Openings) waitForAdmission(ctx context.Context, unit protocol.PublicKey, waitForOpenRound func() bool) {
+	if _, isWaiting := o.waitingUnits.LoadOrStore(unit, nil); isWaiting {
+		return
+	}
+	defer o.waitingUnits.Delete(unit)
+	request := flow.AdmissionRequest{Work: flow.WorkOpening}
+	for errors.Is(o.Admission.Wait(ctx, request), admission.ErrRoundClosed) { // A poll that times out gets the head too.
+		if !waitForOpenRound() {
+			request.Work = flow.WorkRead
+		}
 	}
 }

@@ -8,7 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -46,7 +47,7 @@ func TestOnlyASignedPollWaitsForTheLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, mux := newLedgerFixture(t), http.NewServeMux()
 		var isLinkBusy atomic.Bool
-		openings := &Openings{Admission: pacing.NewAdmission(nil)}
+		openings := &Openings{Admission: admission.NewScheduler(nil)}
 		handlers := NewLedgerHandlers(f.mirror, nil, openings)
 		handlers.RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
 		f.StartServer(plainAddress, transport.ServerOptions{Handler: mux})
@@ -61,7 +62,9 @@ func TestOnlyASignedPollWaitsForTheLink(t *testing.T) {
 		}
 		isLinkBusy.Store(true)
 		go func() {
-			_ = openings.Admission.Wait(t.Context(), pacing.PriorityDownload, func() bool { return !isLinkBusy.Load() })
+			_ = openings.Admission.Wait(t.Context(), flow.AdmissionRequest{
+				Work: flow.WorkDownload, TryStart: func() bool { return !isLinkBusy.Load() },
+			})
 		}()
 		synctest.Wait()
 		authorization := protocol.AuthorizeDownload(f.Network.Network.ID, f.ListSampledKeys()[0], 3, openings.StoreKey)

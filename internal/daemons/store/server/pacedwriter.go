@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -22,7 +23,7 @@ import (
 type pacedMux struct {
 	routes    *http.ServeMux
 	pacer     *pacing.Pacer
-	admission *pacing.Admission
+	admission *admission.Scheduler
 }
 
 func (m pacedMux) Handle(pattern string, class flow.Class, handler transport.HandlerFunc) {
@@ -111,15 +112,16 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 	}
 	// A sampled unit waits at several depots, and the others at only one.
 	if class == flow.ClassDownload {
-		priority := pacing.PriorityDownload
+		work := flow.WorkDownload
 		if firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0); firstIndex > 0 { // The handler has checked it.
-			priority = pacing.PriorityResumedDownload
+			work = flow.WorkResumedDownload
 		}
 		spec.IsPatch = w.Header().Get(httpapi.HeaderPatchBase) != ""
 		if w.unitSize != nil {
 			spec.UnitSize, w.unsentSize = int(w.unitSize.Add(int64(totalSize))), w.unsentSize+totalSize
 		}
-		if err := w.mux.admission.WaitForDownload(ctx, priority, w.mux.pacer, spec); err != nil {
+		download := flow.AdmissionRequest{Work: work, Link: w.mux.pacer, Spec: spec}
+		if err := w.mux.admission.Wait(ctx, download); err != nil {
 			return err
 		}
 	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl && !w.hasNoQueueTimeout {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -89,7 +90,7 @@ func TestOnlyAdmittedResponsesArePrepared(t *testing.T) {
 
 func TestResumedDownloadOfASampledUnitStartsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil), admission: pacing.NewAdmission(nil)}
+		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil), admission: admission.NewScheduler(nil)}
 		paths := []string{"/running?segment=0", "/new?segment=0", "/resumed?segment=1"}
 		startedPaths := make(chan string, len(paths))
 		mux.Handle("GET /", flow.ClassDownload, func(writer http.ResponseWriter, request *http.Request) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/explorer"
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -25,8 +26,9 @@ type RouteGroup interface {
 
 // NewRouter returns the handler of a store. Paths under httpapi.PathPeerPrefix are reachable
 // only by the stores of the roster, and all others from any web origin.
-func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, admission *pacing.Admission, groups ...RouteGroup) http.Handler {
-	mux := pacedMux{routes: http.NewServeMux(), pacer: pacer, admission: admission}
+func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, scheduler *admission.Scheduler, groups ...RouteGroup,
+) http.Handler {
+	mux := pacedMux{routes: http.NewServeMux(), pacer: pacer, admission: scheduler}
 	mux.Handle("/", flow.ClassControl, refuseUnknownPath)
 	mux.Handle("OPTIONS /", flow.ClassControl, serveOptions)
 	for _, group := range groups {
@@ -56,9 +58,6 @@ func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, admission *pacing.Admissio
 func refuseUnknownPath(writer http.ResponseWriter, request *http.Request) error {
 	if explorer.RedirectBrowser(writer, request) {
 		return nil
-	}
-	if request.Header.Get("Tus-Resumable") != "" { // After this code, an old unit stops sending its blob.
-		return protocol.Errorf(protocol.CodeUnsupportedVersion, "depot accepts no tus uploads; upgrade the network to protocol version 2, or the unit to release 0.3")
 	}
 	return protocol.Errorf(protocol.CodeNotFound, "store has no route for %.16s %.128q", request.Method, request.URL.Path)
 }

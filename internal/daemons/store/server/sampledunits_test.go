@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -22,7 +23,7 @@ const testCopySize, testPatchSize = 2_000_000, 220_000
 
 // newThinLinkMux returns a store whose link carries as much in a round of 2,000 units as 10 Mbit/s do in 300 s.
 func newThinLinkMux() pacedMux {
-	mux := pacedMux{pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil), admission: pacing.NewAdmission(nil)}
+	mux := pacedMux{pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil), admission: admission.NewScheduler(nil)}
 	mux.pacer.SetRoundParameters(flow.RoundParameters{
 		Period: time.Duration(300 * 1.25e6 / mux.pacer.GetCapacity() * float64(time.Second)), SampleSize: 2000, StoreCount: protocol.DepotCount,
 	})
@@ -86,7 +87,7 @@ func TestWholeDownloadsOfCompromisedUnitsDoNotDelayAPatch(t *testing.T) {
 				}
 				time.Sleep(attack.stallDuration + 100*time.Millisecond)
 				startTime := time.Now()
-				(&Openings{Admission: mux.admission}).waitForAdmission(t.Context(), protocol.PublicKey{})
+				(&Openings{Admission: mux.admission}).waitForAdmission(t.Context(), protocol.PublicKey{}, nil)
 				requireCopyCount("an opening", time.Since(startTime), 0.5)
 				for range 10 {
 					requireCopyCount("a patch", mux.serveDownload(t.Context(), new(atomic.Int64), "", body[:testPatchSize], resumeTime), 1)
@@ -112,7 +113,7 @@ func (m pacedMux) runUnits(ctx context.Context, body []byte) (duration time.Dura
 	}
 	for index := range 200 {
 		units.Go(func() {
-			openings.waitForAdmission(ctx, protocol.PublicKey{byte(index)})
+			openings.waitForAdmission(ctx, protocol.PublicKey{byte(index)}, nil)
 			changeActiveCount(1)
 			m.serveDownload(ctx, new(atomic.Int64), "", body, time.Now())
 			changeActiveCount(-1)
@@ -153,7 +154,7 @@ func TestOpeningsPassWhileNoExcessDownloadCanStart(t *testing.T) {
 		}
 		startTime := time.Now()
 		for range openingCount {
-			(&Openings{Admission: mux.admission}).waitForAdmission(ctx, protocol.PublicKey{})
+			(&Openings{Admission: mux.admission}).waitForAdmission(ctx, protocol.PublicKey{}, nil)
 		}
 		if duration := time.Since(startTime); duration > openingCount*time.Second {
 			t.Errorf("%d openings took %s", openingCount, duration)
