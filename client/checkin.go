@@ -42,6 +42,9 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 				return nil, err
 			}
 		}
+		if !isInOutage {
+			c.routes.presumeDatagrams()
+		}
 		head, err := c.fetchCheckInHead(ctx, isInOutage)
 		if isInOutage = err != nil; isInOutage {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,8 @@ func (c *Client) sendNoticeRequest(ctx context.Context, asked routedSource, requ
 		httpapi.MaxProofSize)
 }
 
-// exchangeDatagrams sends request once. A lost datagram costs one hedge delay, after which another depot is asked.
+// exchangeDatagrams sends request. A lost datagram costs one hedge delay, after which another depot is asked. On a
+// proven route it is also repeated after each failover timeout, because a store drops what overflows its queue.
 func (c *Client) exchangeDatagrams(ctx context.Context, address string, request *notice.Request, timeout time.Duration,
 ) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -44,13 +46,25 @@ func (c *Client) exchangeDatagrams(ctx context.Context, address string, request 
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	datagram := request.FormatDatagram()
-	size, err := socket.Write(datagram)
-	c.traffic.requestCount.Add(1)
-	c.traffic.sentBytes.Add(uint64(size))
-	for err == nil {
-		size, err = socket.Read(datagram)
-		if c.traffic.receivedBytes.Add(uint64(size)); notice.IsResponseTo(datagram[:size], request.Nonce) {
-			return datagram[:size], nil
+	sendDatagram := func() error {
+		size, err := socket.Write(datagram)
+		c.traffic.requestCount.Add(1)
+		c.traffic.sentBytes.Add(uint64(size))
+		if err == nil && c.routes.areDatagramsProven() {
+			err = socket.SetReadDeadline(time.Now().Add(c.getFailoverTimeout()))
+		} else if err == nil {
+			err = socket.SetReadDeadline(time.Time{})
+		}
+		return err
+	}
+	response := make([]byte, len(datagram))
+	for err = sendDatagram(); err == nil; {
+		var size int
+		size, err = socket.Read(response)
+		if c.traffic.receivedBytes.Add(uint64(size)); notice.IsResponseTo(response[:size], request.Nonce) {
+			return response[:size], nil
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = sendDatagram()
 		}
 	}
 	if ctx.Err() != nil {

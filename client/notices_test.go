@@ -465,6 +465,23 @@ func TestPausedStoresGetNoHandshake(t *testing.T) {
 	})
 }
 
+func TestDatagramsThatAPauseHasDroppedAreRepeatedWithoutAConnection(t *testing.T) {
+	runUnit(t, protocol.LatestVersion, false, func(t *testing.T, u *runningUnit) {
+		u.hasDatagrams.Store(true)
+		var pauseEnd atomic.Pointer[time.Time]
+		setDatagramFaults(u.network.Stores[:], func(honest []byte) [][]byte {
+			if pauseEnd.CompareAndSwap(nil, new(time.Now().Add(14*time.Second))); time.Now().Before(*pauseEnd.Load()) {
+				return nil
+			}
+			return [][]byte{honest}
+		})
+		requestCount := countHTTPRequests(u.network)
+		u.advanceTime(period * 19 / 10)
+		u.requireRound(t, 3)
+		testutil.RequireEqual(t, "requests over HTTP", countHTTPRequests(u.network)-requestCount, 0)
+	})
+}
+
 func TestOutageCostsFewBytesOfDatagrams(t *testing.T) {
 	runUnit(t, protocol.LatestVersion, false, func(t *testing.T, u *runningUnit) {
 		u.hasDatagrams.Store(true)

@@ -46,6 +46,8 @@ type routeSet struct {
 		// failureCount is the number of consecutive operations that only a later route has completed.
 		failureCount int
 		pauseEnd     time.Time
+		// isProven is set while the last operation that tried the route has got an answer on it.
+		isProven bool
 	}
 }
 
@@ -55,12 +57,27 @@ func (s *routeSet) isPaused(tried route) bool {
 	return time.Now().Before(s.routes[tried].pauseEnd)
 }
 
+// areDatagramsProven reports whether silence on that route more likely means busy stores than a firewall.
+func (s *routeSet) areDatagramsProven() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.routes[routeDatagram].isProven
+}
+
+// presumeDatagrams counts that route as proven unless it has failed. A check-in has time to find out otherwise.
+func (s *routeSet) presumeDatagrams() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.routes[routeDatagram].isProven = s.routes[routeDatagram].failureCount == 0
+}
+
 // recordResult pauses a route from its second failure. A single one may be an outage that ended during the fallback,
 // after which a whole fleet would take a costlier route.
 func (s *routeSet) recordResult(tried route, hasWorked bool, roundPeriod time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := &s.routes[tried]
+	state.isProven = hasWorked
 	if state.failureCount++; hasWorked {
 		state.failureCount = 0
 	} else if state.failureCount > 1 {
@@ -73,7 +90,7 @@ func (s *routeSet) endPauses() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := range s.routes {
-		s.routes[index].pauseEnd = time.Time{}
+		s.routes[index].pauseEnd, s.routes[index].isProven = time.Time{}, false
 	}
 }
 
@@ -109,7 +126,15 @@ func (c *Client) getHedgeDelay(asked routedSource) time.Duration {
 func askOverRoutes[Value any](ctx context.Context, c *Client, sources []routedSource, answerCount int,
 	ask func(context.Context, routedSource) (Value, error),
 ) quorumResult[routedSource, Value] {
-	result := askUntilQuorum(ctx, sources, answerCount, c.getHedgeDelay, ask)
+	// If a fleet left a proven route during a pause of the stores, its connections would then overload them.
+	connectionIndex := slices.IndexFunc(sources, func(next routedSource) bool { return next.route != routeDatagram })
+	getHedgeDelay := func(asked routedSource) time.Duration {
+		if connectionIndex > 0 && asked == sources[connectionIndex-1] && c.routes.areDatagramsProven() {
+			return min(c.getRoundPeriod(), idleConnectionTimeout)
+		}
+		return c.getHedgeDelay(asked)
+	}
+	result := askUntilQuorum(ctx, sources, answerCount, getHedgeDelay, ask)
 	if ctx.Err() != nil {
 		return result
 	}

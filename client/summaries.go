@@ -116,13 +116,16 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 	stream := &summaryStream{summaries: make([]protocol.Summary, end-start), expectedHash: lastHash}
 	stream.missingCount.Store(int64(end - start))
 	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
+	if sources[0].isPlainStore() { // Nobody waits for these, and a whole fleet may ask at once.
+		hedgeDelay = c.getHedgeDelay(routedSource{sources[0], routePlain})
+	}
 	race := flow.NewRace(flow.RaceConfig{HedgeDelay: hedgeDelay, TargetDuration: hedgeDelay})
 	return &stream.summaries, c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
 		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
 			if source.isPlainStore() { // An idle connection would hold a descriptor of the store.
-				request.Header = http.Header{"Connection": {"close"}}
+				request.Header, request.ResponseTimeout = http.Header{"Connection": {"close"}}, flow.MaxAdmissionDelay
 			}
 			return c.streamResponse(withMaxBodySize(ctx, int64(count)*httpapi.MaxSummarySize), source, limits, request, func(response *http.Response, body io.Reader) error {
 				// A source becomes the active one only after minSummaryPrefixSize bytes, not after a header alone.
