@@ -112,6 +112,10 @@ func TestIntactArchivePassesOnAnUnreliableWebServer(t *testing.T) {
 		"truncated body, without ranges": chainSenders(sendHalf, sendHalf, sendWholeFile),
 		"slow link":                      sendSlowly,
 		"truncated body on a slow link":  chainSenders(sendSlowHalf, sendRange),
+		"Content-Encoding of the upload": func(writer http.ResponseWriter, request *http.Request, data []byte, _ int) {
+			writer.Header().Set("Content-Encoding", "aws-chunked")
+			sendRange(writer, request, data, 0)
+		},
 		"compression unless declined": func(writer http.ResponseWriter, request *http.Request, data []byte, _ int) {
 			if request.Header.Get("Accept-Encoding") == "identity" {
 				sendRange(writer, request, data, 0)

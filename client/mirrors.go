@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"syscall"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
+
+// compressionPattern matches a Content-Encoding that names a compression. An object store may repeat any other value
+// of the upload, such as "aws-chunked", with the unchanged content.
+var compressionPattern = regexp.MustCompile(`(?i)\b(gzip|deflate|compress|br|zstd)\b`)
 
 // sendRequest is transport.Client.Send for a read from a store or a mirror.
 func (c *Client) sendRequest(ctx context.Context, source source, request transport.Request) (*http.Response, error) {
@@ -40,7 +45,7 @@ func (c *Client) sendToMirror(ctx context.Context, target transport.Target, requ
 	} else if err != nil {
 		return nil, err
 	}
-	if coding := response.Header.Get("Content-Encoding"); coding != "" && !strings.EqualFold(coding, "identity") {
+	if coding := response.Header.Get("Content-Encoding"); compressionPattern.MatchString(coding) {
 		_ = response.Body.Close()
 		return nil, fmt.Errorf("%s has Content-Encoding %.32q, although the request accepts only identity", request.Path, coding)
 	}

@@ -22,7 +22,7 @@ The archive's reader was an `http.RoundTripper` below the client's transport. Th
 - A pack is resumed at its offset, with `Range` or by skipping. Each byte of progress renews its retries.
 - The minimum rate exists so that another source can take over. With one mirror there is none, so only a stall ends a response.
 - The first fix left one case of the test failing: a body that is truncated after 80 s. The retry window of 10 s had started with the request. A single source now gets three repetitions after an interruption, whatever the time.
-- RFC 9110 lets a server choose any coding if `Accept-Encoding` is absent, and Go omits the header when its transparent gzip is off. Transparent gzip would lose `Content-Length` and ranges, so readers ask for `identity`, and name any other coding as the cause.
+- RFC 9110 lets a server choose any coding if `Accept-Encoding` is absent, and Go omits the header when its transparent gzip is off. Transparent gzip would lose `Content-Length` and ranges, so readers ask for `identity`, and name a compression as the cause. The first version refused every other `Content-Encoding`, and so an intact archive that 0.4.0 read from an nginx with the header `aws-chunked`. Object stores serve the header as it was uploaded, and all content is verified anyway.
 - The Python auditor took any failure to read the index for "this is an export", and then reported a missing head. Only a missing index means that now.
 
 The test in virtual time hung at first: waiters for a shared download held a `sync.Mutex`, which also ignored their cancellation. It is a semaphore now.

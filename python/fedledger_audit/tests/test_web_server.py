@@ -91,6 +91,14 @@ def test_failed_request_is_repeated(audit_hosted_archive, send_failure, send_int
     assert audit_hosted_archive(send_failure, send_intact) == (0, None)
 
 
+def test_content_encoding_without_compression_is_ignored(audit_hosted_archive):
+    def send_with_upload_header(handler, data):
+        send_header(handler, 200, len(data), Content_Encoding="aws-chunked")
+        handler.wfile.write(data)
+
+    assert audit_hosted_archive(send_with_upload_header) == (0, None)
+
+
 def test_response_that_progresses_has_no_deadline(audit_hosted_archive, monkeypatch):
     monkeypatch.setattr(sources, "INITIAL_TIMEOUT_SECONDS", 1)
     monkeypatch.setattr(sources, "MAX_TIMEOUT_SECONDS", 1)

@@ -2,6 +2,7 @@
 
 import http.client
 import io
+import re
 import socket
 import ssl
 import time
@@ -17,6 +18,8 @@ from typing import Any
 
 from fedledger_audit.errors import UnavailableError, require
 
+# An object store may repeat another Content-Encoding of the upload with the unchanged content.
+COMPRESSION_PATTERN = re.compile(r"\b(gzip|deflate|compress|br|zstd)\b", re.IGNORECASE)
 MAX_HEADER_SIZE = 1 << 16
 # What a buffer reads ahead is charged to the budget. The default of Python 3.14 would exceed it.
 BUFFER_SIZE = MAX_HEADER_SIZE // 8
@@ -152,7 +155,7 @@ def check_body(
     with ExitStack() as cleanup:
         cleanup.enter_context(response)
         coding = response.getheader("Content-Encoding", "identity")
-        if coding.lower() not in ("identity", ""):
+        if COMPRESSION_PATTERN.search(coding):
             raise UnavailableError(f"Content-Encoding is {coding!r:.32}, expected identity")
         budget.size += 2 * skipped_size
         for start in range(0, skipped_size, READ_SIZE):
