@@ -18,7 +18,8 @@ var (
 		`(?i)(^|[./_])(emb|embeds?|embeddings?|wte|wpe|lookup|table)([_\d][^./]*)?([./]\d+)*([./]weight|:\d+)?$`)
 	// adapterPattern matches the factors of a low-rank adapter, which are tall, dense and have no bias.
 	adapterPattern = regexp.MustCompile(`(?i)(^|[./_])lora([./_]|$)`)
-	weightPattern  = regexp.MustCompile(`(weight|kernel)(:\d+)?$`)
+	// weightPattern also matches the suffix that a weight shares with its bias, as in an LSTM's "weight_ih_l0".
+	weightPattern = regexp.MustCompile(`(weight|kernel)([_:][^./]*)?$`)
 )
 
 // markLookupTables sets IsLookupTable on the trained matrices that options selects.

@@ -19,6 +19,7 @@ func TestLookupTablesAreSelectedByNameAndShapeOrByPattern(t *testing.T) {
 		"hour_embedding.weight": {168, 64}, "member.weight": {300, 8}, "wide.weight": {2048, 129},
 		"value_embedding.weight": {512, 7}, "value_embedding.bias": {512}, "dense/kernel:0": {4096, 8}, "dense/bias:0": {8},
 		"query.lora_B.default.weight": {4096, 8}, "patch_embedding.hidden.weight": {1024, 32}, "position_embedding": {1, 512, 8},
+		"lstm.weight_ih_l0": {2048, 8}, "lstm.bias_ih_l0": {2048}, "cell.weight_ih": {3072, 16}, "cell.bias_ih": {3072},
 	}
 	var schema protocol.Schema
 	for _, shapes := range []map[string][]uint32{tables, others} {
