@@ -18,6 +18,8 @@ The week helps more than the noise against this attack, probably because days ar
 
 ## One value per hour
 
+This section and the next describe releases 0.2.0 to 0.4.0. A [noise log](noise-log.md) has replaced their records.
+
 | Option | Result |
 | --- | --- |
 | Noise from key and hour, without state | A changed count gets the same noise, so two values reveal the exact ratio of two small integers. A new time zone does the same for neighboring hours. |

@@ -80,7 +80,7 @@ func (l *unitLog) listOtherLogs() (logs []*deviceLog, err error) {
 	}
 	for _, fileName := range slices.Sorted(slices.Values(fileNames)) {
 		name, err := hex.DecodeString(fileName)
-		if err != nil || len(name) != hashSize || protocol.Hash(name) == l.name {
+		if err != nil || len(name) != hashSize || protocol.Hash(name) == l.device.name {
 			continue
 		}
 		log, err := l.openDeviceLog(protocol.Hash(name))

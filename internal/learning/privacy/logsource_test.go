@@ -451,3 +451,51 @@ func BenchmarkLoadOfAYear(b *testing.B) {
 		})
 	}
 }
+
+// The second unit's log is ahead when the first reads the recount.
+func TestRecountOfTwoCopiesGivesNoSecondNoisyCount(t *testing.T) {
+	for _, rotatedCount := range []int{0, 200} {
+		first := newUnit(newFile(400, 10))
+		second := first.addUnit(2)
+		second.file, second.sensorID = first.file.copyFile(), "copy.csv"
+		seenCounts := map[int]float32{}
+		trainUnit := func(unit *testUnit, hourCount int, minCount float32) {
+			first.file.setCounts(rotatedCount*min(1, len(seenCounts)), hourCount, minCount)
+			second.file.setCounts(0, hourCount, minCount)
+			for index, count := range unit.requireCounts(t, hourCount) {
+				if seen, isSeen := seenCounts[index]; isSeen && seen != count {
+					t.Fatalf("hour %d has the noisy counts %v and %v", index, seen, count)
+				}
+				seenCounts[index] = count
+			}
+			first.file.deleteHours(0, rotatedCount)
+		}
+		trainUnit(first, 400, 10)
+		trainUnit(second, 405, 10)
+		trainUnit(first, 405, 11)
+		trainUnit(second.addUnit(3), 410, 11)
+		trainUnit(first, 415, 11)
+		trainUnit(second, 415, 11)
+	}
+}
+
+func TestNewEntryAfterAChangeOfTheZoneOverlapsNoEarlierOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLocal                      bool
+		loggedMinutes, offsetMinutes int16
+		expectedHour                 int64
+	}{
+		"local times move west":             {true, 0, -360, 106},
+		"local times move east":             {true, 0, 120, 100},
+		"instants keep their hours":         {false, 0, -360, 100},
+		"instants leave a half-hour zone":   {false, 330, 0, 101},
+		"local times leave a half-hour one": {true, 330, 0, 106},
+	} {
+		zone := series.Zone{}.AppendOffset(0, 60*int32(test.offsetMinutes))
+		log := &unitLog{
+			readings: &Readings{Series: &series.Series{Zone: zone}, HasLocalTimes: test.isLocal}, now: getTime(0),
+			entries: []entry{{entryKey{100, test.loggedMinutes, kindCount}, test.isLocal, 5}},
+		}
+		testutil.RequireEqual(t, name+": last closed hour", log.findLastHour(kindCount), test.expectedHour)
+	}
+}

@@ -14,10 +14,8 @@ type unitLog struct {
 	source   *LogSource
 	readings *Readings
 	now      time.Time
-	// name is that of the settings. It differs from that of device after selectDeviceLog.
-	name   protocol.Hash
-	device *deviceLog
-	copies []*logFile
+	device   *deviceLog
+	copies   []*logFile
 	// entries has those of copies first, so a unit that has used another count than the device's keeps it.
 	entries []entry
 }
@@ -26,8 +24,8 @@ type unitLog struct {
 func (s *LogSource) openLog(readings *Readings, now time.Time) (log *unitLog, err error) {
 	log = &unitLog{source: s, readings: readings, now: now}
 	// Earlier releases named a directory in the same way, after the path of the file.
-	log.name = protocol.HashValue([][]byte{[]byte(s.SensorID), []byte(readings.CountColumn), []byte(readings.Stop)})
-	if log.device, err = log.openDeviceLog(log.name); err != nil {
+	name := protocol.HashValue([][]byte{[]byte(s.SensorID), []byte(readings.CountColumn), []byte(readings.Stop)})
+	if log.device, err = log.openDeviceLog(name); err != nil {
 		return nil, err
 	}
 	others, err := log.listOtherLogs()
@@ -110,7 +108,7 @@ func (l *unitLog) importRelatedLogs(others []*deviceLog, exactCounts map[int64]f
 		// An earlier release gave the record of this file another name if that is a link or has a column of stops.
 		mayBeOwnRecord := hasLegacyCopy && other.fingerprint.isLegacy
 		// The other unit may have read a copy before this unit's file changed. Shared noisy counts then show that.
-		mayBeOutdated := isRewritten || other.name == l.name || hasSameCounts(previousCounts, otherCounts)
+		mayBeOutdated := isRewritten || hasSameCounts(previousCounts, otherCounts)
 		if !isSame && !mayBeOwnRecord && !mayBeOutdated {
 			continue
 		} else if err := other.readEntries(); err != nil {
