@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -55,6 +56,8 @@ func buildCommit(t *testing.T, commit string) string {
 func createReleasedNetwork(t *testing.T, oldVersion uint64) *upgradeTest {
 	oldExecutable, directory := buildCommit(t, releaseCommits[oldVersion]), t.TempDir()
 	t.Chdir(directory)
+	// Every devnet generates the same readings, and an old release refuses the logs that another test has migrated.
+	t.Setenv(privacy.DeviceDirectoryVariable, t.TempDir())
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	t.Cleanup(cancel)
 	u := &upgradeTest{
