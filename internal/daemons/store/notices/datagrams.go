@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -61,9 +62,14 @@ func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) err
 				return err
 			}
 		}
+		readTime := time.Now()
 		size, sender, err := socket.ReadFrom(buffer)
 		if err != nil {
 			return err
+		}
+		// Waking a thread costs more than an answer. While datagrams are frequent, one wake-up serves several.
+		if idleDuration := time.Since(readTime); idleDuration > maxQueuedReadDuration && idleDuration < coalescingDelay/2 {
+			time.Sleep(coalescingDelay)
 		}
 		request, err := notice.ParseDatagram(buffer[:size])
 		if err != nil {

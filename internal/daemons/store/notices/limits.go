@@ -12,6 +12,10 @@ const (
 	maxQueuedRequests = 1024
 	// datagramsPerAdmission is the number of datagrams that are read for each call of Options.Admit.
 	datagramsPerAdmission = 32
+	// coalescingDelay is the time for which a busy socket collects datagrams; see journal/notices.md. At 10,000 a
+	// second they fit the default buffer of the kernel. A read that took over maxQueuedReadDuration found none queued.
+	coalescingDelay       = 10 * time.Millisecond
+	maxQueuedReadDuration = 100 * time.Microsecond
 	// reopenInterval separates the attempts to open the UDP port.
 	reopenInterval = 10 * time.Second
 )
