@@ -15,6 +15,8 @@ const (
 	MaxKnownSizes = protocol.DepotCount + 2
 	// MaxNoticeSize limits a notice, both compressed and not.
 	MaxNoticeSize = 15 << 10
+	// compressionLevel takes half the time of level 9 for 6 bytes more. Lower ones miss repeated hashes.
+	compressionLevel = 6
 	// maxPartOverhead is the most that the encoding of a Part adds to its Data.
 	maxPartOverhead = 1 + 17 + 9 + 3 + 3 + 3
 )

@@ -46,8 +46,8 @@ func ProvePrefixes(knownSizes []uint64, headSize uint64, reader checkpoint.HashR
 	return prefixes, nil
 }
 
-// Dictionary is the preset DEFLATE dictionary of a notice. Two thirds of the hashes of a head are already in the
-// head of the round before. A nil Dictionary compresses against nothing, and any other one decompresses that too.
+// Dictionary is the preset DEFLATE dictionary of a notice. Many hashes of a head are already in the head of the
+// round before. A nil Dictionary compresses against nothing, and any other one decompresses that too.
 type Dictionary []byte
 
 // NewDictionary returns the dictionary of a client whose head ends with last.
@@ -67,11 +67,10 @@ func computeRoot(last *protocol.HeaderProof) protocol.Hash {
 	return checkpoint.Frontier(last.Proof).ComputeRoot(last.Header.ComputeHash())
 }
 
-// The pools save the 1 MB of a compressor and the 40 KB of a decompressor. Lower levels skip through the
-// incompressible hashes, and miss the repeated ones.
+// The pools save the 1 MB of a compressor and the 40 KB of a decompressor.
 var (
 	compressors = sync.Pool{New: func() any {
-		compressor, _ := flate.NewWriter(nil, flate.BestCompression) // It fails only for an unknown level.
+		compressor, _ := flate.NewWriter(nil, compressionLevel) // It fails only for an unknown level.
 		return compressor
 	}}
 	decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
