@@ -1,5 +1,7 @@
 # Check-ins without TLS
 
+[Notices](notices.md) have since replaced this request with a datagram.
+
 ## Problem
 
 Each unsampled unit asks for one head per round, on a new connection. At 490 us each, 18,000 check-ins
