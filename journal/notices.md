@@ -98,4 +98,32 @@ polls, 452 got status 502; with a lock of 340 s, none does. A larger limit at th
 
 ## Result
 
-RESULTS
+Depot CPU time per round of 8 s with a sample of 20, in core-seconds, on a machine with 32 cores that ran nothing else.
+The commits alternated three times, with three rounds each. This is the datagram alone, without the grouping below.
+
+| | 40 units | 20,040 units | Per check-in | Bytes per check-in |
+| --- | --- | --- | --- | --- |
+| Plain HTTP | 4.0 to 5.1 | 10.1 to 15.0 | 370 us | 2.7 KB of TCP payload |
+| Datagram | 3.4 to 4.3 | 6.6 to 7.6 | 145 us | 2.5 KB |
+
+That was four times the cost of the reading loop. The rest is the wake-up of a thread for each datagram. A reader that
+has waited less than 5 ms therefore sleeps for 10 ms, and then answers all that has arrived. The table has the CPU time
+of one store process per answered datagram, in us, less its idle time. Arrivals were random, the notice was cached, and
+the two builds alternated three times on a busy machine.
+
+| Datagrams a second | Notice | With grouping | Attestation | With grouping |
+| --- | --- | --- | --- | --- |
+| 60 | 195 to 215 | 184 to 209 | | |
+| 1,200 | 74 to 77 | 48 to 56 | 107 to 130 | 52 to 62 |
+| 10,000 | 27 to 35 | 24 to 25 | 49 | 24 to 29 |
+
+Attestations gain most, because the groups fill their batches. A fleet of 20,000 with rounds of 300 s sends a store about
+30 a second, so each of its check-ins still costs a whole wake-up, and all of them 3.6 core-seconds per round. Only a
+narrower window for check-ins would lower that. `recvmmsg` could save a part of the remaining 24 us.
+
+In one run on a busy machine, 4,000 units that returned within 4 s after 153 rounds cost the depots 640 us each,
+including their 53 KB of summaries. The connection for those is most of it. Release 0.4.0 needed 3,420 us.
+
+In `scenarios/targets/storm-reduced.toml`, on four busy cores, all 4,000 units caught up: 99% had their notice in
+1.8 s and the summaries in 3.6 s. The round of the storm took 4.6 s, and its neighbors 2.8 and 3.0 s. Beside two depots
+that answered every read badly, 99% of 600 units had caught up after 3.8 s, and the last after 7.6 s.
