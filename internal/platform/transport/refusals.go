@@ -89,10 +89,15 @@ func (c *serverConnection) refuse(retryDelay time.Duration) {
 	_ = c.Close() // Its handler reports the failure of the next read or write.
 }
 
-// sendOverloadRecord writes the first bytes to socket, so it never blocks. If it fails, the client sees a closed
-// connection.
+// sendOverloadRecord never blocks. If it fails, the client sees a closed connection.
 func sendOverloadRecord(socket net.Conn, retryDelay time.Duration) {
-	_, _ = socket.Write(append(slices.Clip(overloadRecord), byte(retryDelay/retryDelayUnit)))
+	record := append(slices.Clip(overloadRecord), byte(retryDelay/retryDelayUnit))
+	if isInMemory(socket.LocalAddr()) {
+		_, _ = socket.Write(record) // These are its first bytes, so its buffer has room.
+	}
+	checkSocket(socket, func(descriptor int) bool {
+		return unix.Send(descriptor, record, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL) != nil
+	})
 }
 
 // parseRetryDelay returns the delay in the first bytes from a server, or zero if they are no refusal that names one.
