@@ -1,6 +1,6 @@
 # One noise log per sensor
 
-**Problem.** An hour must get one noisy value. Release 0.4.0 tried to keep that promise for rows: its record followed them through corrected clocks, labels and notations, by aligning the noisy counts with the rewritten file. A file does not say which rows have moved, so each fix withheld good hours or drew second values in another case. Eight known issues remained.
+**Problem.** An hour must get one noisy value. Release 0.4.0 tried to keep that promise for rows: its record followed them through corrected clocks, labels and notations, by aligning the noisy counts with the rewritten file. A file does not say which rows have moved, so each fix withheld good hours or drew second values in another case. Seven known issues of it remained.
 
 **Decision.** The promise is now one of hours. A log holds (UTC hour, offset, noisy count), and only grows above its last entry. What a file cannot say is stated once in [privacy.md](../docs/privacy.md#what-no-unit-can-know).
 
