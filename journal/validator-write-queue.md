@@ -43,3 +43,7 @@ The timers needed two changes. A doubled view timer was kept, but doubled only a
 - A new invariant in the simulation, that no signing record is ahead of its ledger, stopped a seeded bug before it could fork the chain, and so hid what that mutation test shows. The queue's own property test checks that order instead.
 
 3,000 seeds pass, and find the seven seeded bugs. The model of the vote log now lets writes, fsyncs and sends come in any order: 18,199 states without a violation, and its three seeded bugs are found.
+
+## A check of the daemon itself
+
+The seeded simulation runs the queue but not the loop or the files, and in whole networks in virtual time an fsync takes no time. `TestRandomPowerLossesDuringSlowWrites` therefore runs real validators with fsyncs of up to 0.6 s, power losses, lost ledgers and vote logs, and a key change. It compares each sent vote with the vote log that a power loss would leave. 500 seeds passed. It fails if consensus messages bypass the queue, if a step counts as durable when it is queued, or if a write reports its end first. It does not check the confirming fsync.
