@@ -25,7 +25,7 @@ type checkInKey struct{}
 // later head is adopted before the chain has reached it, so the check is late by one round at most and is never lost.
 func (c *Client) postponeSummaries(ctx context.Context, head *candidate, result *SyncResult) *summaryPosition {
 	state, summaries := result.View.GetState(), head.extension.Summaries
-	if ctx.Value(checkInKey{}) == nil || c.unitKey == nil || result.Previous == nil || c.backlog.Load() != nil ||
+	if ctx.Value(checkInKey{}) == nil || c.unitKey == nil || result.Previous == nil ||
 		state.Round.Phase != protocol.PhaseOpen || !state.Round.IsSampled(c.unitKey.GetPublicKey()) ||
 		state.SummaryCount <= result.Previous.GetState().SummaryCount+1 ||
 		len(summaries) != 1 || protocol.HashValue(&summaries[0]) != state.LastSummary {

@@ -14,7 +14,8 @@ import (
 // WaitForCheckIn is WaitForRound for the unit of Options.UnitKey. If the view announces a next sample
 // without that unit, it holds no connection, and returns after one datagram each way, at a random time in the
 // second half of the next round. Otherwise, and until it has seen a round open or has caught up after a
-// restart, it returns when that round opens.
+// restart, it returns when that round opens. After a restart it checks in at least twice in each period, until a
+// comparison of depots shows a new block.
 //
 // If the unit has missed rounds and the open one samples it, it returns before it has verified their summaries.
 // RunUntilSampled or the next sync does that, also after a restart.
@@ -36,7 +37,13 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		if checkInTime == 0 {
 			checkInTime = view.GetRound().Deadline.Add(drawCheckInOffset(period))
 		}
-		if delay := c.checkInClock.getTimeUntil(checkInTime); delay > 0 {
+		// A clock that started from the head of a stalled ledger is behind by the duration of the stall.
+		delay, earlyDelay := c.checkInClock.getTimeUntil(checkInTime), (period - drawCheckInOffset(period)).ToDuration()
+		isEarly := c.isCheckInClockProvisional.Load() && earlyDelay < delay
+		if isEarly {
+			delay = earlyDelay
+		}
+		if delay > 0 {
 			c.CloseIdleConnections()
 			if err := notify.WaitForDuration(ctx, min(delay, maxCheckInInterval)); err != nil {
 				return nil, err
@@ -55,7 +62,12 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		}
 		last := &result.View.Head.Last
 		c.checkInClock.observeBlock(last.Header.Time, time.Now(), last.State.TimeOffset != view.GetState().TimeOffset)
-		checkInTime = c.findNextCheckInTime(checkInTime, period)
+		if result.ComparedCount >= protocol.WeakQuorum && result.View.GetHeight() > result.Previous.GetHeight() {
+			c.isCheckInClockProvisional.Store(false)
+		}
+		if !isEarly {
+			checkInTime = c.findNextCheckInTime(checkInTime, period)
+		}
 		return result, nil
 	})
 }
@@ -83,6 +95,7 @@ func drawCheckInOffset(period protocol.Milliseconds) protocol.Milliseconds {
 func (c *Client) startCheckInClock(head *candidate) {
 	_, isSet := c.checkInClock.estimateTime(time.Now())
 	if !isSet && (1-lastCheckInFraction)*c.getRoundPeriod().Seconds() >= maxCurrentHeadAge.Seconds() {
+		c.isCheckInClockProvisional.Store(true)
 		c.checkInClock.observeBlock(head.head.Last.Header.Time, head.arrivalTime, true)
 	}
 }

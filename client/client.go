@@ -117,6 +117,9 @@ type Client struct {
 	// checkInClock is set by the opening of a round, because any other head may be as old as a short
 	// period. Unlike clock, it is not set back by the old head of a stalled network.
 	checkInClock networkClock
+	// isCheckInClockProvisional tells that checkInClock has started from a head of unknown age instead.
+	isCheckInClockProvisional atomic.Bool
+
 	openingPolls atomic.Pointer[pollSet]
 	// deferralPauseEnd is nil until a unit has yielded to others for too long.
 	deferralPauseEnd atomic.Pointer[time.Time]
@@ -209,6 +212,7 @@ func (c *Client) inheritView(predecessor *Client) error {
 	}
 	c.clock.copyEstimate(&predecessor.clock)
 	c.checkInClock.copyEstimate(&predecessor.checkInClock)
+	c.isCheckInClockProvisional.Store(predecessor.isCheckInClockProvisional.Load())
 	c.config.Store(predecessor.config.Load())
 	return c.storeState(view, predecessor.backlog.Load())
 }

@@ -64,6 +64,8 @@ const (
 	maxRepeatedSummaries = 24
 	// maxNoticeParts limits the datagrams of one notice. That of a unit which was away for a year has three.
 	maxNoticeParts = 6
+	// maxIgnoredDatagrams limits the bytes that a hostile store can add to the traffic count in one exchange.
+	maxIgnoredDatagrams = 8
 	// maxEpoch limits the transitions that one source can make a client fetch.
 	maxEpoch = 4096
 	// maxRosterSize and maxConfigSize limit those ledger objects.

@@ -58,6 +58,7 @@ func (c *Client) exchangeDatagrams(ctx context.Context, address string, request 
 		return err
 	}
 	response := make([]byte, len(datagram))
+	ignoredCount := 0
 	for err = sendDatagram(); err == nil; {
 		var size int
 		size, err = socket.Read(response)
@@ -65,6 +66,8 @@ func (c *Client) exchangeDatagrams(ctx context.Context, address string, request 
 			return response[:size], nil
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = sendDatagram()
+		} else if ignoredCount++; err == nil && ignoredCount > maxIgnoredDatagrams {
+			err = fmt.Errorf("%s sent more than %d datagrams without the nonce", address, maxIgnoredDatagrams)
 		}
 	}
 	if ctx.Err() != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -94,33 +95,42 @@ func (c *Client) prependPlainSources(sources []source) (extended []source) {
 	return append(extended, sources...)
 }
 
-// fetchSummaries is streamSummaries that uses TLS only after all of sources without it have failed.
+// fetchSummaries returns the summaries with the indexes start to end-1, of which the last has lastHash. It uses TLS
+// only after all of sources without it have failed or are late. Anyone on the path can refuse or delay those forever.
 func (c *Client) fetchSummaries(ctx context.Context, sources []source, start, end uint64, lastHash protocol.Hash,
 ) (*[]protocol.Summary, error) {
 	plainCount := slices.IndexFunc(sources, func(store source) bool { return !store.isPlainStore() })
 	plainSources, sources := sources[:plainCount], sources[plainCount:]
-	if plainCount == 0 || c.routes.isPaused(routePlain) {
-		return c.streamSummaries(ctx, sources, start, end, lastHash)
-	}
-	page, err := c.streamSummaries(ctx, plainSources, start, end, lastHash)
-	if err != nil && ctx.Err() == nil {
-		if page, err = c.streamSummaries(ctx, sources, start, end, lastHash); err == nil {
-			c.routes.recordResult(routePlain, false, c.getRoundPeriod())
-		}
-	}
-	return page, err
-}
-
-// streamSummaries returns the summaries with the indexes start to end-1, of which the last has lastHash.
-func (c *Client) streamSummaries(ctx context.Context, sources []source, start, end uint64, lastHash protocol.Hash) (*[]protocol.Summary, error) {
 	stream := &summaryStream{summaries: make([]protocol.Summary, end-start), expectedHash: lastHash}
 	stream.missingCount.Store(int64(end - start))
+	if plainCount == 0 || c.routes.isPaused(routePlain) {
+		return &stream.summaries, c.streamSummaries(ctx, sources, start, stream)
+	}
+	plainContext, cancel := notify.WithActiveTimeout(ctx, flow.MaxAdmissionDelay)
+	defer cancel()
+	err := c.streamSummaries(plainContext, plainSources, start, stream)
+	hasPlainWorked := err == nil
+	if !hasPlainWorked && ctx.Err() == nil {
+		if plainContext.Err() != nil { // Stores that are really overloaded answer without TLS first.
+			ctx, sources = c.deferHandshakes(ctx, nil), slices.Concat(sources, plainSources)
+		}
+		err = c.streamSummaries(ctx, sources, start, stream)
+	}
+	if err == nil {
+		c.routes.recordResult(routePlain, hasPlainWorked, c.getRoundPeriod())
+	}
+	return &stream.summaries, err
+}
+
+// streamSummaries completes stream, whose first summary has the index start.
+func (c *Client) streamSummaries(ctx context.Context, sources []source, start uint64, stream *summaryStream) error {
+	end := start + uint64(len(stream.summaries))
 	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
 	if sources[0].isPlainStore() { // Nobody waits for these, and a whole fleet may ask at once.
 		hedgeDelay = c.getHedgeDelay(routedSource{sources[0], routePlain})
 	}
 	race := flow.NewRace(flow.RaceConfig{HedgeDelay: hedgeDelay, TargetDuration: hedgeDelay})
-	return &stream.summaries, c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
+	return c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
 		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}

@@ -225,6 +225,11 @@ func (m *comparison) adoptHead(ctx context.Context) (*SyncResult, error) {
 	if m.isAttested || head.isAnonymous { // No connection with TLS is open.
 		summarySources = c.prependPlainSources(sources)
 	}
+	// The chain must pass through the last summary of base, which a single pass back to the backlog would not show.
+	postponed := &SyncResult{View: base, Previous: base}
+	if err := c.verifyBacklog(ctx, summarySources, postponed); err != nil {
+		return nil, err
+	}
 	var backlog *summaryPosition
 	if hasAdvanced {
 		view := &View{Head: *head.head, Checkpoint: head.head.Checkpoint, Transitions: head.transitions}
@@ -245,9 +250,9 @@ func (m *comparison) adoptHead(ctx context.Context) (*SyncResult, error) {
 			return nil, err
 		}
 		view.Roster = *roster
-	} else if err := c.verifyBacklog(ctx, summarySources, result); err != nil {
-		return nil, err
 	}
+	postponed.addResult(result)
+	result.SummaryCount, result.Summaries = postponed.SummaryCount, postponed.Summaries
 	if c.checkView != nil {
 		if err := c.checkView(ctx, c, result.View); err != nil {
 			return nil, err

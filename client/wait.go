@@ -77,6 +77,7 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64) (*SyncRes
 	result, err := c.adoptNewRound(ctx, head)
 	if err == nil {
 		c.checkInClock.copyEstimate(&c.clock)
+		c.isCheckInClockProvisional.Store(false)
 	}
 	return result, err
 }

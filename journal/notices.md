@@ -95,6 +95,16 @@ polls, 452 got status 502; with a lock of 340 s, none does. A larger limit at th
   to HTTP. Only the stores' warning showed it, so the manual names that and the counter of requests over HTTP.
 - A socket on the wildcard address answers from the address that its routing table prefers, which a connected client
   drops. The store therefore repeats `IP_PKTINFO`.
+- An exchange ignored any number of datagrams without its nonce, and counted them. Two depots added 14 MB to one
+  check-in, and could so have used up a unit's monthly limit. The ninth such datagram now fails the store.
+- A later head's summaries were followed back to the verified position in one pass, which never compared them with the
+  last summary of the postponed view. The backlog is now verified first.
+- Summaries without TLS were retried for as long as three depots said that they were overloaded. A firewall that answers
+  plain HTTP with status 503 thus stopped a returning unit for good. After 25 s, TLS now joins with deferrable handshakes.
+- A restarted unit took its clock for check-ins from the attested head. After a stall that head is old, and the unit
+  slept for up to 1.8 periods while rounds resumed. Its wall clock cannot tell, because a device without a battery
+  restarts at the time of the power loss, and a long poll would cost the handshake again. It now checks in after 0.2 to
+  0.5 periods, until a comparison shows a new block.
 
 ## Result
 
