@@ -73,7 +73,18 @@ func (m *merger) listHonestStores(faultyDepots protocol.DepotSet) []devnet.Node 
 	})
 }
 
-func (m *merger) computeLimit(record *roundRecord, faultyDepots protocol.DepotSet) LimitReport {
+// getLinkRate returns the probed rate of store, or the rate that it sustained from startTime to endTime if that is
+// higher. A probe during stolen CPU time would otherwise raise the limit.
+func (m *merger) getLinkRate(store devnet.Node, startTime, endTime time.Time) float64 {
+	rate, duration := m.linkRates[store.String()], endTime.Sub(startTime)
+	if rate == 0 || duration < minSustainedDuration {
+		return rate
+	}
+	return max(rate, m.nodeSeries[store.String()].sumCounters(startTime, endTime).SentBytes/duration.Seconds())
+}
+
+func (m *merger) computeLimit(record *roundRecord, faultyDepots protocol.DepotSet, cutoffTime time.Time) LimitReport {
+	openTime, _ := record.getPeriod()
 	schema, stores := m.scenario.buildSchema(), m.listHonestStores(faultyDepots)
 	replicaCount := uint64(record.Summary.CommittedCount) * uint64(m.scenario.Rounds.WriteQuorum-1)
 	limit := LimitReport{
@@ -82,7 +93,8 @@ func (m *merger) computeLimit(record *roundRecord, faultyDepots protocol.DepotSe
 	}
 	var totalRate, maxRate float64
 	for _, store := range stores {
-		totalRate, maxRate = totalRate+m.linkRates[store.String()], max(maxRate, m.linkRates[store.String()])
+		rate := m.getLinkRate(store, openTime, cutoffTime)
+		totalRate, maxRate = totalRate+rate, max(maxRate, rate)
 	}
 	if totalRate == 0 {
 		return limit

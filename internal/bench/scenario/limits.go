@@ -29,6 +29,8 @@ const (
 	linkProbeConnectionCount = 8
 	linkProbeWarmup          = 500 * time.Millisecond
 	linkProbeDuration        = time.Second
+	// minSustainedDuration is the time after which socket buffers hardly raise the rate at which a store writes.
+	minSustainedDuration = 10 * time.Second
 	// probeBufferSize is the size of each read and write of a link probe.
 	probeBufferSize = 256 << 10
 	// linkProbeTimeout limits the life of a connection of a link probe.

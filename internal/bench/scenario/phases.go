@@ -205,7 +205,7 @@ func (m *merger) buildPhases(record *roundRecord) *PhaseReport {
 	}
 	faultyDepots, firstCount := m.findFaultyDepots(openTime, endTime), (len(saved)*90+99)/100
 	cutoffTime := openTime.Add(phases.Receipt.P90.ToDuration())
-	phases.Limit = m.computeLimit(record, faultyDepots)
+	phases.Limit = m.computeLimit(record, faultyDepots, cutoffTime)
 	phases.UnitShares = nameStages(sumStageSeconds(saved, openTime, cutoffTime))
 	phases.Depots = m.measureDepots(saved, faultyDepots, openTime, cutoffTime)
 	loadHosts := map[string]bool{}

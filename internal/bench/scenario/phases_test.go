@@ -99,3 +99,13 @@ func TestPeriodUsageCountsOverlapInProportion(t *testing.T) {
 	requireNear(t, "CPU seconds", record.report.DepotCPUSeconds, 0.7)
 	testutil.RequireEqual(t, "bytes", record.report.BytesPerPeriod, 1e6)
 }
+
+func TestSustainedRateReplacesALowerProbe(t *testing.T) {
+	merger, record := newPhaseMerger()
+	openTime, _ := record.getPeriod()
+	store := merger.listHonestStores(0)[0]
+	merger.linkRates[store.String()] = 1e4
+	requireNear(t, "rate of a short round", merger.getLinkRate(store, openTime, openTime.Add(4*time.Second)), 1e4)
+	requireNear(t, "rate of a long round", merger.getLinkRate(store, openTime, openTime.Add(10*time.Second)), 8e4)
+	requireNear(t, "rate of an idle store", merger.getLinkRate(store, openTime, openTime.Add(100*time.Second)), 1e4)
+}
