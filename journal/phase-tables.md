@@ -58,3 +58,7 @@ The product code is that of 4a8cef51. The period is 20 s instead of 300, so the 
 - **Hostile depots can cost much more than in the second column.** In the first round of the first hostile run, the median receipt came 2.4 s after the last byte, and the round took 4.6 s. In the other five hostile rounds that median was 0.4 to 0.8 s. The runs did not record who led, so a hostile leader is only the likely cause.
 - **The last were mostly on a slower machine.** In 10 of the 12 rounds, 62 to 100% of the last tenth ran on one of the four load machines. In the round of 9.8 s, one load machine had 61% of its CPU time stolen, and the slow stage was receiving. That tail belongs to the test setup, not to the product. The last also had up to 41% more traffic, as an older copy has a larger patch.
 - **Steal does not show under a steady load.** A test with all cores busy for 3 s found at most 6% on the first machines, and the rounds then lost up to 64%. A load that sleeps every 2 ms found mostly the same machines as the rounds. The first two columns are from the best 11 of 17 machines by that test, and some of those still lost 40 to 50% during a round. A gain of under 0.5 s needs alternating runs on the same machines.
+
+## After notices, one admission scheduler and streaming
+
+The question: do the gains that these changes show on one machine hold at full size, where links bind? In particular, does the storm still collapse, and what does a round of Large then wait for?
