@@ -37,12 +37,25 @@ func (c *checker) deriveSample(before, after *state, units *unitRegistry, sample
 // the highest of those scores.
 func drawSample(units []unit, seed digest, sampleSize int) (sample []publicKey, threshold digest) {
 	type candidate struct{ score, key [32]byte }
-	candidates := make([]candidate, len(units))
-	for index, unit := range units {
-		candidates[index] = candidate{sha256.Sum256(append(seed[:], unit.Key[:]...)), unit.Key}
+	var candidates []candidate
+	keepLowest := func() {
+		slices.SortFunc(candidates, func(a, b candidate) int { return compareKeys(a.score, b.score) })
+		candidates = candidates[:min(sampleSize, len(candidates))]
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return compareKeys(a.score, b.score) })
-	for _, candidate := range candidates[:min(sampleSize, len(candidates))] {
+	// Once isTruncated, the first sampleSize candidates are sorted, so a score above theirs is not in the sample.
+	message, isTruncated := append(seed[:], seed[:]...), false
+	for _, unit := range units {
+		copy(message[len(seed):], unit.Key[:])
+		if score := sha256.Sum256(message); !isTruncated || compareKeys(score, candidates[sampleSize-1].score) < 0 {
+			candidates = append(candidates, candidate{score, unit.Key})
+		}
+		if len(candidates) == 2*sampleSize && sampleSize > 0 {
+			keepLowest()
+			isTruncated = true
+		}
+	}
+	keepLowest()
+	for _, candidate := range candidates {
 		sample, threshold = append(sample, candidate.key), candidate.score
 	}
 	slices.SortFunc(sample, compareKeys)

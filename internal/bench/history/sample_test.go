@@ -1,6 +1,8 @@
 package history
 
 import (
+	"crypto/sha256"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,5 +47,22 @@ func TestSampleOfAPagedRegistryIsChecked(t *testing.T) {
 	ledger.AppendRound(testhistory.Round{IsEmpty: true})
 	if violations := Check(recordRun(t, ledger, nil, time.Minute).Record).Violations; len(violations) > 0 {
 		t.Errorf("violations: %q", violations)
+	}
+}
+
+func TestSampleIsThePrefixOfAllUnitsByScore(t *testing.T) {
+	units := make([]unit, 500)
+	for index := range units {
+		units[index].Key = sha256.Sum256([]byte{byte(index), byte(index >> 8)})
+	}
+	computeScore := func(key publicKey) digest { return sha256.Sum256(append(make([]byte, 32), key[:]...)) }
+	byScore, _ := drawSample(units, digest{}, len(units))
+	slices.SortFunc(byScore, func(a, b publicKey) int { return compareKeys(computeScore(a), computeScore(b)) })
+	for _, sampleSize := range []int{1, 2, 30, 250, 499} {
+		sample, threshold := drawSample(units, digest{}, sampleSize)
+		expected := slices.SortedFunc(slices.Values(byScore[:sampleSize]), compareKeys)
+		if !slices.Equal(sample, expected) || threshold != computeScore(byScore[sampleSize-1]) {
+			t.Errorf("sample of %d units is not that of the lowest scores", sampleSize)
+		}
 	}
 }

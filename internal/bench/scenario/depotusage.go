@@ -124,7 +124,8 @@ func (s sampleSeries) measureCores(startTime, endTime time.Time) (busyShare, sto
 		return 0, 0
 	}
 	sum, coreSeconds := s.sumCounters(startTime, endTime), float64(s[0].CoreCount)*endTime.Sub(startTime).Seconds()
-	return divide(sum.CPUSeconds, coreSeconds), divide(sum.StolenSeconds, coreSeconds)
+	// A sampler that is descheduled between reading the counters and the clock shifts time to its next sample.
+	return min(1, divide(sum.CPUSeconds, coreSeconds)), min(1, divide(sum.StolenSeconds, coreSeconds))
 }
 
 func (m *merger) measureMachines(hosts map[string]bool, startTime, endTime time.Time) MachineUsage {

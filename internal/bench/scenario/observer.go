@@ -87,7 +87,7 @@ func (o *observer) run(ctx context.Context) error {
 		for round := range finishedRounds {
 			o.auditRound(ctx, round)
 		}
-		if _, err := o.runAudit(ctx, audit.Options{IsLedgerOnly: true}); err != nil {
+		if _, err := o.runAudit(ctx, audit.Options{IsLedgerOnly: true}); err != nil && ctx.Err() == nil {
 			o.log.recordViolation("audit of the whole ledger: %v", err)
 		}
 		return ctx.Err()
@@ -173,6 +173,7 @@ func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
 	onRound := func(report audit.RoundReport) { content = report.Content }
 	report, err := o.runAudit(ctx, audit.Options{FirstRound: roundNumber, LastRound: roundNumber, OnRound: onRound})
 	switch {
+	case err != nil && ctx.Err() != nil: // The report says that the run is incomplete.
 	case err != nil:
 		o.log.recordViolation("audit of round %d: %v", roundNumber, err)
 	case round.Summary.Outcome == protocol.OutcomeAggregated && content != audit.ContentVerified:
