@@ -37,3 +37,4 @@ Release 0.4.0 on four cores of a busy machine, one run each.
 | `storm-reduced.toml`: before, in and after the storm | 3.0, 11.5, 2.4. All 4,000 caught up, in 4.2 s at the median and 15.7 s at p99. It shows the storm's cost, but no collapse. |
 | `large-reduced.toml` | 7.0, 6.9 |
 | `reference-reduced.toml`, with a limit of 28.6 s | 43.8, 43.8 |
+| `national-reduced.toml`, a later build with notices and streaming, with a limit of 15.7 s | 18.9, 19.6 |

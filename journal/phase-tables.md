@@ -59,6 +59,57 @@ The product code is that of 4a8cef51. The period is 20 s instead of 300, so the 
 - **The last were mostly on a slower machine.** In 10 of the 12 rounds, 62 to 100% of the last tenth ran on one of the four load machines. In the round of 9.8 s, one load machine had 61% of its CPU time stolen, and the slow stage was receiving. That tail belongs to the test setup, not to the product. The last also had up to 41% more traffic, as an older copy has a larger patch.
 - **Steal does not show under a steady load.** A test with all cores busy for 3 s found at most 6% on the first machines, and the rounds then lost up to 64%. A load that sleeps every 2 ms found mostly the same machines as the rounds. The first two columns are from the best 11 of 17 machines by that test, and some of those still lost 40 to 50% during a round. A gain of under 0.5 s needs alternating runs on the same machines.
 
+## Release 0.4.0: Large, National and Storm
+
+Large ran at a period of 90 s, and the others at their real 120 s. Large and National saved every update, and passed their audits and the promise check. The Storm run was ended during its last audit, so it says nothing about retrievability; its first two audits passed, and its record violates no other promise.
+
+| | Large | National | Storm: before | During | After |
+| --- | --- | --- | --- | --- | --- |
+| **Round time**, s | **39.1** | **49.1** | **27.6** | **272** | **147** |
+| Of which publication | 9.4 | 1.79 | 4.7 | 1.87 | 4.0 |
+| All rounds of the run | 39.1, 34.9 | 49.1, 49.0 | 27.6, 272, 147 | 27.6, 272, 147 | 27.6, 272, 147 |
+| **Limit** / with prefetch | 28.1 / 14.6 | 47.9 / 15.2 | 28.9 / 9.8 | 28.9 / 9.7 | 27.5 / 9.1 |
+| Downloads + replicas, MB | 10,708 + 4,733 | 21,779 + 5,366 | 12,545 + 3,545 | 12,578 + 3,498 | 12,035 + 3,232 |
+| Honest links × measured MB/s | 5 × 118 | 5 × 115 | 5 × 113 | 5 × 113 | 5 × 113 |
+| Saved of expected | 1,400 of 1,400 | 8,449 of 8,449 | 21,164 of 21,164 | 20,877 of 20,975 | 19,294 of 21,349 |
+| Whole period: MB / depot core-seconds | 20,695 / 1,026 | 32,175 / 1,004 | 23,308 / 1,107 | 36,123 / 2,367 | 29,459 / 1,676 |
+| Connections per sampled unit | 8.0 | 5.3 | 8.4 | 9.1 | 9.2 |
+| Store peak, GB | 4.3 | 2.15 | 2.18 | 2.18 | 2.18 |
+| **Units that have finished, s: 50% / 90% / last** |  |  |  |  |  |
+| Know of the round | 0.27 / 0.57 / 18.4 | 19.2 / 35.7 / 41.7 | 9.9 / 18.6 / 22.0 | 11.3 / 20.7 / 109 | 12.4 / 34.7 / 149 |
+| Hold the model | 14.9 / 25.8 / 29.3 | 21.8 / 39.3 / 47.0 | 10.8 / 19.4 / 22.5 | 13.5 / 25.7 / 196 | 14.3 / 36.3 / 127 |
+| Have sent the last byte | 15.7 / 26.3 / 29.4 | 22.1 / 39.5 / 47.0 | 11.0 / 19.4 / 22.5 | 13.7 / 26.5 / 148 | 15.3 / 36.4 / 134 |
+| Hold a receipt | 16.5 / 27.2 / 29.8 | 22.6 / 40.3 / 47.3 | 12.3 / 20.1 / 22.9 | 15.8 / 30.7 / 270 | 16.7 / 37.3 / 143 |
+| **Single requests, s: median / p99** |  |  |  |  |  |
+| Download | 14.5 / 28.3 | 0.96 / 37.6 | 0.51 / 4.9 | 1.55 / 22.1 | 1.48 / 16.3 |
+| Upload to its last byte | 0.64 / 1.76 | 0.20 / 0.47 | 0.06 / 0.36 | 0.08 / 4.4 | 0.07 / 2.73 |
+| Last byte to receipt | 0.81 / 1.46 | 0.59 / 1.65 | 0.82 / 3.7 | 1.30 / 21.2 | 0.76 / 6.9 |
+| **Time of the units up to 90% of the receipts, %** |  |  |  |  |  |
+| Computing / receiving / sending | 0 / 6 / 3 | 0 / 2 / 1 | 0 / 2 / 0 | 0 / 7 / 0 | 0 / 8 / 0 |
+| Waiting for the notice / download / upload / receipt | 2 / 83 / 1 / 5 | 86 / 9 / 0 / 3 | 82 / 6 / 1 / 10 | 66 / 12 / 1 / 14 | 79 / 6 / 1 / 6 |
+| Their machines: cores busy / stolen | 38-44 / 2-43 | 18-26 / 2-60 | 32-47 / 6-60 | 48-86 / 3-50 | 19-100 / 1-49 |
+| **Time of the honest depots up to the same 90%, %** |  |  |  |  |  |
+| Computing / sending / on disk | 37 / 57 / 0 | 5 / 92 / 0 | 1 / 97 / 0 | 12 / 82 / 0 | 8 / 77 / 0 |
+| Idle while units are at the notice / download / upload / receipt | 0 / 5 / 0 / 0 | 2 / 1 / 0 / 0 | 2 / 0 / 0 / 0 | 2 / 2 / 0 / 2 | 10 / 3 / 0 / 1 |
+| Cores busy / stolen / in fsync | 49-68 / 4-38 / 6-31 | 41-52 / 1-35 / 6-26 | 44-51 / 1-23 / 6-22 | 51-70 / 1-31 / 5-31 | 45-52 / 1-26 / 7-20 |
+| MB/s sent | 66-120 | 111-122 | 122-123 | 101-119 | 98-103 |
+| **Why the last were last: first 90% / last 10% / last unit** |  |  |  |  |  |
+| Notice, s | 0.35 / 0.59 / 0.31 | 18.6 / 25.5 / 7.7 | 8.8 / 19.8 / 21.9 | 10.0 / 19.1 / 25.0 | 12.7 / 42.8 / 24.5 |
+| Download, s | 13.4 / 26.6 / 28.3 | 1.09 / 17.1 / 39.3 | 0.97 / 0.91 / 0.18 | 2.42 / 11.2 / 10.7 | 2.78 / 5.0 / 29.6 |
+| Upload, s | 0.72 / 0.63 / 0.48 | 0.22 / 0.20 / 0.08 | 0.07 / 0.06 / 0.03 | 0.20 / 1.64 / 0.62 | 0.18 / 0.55 / 18.0 |
+| Receipt, s | 0.84 / 0.72 / 0.68 | 0.65 / 0.68 / 0.30 | 1.30 / 0.62 / 0.80 | 2.25 / 12.2 / 234 | 1.27 / 1.67 / 66.9 |
+| Traffic, MB | 5.7 / 11.3 / 15.7 | 1.86 / 3.3 / 4.7 | 0.51 / 0.51 / 0.36 | 0.50 / 0.57 / 0.40 | 0.51 / 0.53 / 0.56 |
+| Failed requests | 2.3 / 7.2 / 7.0 | 0.3 / 1.9 / 0.0 | 4.1 / 5.1 / 4.0 | 3.3 / 5.5 / 27.0 | 2.5 / 4.4 / 12.0 |
+| Prefer a faulty depot, % | 67 / 69 / 100 | 68 / 59 / 100 | 66 / 74 / 0 | 67 / 68 / 100 | 66 / 66 / 100 |
+| On one load machine, % of the first 90% / last 10% | 26 / 31 | 10 / 12 | 10 / 12 | 11 / 42 | 12 / 72 |
+
+The limits are from the probes alone. In National and before the storm, the stores then sustained 122 MB/s, which gives **45.2 s** and **26.7 s**. The report has since [taken the higher rate](phase-report.md).
+
+- **Links bind.** Without the storm, depots send for 57 to 97% of the time, and the rounds are within 1.04 to 1.4 times their limit. Downloads are 69 to 80% of the required bytes, so only prefetch or smaller patches can gain much. In National and Storm, a store delays the notice until it can send the download, so the queue appears as a wait for the notice.
+- **The last of Large and National had more work.** Their traffic was twice that of the others, as an old copy has a large patch, and their downloads started last. They were spread over all load machines.
+- **Large also computes.** The round in which the partition began cost 1,026 core-seconds and 9.4 s of publication, and the next 673 and 4.3 s. This store peak includes building the past copies, which alone takes under 2 GB.
+- **The storm collapses in its tail.** 90% of the saved units still had a receipt after 31 s, and the last after 270 s. 187,537 of 250,000 units caught up, in 25 s at the median and 175 s at p99. The next round lost 9.6% of its updates, and stores held 9,700 descriptors and their whole memory limit. The load machines contributed: some were saturated and near the end of their memory, and 42 and 72% of the last tenth ran on one of them.
+
 ## After notices, one admission scheduler and streaming
 
 The question: do the gains that these changes show on one machine hold at full size, where links bind? In particular, does the storm still collapse, and what does a round of Large then wait for?
