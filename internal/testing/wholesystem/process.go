@@ -27,8 +27,10 @@ import (
 const (
 	// An fsync takes no virtual time, so a crash at an arbitrary instant would never find unsynced writes.
 	// It therefore happens inside one of the next maxSyncsBeforeCrash fsyncs, or after maxCrashDelay.
+	// That keeps the crashes of several processes simultaneous, but only a longer wait tears most of them.
 	maxSyncsBeforeCrash = 4
 	maxCrashDelay       = 20 * time.Millisecond
+	maxTornCrashDelay   = 300 * time.Millisecond
 	// quiescenceDelay ends at an instant that no other timer shares, so all other goroutines are blocked then.
 	quiescenceDelay = 137 * time.Nanosecond
 	// Survival rates of unsynced writes.
@@ -67,6 +69,7 @@ type process struct {
 // crash is the end of a process without any cleanup.
 type crash struct {
 	survivalRate       float64
+	maxDelay           time.Duration
 	exitError          error
 	remainingSyncCount atomic.Int64
 }
@@ -162,7 +165,7 @@ func (p *process) Signal(signal os.Signal) error {
 	case syscall.SIGTERM:
 		p.cancel()
 	case syscall.SIGKILL:
-		p.scheduleCrash(&crash{survivalRate: killSurvivalRate, exitError: errKilled})
+		p.scheduleCrash(&crash{survivalRate: killSurvivalRate, maxDelay: maxCrashDelay, exitError: errKilled})
 	case syscall.SIGSTOP:
 		p.applyToHosts(func(host *memnet.Host) { host.SetPaused(true) })
 		time.Sleep(quiescenceDelay) // The caller may now copy the data directory.
@@ -179,9 +182,9 @@ func (p *process) Signal(signal os.Signal) error {
 
 // losePower ends the process with exit code 0, as scenario.Runtime.LosePower must.
 func (p *process) losePower() {
-	pending := &crash{}
+	pending := &crash{maxDelay: maxCrashDelay}
 	if p.hasTornWrites {
-		pending.survivalRate = tornSurvivalRate
+		pending.survivalRate, pending.maxDelay = tornSurvivalRate, maxTornCrashDelay
 	}
 	p.scheduleCrash(pending)
 }
@@ -191,7 +194,7 @@ func (p *process) scheduleCrash(pending *crash) {
 	pending.remainingSyncCount.Store(1 + p.random.Int64N(maxSyncsBeforeCrash))
 	p.mutex.Unlock()
 	if p.pendingCrash.CompareAndSwap(nil, pending) {
-		time.AfterFunc(maxCrashDelay, func() { p.executeCrash(pending) })
+		time.AfterFunc(pending.maxDelay, func() { p.executeCrash(pending) })
 	}
 }
 
