@@ -1,4 +1,4 @@
-# T1: the fault scenarios fail on 16 cores (open)
+# T1: the fault scenarios fail on 16 cores (moved to virtual time)
 
 **Found by** a model, in the [measurements on a busy machine](busy-machine.md), which have the earlier attempts.
 
@@ -28,4 +28,4 @@ of three runs on three cores. It also failed once on two, and passed once on eig
 On a virtual machine with 32 cores, the host can take away as much. In six alternating runs of two commits, the test used 523 to 542 core-seconds of user time each. It failed in the run from which the host
 stole 443 core-seconds (`/proc/stat`), and passed in the five with 2 to 193. A run before them failed too, with 74% saved in `stopped-pairs.toml`; its stolen time was not recorded.
 
-**State.** CI gives the unchanged test a step of its own, on 32 cores. The case `stopped-pairs` of `TestOpenBugOverload` runs one network on one core, and is expected to fail.
+**State.** The test now runs [in virtual time](whole-system-simulation.md), where it needs no free cores. Real networks still need theirs. The case `stopped-pairs` of `TestOpenBugOverload` runs one network on one core, and is expected to fail.

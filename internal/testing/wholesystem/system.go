@@ -4,8 +4,8 @@
 // the operating system is replaced: a process is a group of goroutines, the network is a memnet.Network,
 // and fsync only marks bytes as durable. Files are real. Run can add real unit daemons, which it crashes.
 //
-// Computation takes no virtual time, so a run cannot show overload. A paused process keeps its timers, and
-// only its traffic is held back. The scheduler is not seeded, so two runs of one file differ in detail.
+// Computation and fsync take no virtual time, so a run cannot show overload. A paused process keeps its timers,
+// and only its traffic is held back. The scheduler is not seeded, so two runs of one file differ in detail.
 package wholesystem
 
 import (
@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -72,9 +73,10 @@ func Run(t *testing.T, text []byte, options Options) *Result {
 	t.Helper()
 	settings, err := scenario.Parse(t.Name(), text)
 	testutil.RequireNoError(t, err)
-	if settings.Limits.CoreCount > 0 || settings.Limits.DescriptorCount > 0 || settings.Checks.MaxGrowthFactor > 0 ||
+	// A slow disk would stop the clock, because Pebble holds its mutex during some fsyncs.
+	if !reflect.ValueOf(settings.Limits).IsZero() || settings.Checks.MaxGrowthFactor > 0 ||
 		settings.Checks.MaxResidentMiB > 0 {
-		t.Fatal("limits.cores, limits.descriptors, checks.max_growth_factor and checks.max_resident_mib need real processes")
+		t.Fatal("limits, checks.max_growth_factor and checks.max_resident_mib need real processes")
 	}
 	settings.DaemonCount = options.DaemonCount
 	directory := testutil.RequireValue(os.MkdirTemp("", "fedledger-wholesystem-"))

@@ -15,12 +15,14 @@ import (
 func watchVirtualClock(name string, tickCount *atomic.Int64) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
-		for previousCount := int64(-1); previousCount != tickCount.Load(); {
-			previousCount = tickCount.Load()
+		for previousCount, changeTime := int64(0), time.Now(); time.Since(changeTime) < time.Minute; {
+			if count := tickCount.Load(); count != previousCount {
+				previousCount, changeTime = count, time.Now()
+			}
 			select {
 			case <-stopped:
 				return
-			case <-time.After(time.Minute):
+			case <-time.After(time.Second):
 			}
 		}
 		var profile strings.Builder
