@@ -12,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -34,6 +35,9 @@ const auditExamples = `  fedledger audit --round 1200
   fedledger audit --first-round 1000 --suspects
   fedledger audit --archive january
   fedledger audit --archive https://example.org/2027 --state audit-state`
+
+// auditMemoryLimit is above the memory of an audit at the default size. The sums of a large model exceed it.
+const auditMemoryLimit = 768 << 20
 
 func newAuditCommand() *cobra.Command {
 	var flags readerFlags
@@ -59,6 +63,9 @@ func newAuditCommand() *cobra.Command {
 						return err
 					}
 				}
+			}
+			if !options.IsLedgerOnly {
+				defer daemon.LimitGarbage(auditMemoryLimit)()
 			}
 			runAudit := auditFunction(audit.Run)
 			if isFollowing {

@@ -2,11 +2,30 @@ package daemon
 
 import (
 	"context"
+	"math"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
+
+// LimitGarbage keeps the memory of a command near its live memory once that exceeds softLimit bytes, until
+// stop is called. The collector would otherwise let it double. It leaves an existing limit as it is.
+func LimitGarbage(softLimit int64) (stop func()) {
+	if debug.SetMemoryLimit(-1) != math.MaxInt64 {
+		return func() {}
+	}
+	debug.SetMemoryLimit(softLimit)
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() { maintainHeadroom(ctx, softLimit) })
+	return func() {
+		cancel()
+		task.Wait()
+		debug.SetMemoryLimit(math.MaxInt64)
+	}
+}
 
 // maintainHeadroom raises the memory limit above configuredLimit while the live memory approaches
 // it, until ctx is done. The collector would otherwise use half of all cores and free nothing.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -30,4 +31,14 @@ func TestMemoryLimitFollowsLiveMemoryAndReturns(t *testing.T) {
 			t.Errorf("limit is %d after the release, expected %d", limit, configuredLimit)
 		}
 	})
+}
+
+func TestLimitGarbageKeepsAnExistingLimitAndRemovesItsOwn(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	stop := LimitGarbage(1 << 40)
+	LimitGarbage(1 << 41)()
+	during := debug.SetMemoryLimit(-1)
+	if stop(); during != 1<<40 || debug.SetMemoryLimit(-1) != math.MaxInt64 {
+		t.Errorf("limit is %d and then %d, expected 2^40 and then none", during, debug.SetMemoryLimit(-1))
+	}
 }
