@@ -31,6 +31,8 @@ That interference was not measured.
 
 ## Sums
 
+[Streaming](streaming.md) later kept these lanes only for one batch of blobs, because they made the cost of a blob grow faster than the model.
+
 A chunk's recent additions are kept in 16-bit lanes of 64-bit words. Bytes are biased by 128, so one
 multiplication handles four values and an addition touches 4 MB instead of 8 MB. The lanes are moved
 to the int32 totals before the sum of multipliers exceeds 257. At full size multipliers are 1 or 2,

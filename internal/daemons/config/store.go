@@ -16,7 +16,7 @@ type Store struct {
 	WebKeyFile         string   `toml:"web_key_file" comment:"PEM private key of web_certificate_file."`
 	InitialModelFile   string   `toml:"initial_model_file" comment:"The safetensors file of the genesis model. If it is empty or does not exist, the model is fetched\nfrom other stores, so at least one store needs it when the network first starts."`
 	MirrorURLs         []string `toml:"mirror_urls" comment:"Stores or copies from which to fetch the ledger. Only a new store needs them, and only if the\naddresses or keys of the genesis file are no longer in use."`
-	DiskReserveMiB     uint32   `toml:"disk_reserve_mib" comment:"Free disk space below which uploads are refused, so that the ledger and models still fit.\n0 selects the built-in reserve."`
+	DiskReserveMiB     uint32   `toml:"disk_reserve_mib" comment:"Free disk space, beyond that for the next model, below which uploads are refused, so that the ledger still fits.\n0 selects the built-in reserve."`
 	RepairMiBPerSecond uint16   `toml:"repair_mib_per_second" comment:"Highest download rate for restoring lost blobs and models.\n0 uses all the capacity that rounds leave idle."`
 }
 
