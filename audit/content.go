@@ -125,10 +125,12 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 
 // archiveSkippedModel writes the model of skipped round numbers, because the round that produced it may not be selected.
 func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *protocol.Summary) error {
-	if c.latest != nil && c.latest.hashes == summary.Model || summary.Round < c.source.view.GetState().ModelsRetainedFrom {
+	if c.latest != nil && c.latest.hashes == summary.Model ||
+		summary.Round < c.source.view.GetState().ModelsRetainedFrom {
 		return nil
 	}
-	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config}, false)
+	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round,
+		Config: summary.Config}, false)
 	if errors.Is(err, client.ErrExpired) {
 		return nil
 	}

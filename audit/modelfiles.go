@@ -65,7 +65,8 @@ func computeNextModel(round *replayedStep, base *modelVersion, sum *aggregate.Su
 		result.files[index] = modelFile{io.NewSectionReader(outputs[index], 0, int64(size)), outputs[index]}
 	}
 	result.hashes, err = aggregate.WriteNextModel(round.config, round.manifest.Round, base.getVersion(), sum,
-		round.manifest.ListIncludedUpdates(), aggregate.Outputs{Model: outputs[0], Quantized: outputs[1], Optimizer: outputs[2]})
+		round.manifest.ListIncludedUpdates(), aggregate.Outputs{Model: outputs[0], Quantized: outputs[1],
+			Optimizer: outputs[2]})
 	if err != nil {
 		result.closeFiles()
 		return nil, err
@@ -75,9 +76,9 @@ func computeNextModel(round *replayedStep, base *modelVersion, sum *aggregate.Su
 
 // fetchModel downloads the three files with hashes. template holds their other properties. The caller closes
 // the result, which has no content unless isKept.
-func (s *source) fetchModel(ctx context.Context, at location, hashes protocol.ModelHashes, template client.ModelFile, isKept bool) (
-	*modelVersion, error,
-) {
+func (s *source) fetchModel(
+	ctx context.Context, at location, hashes protocol.ModelHashes, template client.ModelFile, isKept bool,
+) (*modelVersion, error) {
 	version := &modelVersion{hashes: hashes}
 	group, ctx := errgroup.WithContext(ctx)
 	for index, hash := range listModelHashes(hashes) {
@@ -96,7 +97,9 @@ func (s *source) fetchModel(ctx context.Context, at location, hashes protocol.Mo
 }
 
 // checkModelIsServed is fetchModel for a caller that needs no content.
-func (s *source) checkModelIsServed(ctx context.Context, at location, hashes protocol.ModelHashes, template client.ModelFile) error {
+func (s *source) checkModelIsServed(
+	ctx context.Context, at location, hashes protocol.ModelHashes, template client.ModelFile,
+) error {
 	_, err := s.fetchModel(ctx, at, hashes, template, false)
 	return err
 }

@@ -82,11 +82,13 @@ func (a *auditor) prefetchRound(ctx context.Context, summary *protocol.Summary) 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		if err := a.source.checkModelIsServed(ctx, at, manifest.BaseModel, a.source.describeBaseModel(summary)); err != nil {
+		if err := a.source.checkModelIsServed(ctx, at, manifest.BaseModel,
+			a.source.describeBaseModel(summary)); err != nil {
 			return err
 		}
 		// The audit recomputes a result that has expired.
-		if err := a.source.checkModelIsServed(ctx, at, summary.Model, client.ModelFile{Round: summary.Round, Config: summary.Config}); !errors.Is(err, client.ErrExpired) {
+		if err := a.source.checkModelIsServed(ctx, at, summary.Model, client.ModelFile{Round: summary.Round,
+			Config: summary.Config}); !errors.Is(err, client.ErrExpired) {
 			return err
 		}
 		return nil

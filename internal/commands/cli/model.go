@@ -67,7 +67,8 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 				return err
 			}
 			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), modelOutput{Round: model.round, Model: model.file.Hash, Size: int(size), Path: outputPath})
+				return writeJSON(command.OutOrStdout(), modelOutput{Round: model.round, Model: model.file.Hash,
+					Size: int(size), Path: outputPath})
 			}
 			printLine(command.OutOrStdout(), "wrote the %s to %s (%s, SHA-256 %s)",
 				formatModelName(model.round), outputPath, formatBytes(uint64(size)), model.file.Hash)
@@ -115,9 +116,9 @@ func formatModelName(round *uint64) string {
 
 // downloadModel passes the model after round to download. If round is nil, it selects the released
 // model, or the training model with --training.
-func downloadModel(command *cobra.Command, lightClient *client.Client, round *uint64, download func(client.ModelFile) error) (
-	*downloadedModel, error,
-) {
+func downloadModel(
+	command *cobra.Command, lightClient *client.Client, round *uint64, download func(client.ModelFile) error,
+) (*downloadedModel, error) {
 	ctx := command.Context()
 	result, err := lightClient.Sync(ctx)
 	if err != nil {

@@ -62,7 +62,9 @@ func (d *Daemon) recordDeclaredTasks() {
 // compareRelease applies release.CompareLocally to the released model, in content. It fails with
 // errCannotRun if the trainer fails only on that model, and with errNotCompared until the losses can be
 // measured. The verdict on the ledger stands for a unit that cannot evaluate, and after maxPostponedRounds.
-func (d *Daemon) compareRelease(ctx context.Context, view *client.View, released *tensor.Model) (lossRatio float64, isAccepted bool, err error) {
+func (d *Daemon) compareRelease(ctx context.Context, view *client.View, released *tensor.Model) (
+	lossRatio float64, isAccepted bool, err error,
+) {
 	comparison, lossRatio := &d.state.Comparison, d.state.Model.LossRatio
 	installedLoss, releasedLoss, err := d.measureLosses(ctx, view, released)
 	switch {
@@ -96,7 +98,9 @@ func (d *Daemon) expectsHeldOutData() bool {
 }
 
 // measureLosses evaluates the installed model and the released one.
-func (d *Daemon) measureLosses(ctx context.Context, view *client.View, released *tensor.Model) (installedLoss, releasedLoss float64, err error) {
+func (d *Daemon) measureLosses(ctx context.Context, view *client.View, released *tensor.Model) (
+	installedLoss, releasedLoss float64, err error,
+) {
 	if err := d.checkEvaluator(ctx, view, released); err != nil {
 		return 0, 0, err
 	}
@@ -118,7 +122,8 @@ func (d *Daemon) measureLosses(ctx context.Context, view *client.View, released 
 		return installedLoss, releasedLoss, err
 	}
 	// The trainer works, so a second failure is probably caused by the installed model.
-	if installedLoss, err = d.evaluateModel(ctx, view, installed, installedConfig); err != nil && ctx.Err() == nil && !errors.Is(err, trainer.ErrNoData) {
+	if installedLoss, err = d.evaluateModel(ctx, view, installed, installedConfig); err != nil && ctx.Err() == nil &&
+		!errors.Is(err, trainer.ErrNoData) {
 		if d.state.Comparison.InstalledFailureCount++; d.hasOtherArchitecture(ctx, releasedConfig) {
 			return 0, 0, fmt.Errorf("%w of the replaced architecture: %w", errNoEvaluation, err)
 		}
@@ -154,7 +159,9 @@ func (d *Daemon) checkEvaluator(ctx context.Context, view *client.View, released
 
 // evaluateModel uses the readings that a forecast does. A model can tell exact ones from noisy ones,
 // and be wrong only on them.
-func (d *Daemon) evaluateModel(ctx context.Context, view *client.View, model *tensor.Model, modelConfigHash protocol.Hash) (float64, error) {
+func (d *Daemon) evaluateModel(
+	ctx context.Context, view *client.View, model *tensor.Model, modelConfigHash protocol.Hash,
+) (float64, error) {
 	config, trainerConfig, err := d.loadTrainerConfig(ctx, view, modelConfigHash)
 	if err != nil {
 		return 0, err

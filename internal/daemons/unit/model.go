@@ -219,7 +219,9 @@ func (d *Daemon) writeModelFile(model *tensor.Model, fileHash protocol.Hash) err
 
 // installModel saves the new record beside the old one before it replaces the file. After a failure or
 // a power loss, one of them describes the file, so the next release is still compared.
-func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model, lossRatio float64) error {
+func (d *Daemon) installModel(
+	ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model, lossRatio float64,
+) error {
 	fileHash, err := hashModel(model)
 	if err != nil {
 		return err

@@ -34,7 +34,9 @@ func TryForecast(ctx context.Context, unitTrainer trainer.Trainer, source privac
 
 // checkInstallable runs the trainer on model, which file names, if that would change the
 // architecture at ModelPath. A first model needs that only if the trainer declares other architectures.
-func (d *Daemon) checkInstallable(ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model) error {
+func (d *Daemon) checkInstallable(
+	ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model,
+) error {
 	if file.Config == d.state.Model.Config {
 		return nil
 	}

@@ -134,7 +134,8 @@ func (c *Conversion) convertBlocks(data []byte, start int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.source != nil && start <= c.checkedSize && c.checkedSize < start+len(data) {
-		c.checksum, c.checkedSize = crc32.Update(c.checksum, crc32.IEEETable, data[c.checkedSize-start:]), start+len(data)
+		c.checksum = crc32.Update(c.checksum, crc32.IEEETable, data[c.checkedSize-start:])
+		c.checkedSize = start + len(data)
 	}
 }
 
@@ -144,9 +145,11 @@ func (c convertedCopy) buildTrailer() ([]byte, error) {
 		checksum, checkedSize := c.checksum, c.checkedSize
 		c.mutex.Unlock()
 		if checkedSize == c.getPlainSize() {
-			return binary.LittleEndian.AppendUint32(c.source[:], crc32.Update(checksum, crc32.IEEETable, c.source[:])), nil
+			checksum = crc32.Update(checksum, crc32.IEEETable, c.source[:])
+			return binary.LittleEndian.AppendUint32(c.source[:], checksum), nil
 		}
-		if err := c.readBody(resizeBuffer(&buffer, min(maxConvertedSize, c.getPlainSize()-checkedSize)), checkedSize); err != nil {
+		if err := c.readBody(resizeBuffer(&buffer, min(maxConvertedSize, c.getPlainSize()-checkedSize)),
+			checkedSize); err != nil {
 			return nil, err
 		}
 	}

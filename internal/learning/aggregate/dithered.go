@@ -54,7 +54,9 @@ func DeriveCopy(schema *protocol.Schema, file []byte, hash protocol.Hash, varian
 
 // ditherRange converts data, the bytes of a tensor in the 8-bit copy from the element with index
 // firstBlock*ChunkLength on.
-func ditherRange(schema *protocol.Schema, spec *protocol.TensorSpec, data []byte, firstBlock int, variant protocol.CopyVariant) {
+func ditherRange(
+	schema *protocol.Schema, spec *protocol.TensorSpec, data []byte, firstBlock int, variant protocol.CopyVariant,
+) {
 	switch {
 	case spec.Group == protocol.FrozenGroup || spec.DataType != protocol.DataTypeF32:
 	case schema.IsExactInCopy(spec):
@@ -101,7 +103,9 @@ func decodeDitheredBlock(output []float32, block, offsets []byte) {
 }
 
 // expandRange is the inverse of ditherRange, as far as that is possible.
-func expandRange(schema *protocol.Schema, spec *protocol.TensorSpec, data []byte, firstBlock int, variant protocol.CopyVariant) {
+func expandRange(
+	schema *protocol.Schema, spec *protocol.TensorSpec, data []byte, firstBlock int, variant protocol.CopyVariant,
+) {
 	if spec.Group == protocol.FrozenGroup || schema.IsExactInCopy(spec) {
 		return
 	}
@@ -130,7 +134,9 @@ func checkCopy(schema *protocol.Schema, file tensor.Content) (protocol.CopyVaria
 
 // ParseDitheredCopy returns the variant of file and the hash of its 8-bit copy, if file is an
 // undamaged dithered copy under schema.
-func ParseDitheredCopy(schema *protocol.Schema, file tensor.Content) (variant protocol.CopyVariant, source protocol.Hash, isValid bool) {
+func ParseDitheredCopy(schema *protocol.Schema, file tensor.Content) (
+	variant protocol.CopyVariant, source protocol.Hash, isValid bool,
+) {
 	variant, err := checkCopy(schema, file)
 	if err != nil || variant == protocol.PlainCopy {
 		return variant, source, false
@@ -138,5 +144,6 @@ func ParseDitheredCopy(schema *protocol.Schema, file tensor.Content) (variant pr
 	checksum, trailer := crc32.NewIEEE(), make([]byte, DitheredTrailerSize)
 	_, err = io.Copy(checksum, io.NewSectionReader(file, 0, file.Size()-crc32.Size))
 	err = cmp.Or(err, tensor.ReadRange(file, trailer, int(file.Size())-len(trailer)))
-	return variant, protocol.Hash(trailer), err == nil && checksum.Sum32() == binary.LittleEndian.Uint32(trailer[len(source):])
+	return variant, protocol.Hash(trailer), err == nil &&
+		checksum.Sum32() == binary.LittleEndian.Uint32(trailer[len(source):])
 }

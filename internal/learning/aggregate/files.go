@@ -27,7 +27,8 @@ func (m MemoryFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func collectFiles(schema *protocol.Schema, write func(Outputs) (protocol.ModelHashes, error)) (*Files, error) {
 	modelSize, quantizedSize, optimizerSize := GetFileSizes(schema)
-	model, quantized, optimizer := make(MemoryFile, modelSize), make(MemoryFile, quantizedSize), make(MemoryFile, optimizerSize)
+	model, quantized := make(MemoryFile, modelSize), make(MemoryFile, quantizedSize)
+	optimizer := make(MemoryFile, optimizerSize)
 	hashes, err := write(Outputs{model, quantized, optimizer})
 	if err != nil {
 		return nil, err

@@ -41,7 +41,8 @@ func (f fileFormat) checkFile(file tensor.Content, expectedSize int) error {
 		return err
 	}
 	if file.Size() != int64(expectedSize) {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "%s has %d bytes, expected %d", f.name, file.Size(), expectedSize)
+		return protocol.Errorf(protocol.CodeSizeMismatch, "%s has %d bytes, expected %d", f.name, file.Size(),
+			expectedSize)
 	}
 	return nil
 }

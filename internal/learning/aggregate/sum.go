@@ -146,13 +146,15 @@ func (s *Sum) loadRange(tile sumTile, buffer *[]int32) ([]int32, error) {
 func (s *Sum) loadUnrotatedRange(roundNumber uint64, groupIndex, start, count int, buffer *[]int32) ([]int32, error) {
 	encoding, groupStart := s.layout.Encodings[groupIndex], s.layout.GroupOffsets[groupIndex]
 	chunkMask := encoding.GetChunkLength() - 1
-	tile := sumTile{groupIndex, start - (start-groupStart)&chunkMask, start + count + (groupStart-start-count)&chunkMask}
+	tile := sumTile{groupIndex, start - (start-groupStart)&chunkMask,
+		start + count + (groupStart-start-count)&chunkMask}
 	steps, err := s.loadRange(tile, buffer)
 	if err != nil {
 		return nil, err
 	}
 	for offset := 0; encoding.IsRotated() && offset < len(steps); offset += protocol.RotatedChunkLength {
-		update.InvertRotation((*[protocol.RotatedChunkLength]int32)(steps[offset:]), encoding, roundNumber, tile.start+offset)
+		update.InvertRotation((*[protocol.RotatedChunkLength]int32)(steps[offset:]), encoding, roundNumber,
+			tile.start+offset)
 	}
 	return steps[start-tile.start:][:count], nil
 }

@@ -28,7 +28,8 @@ func addChunks(steps []int32, encoding protocol.Encoding, sliceIndex int, blobs 
 	sliceOffset, sliceLength := encoding.GetSliceOffset(sliceIndex), encoding.GetSliceLength()
 	isRotated, kernel := encoding.IsRotated(), bitKernel{encoding: encoding, codeWidth: encoding.GetCodeWidth()}
 	for group := range slices.Chunk(blobs, maxKernelBlobCount) {
-		for start, chunkOffset := sliceOffset, offset; start < len(steps); start, chunkOffset = start+chunkLength, chunkOffset+chunkSize {
+		for chunkIndex := range len(steps) / chunkLength {
+			start, chunkOffset := chunkIndex*chunkLength+sliceOffset, offset+chunkIndex*chunkSize
 			if isRotated {
 				kernel.addChunk(steps[start:start+sliceLength], group, chunkOffset)
 			} else {
@@ -125,7 +126,8 @@ func (k *bitKernel) addChunk(totals []int32, blobs [][]byte, offset int) {
 			runIndex, runSum = runIndex+1, multiplier
 		}
 		for index := range words {
-			words[index][chunkCount%maxKernelBlobCount] = weightedWord{binary.LittleEndian.Uint64(chunk[2+8*index:]), uint64(multiplier)}
+			words[index][chunkCount%maxKernelBlobCount] = weightedWord{binary.LittleEndian.Uint64(chunk[2+8*index:]),
+				uint64(multiplier)}
 		}
 		chunkCount, multiplierSum = chunkCount+1, multiplierSum+multiplier
 		runEnds[runIndex%maxKernelBlobCount] = uint8(chunkCount)

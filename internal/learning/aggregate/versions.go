@@ -60,7 +60,9 @@ func WriteInitialModel(scheduler Scheduler, schema *protocol.Schema, safetensors
 
 // openCheckedModel returns the function that fills buffers.model from a safetensors file. It refuses what
 // tensor.Model.CheckSchema does.
-func openCheckedModel(schema *protocol.Schema, safetensors tensor.Content) (func(*modelTile, *tileBuffers) error, error) {
+func openCheckedModel(schema *protocol.Schema, safetensors tensor.Content) (
+	func(*modelTile, *tileBuffers) error, error,
+) {
 	model, err := tensor.OpenModel(safetensors)
 	if err != nil {
 		return nil, err
@@ -117,7 +119,8 @@ func (v *Version) DeriveHashes(scheduler Scheduler, schema *protocol.Schema) (ha
 	pass.onChangedBlocks = func(tensorIndex int) { hasChanged[tensorIndex].Store(true) }
 	hashes, err = pass.writeFiles(scheduler, Outputs{})
 	// A group may have had another encoding when the model was computed.
-	for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingInt8} {
+	for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit,
+		protocol.EncodingInt8} {
 		needsPass := false
 		for index := range hasChanged {
 			if hasChanged[index].Swap(false) && schema.Tensors[index].Group != protocol.FrozenGroup {

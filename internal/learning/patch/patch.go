@@ -60,7 +60,8 @@ func OpenBase(schema *protocol.Schema, hash protocol.Hash, content tensor.Conten
 	if variant, source, isDithered := aggregate.ParseDitheredCopy(schema, content); isDithered {
 		base.variant, base.hash = variant, source
 	} else if _, size, _ := aggregate.GetFileSizes(schema); content.Size() != int64(size) {
-		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "base of a patch has %d bytes, expected %d", content.Size(), size)
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "base of a patch has %d bytes, expected %d",
+			content.Size(), size)
 	}
 	return base, nil
 }
@@ -181,7 +182,8 @@ func (b *Base) appendPatch(output []byte, buffers *workspace, segmentIndex int) 
 func (b *Base) ApplyPatch(segment, patch []byte, segmentIndex int) error {
 	offset, size := protocol.LocateSegment(int(b.content.Size()), segmentIndex)
 	if offset < 0 || segmentIndex < 0 || size != len(segment) {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "copy of %d bytes has no segment %d of %d bytes", b.content.Size(), segmentIndex, len(segment))
+		return protocol.Errorf(protocol.CodeSizeMismatch, "copy of %d bytes has no segment %d of %d bytes",
+			b.content.Size(), segmentIndex, len(segment))
 	}
 	buffers := workspaces.Get().(*workspace)
 	defer workspaces.Put(buffers)

@@ -44,7 +44,8 @@ func (p *predictor) recordSpan(current span, actual []byte) {
 		return
 	}
 	p.scaleRatio = 0
-	if ratio := tensor.LoadFloat(p.base.getBytes(current)) / tensor.LoadFloat(actual); ratio > 0 && ratio <= maxScaleRatio {
+	if ratio := tensor.LoadFloat(p.base.getBytes(current)) / tensor.LoadFloat(actual); ratio > 0 &&
+		ratio <= maxScaleRatio {
 		p.scaleRatio = ratio
 	}
 }

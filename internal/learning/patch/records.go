@@ -20,7 +20,8 @@ const segmentsPerRead = 4
 // segment, prefixed by protocol.AppendFrame. chain is the complete chain of target.
 func (b *Base) EncodeFile(target tensor.Content, chain protocol.SegmentChain) ([][]byte, error) {
 	if target.Size() != b.content.Size() {
-		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "target of a patch has %d bytes, expected %d", target.Size(), b.content.Size())
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "target of a patch has %d bytes, expected %d",
+			target.Size(), b.content.Size())
 	}
 	buffers := workspaces.Get().(*workspace)
 	defer workspaces.Put(buffers)
@@ -38,7 +39,8 @@ func (b *Base) EncodeFile(target tensor.Content, chain protocol.SegmentChain) ([
 			return nil, err
 		}
 		_, segmentSize := protocol.LocateSegment(int(target.Size()), segmentIndex)
-		records[segmentIndex] = protocol.AppendFrame(nil, b.appendPatch(frame[:len(frame)-segmentSize], buffers, segmentIndex))
+		records[segmentIndex] = protocol.AppendFrame(nil, b.appendPatch(frame[:len(frame)-segmentSize], buffers,
+			segmentIndex))
 	}
 	return records, nil
 }

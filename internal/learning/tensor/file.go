@@ -75,8 +75,9 @@ func openData(entries []headerEntry, dataSize uint64, data Content) (*Model, err
 		entry := &entries[tensorIndex]
 		format, count := elementFormats[entry.DataType], len(output.Floats)+len(output.Integers)
 		offset := int64(entry.DataOffsets[0]) + int64(start/8)*int64(format.bitCount)
-		return VisitRange(io.NewSectionReader(data, offset, data.Size()), 0, count*format.bitCount/8, func(elements []byte) {
-			format.decodeElements(output, elements)
-		})
+		return VisitRange(io.NewSectionReader(data, offset, data.Size()), 0, count*format.bitCount/8,
+			func(elements []byte) {
+				format.decodeElements(output, elements)
+			})
 	}), nil
 }

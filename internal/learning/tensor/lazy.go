@@ -67,7 +67,8 @@ func (m *Model) ReadElements(tensorIndex, start, count int, buffer *Tensor) (Ten
 		return whole.sliceElements(start, count), nil
 	}
 	skippedCount, end := start%protocol.ChunkLength, start+count
-	buffer.resizeElements(whole.DataType, min(end+-end&(protocol.ChunkLength-1), whole.countElements())-start+skippedCount)
+	alignedEnd := min(end+-end&(protocol.ChunkLength-1), whole.countElements())
+	buffer.resizeElements(whole.DataType, alignedEnd-start+skippedCount)
 	err := m.readRange(buffer, tensorIndex, start-skippedCount)
 	return buffer.sliceElements(skippedCount, count), err
 }
@@ -96,7 +97,8 @@ func (m *Model) Load() (*Model, error) {
 	for index := range loaded.Tensors {
 		whole := &loaded.Tensors[index]
 		for start, count := 0, whole.countElements(); start < count; start += rangeLength {
-			if err := m.readRange(new(whole.sliceElements(start, min(rangeLength, count-start))), index, start); err != nil {
+			elements := whole.sliceElements(start, min(rangeLength, count-start))
+			if err := m.readRange(&elements, index, start); err != nil {
 				return nil, err
 			}
 		}

@@ -96,7 +96,8 @@ func (m *Model) CheckSchema(schema *protocol.Schema) error {
 		tensor, spec := &m.Tensors[index], &schema.Tensors[index]
 		if count := len(tensor.Floats) + len(tensor.Integers); count != spec.CountElements() {
 			return protocol.Errorf(protocol.CodeInvalidValue,
-				"tensor %q has %d elements, expected %d for shape %v", spec.Name, count, spec.CountElements(), spec.Shape)
+				"tensor %q has %d elements, expected %d for shape %v", spec.Name, count, spec.CountElements(),
+				spec.Shape)
 		}
 		if err := CheckFloats(spec, tensor.Floats, 0); err != nil {
 			return err

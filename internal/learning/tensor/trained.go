@@ -39,7 +39,8 @@ func OpenTrained(file Content, base *Model) (*Model, error) {
 	}
 	return NewLazyModel(specs, func(output *Tensor, tensorIndex, start int) error {
 		roundFloat := elementFormats[entries[tensorIndex].DataType].roundFloat
-		if err := model.readRange(output, tensorIndex, start); err != nil || roundFloat == nil || specs[tensorIndex].IsVerbatim {
+		if err := model.readRange(output, tensorIndex, start); err != nil || roundFloat == nil ||
+			specs[tensorIndex].IsVerbatim {
 			return err
 		}
 		elements, err := base.ReadElements(tensorIndex, start, len(output.Floats), new(Tensor))

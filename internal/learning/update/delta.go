@@ -67,13 +67,16 @@ func newModelDelta(schema *protocol.Schema, base, trained *tensor.Model) (*model
 func (d *modelDelta) readRange(start, end int) ([]float32, error) {
 	d.values = slices.Grow(d.values[:0], end-start)[:end-start]
 	clear(d.values)
-	partIndex, _ := slices.BinarySearchFunc(d.parts, start+1, func(part vectorPart, end int) int { return part.end - end })
+	partIndex, _ := slices.BinarySearchFunc(d.parts, start+1, func(part vectorPart, end int) int {
+		return part.end - end
+	})
 	for ; partIndex < len(d.parts) && d.parts[partIndex].start < end; partIndex++ {
 		part := d.parts[partIndex]
 		first := max(start, part.start)
 		differences := d.values[first-start : min(end, part.end)-start]
 		base, baseErr := d.base.ReadElements(part.tensorIndex, first-part.start, len(differences), &d.baseBuffer)
-		trained, trainedErr := d.trained.ReadElements(part.tensorIndex, first-part.start, len(differences), &d.trainedBuffer)
+		trained, trainedErr := d.trained.ReadElements(part.tensorIndex, first-part.start, len(differences),
+			&d.trainedBuffer)
 		if err := cmp.Or(baseErr, trainedErr); err != nil {
 			return nil, err
 		}

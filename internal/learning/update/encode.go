@@ -43,12 +43,15 @@ func addSquares(total float64, values []float32) float64 {
 // other round gives the same blob.
 func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
 	if expected := ComputeLayout(&config.Schema).GetLength(); len(delta) != expected {
-		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "delta has %d elements, expected %d", len(delta), expected)
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "delta has %d elements, expected %d", len(delta),
+			expected)
 	}
 	return encodeVector(config, func(start, end int) ([]float32, error) { return delta[start:end], nil }, round, unit)
 }
 
-func encodeVector(config *protocol.Config, delta vectorReader, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
+func encodeVector(config *protocol.Config, delta vectorReader, round *protocol.Round, unit protocol.PublicKey) (
+	[]byte, error,
+) {
 	layout := ComputeLayout(&config.Schema)
 	seed := protocol.HashValue([]any{round.Number, unit})
 	random := rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:]))
@@ -61,14 +64,18 @@ func encodeVector(config *protocol.Config, delta vectorReader, round *protocol.R
 }
 
 // quantizeDelta also returns a lower bound on the entropy of the blob, in bits.
-func quantizeDelta(config *protocol.Config, delta vectorReader, round *protocol.Round, sliceIndex, ditheredOffset int, random *rand.PCG) (blob []byte, entropy int, err error) {
+func quantizeDelta(
+	config *protocol.Config, delta vectorReader, round *protocol.Round, sliceIndex, ditheredOffset int, random *rand.PCG,
+) (blob []byte, entropy int, err error) {
 	layout := ComputeLayout(&config.Schema)
 	blob = make([]byte, config.Schema.GetBlobSize())
 	bounds, isZero, remaining := config.ListBounds(&round.BaseModel), true, blob
 	for groupIndex, group := range config.Schema.Groups {
 		start, end := layout.GroupOffsets[groupIndex], layout.GroupOffsets[groupIndex+1]
 		var squaredNorm float64
-		if err := delta.visitRanges(start, end, func(_ int, values []float32) { squaredNorm = addSquares(squaredNorm, values) }); err != nil {
+		if err := delta.visitRanges(start, end, func(_ int, values []float32) {
+			squaredNorm = addSquares(squaredNorm, values)
+		}); err != nil {
 			return nil, 0, err
 		}
 		norm := math.Sqrt(squaredNorm)
@@ -130,10 +137,12 @@ func (q *groupQuantizer) quantizeGroup(chunks []byte, delta vectorReader, groupE
 // quantizeChunk stores values, the elements of the vector from start on, times scale.
 func (q *groupQuantizer) quantizeChunk(chunk Chunk, values []float32, start int, scale float64) {
 	if chunk.IsRotated() {
-		chunk.quantizeRotated(values, scale, deriveRotation(q.roundNumber, start), q.encoding.GetSliceOffset(q.sliceIndex), q.random)
+		chunk.quantizeRotated(values, scale, deriveRotation(q.roundNumber, start),
+			q.encoding.GetSliceOffset(q.sliceIndex), q.random)
 		q.entropy += minBlobEntropy * min(1, int(chunk.GetMultiplier())) // Each round has its own rotation.
 	} else {
-		q.entropy += chunk.quantizeInt8((*[protocol.ChunkLength]float32)(values), scale, start == q.ditheredOffset, q.random)
+		q.entropy += chunk.quantizeInt8((*[protocol.ChunkLength]float32)(values), scale, start == q.ditheredOffset,
+			q.random)
 	}
 }
 

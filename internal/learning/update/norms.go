@@ -27,8 +27,8 @@ type incompleteChunk struct {
 // NewNormWriter returns a NormWriter for one blob under schema.
 func NewNormWriter(schema *protocol.Schema) *NormWriter {
 	return &NormWriter{
-		groups: schema.Groups, groupOffsets: ListGroupBlobOffsets(schema), squaredNorms: make([]uint64, len(schema.Groups)),
-		incompleteChunks: map[int]*incompleteChunk{},
+		groups: schema.Groups, groupOffsets: ListGroupBlobOffsets(schema),
+		squaredNorms: make([]uint64, len(schema.Groups)), incompleteChunks: map[int]*incompleteChunk{},
 	}
 }
 

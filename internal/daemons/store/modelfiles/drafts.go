@@ -116,7 +116,8 @@ func (s *Store) WriteModel(schema *protocol.Schema, write func(aggregate.Outputs
 		}
 	}
 	if err == nil {
-		model.Hashes, err = write(aggregate.Outputs{Model: model.drafts[0], Quantized: model.drafts[1], Optimizer: model.drafts[2]})
+		model.Hashes, err = write(aggregate.Outputs{Model: model.drafts[0], Quantized: model.drafts[1],
+			Optimizer: model.drafts[2]})
 	}
 	if err != nil {
 		model.Discard()
@@ -152,7 +153,8 @@ func (m *ModelDraft) visitDrafts(visit func(*Draft, protocol.Hash) error) error 
 func (m *ModelDraft) OpenFile(hash protocol.Hash) (*vfs.Reader, error) {
 	store := m.drafts[0].store
 	if index := slices.Index(listHashes(&m.Hashes), hash); index >= 0 {
-		if file, err := store.openVerifiedFile(m.drafts[index].path, hash, verificationLifetime); !errors.Is(err, fs.ErrNotExist) {
+		file, err := store.openVerifiedFile(m.drafts[index].path, hash, verificationLifetime)
+		if !errors.Is(err, fs.ErrNotExist) {
 			return file, err
 		}
 	}

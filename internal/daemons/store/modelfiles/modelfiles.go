@@ -112,7 +112,8 @@ func (s *Store) writeFile(path string, data []byte) error {
 // CheckSpace fails with protocol.CodeDiskFull if files of size bytes would reach into the reserve.
 func (s *Store) CheckSpace(size uint64) error {
 	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+size {
-		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but model files need %d and the ledger's reserve is %d",
+		return protocol.Errorf(protocol.CodeDiskFull,
+			"disk has %d free bytes, but model files need %d and the ledger's reserve is %d",
 			usage.AvailBytes, size, s.reserveBytes)
 	}
 	return nil

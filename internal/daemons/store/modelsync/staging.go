@@ -98,7 +98,9 @@ func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashe
 
 // newInitialModelWriter returns a function that nothing cancels: a sender that gives up finds the
 // model stored when it repeats its request.
-func newInitialModelWriter(schema *protocol.Schema, safetensors tensor.Content) func(aggregate.Outputs) (protocol.ModelHashes, error) {
+func newInitialModelWriter(
+	schema *protocol.Schema, safetensors tensor.Content,
+) func(aggregate.Outputs) (protocol.ModelHashes, error) {
 	return func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
 		return aggregate.WriteInitialModel(tiles.NewScheduler(context.Background()), schema, safetensors, outputs)
 	}

@@ -230,7 +230,9 @@ func (s *Syncer) findModelSigners(height uint64) protocol.DepotSet {
 
 // OpenBaseModel returns the verified inputs of the optimizer. It waits for missing files,
 // which keepBaseModel fetches.
-func (s *Syncer) OpenBaseModel(ctx context.Context, model protocol.ModelHashes) (base *aggregate.Version, closeFiles func(), err error) {
+func (s *Syncer) OpenBaseModel(ctx context.Context, model protocol.ModelHashes) (
+	base *aggregate.Version, closeFiles func(), err error,
+) {
 	err = hedge.RetryUntilSuccess(ctx, s.config.Logger, "read the base model", func() (err error) {
 		for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
 			if err := s.config.Models.WaitForPresence(ctx, hash, true); err != nil {

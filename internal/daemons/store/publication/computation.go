@@ -39,7 +39,9 @@ type modelWriter struct {
 
 // startComputation returns the computation for includedCount updates. Unless the latest one is that and has
 // not failed, it replaces the latest with write. It returns nil if the latest has more updates.
-func (w *modelWriter) startComputation(includedCount int, write func(context.Context) (*modelfiles.ModelDraft, error)) *computation {
+func (w *modelWriter) startComputation(
+	includedCount int, write func(context.Context) (*modelfiles.ModelDraft, error),
+) *computation {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	previous := w.latest
@@ -171,7 +173,8 @@ func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
 		return nil
 	}
 	hashes := current.draft.Hashes
-	a.publishAttestation(&sumexchange.Attestation{Model: &protocol.ModelStatement{Round: round, Manifest: a.offers.manifestHash, Model: hashes}})
+	a.publishAttestation(&sumexchange.Attestation{Model: &protocol.ModelStatement{Round: round,
+		Manifest: a.offers.manifestHash, Model: hashes}})
 	a.metrics.attestationSeconds.Observe(time.Since(startTime).Seconds())
 	a.config.Logger.Info("attested model", "round", round, "model", hashes.Model, "included_count", len(total.updates),
 		"holder_set_count", len(a.sets)-1, "sum_duration", sumDuration, "duration", time.Since(startTime))

@@ -57,7 +57,9 @@ func (a *aggregation) computeTotal(ctx context.Context, _ *holderSet) (*complete
 
 // fetchSubtotal returns the parts of the sum of holderSets, for which store is responsible. This store
 // repeats the work of a sibling that fails or is late.
-func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holderSets []protocol.DepotSet) (result []*completeSum, err error) {
+func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holderSets []protocol.DepotSet) (
+	result []*completeSum, err error,
+) {
 	if a.config.Peers.IsSelf(store) {
 		return a.waitForSums(ctx, holderSets)
 	}
@@ -67,7 +69,8 @@ func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holde
 		Try: func(ctx context.Context, methodIndex int, attempt *hedge.Attempt) (err error) {
 			parts := []*completeSum{{}}
 			if methodIndex == 0 {
-				parts[0].Data, err = a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "subtotals", holderSets...))
+				parts[0].Data, err = a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "subtotals",
+					holderSets...))
 			} else {
 				parts, err = a.waitForSums(ctx, holderSets)
 			}
@@ -87,7 +90,9 @@ func (a *aggregation) requestSums(holderSets []protocol.DepotSet) {
 }
 
 // waitForSums returns the sums of holderSets, which are in the manifest, once all are resolved.
-func (a *aggregation) waitForSums(ctx context.Context, holderSets []protocol.DepotSet) (sums []*completeSum, err error) {
+func (a *aggregation) waitForSums(ctx context.Context, holderSets []protocol.DepotSet) (
+	sums []*completeSum, err error,
+) {
 	a.requestSums(holderSets)
 	sums = make([]*completeSum, len(holderSets))
 	for index, holders := range holderSets {

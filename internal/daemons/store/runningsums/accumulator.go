@@ -91,7 +91,8 @@ func (a *Accumulator) Run(ctx context.Context) {
 		}
 		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime()))
 		if delay <= 0 {
-			_, _ = a.runPass(ctx, largestSet, len(view.Updates)) // Fails only with ctx or the scheduler, which ends after ctx.
+			// Fails only with ctx or the scheduler, which ends after ctx.
+			_, _ = a.runPass(ctx, largestSet, len(view.Updates))
 			continue
 		}
 		select {

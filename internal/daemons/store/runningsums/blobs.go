@@ -66,7 +66,8 @@ func (s *BlobSource) ReadBlobs(ctx context.Context, schema *protocol.Schema, man
 		}
 		addMutex.Lock()
 		defer addMutex.Unlock()
-		return errors.Join(ctx.Err(), add(schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, update.Unit), blob))
+		return errors.Join(ctx.Err(), add(schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, update.Unit),
+			blob))
 	}
 	var workers errgroup.Group
 	for range min(len(updates), maxBlobReadsPerSum) {

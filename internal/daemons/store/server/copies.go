@@ -70,7 +70,9 @@ type copyFormat struct {
 
 // openCopy returns the verified content of used, which the caller closes, and its schema. A dithered
 // copy is derived as it is read, so no reader holds more than a range of it in memory.
-func (h *ModelHandlers) openCopy(ctx context.Context, used usedCopy, openFile fileOpener) (*vfs.Reader, *protocol.Schema, error) {
+func (h *ModelHandlers) openCopy(ctx context.Context, used usedCopy, openFile fileOpener) (
+	*vfs.Reader, *protocol.Schema, error,
+) {
 	file, err := openFile(used.source)
 	if err != nil {
 		return nil, nil, err

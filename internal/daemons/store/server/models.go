@@ -93,7 +93,9 @@ func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Re
 }
 
 // serveFile streams a verified file from the page cache.
-func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) (err error) {
+func (h *ModelHandlers) serveFile(
+	writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string,
+) (err error) {
 	var file *vfs.Reader
 	used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash)
 	if used.variant == protocol.PlainCopy {
@@ -123,7 +125,9 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 }
 
 // getSegmentChain returns the chain of the file with hash.
-func (h *ModelHandlers) getSegmentChain(ctx context.Context, hash protocol.Hash, file tensor.Content) (protocol.SegmentChain, error) {
+func (h *ModelHandlers) getSegmentChain(ctx context.Context, hash protocol.Hash, file tensor.Content) (
+	protocol.SegmentChain, error,
+) {
 	return h.chains.getValue(ctx, hash, maxCachedChains, func() (protocol.SegmentChain, error) {
 		segmentChain, err := protocol.ComputeSegmentChain(file, int(file.Size()))
 		if err == nil && segmentChain.GetHash() != hash {

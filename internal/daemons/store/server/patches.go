@@ -38,9 +38,10 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
 		_, isBaseUsed := findUsedCopy(&snapshot.State, key.base.hash)
 		isExempt := isSampled || isBaseUsed
-		encoded = h.patches.getPatch(key, transport.ParseAddressPrefix(request.RemoteAddr), isExempt, func() (*encodedPatch, error) {
-			return h.encodePatch(key, h.Models.OpenFile)
-		})
+		encoded = h.patches.getPatch(key, transport.ParseAddressPrefix(request.RemoteAddr), isExempt,
+			func() (*encodedPatch, error) {
+				return h.encodePatch(key, h.Models.OpenFile)
+			})
 		if encoded != nil && isSampled {
 			h.forecast.recordRequest(key)
 		}

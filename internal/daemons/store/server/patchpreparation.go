@@ -119,7 +119,8 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 		chainPreparation.Go(func() {
 			if file, err := next.files.OpenFile(next.files.Hashes.Model); err == nil {
 				defer file.Close()
-				_, _ = h.getSegmentChain(context.Background(), next.files.Hashes.Model, file) // A request reports a failure.
+				// A request reports a failure.
+				_, _ = h.getSegmentChain(context.Background(), next.files.Hashes.Model, file)
 			}
 		})
 		keys := h.forecast.listLikelyPatches(state, &next.files.Hashes)

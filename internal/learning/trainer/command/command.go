@@ -201,7 +201,8 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	if err := t.writeSeries(request.Clock, content); err != nil {
 		return err
 	}
-	if err := errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700), writeModel(content.BaseModelPath, request.Model)); err != nil {
+	if err := errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700), writeModel(content.BaseModelPath,
+		request.Model)); err != nil {
 		return fmt.Errorf("write the input of the trainer command: %w", err)
 	}
 	t.releaseMemory() // The garbage of the caller would add to the peak of the program.
