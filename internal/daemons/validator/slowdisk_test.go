@@ -14,20 +14,21 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
-// startWithSlowDisk starts a node whose later fsyncs take latency.
-func (c *testCluster) startWithSlowDisk(nodeIndex int, latency time.Duration) {
-	var hasStarted atomic.Bool // Pebble opens under a mutex, on which virtual time cannot wait.
+// startWithSlowDisk starts a node whose later fsyncs take initialLatency, and returns the variable of that latency.
+func (c *testCluster) startWithSlowDisk(nodeIndex int, initialLatency time.Duration) *atomic.Int64 {
+	var latency atomic.Int64 // It is zero while Pebble opens and closes under a mutex, on which virtual time cannot wait.
 	n := c.nodes[nodeIndex]
 	n.config.FS = errorfs.Wrap(n.config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if hasStarted.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
-			time.Sleep(latency)
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			time.Sleep(time.Duration(latency.Load()))
 		}
 		return nil
 	}))
 	c.startNodes(nodeIndex)
 	synctest.Wait()
-	hasStarted.Store(true)
-	c.t.Cleanup(func() { hasStarted.Store(false) })
+	latency.Store(int64(initialLatency))
+	c.t.Cleanup(func() { latency.Store(0) })
+	return &latency
 }
 
 // measureCommitTimes returns the sorted times from the submission of an update to its checkpoint. The updates go
@@ -46,7 +47,7 @@ func (c *testCluster) measureCommitTimes(count int, pause time.Duration) (times 
 }
 
 // Every quorum needs the slow validator. Its two votes and the block take three fsyncs, one more if it
-// leads, and two more if it must first skip the stopped leaders.
+// leads, and two more if it must first skip the stopped leaders. A vote may also wait for a write in progress.
 func TestSlowDiskBesideTwoStoppedValidatorsCostsFewFsyncsPerBlock(t *testing.T) {
 	for _, latency := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
 		t.Run(fmt.Sprint(latency), func(t *testing.T) {
@@ -58,8 +59,8 @@ func TestSlowDiskBesideTwoStoppedValidatorsCostsFewFsyncsPerBlock(t *testing.T) 
 				median, worst := times[len(times)/2], times[len(times)-1]
 				t.Logf("median %v, worst %v", median, worst)
 				const forwardingDelay = 126 * time.Millisecond
-				if median > 4*latency+forwardingDelay || worst > 5*latency+forwardingDelay {
-					t.Errorf("median is %v and worst %v, expected at most 4 and 5 fsyncs of %v", median, worst, latency)
+				if median > 4*latency+forwardingDelay || worst > 6*latency+forwardingDelay {
+					t.Errorf("median is %v and worst %v, expected at most 4 and 6 fsyncs of %v", median, worst, latency)
 				}
 				testutil.RequireEqual(t, "live peers of node 0", cluster.nodes[0].validator.GetStatus().LivePeerCount, 4)
 			})
@@ -83,10 +84,13 @@ func TestValidatorWithAHangingDiskSendsNoVoteAndBecomesStale(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 8)
 		cluster.startNodes(0, 1, 3, 4)
-		cluster.startWithSlowDisk(2, 20*time.Second)
+		latency := cluster.startWithSlowDisk(2, 0)
+		cluster.waitForOpenRound(0)
+		time.Sleep(time.Second)
+		latency.Store(int64(20 * time.Second)) // An idle block is due after 5 s.
 		time.Sleep(15 * time.Second)
 		status := cluster.nodes[0].validator.GetStatus()
-		testutil.RequireEqual(t, "height without the hanging validator's vote", status.Height, 0)
+		testutil.RequireEqual(t, "height without the hanging validator's vote", status.Height, 1)
 		testutil.RequireEqual(t, "live peers of node 0", status.LivePeerCount, 3)
 		if err := cluster.nodes[2].validator.CheckReadiness(); err == nil || !strings.Contains(err.Error(), "disk may hang") {
 			t.Errorf("readiness is %v, expected an error that names the disk", err)
