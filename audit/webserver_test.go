@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,5 +152,25 @@ func TestPermanentFailureOfAWebServerIsNoVerificationFailure(t *testing.T) {
 				t.Errorf("%s: error is %q, expected it to contain %q", prefix, err, expectedText)
 			}
 		}
+	}
+}
+
+func TestStalledWebServerGetsFewRequests(t *testing.T) {
+	history, directory := newHistory(1), newArchiveDirectory(t)
+	testutil.RequireNoError(t, appendToArchive(t, history, directory, Options{LastRound: 1}).err)
+	var requestCount atomic.Int64
+	err := auditHostedArchive(t, history, directory.Path, func(writer http.ResponseWriter, request *http.Request, data []byte, requestIndex int) {
+		if !strings.HasPrefix(request.URL.Path, "/v1/segments/") {
+			sendRange(writer, request, data, 0)
+			return
+		}
+		requestCount.Store(max(requestCount.Load(), int64(requestIndex+1)))
+		sendHalf(writer, request, data, 0)
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	})
+	auditResult{err: err}.requireClass(t, client.ErrUnavailable)
+	if count := requestCount.Load(); count > 4 {
+		t.Errorf("a stalled file was requested %d times, expected at most 4", count)
 	}
 }

@@ -60,7 +60,7 @@ func (c *Client) hasSingleSource() bool { return c.unitKey == nil && len(c.sourc
 const minResumeCount = 3
 
 // mustResume reports whether a request is repeated after its failure with failureIndex, even if RetryDuration has
-// passed. On a slow link, one response can outlast that duration.
+// passed. On a slow link, one response can outlast that duration. A stall has had its timeout already.
 func (c *Client) mustResume(failureIndex int, err error) bool {
-	return c.hasSingleSource() && errors.Is(err, errInterrupted) && failureIndex < minResumeCount
+	return c.hasSingleSource() && errors.Is(err, errInterrupted) && !isTimeout(err) && failureIndex < minResumeCount
 }

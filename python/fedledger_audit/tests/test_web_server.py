@@ -31,7 +31,8 @@ def send_whole_file(handler, data):
 
 def send_range(handler, data):
     offset = int(handler.headers.get("Range", "bytes=0-")[6:-1])
-    send_header(handler, 206 if offset else 200, len(data) - offset)
+    content_range = f"bytes {offset}-{len(data) - 1}/{len(data)}"
+    send_header(handler, 206 if offset else 200, len(data) - offset, Content_Range=content_range)
     handler.wfile.write(data[offset:])
 
 
@@ -122,3 +123,14 @@ def test_permanent_failure_is_no_verification_failure(audit_hosted_archive, pref
     exit_code, message = audit_hosted_archive(send, prefix=prefix)
     assert exit_code == 3
     assert text in message
+
+
+def test_part_of_the_requested_range_is_no_verification_failure(audit_hosted_archive):
+    def send_part(handler, data):
+        offset = int(handler.headers["Range"][6:-1])
+        send_header(handler, 206, 10, Content_Range=f"bytes {offset}-{offset + 9}/{len(data)}")
+        handler.wfile.write(data[offset : offset + 10])
+
+    exit_code, message = audit_hosted_archive(send_half, send_part, prefix="/v1/packs/")
+    assert exit_code == 3
+    assert "Content-Range" in message

@@ -20,7 +20,8 @@ type latencyWindow struct {
 
 // recordLatency runs when the instance has committed. The next height keeps a timeout that has doubled,
 // or takes the short timeout if that is longer, for as long as blocks are that slow. Otherwise saturated validators
-// would repeat the failed views at every height. Two hostile leaders can raise neither, and one fast block resets it.
+// would repeat the failed views at every height. Two hostile leaders can neither double it nor raise the median
+// of seven blocks, and one fast block resets it.
 func (e *Engine) recordLatency() {
 	e.latency.initialTimeout = e.instance.GetTimeout()
 	if proposalTime, isKnown := e.instance.GetProposalTime(); isKnown {

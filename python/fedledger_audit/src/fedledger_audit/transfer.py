@@ -133,6 +133,8 @@ def send_request(
         request = urllib.request.Request(url, None, {"Range": f"bytes={offset}-"} if offset else {})
         response: http.client.HTTPResponse = opener.open(request, timeout=budget.get_timeout())
         is_partial = offset > 0 and response.status == http.HTTPStatus.PARTIAL_CONTENT
+        if is_partial:
+            check_range(response, offset)
         if is_partial or response.status == http.HTTPStatus.OK:
             return check_body(response, budget, 0 if is_partial else offset)
         response.close()
@@ -146,6 +148,15 @@ def send_request(
         if not url.startswith(URL_PREFIXES):
             raise UnavailableError("the target of a redirect is not an http or https URL")
     raise UnavailableError(f"more than {MAX_REDIRECT_COUNT} redirects")
+
+
+def check_range(response: http.client.HTTPResponse, offset: int) -> None:
+    """Refuses a part of the rest of a file, whose end would look like that of the file."""
+    text = response.getheader("Content-Range", "")
+    match = re.fullmatch(rf"bytes {offset}-(\d+)/(\d+)", text)
+    if not match or int(match[1]) + 1 != int(match[2]):
+        response.close()
+        raise UnavailableError(f"Content-Range is {text!r:.64}, expected all bytes from {offset}")
 
 
 def check_body(
