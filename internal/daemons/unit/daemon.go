@@ -231,9 +231,6 @@ func (d *Daemon) observeEvent(event client.Event) {
 // network, the trainer or the disk costs one round at most, and is logged.
 func (d *Daemon) Run(ctx context.Context) error {
 	d.logger.Info("unit started", "key", d.GetPublicKey())
-	if view := d.client.GetView(); d.config.Network.Genesis.Version == protocol.Version1 && (view == nil || view.GetState().Version == protocol.Version1) {
-		d.logger.Warn("the last known protocol version is 1; if the depots still run release 0.1, this unit cannot train: upgrade the network to version 2 with release 0.2 first")
-	}
 	if view := d.client.GetView(); view != nil {
 		d.lastUpdateRound = view.GetRound().Number
 		storedTime := max(view.GetWallTime(), d.state.Usage.BlockTime)
