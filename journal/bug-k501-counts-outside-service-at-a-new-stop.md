@@ -10,4 +10,4 @@ Model testers of the fix found that its first two versions were too eager: one m
 
 **Tests.** `TestNewStopHasNoCountOutsideItsService`, `TestOneOutageInTheFirstWeeksIsNotOutsideService`
 
-**Limit.** A stop that closes on only one day of the week has counts for it until the second week shows that (`TestNewStopHasNoCountOnItsClosedDay`, expected to fail). An outage of a whole first weekend looks like a closure. With a single day of readings, a night looks like an outage and has counts, so the test starts at two days.
+**Limit.** A stop that closes on only one day of the week has counts for it until the second week shows that (`TestStopHasNoCountOnADayOnWhichItHasClosedTwice`). Before that, its file equals that of a stop with one outage, so no rule can serve both. An outage of a whole first weekend looks like a closure. With a single day of readings, a night looks like an outage and has counts, so the test starts at two days.

@@ -6,23 +6,23 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/series"
-	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
-func TestNewStopHasNoCountOnItsClosedDay(t *testing.T) {
-	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
-		time.Sleep(time.Until(testchain.StartTime.ToTime()))
-		const closedIndex = 4
-		isClosed := func(age int) bool { return age > 6*series.HoursPerDay && age <= series.HoursPerWeek }
-		u.startForecasts(newHourlySource(time.Now(), "UTC", 13*series.HoursPerDay, isClosed))
-		count := u.waitForForecast("^ok,").Hours[closedIndex].Count
-		knownissue.ExpectFailure(t, "a stop that closes on one day of the week has counts for it until its second week", func() error {
-			if count != nil {
-				return fmt.Errorf("the forecast has %v passengers for an hour of the closed day", *count)
-			}
-			return nil
+// One day without readings may be an outage, after which the stop needs its forecast.
+func TestStopHasNoCountOnADayOnWhichItHasClosedTwice(t *testing.T) {
+	for dayCount, expectsCount := range map[int]bool{13: true, 15: false} {
+		t.Run(fmt.Sprint(dayCount, " days"), func(t *testing.T) {
+			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+				time.Sleep(time.Until(testchain.StartTime.ToTime()))
+				const closedIndex = 4
+				isClosed := func(age int) bool { return (age-1)%series.HoursPerWeek >= 6*series.HoursPerDay }
+				u.startForecasts(newHourlySource(time.Now(), "UTC", dayCount*series.HoursPerDay, isClosed))
+				hasCount := u.waitForForecast("^ok,").Hours[closedIndex].Count != nil
+				testutil.RequireEqual(t, "presence of a count on the closed day", hasCount, expectsCount)
+			})
 		})
-	})
+	}
 }
