@@ -146,6 +146,12 @@ func (s *Store) isLedgerDiskFull() bool {
 
 func (s *Store) openWritePath() (err error) {
 	c := &s.config
+	// Rounds continue while two stores are full. Their models must not displace the ledger, which
+	// has yet to receive the retention proposal that frees the disk.
+	ledgerReserveBytes := c.DiskReserveBytes / 2
+	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), ledgerReserveBytes, c.Logger); err != nil {
+		return err
+	}
 	s.blobs, err = blobfiles.Open(blobfiles.Options{
 		FS: c.FS, Directory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes, Registerer: c.Registerer,
 		GetModelBytes: s.getNextModelSize,
@@ -200,12 +206,6 @@ func (s *Store) openUnitReports() (err error) {
 
 func (s *Store) openPublication() (err error) {
 	c := &s.config
-	// Rounds continue while two stores are full. Their models must not displace the ledger, which
-	// has yet to receive the retention proposal that frees the disk.
-	ledgerReserveBytes := c.DiskReserveBytes / 2
-	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), ledgerReserveBytes, c.Logger); err != nil {
-		return err
-	}
 	var initialModel tensor.Content
 	if c.InitialModelPath != "" {
 		switch file, err := (&vfs.SharedFiles{FS: c.FS}).Open(c.InitialModelPath); {

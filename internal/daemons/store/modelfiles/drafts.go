@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,28 @@ type Draft struct {
 	path  string
 	// isFinished is true once the file is closed.
 	isFinished bool
+	// isInModel is true for a part of a ModelDraft, whose writtenSize counts toward Store.CountModelDraftBytes.
+	isInModel   bool
+	writtenSize atomic.Int64
+}
+
+// WriteAt implements io.WriterAt.
+func (d *Draft) WriteAt(data []byte, offset int64) (int, error) {
+	size, err := d.File.WriteAt(data, offset)
+	if d.isInModel {
+		d.writtenSize.Add(int64(size))
+		d.store.modelDraftBytes.Add(int64(size))
+	}
+	return size, err
+}
+
+// CountModelDraftBytes returns the disk space that the unfinished results of WriteModel have taken.
+func (s *Store) CountModelDraftBytes() uint64 { return uint64(s.modelDraftBytes.Load()) }
+
+// markFinished precedes the removal or renaming of the file, so its space is never counted as both taken and free.
+func (d *Draft) markFinished() {
+	d.isFinished = true
+	d.store.modelDraftBytes.Add(-d.writtenSize.Swap(0))
 }
 
 // removeDrafts also removes the files in which release 0.4 kept a speculative model.
@@ -58,7 +81,7 @@ func (s *Store) CreateDraft(size int) (*Draft, error) {
 // Discard removes the draft, unless Commit was called.
 func (d *Draft) Discard() {
 	if !d.isFinished {
-		d.isFinished = true
+		d.markFinished()
 		_, _ = d.Close(), d.store.fs.Remove(d.path) // The next Open removes what is left.
 	}
 }
@@ -68,7 +91,7 @@ func (d *Draft) Discard() {
 func (d *Draft) Commit(hash protocol.Hash) error {
 	s := d.store
 	defer s.changes.Broadcast()
-	d.isFinished = true
+	d.markFinished()
 	err := errors.Join(d.Sync(), d.Close())
 	if err == nil {
 		err = s.fs.Rename(d.path, s.getPath(hash))
@@ -112,7 +135,7 @@ func (s *Store) WriteModel(schema *protocol.Schema, write func(aggregate.Outputs
 	for err == nil && len(model.drafts) < len(listHashes(&model.Hashes)) {
 		var draft *Draft
 		if draft, err = s.CreateDraft(0); err == nil {
-			model.drafts = append(model.drafts, draft)
+			draft.isInModel, model.drafts = true, append(model.drafts, draft)
 		}
 	}
 	if err == nil {

@@ -47,6 +47,8 @@ type Store struct {
 	checks singleflight.Group
 	// draftCount numbers the drafts.
 	draftCount atomic.Uint64
+	// modelDraftBytes is the result of CountModelDraftBytes.
+	modelDraftBytes atomic.Int64
 
 	mutex         sync.Mutex
 	verifications map[protocol.Hash]verification

@@ -11,6 +11,8 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -161,5 +163,49 @@ func TestCrashBetweenTilesYieldsTheSameModel(t *testing.T) {
 		node.Start()
 		cluster.WaitForModel(protocol.AllDepots)
 		cluster.WaitForCertificate()
+	})
+}
+
+// meteredDisk has capacityBytes for the drafts of models. Its other files take no space.
+type meteredDisk struct {
+	vfs.FS
+	capacityBytes uint64
+}
+
+func (d meteredDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	usage := pebblevfs.DiskUsage{AvailBytes: d.capacityBytes, TotalBytes: d.capacityBytes}
+	names, _ := d.List(teststores.ModelDirectory + "/drafts") // The first draft creates the directory.
+	for _, name := range names {
+		if info, err := d.Stat(teststores.ModelDirectory + "/drafts/" + name); err == nil {
+			usage.AvailBytes -= uint64(info.Size())
+		}
+	}
+	return usage, nil
+}
+
+func TestSpeculativeModelTakesNoSpaceFromLaterUpdates(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		schema := &cluster.Chain.GetSnapshot().Config.Schema
+		requiredBytes := blobfiles.DefaultReserveBytes + uint64(schema.GetBlobSize()) + aggregate.GetVersionSize(schema)
+		sufficient, insufficient := cluster.Nodes[0], cluster.Nodes[6]
+		sufficient.WrapFS = func(inner vfs.FS) vfs.FS { return meteredDisk{inner, requiredBytes} }
+		insufficient.WrapFS = func(inner vfs.FS) vfs.FS { return meteredDisk{inner, requiredBytes - 1} }
+		checkStatus := func(phase string) {
+			t.Helper()
+			testutil.RequireEqual(t, phase+": sufficient disk is full", sufficient.Daemon.GetStatus().IsDiskFull, false)
+			testutil.RequireEqual(t, phase+": insufficient disk is full", insufficient.Daemon.GetStatus().IsDiskFull, true)
+		}
+		startAtDeadline(cluster)
+		checkStatus("before the speculation")
+		blobs := cluster.NewBlobs(13, testchain.FirstQuorum)
+		commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[:11])
+		checkStatus("first speculation")
+		commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[11:12])
+		checkStatus("second speculation")
+		cluster.RunRound(blobs[12:])
+		cluster.WaitForModel(protocol.AllDepots)
+		checkStatus("next round")
 	})
 }
