@@ -61,6 +61,8 @@ type testUnit struct {
 
 	mutex sync.Mutex
 	log   bytes.Buffer
+	// wrapFS, unless nil, wraps the filesystem of each daemon.
+	wrapFS func(vfs.FS) vfs.FS
 }
 
 // runInVirtualTime runs test, in parallel with the others, with a stopped unit of a new network.
@@ -95,6 +97,9 @@ func (u *testUnit) startDaemon() {
 	u.config.FS = u.fs
 	if u.isFull != nil {
 		u.config.FS = fullFS{u.fs, u.isFull}
+	}
+	if u.wrapFS != nil {
+		u.config.FS = u.wrapFS(u.config.FS)
 	}
 	daemon, err := New(u.config)
 	testutil.RequireNoError(u, err)

@@ -223,6 +223,9 @@ func (d *Daemon) installModel(
 	ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model, lossRatio float64,
 ) error {
 	fileHash, err := hashModel(model)
+	if err == nil && d.isModelExact() { // A model from a local file is read again after its verification.
+		err = protocol.CheckHash("model", fileHash, file.Hash)
+	}
 	if err != nil {
 		return err
 	}

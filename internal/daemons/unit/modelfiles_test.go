@@ -5,10 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -60,4 +65,48 @@ func TestUnitWithATrainerCommandTrainsScoresAndInstallsWithoutLoadingAModel(t *t
 			})
 		})
 	}
+}
+
+// decayingDisk flips a bit of the last element of the pinned model in ReadAt, but not in Read, which hashes it.
+type decayingDisk struct{ vfs.FS }
+
+type decayingFile struct{ vfs.File }
+
+func (d decayingDisk) Open(path string, options ...pebblevfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, options...)
+	if err == nil && strings.HasSuffix(path, pinnedModelFileName) {
+		file = decayingFile{file}
+	}
+	return file, err
+}
+
+func (f decayingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	size, err := f.File.ReadAt(buffer, offset)
+	if size >= 4 && offset+int64(size) == testutil.RequireValue(f.Stat()).Size() {
+		buffer[size-4] ^= 1
+	}
+	return size, err
+}
+
+func TestPinnedModelThatChangesAfterItsVerificationIsNotInstalled(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Trainer, u.config.PinnedRound = lazyTrainer{u.installScoringTrainer(-10), t}, new(uint64(0))
+		u.startDaemon()
+		u.runRounds(2)
+		expected := u.readModel()
+		u.stop()
+		testutil.RequireNoError(t, u.fs.Remove("/unit/"+modelFileName))
+		u.wrapFS = func(inner vfs.FS) vfs.FS { return decayingDisk{inner} }
+		u.startDaemon()
+		u.runRounds(2)
+		time.Sleep(2 * modelCheckInterval)
+		if actual, err := vfs.ReadFile(u.fs, "/unit/"+modelFileName); err == nil && !bytes.Equal(actual, expected) {
+			t.Fatal("the unit installed a model that differs from the pinned one")
+		}
+		u.stop()
+		u.wrapFS = nil
+		u.startDaemon()
+		u.runRounds(2)
+		u.requireModel(expected)
+	})
 }
