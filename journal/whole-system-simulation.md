@@ -23,6 +23,9 @@ The scenario files keep 20 ms, so that seven depots still lose power at once.
 ## What failed
 
 - **Mutexes.** A wait for a `sync.Mutex` is not durable, so the clock stops if its holder waits for the network. The fleet held two across a download, which hung `mixed.toml`, and the timeline held two across whole faults. No daemon did.
+- **A loop that never blocks** also stops the clock. Two generated schedules hung in `endless_responses`: `net/http` discards the body of a response to `HEAD`, which repair sends, so no write ever failed. With real processes,
+  that loop kept a core of the hostile store busy until the process ended. It now holds such a request.
+- **`byzantine.toml` unreduced** passed 11 of 11 runs, but in one `shift_time` took effect only once, and zero is a violation. CI keeps the variant with spread arrivals, whose minimum was 8.
 - **Slow disks.** With an fsync of 20 ms, the clock stopped at the start: Pebble holds its mutex during some fsyncs, and its compaction scheduler waits for it. `Run` refuses `limits`. A message that is sent just before its fsync
   therefore has only a race to show itself in.
 - **Repeatability.** A seed fixes keys and faults, but not the order of goroutines. The counts of violations of 12 of 14 seeded bugs were nevertheless equal in four runs.
@@ -39,7 +42,7 @@ One run of each unchanged file, on a shared 32-core machine with `GOMAXPROCS=4`:
 | `deadline.toml`, 1,200 units | 40 | 88 |
 | `byzantine.toml`, 1,000 units | 61 | 107 |
 
-Virtual time saves no computation. The 17 scenarios of CI take about 710 core-seconds, and 7.6 GB with six at once. The gain is that they need no free core: they passed at load averages from 60 to 110.
+Virtual time saves no computation. The 16 scenarios of CI and the unreduced `byzantine.toml` take about 710 core-seconds, and 7.6 GB with six at once. The gain is that they need no free core: they passed at load averages from 60 to 110.
 
 ## Seeded bugs
 
@@ -56,11 +59,11 @@ All ten bugs that the history checker found with real processes are found in vir
 
 ## Search
 
-No run found a bug in the product. They covered the notices, the streamed models and the validator's group commit; only the last twelve generated schedules also covered the admission scheduler.
+No run found a bug in the product. The runs were spread over the redesigns of check-ins, model streaming, group commit and admission, so only the last of them cover all four.
 
 | Runs | Content |
 | --- | --- |
-| 26, two of them with the race detector | Generated faults and proposals, with loss, torn writes and six crashing unit daemons |
+| 22, two of them with the race detector | Generated faults and proposals, with loss, torn writes and six crashing unit daemons |
 | 70 | Eleven power losses or kills of three to seven depots in 14 rounds, half of them around the deadline, with the same additions. Half had two Byzantine depots. |
 | 32 | Each Byzantine behavior alone, with 99% saved required |
 

@@ -55,6 +55,9 @@ func (s *store) serveRead(inner http.Handler, writer http.ResponseWriter, reques
 		s.record(behavior)
 		return s.serveFalseHead(inner, writer, request, behavior)
 	case EndlessResponses:
+		if request.Method == http.MethodHead { // net/http discards its body, so no write would ever block or fail.
+			return s.holdRequest(request, behavior)
+		}
 		s.record(behavior)
 		chunk := make([]byte, endlessChunkSize)
 		for err := error(nil); err == nil; {

@@ -54,13 +54,14 @@ func reduceFleet(t *testing.T, fileName string, lastArrivalSeconds int) []byte {
 func TestExternalFaultScenarios(t *testing.T) {
 	t.Parallel()
 	for _, fileName := range []string{
-		"byzantine.toml", "faults/deadline.toml", "faults/outages.toml", "faults/lost-disks.toml",
+		"faults/deadline.toml", "faults/outages.toml", "faults/lost-disks.toml",
 		"faults/partition.toml", "faults/stopped-pairs.toml", "faults/power-loss.toml", "faults/clock-steps.toml",
 		"faults/stalls.toml", "faults/sliced.toml",
 	} {
 		runInParallel(t, fileName, readScenario(fileName), wholesystem.Options{})
 	}
-	// A Byzantine validator leads only in the third quarter of a round, which ends at 9 s.
+	// A Byzantine validator leads only in the third quarter of a round, which ends at 9 s. In the unreduced
+	// file it may therefore get no turn, which is a violation.
 	runInParallel(t, "reduced/byzantine.toml", reduceFleet(t, "byzantine.toml", 8), wholesystem.Options{})
 	runInParallel(t, "reduced/deadline.toml", reduceFleet(t, "faults/deadline.toml", 2), wholesystem.Options{})
 	t.Run("faults/full-disks.toml", func(t *testing.T) {

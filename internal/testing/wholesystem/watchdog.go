@@ -11,7 +11,8 @@ import (
 
 // watchVirtualClock prints the goroutines that wait for a mutex once tickCount has stood still for a minute.
 // Such a wait is not durable, so it stops the virtual clock for good if the holder waits for that clock.
-// The test then fails at its timeout; a machine that is only slow fails nothing.
+// So does a loop that never blocks, which the stacks of SIGQUIT show. The test then fails at its timeout; a
+// machine that is only slow fails nothing.
 func watchVirtualClock(name string, tickCount *atomic.Int64) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
