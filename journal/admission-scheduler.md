@@ -65,3 +65,32 @@ Notices made `outage.toml` harder. During the pause every unit fell back from da
 Metering the accepts moved the queue into the kernel's backlog, where sampled units and depots wait with everyone.
 The batches gained nothing by themselves. They stay because the two goroutines that answer datagrams would otherwise
 get one start per completion, whatever their weight; their part in the last row is unmeasured.
+
+## Results
+
+Three alternating runs per commit on a quiet 32-core AMD EPYC, with the three scenarios side by side and shortened.
+*Before* has notices. The first run before had much stolen CPU time, and holds the worst figures of the first row.
+
+| Scenario | Before | With the scheduler and the client's changes |
+| --- | --- | --- |
+| `compact/hostile.toml`, two rounds, 22 cores: round time | 2.27 to 3.25 s | 1.82 to 2.88 s; no proven difference |
+| `jitter.toml`, four cores: transfer time without jitter | 2.7 to 4.7 s | 2.6 to 3.2 s |
+| With jitter | 16.8 to 19.9 s; 71 to 84% saved | 2.5 to 3.2 s; all saved |
+| The sweep above, six cores: of 2,000 | 303, 434, 324 | 1,249, 1,204, 993 |
+| Two rounds of 5,000 | 912 and 532; 813 and 384; 720 and 326 | 891 and 1,197; 914 and 783; 956 and 1,113 |
+| Then of 250 | 216, 250, 250 | 250, 242, 250 |
+
+In one run each on the busy machine, `outage.toml` and `check-in-overlap.toml` saved every update, and `cpu-sweep.toml`
+failed with 1,012 and 1,237 against a peak of 1,543. The product has about 360 lines more than before.
+
+## What stands in the way
+
+- **Processor.** The worst round of 5,000 saves 65 to 86% of the peak. Publication shares the core, and takes 2 s after
+  a full round. The peak follows a light round and has 10 s, and later rounds have 8 to 9 s. A unit also polls at
+  three stores, each of which must at least accept and close its connection.
+- **Disk.** `disk.toml` saved 72 at its peak, and 46 and then 22 of 800 on three cores. The second round of 800 saved 14
+  without the scheduler and 7 to 11 with an early variant, which is void. The cause was not found: a round admitted 93
+  uploads for those 22, so duplicates at several stores are the first suspect.
+- **Descriptors.** `descriptors.toml` saved 617 of 2,000 against 800 on four cores. With an early variant it still
+  collapsed on two. The listener's eviction at the connection limit is unchanged, and outside the scheduler.
+- **Link.** An early variant saved 82 to 83% of the peak in `link.toml`, on three busy cores.
