@@ -82,6 +82,7 @@ Three alternating runs per commit on a quiet 32-core AMD EPYC, with the three sc
 
 In one run each on the busy machine, `outage.toml` and `check-in-overlap.toml` saved every update, and `cpu-sweep.toml`
 failed with 1,012 and 1,237 against a peak of 1,543. The product has about 360 lines more than before.
+[The phase tables](phase-tables.md) have the runs on separate machines.
 
 ## What stands in the way
 
