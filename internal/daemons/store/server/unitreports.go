@@ -62,7 +62,8 @@ func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, reques
 func (h UnitReportHandlers) serveChanges(writer http.ResponseWriter, request *http.Request) error {
 	cursor, err := transport.ParsePathUint(request, "cursor")
 	if err == nil {
-		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, transport.CacheNever, protocol.Encode(h.Registry.GetPage(cursor)))
+		page := h.Registry.GetPage(cursor, request.URL.Query().Has(unitreports.SensorKeysParameter))
+		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, transport.CacheNever, protocol.Encode(page))
 	}
 	return err
 }

@@ -17,6 +17,10 @@ import (
 // PathChanges, followed by a cursor, serves a Page.
 const PathChanges = httpapi.PathPeerPrefix + "unit-reports/"
 
+// SensorKeysParameter, in the query of PathChanges, includes the reports that have a MissingSensorKey. A store of
+// release 0.4 cannot decode a page with one, and would never get the reports after it.
+const SensorKeysParameter = "sensor_keys"
+
 // Page holds the reports that a store received after a cursor.
 type Page struct {
 	_ struct{} `cbor:",toarray"`
@@ -26,9 +30,11 @@ type Page struct {
 }
 
 // GetPage returns the changes after cursor. An unknown cursor selects the first page.
-func (r *Registry) GetPage(cursor uint64) *Page { return r.listChanges(cursor, maxPageLength) }
+func (r *Registry) GetPage(cursor uint64, includesSensorKeys bool) *Page {
+	return r.listChanges(cursor, maxPageLength, includesSensorKeys)
+}
 
-func (r *Registry) listChanges(cursor uint64, maxLength int) *Page {
+func (r *Registry) listChanges(cursor uint64, maxLength int, includesSensorKeys bool) *Page {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if cursor > r.lastCursor {
@@ -36,7 +42,7 @@ func (r *Registry) listChanges(cursor uint64, maxLength int) *Page {
 	}
 	var changes []record
 	for _, known := range r.records {
-		if known.cursor > cursor {
+		if known.cursor > cursor && (includesSensorKeys || known.signed.Report.MissingSensorKey == "") {
 			changes = append(changes, known)
 		}
 	}
@@ -78,7 +84,8 @@ func (r *Registry) fetchPages(ctx context.Context, peer peers.Peer, cursor uint6
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	for range maxPagesPerRound {
-		data, err := r.options.Peers.Fetch(ctx, peer, peers.Bulk, transport.Request{Path: fmt.Sprint(PathChanges, cursor)}, maxPageSize)
+		request := transport.Request{Path: fmt.Sprintf("%s%d?%s", PathChanges, cursor, SensorKeysParameter)}
+		data, err := r.options.Peers.Fetch(ctx, peer, peers.Bulk, request, maxPageSize)
 		if err != nil {
 			break
 		}

@@ -42,10 +42,10 @@ func (r *Registry) loadFile() error {
 
 // saveFile writes the file if a report has changed. Only Run calls it.
 func (r *Registry) saveFile() {
-	if len(r.listChanges(r.savedCursor, 1).Reports) == 0 {
+	if len(r.listChanges(r.savedCursor, 1, true).Reports) == 0 {
 		return
 	}
-	all, stored := r.listChanges(r.firstCursor, math.MaxInt), file{Version: fileVersion}
+	all, stored := r.listChanges(r.firstCursor, math.MaxInt, true), file{Version: fileVersion}
 	for index := range all.Reports {
 		stored.Reports = append(stored.Reports, protocol.Encode(&all.Reports[index]))
 	}

@@ -129,3 +129,32 @@ func FuzzPage(f *testing.F) {
 		}
 	})
 }
+
+// A store of release 0.4.0 requests pages without a query. It cannot decode a page that has a missing sensor key, and
+// would request the same page in every round.
+func TestMissingSensorKeyReachesOnlyStoresThatRequestIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := teststores.NewCluster(t, teststores.Options{})
+		c.StartDepots(protocol.AllDepots)
+		c.RunRound(c.NewBlobs(3, 0b11111))
+		waitForFleet(t, c.Nodes[0], 0, 3)
+		for index, sensorKey := range []string{"interval", "", "aggregation"} {
+			report := protocol.UnitReport{Round: 2, Software: protocol.Software{LatestVersion: nextVersion}}
+			report.MissingSensorKey = sensorKey
+			signed := protocol.SignUnitReport(c.Fixture.Network.ID, c.UnitKeys[index], report)
+			testutil.RequireNoError(t, submitReport(c.Nodes[0], signed))
+		}
+		c.CloseRound()
+		waitForFleet(t, c.Nodes[6], 3, 3)
+		client := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[6]})
+		defer client.Close()
+		target := transport.NewPinnedTarget(c.Nodes[0].Store.Address, c.StoreKeys[0].GetPublicKey())
+		request := transport.Request{Path: unitreports.PathChanges + "0"}
+		body := testutil.RequireValue(client.Fetch(t.Context(), target, request, 1<<20))
+		var sensorKeys []string
+		for _, signed := range testutil.RequireValue(protocol.Decode[unitreports.Page](body)).Reports {
+			sensorKeys = append(sensorKeys, signed.Report.MissingSensorKey)
+		}
+		testutil.RequireEqual(t, "sensor keys in the page", sensorKeys, []string{""})
+	})
+}
