@@ -46,6 +46,9 @@ func (r *reader) checkTimes(s *stopRows, hours []int64) error {
 	case len(r.zones.offsets) > maxStatedOffsets:
 		return fmt.Errorf("timestamps have more than %d different offsets, which may be the ends of ranges "+
 			"longer than an hour; write a row for each hour, as YYYY-MM-DD hh:mm", maxStatedOffsets)
+	case r.conventions[midnightDate].choice == secondInterpretation && !history.isInOrder():
+		return errors.New("00:00 may be at the start or at the end of its date, and the rows are not in order of " +
+			"time; sort them, or write the end of a date as 24:00")
 	case history.hasNumericDates && hasScatteredDays && r.DateOrder == "":
 		return newMissingKeyError("date_order", "days are whole months or years apart, so day and month may be swapped")
 	case len(hours) >= hoursPerDay && history.instantCount == 0 && history.writtenHours&^hoursOfTwelveHourClock == 0 &&

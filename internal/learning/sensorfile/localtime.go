@@ -87,6 +87,11 @@ type repeatedTimes struct {
 	isDescending   bool
 }
 
+// hasFixedRowCount reports whether a lost or a further row of an interval shows, as repeatedTimes requires.
+func (l *layout) hasFixedRowCount() bool {
+	return l.countExpectedRows() > 0 && l.RepeatedRow != repeatedRowLast && l.RepeatedRow != repeatedRowSum
+}
+
 // resolveTime returns the time at which a row of the stop counts, which is shift seconds after written.
 func (r *reader) resolveTime(s *stopRows, line int, written timestamp, shift int64, keyHash uint64) (rowTime, cause) {
 	r.zones.applyAbbreviation(&written)
@@ -148,11 +153,13 @@ func (r *reader) resolveLocalTime(
 		// Where the clock goes back from 02:00, files label the end of the first occurrence either 02:00 or 01:00.
 		// The second 01:00 in time is such a label.
 		moved := seconds + int64(labelOffsets[0]-labelOffsets[1])
-		isDescending = state.previousSeconds > moved
+		if isDescending = state.previousSeconds > moved; !r.hasFixedRowCount() {
+			s.addFaults([]int64{getHours(seconds, offsets)[0]}, causeRepeatedHour)
+		}
 		state.sightings[getCell(seconds)]++
 		isSecond, hasOneEnd := state.sightings[getCell(seconds)]%2 == 0, state.sightings[getCell(moved)]%2 == 1
 		if isDescending && !hasOneEnd || !isDescending && !isSecond {
-			if repeatedHours = getHours(moved, labelOffsets); r.countExpectedRows() == 0 || s.damagedLineCount > 0 {
+			if repeatedHours = getHours(moved, labelOffsets); !r.hasFixedRowCount() || s.damagedLineCount > 0 {
 				s.addFaults(repeatedHours[:], causeRepeatedHour)
 			}
 			return zonedTime{seconds, offsets[0]}, repeatedHours, true
@@ -168,7 +175,7 @@ func (r *reader) resolveLocalTime(
 	}
 	repeatedHours = getHours(seconds, offsets)
 	distance := max(seconds-state.previousSeconds, state.previousSeconds-seconds)
-	if r.countExpectedRows() == 0 || s.damagedLineCount > 0 ||
+	if !r.hasFixedRowCount() || s.damagedLineCount > 0 ||
 		state.previousSeconds != 0 && distance > maxNeighborSeconds {
 		s.addFaults(repeatedHours[:], causeRepeatedHour)
 	}

@@ -189,8 +189,13 @@ func (s *stopRows) addCount(total *hourTotal, current *reading, keyIndex int) ca
 		}
 	case s.RepeatedRow != repeatedRowLast && earlier.otherHash != row.otherHash:
 		return causeSeveralKeys
-	case !hasCount:
+	case !hasCount && (s.RepeatedRow != repeatedRowLast || math.IsNaN(earlier.count)):
 		return noCause
+	case !hasCount && s.aggregation == aggregationIncrease: // The counter has already taken the earlier reading.
+		return causeMissingCount
+	case !hasCount:
+		total.rowCount, total.missingCount = total.rowCount-1, total.missingCount+1
+		total.total -= earlier.count
 	case math.IsNaN(earlier.count):
 		total.rowCount, total.missingCount = total.rowCount+1, total.missingCount-1
 	// Without a trip ID, an equal row may be another passenger or vehicle.

@@ -24,6 +24,10 @@ type timeHistory struct {
 	previousShortDate string
 	// previousTimeText is the time field of the latest row whose timestamp field is only a date.
 	previousTimeText string
+	// stepCount counts the changes of the time between rows with end labels, and jumpCounts those of over an hour
+	// forward and backward.
+	stepCount  int
+	jumpCounts [2]int
 	// earlyHourCount counts the changes of the time to one in the last seconds of an hour.
 	earlyHourCount int
 	// midHourCount counts the hourly rows that are near no full hour.
@@ -269,13 +273,16 @@ func (r *reader) applyDayStart(line int, written *timestamp, shift int64) {
 
 // isAtEndOfDate reports whether the end label at seconds is a midnight, up to maxDelay late, that has the date of the
 // day that it ends. The row beside a midnight decides that, by being near the start or near the end of its date.
+// It shows nothing if the rows above are not in order of time.
 func (r *reader) isAtEndOfDate(line int, seconds, previous, maxDelay int64) bool {
 	date, isMidnight := &r.conventions[midnightDate], seconds%secondsPerDay < maxDelay
 	midnight, neighbor := seconds, previous
 	if !isMidnight {
 		midnight, neighbor = previous, seconds
 	}
-	if previous != 0 && midnight%secondsPerDay < maxDelay && neighbor%secondsPerDay >= maxDelay {
+	if previous != 0 && midnight%secondsPerDay >= maxDelay {
+		r.history.countStep(seconds-previous, secondsPerHour+maxDelay)
+	} else if previous != 0 && neighbor%secondsPerDay >= maxDelay && r.history.isInOrder() {
 		switch distance := neighbor - midnight; {
 		case max(distance, -distance) <= secondsPerHour+maxDelay:
 			date.addVote(firstInterpretation)
@@ -285,3 +292,19 @@ func (r *reader) isAtEndOfDate(line int, seconds, previous, maxDelay int64) bool
 	}
 	return isMidnight && date.useChoice(line) == secondInterpretation
 }
+
+// countStep records the distance in seconds between the times of consecutive rows.
+func (h *timeHistory) countStep(distance, maxRegularDistance int64) {
+	if distance != 0 {
+		h.stepCount++
+	}
+	if distance > maxRegularDistance {
+		h.jumpCounts[0]++
+	} else if distance < -maxRegularDistance {
+		h.jumpCounts[1]++
+	}
+}
+
+// isInOrder reports whether the rows so far ascend or descend, apart from rare jumps such as to the next door. Rows
+// that are shuffled, or sorted as text with AM and PM, jump in each direction in about half of their steps.
+func (h *timeHistory) isInOrder() bool { return 5*min(h.jumpCounts[0], h.jumpCounts[1]) <= h.stepCount }
