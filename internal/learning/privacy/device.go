@@ -38,6 +38,11 @@ const (
 // They stay on the device, whereas technicians carry a unit's copy of the log.
 var fingerprintFileNames = []string{"readings.bin", "totals.bin", "recent-totals.bin"}
 
+// legacyCountFileNames hold the exact counts of releases 0.3.0 and 0.4.0.
+var legacyCountFileNames = []string{
+	"totals.bin", "totals.backup.bin", "recent-totals.bin", "recent-totals.backup.bin", "rows.bin", "rows.backup.bin",
+}
+
 // HasUsedNoise reports whether the unit in directory may have had a noisy count.
 func HasUsedNoise(fileSystem vfs.FS, directory string) bool {
 	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, markerFileName))
@@ -147,8 +152,37 @@ func (l *deviceLog) saveFingerprint(entries []entry) error {
 	} else if err := vfs.MakeDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
-	path := l.fs.PathJoin(l.directory, fingerprintFileNames[0])
-	return vfs.WriteFileAtomic(l.fs, path, appendRecords(encodeHeader(l.name), entries))
+	l.fingerprint = &logFile{path: l.fs.PathJoin(l.directory, fingerprintFileNames[0]), name: l.name, entries: entries}
+	return vfs.WriteFileAtomic(l.fs, l.fingerprint.path, appendRecords(encodeHeader(l.name), entries))
+}
+
+// removeLegacyFiles deletes the exact counts that earlier releases left, except the fingerprint that is in use. It
+// requires a migrated record, which stops any unit that would read them.
+func (l *deviceLog) removeLegacyFiles() error {
+	fileNames, err := l.fs.List(l.directory)
+	if errors.Is(err, fs.ErrNotExist) { // It was the further directory of another log.
+		return nil
+	}
+	for _, fileName := range fileNames {
+		path := l.fs.PathJoin(l.directory, fileName)
+		if slices.Contains(legacyCountFileNames, fileName) && path != l.fingerprint.path {
+			err = errors.Join(err, l.fs.Remove(path))
+		}
+	}
+	// Release 0.4.0 kept the totals of the other interval label, and no noisy count, in a further directory.
+	otherName := protocol.HashBytes([]byte(l.name.String())).String()
+	return errors.Join(err, l.fs.RemoveAll(l.fs.PathJoin(l.fs.PathDir(l.directory), otherName)))
+}
+
+// hasLostEntries reports whether the device's log is shorter than when this process last used it. The caller need not
+// hold the lock of the device directory, because a log only grows.
+func (s *LogSource) hasLostEntries() bool {
+	if s.lastUse.entryCount == 0 {
+		return false
+	}
+	info, err := s.FS.Stat(s.FS.PathJoin(s.DeviceDirectory, s.lastUse.name.String(), logFileName))
+	minSize := int64(headerSize + s.lastUse.entryCount*recordSize)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < minSize
 }
 
 // lockDeviceDirectory creates DeviceDirectory, and waits until no other unit has locked it. It fails

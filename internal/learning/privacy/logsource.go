@@ -42,9 +42,14 @@ type LogSource struct {
 	UsesOnlyLog bool
 	Logger      *slog.Logger
 
-	mutex     sync.Mutex
-	writes    writeObserver
-	firstOpen sync.Once
+	mutex      sync.Mutex
+	writes     writeObserver
+	hasStarted bool
+	// lastUse describes the device's log after this process last wrote it.
+	lastUse struct {
+		name       protocol.Hash
+		entryCount int
+	}
 }
 
 // LoadExactSeries implements Source.
@@ -55,13 +60,14 @@ func (s *LogSource) LoadExactSeries(clock trainer.Clock) (*series.Series, error)
 	if err != nil {
 		return nil, err
 	}
-	// The forecast calls this at the start. The unit thus restores a lost log of the device, or reports that it
-	// cannot write there, long before its first sampled round.
-	s.firstOpen.Do(func() {
+	// The forecast calls this at the start and for each update. The unit thus restores a lost log of the device, or
+	// reports that it cannot write there, long before its next sampled round.
+	if !s.hasStarted || s.hasLostEntries() {
+		s.hasStarted = true
 		if err := s.useLog(readings, clock, func(*unitLog) error { return nil }); err != nil {
 			s.Logger.Warn("the unit cannot train", "error", err)
 		}
-	})
+	}
 	return readings.Series, nil
 }
 
@@ -127,10 +133,7 @@ func (s *LogSource) findLastClosedHour(log *unitLog, clock trainer.Clock) (int64
 		return 0, fmt.Errorf("%w: the unit has no noise log, and the stores have not confirmed its enrollment yet",
 			trainer.ErrNoData)
 	}
-	// The file may end before now, and get the hours in between later.
-	exact := log.readings.Series
-	startHour = clock.Now.Add(log.readings.ClockUncertainty).Unix()/series.SecondsPerHour - 1
-	startHour = max(startHour, exact.StartHour+int64(len(exact.Counts))-1)
+	startHour = log.readings.findLastEndedHour(clock.Now)
 	return max(lastHour, startHour), log.addEntries([]entry{log.readings.newEntry(kindStart, startHour, 0)})
 }
 

@@ -40,6 +40,13 @@ func (r *Readings) cutAfter(endTime time.Time) *series.Series {
 	return r.Series.Slice(0, endIndex).TrimGaps()
 }
 
+// findLastEndedHour returns the last hour that any unit can have logged by now. The file may end before now, and get
+// the hours in between later.
+func (r *Readings) findLastEndedHour(now time.Time) int64 {
+	hour := now.Add(r.ClockUncertainty).Unix()/series.SecondsPerHour - 1
+	return max(hour, r.Series.StartHour+int64(len(r.Series.Counts))-1)
+}
+
 // findLastActivity returns the start of the last hour with passengers that can have begun by now, or the zero time.
 // The file was written after it, whatever its modification time says. A zero proves nothing, because an export may
 // have zeros for the rest of the day.

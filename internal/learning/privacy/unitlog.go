@@ -44,6 +44,12 @@ func (s *LogSource) openLog(readings *Readings, now time.Time) (log *unitLog, er
 		}
 	}
 	log.entries = mergeEntries(log.entries, log.device.entries)
+	// The lost entries may be followed by some of another unit, which this unit's copies lack.
+	if log.device.name == s.lastUse.name && len(log.device.entries) < s.lastUse.entryCount {
+		s.Logger.Warn("the device's noise log has lost entries; training skips the hours that no copy has",
+			"path", log.device.directory)
+		log.entries = mergeEntries(log.entries, []entry{readings.newEntry(kindSkip, readings.findLastEndedHour(now), 0)})
+	}
 	fingerprint := readings.buildFingerprint(log.device.fingerprint.entries)
 	related, err := log.importRelatedLogs(others, readings.indexCounts(fingerprint))
 	if err != nil {
@@ -62,9 +68,15 @@ func (s *LogSource) openLog(readings *Readings, now time.Time) (log *unitLog, er
 				return nil, err
 			}
 		}
+		if err := other.removeLegacyFiles(); err != nil {
+			return nil, err
+		}
 	}
 	// It precedes every draw, so that a unit that reads a copy of the file finds every count.
-	return log, log.device.saveFingerprint(fingerprint)
+	if err := log.device.saveFingerprint(fingerprint); err != nil {
+		return nil, err
+	}
+	return log, log.device.removeLegacyFiles()
 }
 
 func (l *unitLog) isOwnCopy(file *logFile) bool { return file.isLegacy || file.name == l.device.name }
@@ -202,5 +214,6 @@ func (l *unitLog) addEntries(entries []entry) error {
 	if err != nil {
 		return fmt.Errorf("record the noisy counts: %w", err)
 	}
+	s.lastUse.name, s.lastUse.entryCount = l.device.name, len(l.device.entries)
 	return nil
 }
