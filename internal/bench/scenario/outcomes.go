@@ -32,13 +32,15 @@ func (m *merger) checkOutcome(round *RoundEvent) {
 
 // checkStall applies Checks.MaxStall.
 func (m *merger) checkStall(round *RoundEvent) {
-	deadline, endTime := round.Opening.ToWallTime(round.Opening.Round.Deadline).ToTime(), round.Summary.GetWallTime().ToTime()
+	deadline := round.Opening.ToWallTime(round.Opening.Round.Deadline).ToTime()
+	endTime, planned := round.Summary.GetWallTime().ToTime(), m.scenario.Faults
 	faults := slices.DeleteFunc(slices.Clone(m.report.Faults), func(event *FaultEvent) bool {
-		return event.Action == ActionFullDisk && event.Index < len(m.scenario.Faults) && m.scenario.Faults[event.Index].FreeMiB > 0
+		return event.Action == ActionFullDisk && event.Index < len(planned) && planned[event.Index].FreeMiB > 0
 	})
 	stall, maxStall := measureSeconds(deadline, endTime), m.scenario.Checks.MaxStall
 	if stall > maxStall && !m.scenario.isFaultModelExceeded(faults, deadline, endTime) {
-		m.report.addViolation("round %d stalled for %.1f s after its deadline, expected at most %v", round.Summary.Round, stall, maxStall)
+		m.report.addViolation("round %d stalled for %.1f s after its deadline, expected at most %v",
+			round.Summary.Round, stall, maxStall)
 	}
 }
 

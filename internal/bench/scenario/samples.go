@@ -51,7 +51,8 @@ func (r *Runtime) startSampler(log *eventLog, nodeName string, readTotals func()
 		return func() {}
 	}
 	host, _ := os.Hostname() // Without names, all processes count as one machine.
-	sample, previous := SampleEvent{Node: nodeName, Host: host, CoreCount: runtime.NumCPU(), Time: time.Now()}, readTotals()
+	previous := readTotals()
+	sample := SampleEvent{Node: nodeName, Host: host, CoreCount: runtime.NumCPU(), Time: time.Now()}
 	log.record(Event{Sample: &sample})
 	ctx, cancel := context.WithCancel(context.Background())
 	var sampler sync.WaitGroup
