@@ -38,3 +38,7 @@ Release 0.4.0 on four cores of a busy machine, one run each.
 | `large-reduced.toml` | 7.0, 6.9 |
 | `reference-reduced.toml`, with a limit of 28.6 s | 43.8, 43.8 |
 | `national-reduced.toml`, a later build with notices and streaming, with a limit of 15.7 s | 18.9, 19.6 |
+
+## The report of a million units
+
+Merging and checking the 3 GB of a Storm run takes over four minutes, on about one core. The checker sorted a million units twice per round, and now keeps only the lowest scores. The next such report still took 261 s, so that was at most a small part of the cost. It has not been profiled.

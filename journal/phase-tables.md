@@ -113,3 +113,68 @@ The limits are from the probes alone. In National and before the storm, the stor
 ## After notices, one admission scheduler and streaming
 
 The question: do the gains that these changes show on one machine hold at full size, where links bind? In particular, does the storm still collapse, and what does a round of Large then wait for?
+
+The build is 13510133. It also takes the validator's fsyncs out of its loop and draws the sample beside consensus, so the table does not separate the gain of any one change. Each workload ran once, on other virtual machines than its baseline. All saved every update, and passed their audits and the promise check. The final probe of Storm had no time for 2,671 replicas.
+
+| | Default, two hostile | Large | Storm: before | During | After |
+| --- | --- | --- | --- | --- | --- |
+| **Round time**, s | **2.75** | **33.7** | **30.4** | **77.1** | **27.8** |
+| Of which publication | 0.61 | 4.4 | 7.7 | 5.2 | 5.3 |
+| All rounds of the run | 2.75, 2.42, 2.23 | 31.7, 33.7 | 30.4, 77.1, 27.8 | 30.4, 77.1, 27.8 | 30.4, 77.1, 27.8 |
+| **Limit** / with prefetch | 1.57 / 1.04 | 26.3 / 13.8 | 26.7 / 9.1 | 26.7 / 9.0 | 26.8 / 9.1 |
+| Downloads + replicas, MB | 446 + 241 | 10,627 + 4,706 | 12,569 + 3,524 | 12,580 + 3,517 | 12,607 + 3,530 |
+| Honest links × measured MB/s | 5 × 124 | 5 × 125 | 5 × 122 | 5 × 123 | 5 × 122 |
+| Saved of expected | 1,439 of 1,439 | 1,392 of 1,392 | 21,039 of 21,039 | 20,993 of 20,993 | 21,071 of 21,071 |
+| Whole period: MB / depot core-seconds | 1,180 / 66 | 19,793 / 523 | 22,802 / 881 | 37,120 / 1,429 | 22,657 / 869 |
+| Connections per sampled unit | 3.0 | 6.6 | 9.0 | 9.3 | 8.4 |
+| Store peak, GB | 0.35 | 1.85 | 2.31 | 2.31 | 2.31 |
+| **Units that have finished, s: 50% / 90% / last** |  |  |  |  |  |
+| Know of the round | 0.30 / 0.61 / 0.97 | 0.40 / 1.34 / 24.5 | 9.5 / 18.0 / 22.0 | 9.9 / 22.1 / 37.7 | 9.4 / 17.6 / 21.6 |
+| Hold the model | 0.65 / 1.07 / 1.54 | 13.0 / 24.4 / 28.4 | 10.6 / 19.3 / 22.4 | 13.1 / 24.7 / 60.9 | 10.5 / 19.0 / 21.9 |
+| Have sent the last byte | 0.74 / 1.21 / 1.57 | 13.5 / 24.7 / 28.9 | 10.6 / 19.4 / 22.4 | 13.4 / 24.9 / 61.3 | 10.5 / 19.0 / 21.9 |
+| Hold a receipt | 1.54 / 1.82 / 2.13 | 14.3 / 25.4 / 29.3 | 12.3 / 20.3 / 22.7 | 15.4 / 26.2 / 71.9 | 12.1 / 20.3 / 22.5 |
+| **Single requests, s: median / p99** |  |  |  |  |  |
+| Download | 0.28 / 0.92 | 11.7 / 26.7 | 0.49 / 8.2 | 0.89 / 21.3 | 0.50 / 9.4 |
+| Upload to its last byte | 0.06 / 0.36 | 0.62 / 1.48 | 0.06 / 0.34 | 0.07 / 2.00 | 0.06 / 0.38 |
+| Last byte to receipt | 0.71 / 1.39 | 0.77 / 1.41 | 1.20 / 4.8 | 1.21 / 10.0 | 0.80 / 6.2 |
+| **Time of the units up to 90% of the receipts, %** |  |  |  |  |  |
+| Computing / receiving / sending | 0 / 11 / 0 | 0 / 9 / 4 | 0 / 1 / 0 | 0 / 6 / 0 | 0 / 2 / 0 |
+| Waiting for the notice / download / upload / receipt | 21 / 11 / 7 / 49 | 11 / 70 / 0 / 5 | 79 / 6 / 0 / 12 | 73 / 9 / 1 / 12 | 79 / 8 / 1 / 11 |
+| Their machines: cores busy / stolen | 43-53 / 1-27 | 46-54 / 4-48 | 35-52 / 2-35 | 69-82 / 1-19 | 37-53 / 2-33 |
+| **Time of the honest depots up to the same 90%, %** |  |  |  |  |  |
+| Computing / sending / on disk | 22 / 54 / 0 | 6 / 91 / 0 | 1 / 98 / 0 | 1 / 97 / 0 | 1 / 97 / 0 |
+| Idle while units are at the notice / download / upload / receipt | 4 / 2 / 1 / 17 | 0 / 2 / 0 / 0 | 1 / 0 / 0 / 0 | 1 / 0 / 0 / 0 | 2 / 0 / 0 / 0 |
+| Cores busy / stolen / in fsync | 35-48 / 7-36 / 7-20 | 35-45 / 4-34 / 7-21 | 44-51 / 4-30 / 9-25 | 54-59 / 3-27 / 7-28 | 43-50 / 9-31 / 12-23 |
+| MB/s sent | 80-89 | 115-123 | 121-124 | 120-125 | 120-123 |
+| **Why the last were last: first 90% / last 10% / last unit** |  |  |  |  |  |
+| Notice, s | 0.31 / 0.47 / 0.48 | 0.59 / 10.7 / 0.36 | 8.6 / 19.1 / 21.7 | 10.2 / 19.4 / 16.3 | 8.4 / 18.0 / 11.9 |
+| Download, s | 0.32 / 0.45 / 0.59 | 11.2 / 15.2 / 28.1 | 0.91 / 1.40 / 0.63 | 1.84 / 8.9 / 42.6 | 1.04 / 2.11 / 9.2 |
+| Upload, s | 0.10 / 0.17 / 0.19 | 0.69 / 0.64 / 0.51 | 0.06 / 0.06 / 0.02 | 0.16 / 0.60 / 1.81 | 0.07 / 0.06 / 0.02 |
+| Receipt, s | 0.75 / 0.76 / 0.87 | 0.80 / 0.77 / 0.39 | 1.64 / 0.91 / 0.28 | 1.89 / 3.3 / 11.3 | 1.39 / 1.06 / 1.32 |
+| Traffic, MB | 0.31 / 0.37 / 0.44 | 6.0 / 8.0 / 15.9 | 0.51 / 0.51 / 0.80 | 0.51 / 0.56 / 0.43 | 0.51 / 0.51 / 0.47 |
+| Failed requests | 0.0 / 0.0 / 0.0 | 1.5 / 2.2 / 8.0 | 4.5 / 5.5 / 4.0 | 3.9 / 4.3 / 4.0 | 3.5 / 4.2 / 3.0 |
+| Prefer a faulty depot, % | 65 / 78 / 100 | 69 / 32 / 100 | 65 / 75 / 0 | 66 / 64 / 100 | 65 / 83 / 100 |
+| On one load machine, % of the first 90% / last 10% | 28 / 41 | 28 / 43 | 10 / 11 | 11 / 52 | 10 / 11 |
+
+| | 0.4.0 | 13510133 | Goal |
+| --- | --- | --- | --- |
+| Default, two hostile: rounds, s | 2.63, 2.32, 2.25 | 2.75, 2.42, 2.23 | 2.0 |
+| Default: depot core-seconds per period of 20 s | 63 to 72 | 55 to 71 | |
+| Storm: the rounds before, during and after it, s | 28, 272, 147 | 30, 77, 28 | 15 |
+| Storm: saved in the round after it | 90.4% | 100% | 99% |
+| Storm: units that catch up | 75% | All, within 57 s | All, 99% within 60 s |
+| Storm: median / p99 of a catch-up, s | 25 / 175 | 2.0 / 26 | |
+| Storm: median / p99 to the notice, s | | 0.3 / 15.6 | p99 15 |
+| Storm: depot core-seconds of the three rounds | 1,107, 2,367, 1,676 | 881, 1,429, 869 | |
+| Large: rounds, s | 39.1, 34.9 | 31.7, 33.7 | 20 |
+| Large: publication, s | 9.4, 4.3 | 4.9, 4.4 | 2.5 |
+| Large: depot core-seconds | 1,026, 673 | 874, 523 | 250 |
+| Large: store peak, GB; audit of a round, s | 4.3; 11 to 13 | 1.85; 7.6 to 8.2 | 1.5 GB |
+
+- **The storm no longer collapses.** Every unit catches up, and the next round is normal.
+- **Default did not change measurably.** Its units still spend 42 to 58% of their time waiting for a receipt, and none of these changes shortens a healthy block.
+- **The links stand in the way of every goal for round time.** Depots send for 84 to 98% of the time in Large and Storm, and outside the storm those rounds are within 1.04 to 1.28 times the limit. That limit is above the goals: 26 s against 20, and 27 s against 15. With prefetch it is 14 s and 9 s.
+- **The round in the storm has a tail of 46 s.** 90% hold a receipt after 26 s, and the last after 72 s. That unit received its download for 41 s, and preferred a hostile depot. Half of the last tenth ran on one load machine, and those were 69 to 82% busy, so the run cannot say how much of the tail is the product's. Repeating a slow transfer at another depot would help only with that part.
+- **Sampled units of Storm still race.** Each has 3.5 to 4.5 failed requests and 9 connections, and one honest store admitted 51,000 openings while units abandoned 57,000 in its queue. Stores still reach 9,700 descriptors and their memory limit. Publication takes 5 to 8 s, against 1.9 to 4.7 s for 0.4.0 and 0.4 s in Default. The observer's download shares the links with the next round's, which is the likely cause.
+
+Reference, Default at its real period of 300 s, and National after these changes were not measured.
