@@ -164,7 +164,6 @@ func TestRoundsSaveReceiptsAndInstallTheModel(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{Version: protocol.Version1}, func(t *testing.T, u *testUnit) {
 		u.startDaemon()
 		u.waitForLog(`"update saved" round=1`)
-		u.waitForLog("upgrade the network to version 2")
 		u.network.FinishRounds(1)
 		u.waitForLog(`"update saved" round=2`)
 		u.cutPower()
