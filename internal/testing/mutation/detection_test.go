@@ -17,6 +17,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/scenario"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/testing/wholesystem"
 )
 
 // simulationSeedCount is the number of seeds within which the simulation must find each bug.
@@ -120,6 +121,10 @@ func (m mutation) isReportedIn(report *scenario.Report) bool {
 func (m mutation) requireNoViolation(t *testing.T) {
 	waitForRunSlot(t)
 	report := m.runScenario(t)
+	// The promise check of an aborted run omits the final probe, so the absence of violations proves nothing.
+	if report.PromiseCheck.IsInterrupted || (mutation{violation: wholesystem.AbortPrefix}).isReportedIn(report) {
+		t.Fatalf("the run of the unchanged product did not finish; the violations are %q", report.Violations)
+	}
 	hasSymptom := slices.ContainsFunc(mutations, func(mutant mutation) bool { return mutant.isReportedIn(report) })
 	if hasSymptom || len(report.PromiseCheck.ViolationCounts) > 0 || report.PromiseCheck.ReceiptCount == 0 {
 		t.Errorf("the unchanged product has %d receipts and the violations %q", report.PromiseCheck.ReceiptCount, report.Violations)

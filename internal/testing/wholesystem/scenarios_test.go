@@ -73,6 +73,17 @@ func TestExternalFaultScenarios(t *testing.T) {
 	})
 }
 
+// Networks of release 0.4.0 stay in version 4 until they upgrade, and no scenario file names that version.
+func TestExternalOutagesAndPowerLossInVersion4(t *testing.T) {
+	t.Parallel()
+	for _, fileName := range []string{"faults/outages.toml", "faults/power-loss.toml"} {
+		var settings map[string]any
+		testutil.RequireNoError(t, toml.Unmarshal(readScenario(fileName), &settings))
+		settings["protocol_version"] = protocol.Version4
+		runInParallel(t, fileName, testutil.RequireValue(toml.Marshal(settings)), wholesystem.Options{})
+	}
+}
+
 // Seed 2 has Byzantine depots, wipes and key rotations, and seed 3 an upgrade from version 1. Seed 2 then runs
 // again with an upgrade to version 5, and seed 3 with one to version 4.
 func TestExternalGeneratedScenarios(t *testing.T) {

@@ -38,6 +38,9 @@ const (
 	minDelay = 250 * time.Microsecond
 )
 
+// AbortPrefix starts the violation of a run that ended early, by a timeout or the failure of a process.
+const AbortPrefix = "the run was aborted: "
+
 // Options adds faults to those of a scenario file. The zero value behaves like processes on one machine.
 type Options struct {
 	// Conditions applies to all packets, except those of the unit daemons.
@@ -102,7 +105,8 @@ func Run(t *testing.T, text []byte, options Options) *Result {
 		if report, err = scenario.BuildReport(settings, s.root.EventDirectory); err != nil {
 			t.Fatal(errors.Join(runErr, err))
 		}
-		report.Violations, report.ViolationCount = append(report.Violations, runErr.Error()), report.ViolationCount+1
+		report.Violations = append(report.Violations, AbortPrefix+runErr.Error())
+		report.ViolationCount++
 	}
 	testutil.RequireNoError(t, report.WriteText(t.Output()))
 	return &Result{Report: report, Daemons: s.daemonReports}

@@ -27,8 +27,8 @@ var hostileOptions = wholesystem.Options{
 func requireNoViolation(t *testing.T, text []byte, options wholesystem.Options) *wholesystem.Result {
 	t.Helper()
 	result := wholesystem.Run(t, text, options)
-	if result.ViolationCount > 0 {
-		t.Fatalf("report has %d violations", result.ViolationCount)
+	if isInterrupted := result.PromiseCheck.IsInterrupted; result.ViolationCount > 0 || isInterrupted {
+		t.Fatalf("report has %d violations, interrupted: %t", result.ViolationCount, isInterrupted)
 	}
 	return result
 }
