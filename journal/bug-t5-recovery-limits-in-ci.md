@@ -8,4 +8,5 @@ would measure the machine: with 1.4 cores per network, a recovery from full disk
 **Fix.** A further step of CI runs the five scenarios that state such limits from their unchanged files, with six cores each (`TestScenariosAtTheirStatedLimits`). In two runs with 2.2 and 2.5 cores
 each, no recovery took half of its limit. `make slow` runs all fault scenarios that way, and each Byzantine behavior alone (`TestEachBehaviorAlone`).
 
-**Cost.** CI took a minute longer. The step has since been replaced by runs of the unchanged files [in virtual time](whole-system-simulation.md).
+**Cost.** CI took a minute longer. The unchanged files now also run [in virtual time](whole-system-simulation.md), where computation and fsync take no time. The step therefore stays for
+`clock-steps.toml`, `lost-disks.toml` and `partition.toml`. `TestExternalOutagesAndPowerLossInTheLatestVersion` runs the other two with real processes.

@@ -30,7 +30,7 @@ A validator must have its prepare vote on disk before its peers can vote to comm
 | --- | --- | --- | --- |
 | 0.1 s | 0.63, 0.83 s | 0.43, 0.63 s | The same |
 | 0.5 s | 2.63, 3.63 s | 2.00, 2.63 s | The same |
-| 2 s | A wait exceeded a minute | 10.1, 16.1 s | 8.0, 10.1 s; in one run of six, 12 s |
+| 2 s | A wait exceeded a minute | 10.1, 16.1 s | 8.0, 10.1 s; in 12 of 40 runs, 12 s |
 
 A trace of the writes shows three fsyncs for an ordinary block, four when the slow validator leads, and five after the two stopped leaders, whose skip needs a timeout vote.
 

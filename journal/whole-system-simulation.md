@@ -42,7 +42,7 @@ One run of each unchanged file, on a shared 32-core machine with `GOMAXPROCS=4`:
 | `deadline.toml`, 1,200 units | 40 | 88 |
 | `byzantine.toml`, 1,000 units | 61 | 107 |
 
-Virtual time saves no computation. The 16 scenarios of CI and the unreduced `byzantine.toml` take about 710 core-seconds, and 7.6 GB with six at once. The gain is that they need no free core: they passed at load averages from 60 to 110.
+Virtual time saves no computation. The first 16 scenarios of CI and the unreduced `byzantine.toml` take about 710 core-seconds, and 7.6 GB with six at once. The gain is that they need no free core: they passed at load averages from 60 to 110.
 
 ## Seeded bugs
 
@@ -69,7 +69,8 @@ No run found a bug in the product. The runs were spread over the redesigns of ch
 
 ## CI
 
-The two steps of fault scenarios and the seeded bugs now run beside the installation of tools.
+The fault scenarios and the seeded bugs now run beside the installation of tools. The five files with limits of recovery time [still also run with real processes](bug-t5-recovery-limits-in-ci.md).
+Byzantine depots and full disks do so only in `make slow`.
 
 The other 51 external tests took 2,447 s and 2,761 core-seconds in all, two at a time on four cores of a busy machine. One failed there, because PyTorch needed over 17 s to start beside a release build; it passed alone on those cores.
 They now get four cores each instead of eight, and run in the order of their files, which starts the longest one first. From those durations, the step should take 354 s instead of 778 s on 32 cores. That is computed, not measured.

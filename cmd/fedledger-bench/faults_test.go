@@ -20,8 +20,8 @@ type table = map[string]any
 func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	t.Helper()
 	report := runScenarioText(t, text)
-	if report.ViolationCount > 0 {
-		t.Fatalf("report has %d violations", report.ViolationCount)
+	if isInterrupted := report.PromiseCheck.IsInterrupted; report.ViolationCount > 0 || isInterrupted {
+		t.Fatalf("report has %d violations, interrupted: %t", report.ViolationCount, isInterrupted)
 	}
 	return report
 }
@@ -45,7 +45,7 @@ func runScenarioWith(t *testing.T, executable string, text []byte) *scenario.Rep
 }
 
 // TestScenariosAtTheirStatedLimits also counts processor time against the limits, so each file needs about six
-// free cores. CI runs the files in virtual time instead, in package wholesystem.
+// free cores. CI runs three of the files this way, and all in virtual time, in package wholesystem.
 func TestScenariosAtTheirStatedLimits(t *testing.T) {
 	paths := testutil.RequireValue(filepath.Glob("../../scenarios/faults/*.toml"))
 	for _, path := range append(paths, "../../scenarios/byzantine.toml") {
