@@ -18,9 +18,25 @@ files as well.
 | The exact counts of release 0.4.0 stayed in the device directory. | Migration deletes them. | |
 | One report with a missing sensor key made a page of reports undecodable for stores of 0.4.0, which then got no later report from that peer. Beside six new depots, such a store counted 0 of 3 upgraded units as ready. | Only a request with `sensor_keys` gets those reports. The old store counts 2 of 3: it keeps the earlier report of the unit that lacks a key. | Removing the key from the report, which breaks its signature |
 
+## The remaining wrong counts
+
+After those fixes, 5 of 2,000 declared files and 32 of 2,500 hourly ones still had a wrong count.
+
+| Fault | Files | Fix | Rejected |
+| --- | --- | --- | --- |
+| A torn line among unordered rows with omitted zeros left its hour too low. | 5 | A whole time makes its hour a gap. A line without one refuses an unordered file, since any hour may be too low. | Only the gap: each of the five also has a line that is torn inside its time. |
+| Service days that are sorted by date and time counted the night a day early. | 28 | Each `service_date` with times before 05:00 needs `service_day_start`. The example files now name their column `date`. | Exempting files with all 24 hours: they equal files of calendar dates byte for byte, so only the header shows the ambiguity. |
+| A lost, copied or shuffled row beside the repeated hour moved a row to the other occurrence. | 4 | The hours are gaps if one occurrence has no row, if the row below is over 12 hours away, if a repeated end label has no or several rows for the interval before, or if equal counts stand beside an hour without rows. | Counting a single row as the first occurrence, as for files with 24 rows on every day: a lost row looks the same. |
+
+A test of each single damage at each row near the change, in both orders and with three kinds of labels, failed in 25
+cases, and still in 12 after the first version of the fix. 7,500 further hourly files showed two more kinds, in
+two files each. A copied end label swapped both occurrences if a later row had its count. A first line that was torn
+inside its count had no lines above it to show that. Both now give gaps. The second line alone cannot decide that,
+because some writers omit an empty last field, so nine lines do.
+
 ## What remains
 
-After the fixes, 5 of 2,000 declared files have a wrong count. All omit zeros, are not in order of time, and have torn
-lines, whose hour is then unknown. Of 2,500 hourly files, 28 are sorted by service date and time without a declaration,
-and are wrong in 0.4.0 too. Four have one wrong hour where the clock goes back, beside a lost, copied or shuffled row;
-0.4.0 is wrong in two of them.
+None of 10,000 hourly and 2,000 declared files has a wrong count. The five above are refused. The price is one or more
+gaps that 0.4.0 read correctly in 32 of the first 2,500 hourly files, against 19 before, and a key for files whose
+`service_date` holds calendar dates. Two faults that cancel, such as a copied and a lost row in the repeated hour, still
+look like an undamaged file.

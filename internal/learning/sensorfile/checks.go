@@ -3,7 +3,6 @@ package sensorfile
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -86,6 +85,10 @@ func (r *reader) checkLines(s *stopRows) error {
 	if r.otherStopCount > 0 && s.lineCount == s.skipped[causeMalformedLine].count {
 		return fmt.Errorf("no row has the stop %q; check %s and %s", r.Stop, formatSetting("stop"),
 			formatSetting("stop_column"))
+	}
+	if s.untimedLine > 0 && !s.order.isInOrder() {
+		return csvtable.NewLineError(s.untimedLine, "line has no readable time, and the rows are not in order of "+
+			"time, so any hour may lack its count; sort the rows, or correct or remove the line")
 	}
 	unreadableCount, mainCause := 0, noCause
 	for reason := range causeUnsetClock {
@@ -211,15 +214,11 @@ func (r *reader) checkMeaning(hourCount int) error {
 }
 
 // hasNightOfServiceDate reports whether a row may belong to the day after its service date. A file that writes
-// times past 24:00 has no such row. One with a row per hour has none either, unless its dates wrap, or its service
-// pauses after midnight.
+// times past 24:00 has no such row. Sorted by date and time, service days look exactly like calendar dates.
 func (r *reader) hasNightOfServiceDate() bool {
-	names, hours := r.table.ColumnNames, r.history.writtenHours
-	firstEmptyHour := bits.TrailingZeros32(^hours)
-	hasPause := firstEmptyHour > 0 && firstEmptyHour*secondsPerHour <= maxNightSeconds && hours>>firstEmptyHour != 0
-	isHourly := r.Interval == "" && r.countExpectedRows() == 1
+	names := r.table.ColumnNames
 	return names[timestampColumn] == "" && slices.Contains(serviceDateNames, names[dateColumn]) &&
-		r.history.nightLine > 0 && !r.history.hasServiceDayTime && (!isHourly || hasPause || r.history.hasWrappingDate)
+		r.history.nightLine > 0 && !r.history.hasServiceDayTime
 }
 
 // dailyHistogram holds a number of events for each hour of the day.

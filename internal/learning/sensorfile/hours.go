@@ -119,11 +119,10 @@ func (s *stopRows) computeCount(hour int64, increases map[int64]float64) (float6
 }
 
 // isOrderReliable reports whether both occurrences of a repeated hour have all their rows. A lost or a retried row
-// of one moves the later rows to the other. The rows may end before the second, and an undeclared hourly file may
-// have 24 rows on every day.
+// of one moves the later rows to the other. Only the end of the rows, or a pause over both, explains a missing one.
 func (s *stopRows) isOrderReliable(repeatedHours [2]int64) bool {
-	mayLackHour := s.Interval == "" && len(s.keyColumns) == 0 ||
-		s.hours[repeatedHours[1]+1] == nil && s.hours[repeatedHours[1]+2] == nil
+	isPause := s.hours[repeatedHours[0]] == nil && s.hours[repeatedHours[1]] == nil && s.hours[repeatedHours[1]+1] == nil
+	mayLackHour := isPause || s.latestHour <= repeatedHours[0]
 	for _, hour := range repeatedHours {
 		switch total := s.hours[hour]; {
 		case s.lineFaults[hour] != noCause, total == nil && !mayLackHour:
@@ -132,7 +131,17 @@ func (s *stopRows) isOrderReliable(repeatedHours [2]int64) bool {
 			return false
 		}
 	}
-	return true
+	return s.repeated.unpairedLabelCounts[repeatedHours[0]] == 0 && !s.mayHaveCopiedHour(repeatedHours)
+}
+
+// mayHaveCopiedHour reports whether consecutive hours whose rows may have the same labels are equal, beside an hour
+// without rows. One of them may then hold a copy of the other in place of its own missing rows.
+func (s *stopRows) mayHaveCopiedHour(repeatedHours [2]int64) bool {
+	return slices.ContainsFunc(repeatedHours[:], func(hour int64) bool {
+		earlier, later := s.hours[hour-1], s.hours[hour]
+		return earlier != nil && later != nil && earlier.repeatedHours == later.repeatedHours &&
+			earlier.total == later.total && (s.hours[hour-2] == nil || s.hours[hour+1] == nil)
+	})
 }
 
 // findFault returns the cause for which the rows of an hour give no count, or noCause.

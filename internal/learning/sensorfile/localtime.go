@@ -79,6 +79,11 @@ type rowTime struct {
 type repeatedTimes struct {
 	// sightings counts the rows of each such interval and key.
 	sightings map[[2]uint64]int
+	// earlierCells holds each interval and key before a repeated hour that has got a row with a repeated end label.
+	earlierCells map[[2]uint64]bool
+	// unpairedLabelCounts counts, by the first occurrence of a repeated hour, the descending rows with such a label
+	// that count in that occurrence, and that no row for the interval before it has followed.
+	unpairedLabelCounts map[int64]int
 	// previousSeconds is the latest local time that the clock does not repeat.
 	previousSeconds int64
 	// pendingHours and pendingSeconds describe the latest row after that, and isDescending is its presumed order.
@@ -158,16 +163,25 @@ func (r *reader) resolveLocalTime(
 		}
 		state.sightings[getCell(seconds)]++
 		isSecond, hasOneEnd := state.sightings[getCell(seconds)]%2 == 0, state.sightings[getCell(moved)]%2 == 1
+		repeatedHours = getHours(moved, labelOffsets)
 		if isDescending && !hasOneEnd || !isDescending && !isSecond {
-			if repeatedHours = getHours(moved, labelOffsets); !r.hasFixedRowCount() || s.damagedLineCount > 0 {
+			// A second row for the interval before the repeated hour shows that a copy has displaced one of that hour.
+			if !r.hasFixedRowCount() || s.damagedLineCount > 0 || state.earlierCells[getCell(seconds)] {
 				s.addFaults(repeatedHours[:], causeRepeatedHour)
 			}
+			if state.earlierCells[getCell(seconds)] = true; isDescending && isSecond {
+				state.unpairedLabelCounts[repeatedHours[0]]--
+			}
+			state.pendingHours, state.pendingSeconds, state.isDescending = repeatedHours, seconds, isDescending
 			return zonedTime{seconds, offsets[0]}, repeatedHours, true
+		} else if isDescending {
+			state.unpairedLabelCounts[repeatedHours[0]]++
 		}
 		seconds, offsets = moved, labelOffsets
 	case count == 1:
+		step := seconds - state.pendingSeconds
 		if state.pendingHours[0] != 0 &&
-			(state.isDescending != (seconds < state.pendingSeconds) || s.damagedLineCount > 0) {
+			(state.isDescending != (step < 0) || max(step, -step) > maxNeighborSeconds || s.damagedLineCount > 0) {
 			s.addFaults(state.pendingHours[:], causeRepeatedHour)
 		}
 		state.previousSeconds, state.pendingHours = seconds, repeatedHours

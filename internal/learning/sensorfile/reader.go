@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -16,7 +17,11 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/csvtable"
 )
 
-const digits = "0123456789"
+const (
+	digits = "0123456789"
+	// Rows that end at their count are torn while fewer than minShortRowCount plus one per minLongRowsPerShort do.
+	minLongRowsPerShort, minShortRowCount = 9, 3
+)
 
 var (
 	// totalPattern does not match a name that only contains the word, such as that of a stop.
@@ -140,7 +145,7 @@ func (r *reader) handleRow(row *csvtable.Row) error {
 	case slices.ContainsFunc(row.Fields[timestampColumn:stopColumn], containsTotal), r.isRepeatedText(row),
 		r.isExcluded(row):
 	case isTorn:
-		r.addDamagedLine(row.Line, causeMalformedLine)
+		r.addDamagedLine(row.Line, causeMalformedLine, r.findTornHours(row)...)
 	default:
 		return r.addRow(row)
 	}
@@ -162,6 +167,7 @@ func (r *reader) addRow(row *csvtable.Row) error {
 	} else if !hasTotalLabel {
 		r.conventions[totalLabel].addVote(secondInterpretation)
 	}
+	r.history.timeTextLength = getTimeTextLength(row)
 	s := r.selectStop(row.Fields[stopColumn])
 	count, countCause := r.parseRowCount(row)
 	shift, isCertain := r.chooseShift(row.Line, &written)
@@ -181,6 +187,7 @@ func (r *reader) addRow(row *csvtable.Row) error {
 	if s.lineCount++; countCause != noCause {
 		s.skipped.addLines(countCause, row.Line, 1)
 	}
+	r.markFirstTornCounts(row, s, current.getHour())
 	labelSeconds := current.localSeconds - shift
 	r.history.earliestSeconds = min(cmp.Or(r.history.earliestSeconds, labelSeconds), labelSeconds)
 	if r.history.latestSeconds = max(r.history.latestSeconds, labelSeconds); written.isCoarse {
@@ -204,13 +211,45 @@ func (r *reader) addRow(row *csvtable.Row) error {
 	return s.addReading(&current, key)
 }
 
-// addDamagedLine takes a line without a usable time, which may be of any stop.
-func (r *reader) addDamagedLine(line int, reason cause) {
-	if r.current.addDamagedLine(line, reason); r.splitsStops && r.current.hidesMissingRows() {
-		for _, s := range r.stops {
+// addDamagedLine takes an unusable line, which may be of any stop. hours holds those that its time may be in, if that
+// is readable.
+func (r *reader) addDamagedLine(line int, reason cause, hours ...int64) {
+	if r.current.addDamagedLine(line, reason); !r.current.hidesMissingRows() {
+		return
+	}
+	for _, s := range r.stops {
+		if s.addFaults(hours, causeDamagedNeighbor); len(hours) == 0 {
+			s.untimedLine = cmp.Or(s.untimedLine, line)
+		}
+		if r.splitsStops {
 			s.markDamage()
 		}
 	}
+}
+
+// findTornHours returns the UTC hours that a torn row may count in, or nil if it may have lost a part of its time.
+// A time that ends the line is whole if it is as long as that of the row above.
+func (r *reader) findTornHours(row *csvtable.Row) []int64 {
+	mayEndInTime := slices.ContainsFunc([]int{timestampColumn, dateColumn, timeColumn}, func(column int) bool {
+		return r.table.ColumnNames[column] != "" && (!row.HasField(column) || row.EndsEarlyAt(column))
+	})
+	if !r.hidesMissingRows() || mayEndInTime && getTimeTextLength(row) != r.history.timeTextLength {
+		return nil
+	}
+	scratch := r.copyWithoutRows()
+	if scratch.addRow(row) != nil || scratch.current.previousHour == 0 {
+		return nil
+	}
+	// A time in the hour that the clock repeats has faults for both occurrences.
+	return append(slices.Collect(maps.Keys(scratch.current.lineFaults)), scratch.current.previousHour)
+}
+
+// copyWithoutRows returns a reader that takes a line as r would, without changing r.
+func (r *reader) copyWithoutRows() *reader {
+	scratch := *r
+	scratch.current, scratch.profile, scratch.minHour = newStopRows(r.layout), nil, math.MaxInt64
+	scratch.stops, scratch.splitsStops, scratch.zones.offsets = nil, false, map[int32]bool{}
+	return &scratch
 }
 
 func (r *reader) selectStop(field string) *stopRows {
@@ -220,6 +259,8 @@ func (r *reader) selectStop(field string) *stopRows {
 	if r.splitsStops {
 		if r.current = r.stops[field]; r.current == nil {
 			r.current = newStopRows(r.layout)
+			// The damaged lines above may be of this stop too.
+			r.current.lineFaults, r.current.untimedLine = maps.Clone(r.stops[""].lineFaults), r.stops[""].untimedLine
 			r.stops[strings.Clone(field)] = r.current
 		}
 	}
@@ -266,7 +307,6 @@ func (r *reader) getKey(row *csvtable.Row) (key string) {
 // parseRowCount returns NaN for a gap marker, and with a cause for an unusable count.
 func (r *reader) parseRowCount(row *csvtable.Row) (float64, cause) {
 	// Some writers omit empty fields at the end of a line. Where the lines above rarely do, this one is torn.
-	const minLongRowsPerShort, minShortRowCount = 9, 3
 	if !row.EndsEarlyAt(countColumn) {
 		r.longRowCount++
 	} else if r.shortRowCount++; r.longRowCount >= max(r.shortRowCount,
@@ -291,6 +331,20 @@ func (r *reader) parseRowCount(row *csvtable.Row) (float64, cause) {
 	}
 }
 
+// markFirstTornCounts takes a row of s in hour. The first rows have too few lines above them to show that they are torn
+// inside their counts, so the first minLongRowsPerShort rows with further columns show it.
+func (r *reader) markFirstTornCounts(row *csvtable.Row, s *stopRows, hour int64) {
+	switch {
+	case r.shortRowCount > minShortRowCount || r.longRowCount > minLongRowsPerShort:
+	case row.EndsEarlyAt(countColumn):
+		s.firstShortHours = append(s.firstShortHours, hour)
+	case r.longRowCount == minLongRowsPerShort:
+		for _, stop := range r.stops {
+			stop.addFaults(stop.firstShortHours, causeTornCount)
+		}
+	}
+}
+
 // findUnendedHour returns the UTC hour of a last line that has no ending yet, or zero if there is none. For a line
 // without a readable time, it is that of the row above.
 func (r *reader) findUnendedHour() int64 {
@@ -299,9 +353,7 @@ func (r *reader) findUnendedHour() int64 {
 		return 0
 	}
 	// The line is read again once it has ended, so it must leave no trace.
-	scratch := *r
-	scratch.current, scratch.profile, scratch.minHour = newStopRows(r.layout), nil, math.MaxInt64
-	scratch.zones.offsets = map[int32]bool{}
+	scratch := r.copyWithoutRows()
 	if row == nil || scratch.handleRow(row) != nil || scratch.current.damagedLineCount > 0 {
 		return r.current.previousHour
 	}
@@ -356,6 +408,10 @@ func (r *reader) extendHash(hash uint64, field string) uint64 {
 
 func getTimeText(row *csvtable.Row) string {
 	return cmp.Or(row.Fields[timestampColumn], row.Fields[dateColumn], row.Fields[timeColumn])
+}
+
+func getTimeTextLength(row *csvtable.Row) int {
+	return len(row.Fields[timestampColumn]) + len(row.Fields[dateColumn]) + len(row.Fields[timeColumn])
 }
 
 // containsTotal copies only a field that has the last letter of the word.

@@ -70,13 +70,22 @@ type stopRows struct {
 	damagedLineCount int
 	lineCount        int
 	skipped          skipCounts
+	// untimedLine is the first line whose hour only the order of the rows shows, where a missing row does not, or zero.
+	untimedLine int
+	order       rowOrder
+	latestHour  int64
+	// firstShortHours holds the hours of the rows at the top of the file that end at their count.
+	firstShortHours []int64
 }
 
 func newStopRows(layout *layout) *stopRows {
 	return &stopRows{
 		layout: layout, hours: map[int64]*hourTotal{}, lineFaults: map[int64]cause{}, keyIndexes: map[string]int{},
 		records: map[uint64]record{}, olderRecords: map[uint64]record{},
-		counters: map[int64][]counterReadings{}, repeated: repeatedTimes{sightings: map[[2]uint64]int{}},
+		counters: map[int64][]counterReadings{},
+		repeated: repeatedTimes{
+			sightings: map[[2]uint64]int{}, earlierCells: map[[2]uint64]bool{}, unpairedLabelCounts: map[int64]int{},
+		},
 	}
 }
 
@@ -87,8 +96,8 @@ func (s *stopRows) addFaults(hours []int64, fault cause) {
 }
 
 // hidesMissingRows reports whether an hour that lacks a row would have a wrong count, and not show it.
-func (s *stopRows) hidesMissingRows() bool {
-	return s.countExpectedRows() == 0 && (s.aggregation != aggregationMean || s.kind == intervalRows)
+func (l *layout) hidesMissingRows() bool {
+	return l.countExpectedRows() == 0 && (l.aggregation != aggregationMean || l.kind == intervalRows)
 }
 
 func (s *stopRows) addDamagedLine(line int, reason cause) {
@@ -116,7 +125,10 @@ func (s *stopRows) advanceToHour(hour int64) {
 			}
 		}
 	}
-	s.previousHour, s.damagedLineCount = hour, 0
+	if s.previousHour != 0 {
+		s.order.countStep(hour-s.previousHour, 1)
+	}
+	s.previousHour, s.latestHour, s.damagedLineCount = hour, max(s.latestHour, hour), 0
 }
 
 func (s *stopRows) addReading(current *reading, key string) error {
@@ -198,6 +210,8 @@ func (s *stopRows) addCount(total *hourTotal, current *reading, keyIndex int) ca
 		total.total -= earlier.count
 	case math.IsNaN(earlier.count):
 		total.rowCount, total.missingCount = total.rowCount+1, total.missingCount-1
+	case isCopy && current.shift < 0 && current.repeatedHours[0] != 0: // A copy above may have displaced this row.
+		return causeRepeatedHour
 	// Without a trip ID, an equal row may be another passenger or vehicle.
 	case isCopy && (s.kind != tripRows || s.hasTripIDs || s.RepeatedRow == repeatedRowLast):
 		s.skipped.addLines(causeDuplicateRow, current.line, 1)

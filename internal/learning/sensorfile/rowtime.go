@@ -24,10 +24,10 @@ type timeHistory struct {
 	previousShortDate string
 	// previousTimeText is the time field of the latest row whose timestamp field is only a date.
 	previousTimeText string
-	// stepCount counts the changes of the time between rows with end labels, and jumpCounts those of over an hour
-	// forward and backward.
-	stepCount  int
-	jumpCounts [2]int
+	// rowOrder covers the rows with end labels.
+	rowOrder
+	// timeTextLength is the total length of the time fields of the latest row with a readable time.
+	timeTextLength int
 	// earlyHourCount counts the changes of the time to one in the last seconds of an hour.
 	earlyHourCount int
 	// midHourCount counts the hourly rows that are near no full hour.
@@ -293,8 +293,14 @@ func (r *reader) isAtEndOfDate(line int, seconds, previous, maxDelay int64) bool
 	return isMidnight && date.useChoice(line) == secondInterpretation
 }
 
-// countStep records the distance in seconds between the times of consecutive rows.
-func (h *timeHistory) countStep(distance, maxRegularDistance int64) {
+// rowOrder counts the changes of the time between consecutive rows, and those of over an hour forward and backward.
+type rowOrder struct {
+	stepCount  int
+	jumpCounts [2]int
+}
+
+// countStep records the distance between the times of consecutive rows.
+func (h *rowOrder) countStep(distance, maxRegularDistance int64) {
 	if distance != 0 {
 		h.stepCount++
 	}
@@ -307,4 +313,4 @@ func (h *timeHistory) countStep(distance, maxRegularDistance int64) {
 
 // isInOrder reports whether the rows so far ascend or descend, apart from rare jumps such as to the next door. Rows
 // that are shuffled, or sorted as text with AM and PM, jump in each direction in about half of their steps.
-func (h *timeHistory) isInOrder() bool { return 5*min(h.jumpCounts[0], h.jumpCounts[1]) <= h.stepCount }
+func (h *rowOrder) isInOrder() bool { return 5*min(h.jumpCounts[0], h.jumpCounts[1]) <= h.stepCount }
