@@ -40,7 +40,7 @@ The last 7 have a column `service_date`, and are shuffled or sorted as text, so 
 
 ## Wrong guesses
 
-- **Refuse each `service_date` with night hours.** No file shows whether sorted night rows belong to the next day, so that seemed the only exact rule. It refused the tutorial's own files, which have all 24 calendar hours. An hourly file was then refused only if its dates wrapped or its service paused after midnight. That left wrong counts in sorted files with all 24 hours, so [the first rule is back](sensor-declarations-under-test.md#the-remaining-wrong-counts).
+- **Refuse each `service_date` with night hours.** No file shows whether sorted night rows belong to the next day, so that seemed the only exact rule. It refused the tutorial's own files, which have all 24 calendar hours. An hourly file is now refused only if its dates wrap or its service pauses after midnight. The sorted file with all 24 hours stays undetectable.
 - **An hourly row on the rarer side of the full hour is ambiguous.** That refused files with one row at any minute of each hour, the largest part of the 37 above. The rule now applies only while the rows above cluster at the full hour.
 - **Keep each convention across a restart.** A row that was read under the wrong header had already decided other conventions. Only the one that caused the restart is kept.
 - **Count the rows of the repeated hour.** A lost row of the first occurrence lets a row of the second take its place, so the first looks complete. Both occurrences must be complete. With end labels, the hour before them depends on that too. For trips and omitted zeros no count shows the boundary, so these hours are gaps: two or three a year.

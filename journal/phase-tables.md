@@ -178,3 +178,19 @@ The build is 13510133. It also takes the validator's fsyncs out of its loop and 
 - **Sampled units of Storm still race.** Each has 3.5 to 4.5 failed requests and 9 connections, and one honest store admitted 51,000 openings while units abandoned 57,000 in its queue. Stores still reach 9,700 descriptors and their memory limit. Publication takes 5 to 8 s, against 1.9 to 4.7 s for 0.4.0 and 0.4 s in Default. The observer's download shares the links with the next round's, which is the likely cause.
 
 Reference, Default at its real period of 300 s, and National after these changes were not measured.
+
+### On one machine, against 0.4.0
+
+Three alternating runs of 4a8cef51 and 25ad2d8f on 32 AMD EPYC cores with tmpfs: `compact/hostile.toml` with three rounds of 10 s, and `full.toml` with two rounds of 20 s. All saved every update without a violation. The two builds also differ in their harness, which runs inside the depots' processes.
+
+| | 0.4.0 | 25ad2d8f | Goal |
+| --- | --- | --- | --- |
+| Default, two hostile: worst round of each run, s | 3.7, 2.8, 2.7 | 3.0, 3.0, 2.7 | |
+| Depot core-seconds of its second and third rounds | 55 to 58 | 41 to 47 | 20 |
+| The same for the first | 61 to 80 | 52 to 56 | |
+| Last byte to receipt, all rounds: median; p99, s | 0.5 to 1.6; 1.2 to 2.7 | 0.4 to 0.8; 1.0 to 1.6 | 0.3; 0.8 |
+| Traffic of a unit with a saved update, KB | 303 to 334 | 304 to 322 | |
+| Reference, healthy: worst round of each run, s | 13.8, 9.4, 9.3 | 9.8, 9.5, 9.3 | |
+| Its depot core-seconds per round | 272 and 276 in the first run, then 196 to 199 | 211 to 223 | 90 |
+
+Default needs a fifth less CPU time. **Reference needs about 9% more** than in the two quiet runs of 0.4.0. The [slower `int8` sums](streaming.md) explain about 3.5 of those 18 core-seconds, and the rest has not been profiled. A period of the new build moves 1.18 GB in Default and 21.3 to 21.6 GB in Reference; the old harness does not report that.

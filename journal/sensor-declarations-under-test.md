@@ -25,7 +25,7 @@ After those fixes, 5 of 2,000 declared files and 32 of 2,500 hourly ones still h
 | Fault | Files | Fix | Rejected |
 | --- | --- | --- | --- |
 | A torn line among unordered rows with omitted zeros left its hour too low. | 5 | A whole time makes its hour a gap. A line without one refuses an unordered file, since any hour may be too low. | Only the gap: each of the five also has a line that is torn inside its time. |
-| Service days that are sorted by date and time counted the night a day early. | 28 | Each `service_date` with times before 05:00 needs `service_day_start`. The example files now name their column `date`. | Exempting files with all 24 hours: they equal files of calendar dates byte for byte, so only the header shows the ambiguity. |
+| Service days that are sorted by date and time counted the night a day early. | 28 | None: such a file equals one of calendar dates byte for byte, and the manual states that. | Requiring `service_day_start` for each `service_date` with times before 05:00, in b539a326. It refused the tutorial's own hourly files, which must need no declaration. |
 | A lost, copied or shuffled row beside the repeated hour moved a row to the other occurrence. | 4 | The hours are gaps if one occurrence has no row, if the row below is over 12 hours away, if a repeated end label has no or several rows for the interval before, or if equal counts stand beside an hour without rows. | Counting a single row as the first occurrence, as for files with 24 rows on every day: a lost row looks the same. |
 
 A test of each single damage at each row near the change, in both orders and with three kinds of labels, failed in 25
@@ -36,7 +36,7 @@ because some writers omit an empty last field, so nine lines do.
 
 ## What remains
 
-None of 10,000 hourly and 2,000 declared files has a wrong count. The five above are refused. The price is one or more
-gaps that 0.4.0 read correctly in 32 of the first 2,500 hourly files, against 19 before, and a key for files whose
-`service_date` holds calendar dates. Two faults that cancel, such as a copied and a lost row in the repeated hour, still
+With that rejected requirement, none of 10,000 hourly and 2,000 declared files had a wrong count. Without it, the sorted service days remain wrong unless declared, as in 0.4.0. The five above are refused. The price is one or more
+gaps that 0.4.0 read correctly in 32 of the first 2,500 hourly files, against 19 before.
+ Two faults that cancel, such as a copied and a lost row in the repeated hour, still
 look like an undamaged file.

@@ -3,6 +3,7 @@ package sensorfile
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -214,11 +215,15 @@ func (r *reader) checkMeaning(hourCount int) error {
 }
 
 // hasNightOfServiceDate reports whether a row may belong to the day after its service date. A file that writes
-// times past 24:00 has no such row. Sorted by date and time, service days look exactly like calendar dates.
+// times past 24:00 has no such row. One with a row per hour has none either, unless its dates wrap, or its service
+// pauses after midnight.
 func (r *reader) hasNightOfServiceDate() bool {
-	names := r.table.ColumnNames
+	names, hours := r.table.ColumnNames, r.history.writtenHours
+	firstEmptyHour := bits.TrailingZeros32(^hours)
+	hasPause := firstEmptyHour > 0 && firstEmptyHour*secondsPerHour <= maxNightSeconds && hours>>firstEmptyHour != 0
+	isHourly := r.Interval == "" && r.countExpectedRows() == 1
 	return names[timestampColumn] == "" && slices.Contains(serviceDateNames, names[dateColumn]) &&
-		r.history.nightLine > 0 && !r.history.hasServiceDayTime
+		r.history.nightLine > 0 && !r.history.hasServiceDayTime && (!isHourly || hasPause || r.history.hasWrappingDate)
 }
 
 // dailyHistogram holds a number of events for each hour of the day.

@@ -165,7 +165,7 @@ func TestDelayedAndEarlyLabelsKeepTheirHours(t *testing.T) {
 	}
 }
 
-func TestHourlyRowsOfAServiceDateNeedADeclarationIfTheyIncludeTheNight(t *testing.T) {
+func TestHourlyRowsOfAServiceDateNeedADeclarationOnlyIfTheyWrapOrPause(t *testing.T) {
 	generateFile := func(dayStart time.Duration, isInService func(hour int) bool) *generatedFile {
 		file := newGeneratedFile(hoursPerWeek, 1, 0, 50)
 		generateHourlyRows("service_date,hour", Declaration{}, func(start time.Time) string {
@@ -179,17 +179,8 @@ func TestHourlyRowsOfAServiceDateNeedADeclarationIfTheyIncludeTheNight(t *testin
 		return file
 	}
 	isAlways := func(int) bool { return true }
-	testutil.RequireNoError(t, generateFile(0, func(hour int) bool { return hour >= 5 }).compareCounts(0))
-	for _, file := range []*generatedFile{
-		generateFile(0, isAlways), generateFile(0, func(hour int) bool { return hour >= 4 }),
-	} {
-		requireMissingKey(t, file.compareCounts(0), "service_day_start")
-		file.declaration.ServiceDayStart = "00:00"
-		testutil.RequireNoError(t, file.compareCounts(0))
-	}
-	sorted := generateFile(4*time.Hour, isAlways)
-	slices.Sort(sorted.lines[1:])
-	requireMissingKey(t, sorted.compareCounts(0), "service_day_start")
+	testutil.RequireNoError(t, generateFile(0, isAlways).compareCounts(0))
+	testutil.RequireNoError(t, generateFile(0, func(hour int) bool { return hour >= 4 }).compareCounts(0))
 	wrapping, pausing := generateFile(4*time.Hour, isAlways), generateFile(4*time.Hour, func(hour int) bool { return hour != 3 })
 	requireMissingKey(t, wrapping.compareCounts(0), "service_day_start")
 	slices.Reverse(wrapping.lines[1:])
