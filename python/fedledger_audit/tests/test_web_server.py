@@ -134,3 +134,19 @@ def test_part_of_the_requested_range_is_no_verification_failure(audit_hosted_arc
     exit_code, message = audit_hosted_archive(send_half, send_part, prefix="/v1/packs/")
     assert exit_code == 3
     assert "Content-Range" in message
+
+
+@pytest.mark.parametrize("fraction", [0, 0.5, 0.99])
+def test_pack_without_a_length_may_be_truncated(audit_hosted_archive, fraction):
+    def send_without_length(handler, data, fraction=fraction):
+        handler.send_response(200)
+        handler.end_headers()
+        handler.wfile.write(data[: int(len(data) * fraction)])
+
+    def send_intact(handler, data):
+        send_without_length(handler, data, 1)
+
+    assert audit_hosted_archive(send_without_length, send_intact, prefix="/v1/packs/") == (0, None)
+    exit_code, message = audit_hosted_archive(send_without_length, prefix="/v1/packs/")
+    assert exit_code == 3
+    assert "truncated" in message

@@ -19,6 +19,7 @@ from fedledger_audit.transfer import (
     DeadlineError,
     MissingFileError,
     RetryableError,
+    has_framing,
     open_file,
     read_prefix,
 )
@@ -137,7 +138,11 @@ class ContinuousArchive(Sources):
             try:
                 with open_file(address, budget, follows_redirects=True, offset=offset) as stream:
                     while True:
-                        yield read_prefix(stream, blob_size)
+                        blob = read_prefix(stream, blob_size)
+                        is_blob_expected = self.pack is not None
+                        if is_blob_expected and len(blob) < blob_size and not has_framing(stream):
+                            raise RetryableError("the response has no length, and is truncated")
+                        yield blob
                         offset, failure_count = offset + blob_size, 0
                         budget.allow_body(budget.timeout, blob_size)
             except (RetryableError, DeadlineError) as error:

@@ -210,6 +210,13 @@ def read_prefix(stream: io.BufferedIOBase, size: int) -> bytes:
     return bytes(data)
 
 
+def has_framing(stream: io.BufferedIOBase) -> bool:
+    """Reports whether the end of stream differs from that of an interrupted connection."""
+    if isinstance(stream, http.client.HTTPResponse):
+        return stream.chunked or stream.length is not None
+    return True
+
+
 def read_file(
     address: str, max_size: int, timeout: float, follows_redirects: bool, is_per_read: bool
 ) -> bytes:
