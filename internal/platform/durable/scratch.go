@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/ciderlane/fedledger/internal/platform/checksums"
 )
 
 // maxScratchMemory is the size up to which scratch content stays in memory. A program with a model of the
@@ -13,7 +15,7 @@ import (
 const maxScratchMemory = 32 << 20
 
 // Scratch is content that never outlasts its process. ReadAt and WriteAt are safe for concurrent use on
-// distinct ranges.
+// distinct ranges. A read fails if the disk has changed its bytes.
 type Scratch interface {
 	io.ReaderAt
 	io.WriterAt
@@ -30,10 +32,11 @@ func CreateScratch(directory string, maxSize int) (Scratch, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create a temporary file of %d bytes; TMPDIR selects its directory: %w", maxSize, err)
 	}
-	if err := os.Remove(file.Name()); err != nil {
+	checked, err := checksums.NewFile(file, int64(maxSize))
+	if err = errors.Join(err, os.Remove(file.Name())); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return checked, nil
 }
 
 type memoryScratch []byte

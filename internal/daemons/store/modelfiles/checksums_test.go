@@ -46,3 +46,25 @@ func TestReadsReturnNoByteThatChangedAfterTheVerification(t *testing.T) {
 		}
 	}
 }
+
+func TestCorruptDraftLeavesTheCommittedFileOfItsHash(t *testing.T) {
+	for _, isOpenedBeforeDamage := range []bool{false, true} {
+		store := testutil.RequireValue(Open(vfs.Default, t.TempDir(), 0, slog.New(slog.DiscardHandler)))
+		testutil.RequireNoError(t, testutil.RequireValue(writeModel(store, 1)).Commit())
+		draft := testutil.RequireValue(writeModel(store, 1))
+		var earlier *vfs.Reader
+		if isOpenedBeforeDamage {
+			earlier = testutil.RequireValue(draft.OpenFile(draft.Hashes.Model))
+		}
+		testutil.RequireValue(draft.drafts[0].WriteAt([]byte{0xff}, 5000))
+		if isOpenedBeforeDamage {
+			_, err := earlier.ReadAt(make([]byte, 1), 5000)
+			testutil.RequireEqual(t, "read of the damaged byte fails", err != nil, true)
+			testutil.RequireNoError(t, earlier.Close())
+		} else {
+			testutil.RequireNoError(t, testutil.RequireValue(draft.OpenFile(draft.Hashes.Model)).Close())
+		}
+		testutil.RequireEqual(t, "commit of the corrupt draft fails", draft.Commit() != nil, true)
+		testutil.RequireValue(store.VerifyFile(draft.Hashes.Model))
+	}
+}

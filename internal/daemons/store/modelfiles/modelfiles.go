@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/ciderlane/fedledger/internal/platform/checksums"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -60,7 +62,7 @@ type Store struct {
 type verification struct {
 	checkTime, modificationTime time.Time
 	size                        int64
-	checksums                   blockChecksums
+	checksums                   checksums.Blocks
 }
 
 // Open creates directory if necessary. It does not list the files. Model files leave
@@ -144,40 +146,43 @@ func (s *Store) openVerifiedFile(path string, hash protocol.Hash, maxCheckAge ti
 	if err != nil {
 		return nil, err
 	}
-	checksums, isVerified := s.findVerification(hash, file, maxCheckAge)
+	blocks, isVerified := s.findVerification(hash, file, maxCheckAge)
 	if !isVerified {
-		result, err, _ := s.checks.Do(fmt.Sprint(hash, file.ModificationTime, file.Size()), func() (any, error) { return s.checkContent(hash, file) })
+		result, err, _ := s.checks.Do(fmt.Sprint(path, file.ModificationTime, file.Size()), func() (any, error) {
+			return s.checkContent(path, hash, file)
+		})
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		if checksums, _ = result.(blockChecksums); maxCheckAge > 0 {
-			s.recordVerification(hash, verification{time.Now(), file.ModificationTime, file.Size(), checksums})
+		if blocks, _ = result.(checksums.Blocks); maxCheckAge > 0 {
+			s.recordVerification(hash, verification{time.Now(), file.ModificationTime, file.Size(), blocks})
 		}
 	}
-	// The hash decides about the deletion, because a repair may have replaced the file since.
-	checked := &checkedFile{file: file.SectionReader, hash: hash, checksums: checksums, onCorruption: func() { _, _ = s.VerifyFile(hash) }}
+	// The hash decides about the deletion, because a repair may have replaced the file since. A draft may have
+	// been renamed.
+	checked := &checksums.Reader{File: file.SectionReader, Checksums: blocks, Name: path, OnChange: func() {
+		for _, path := range slices.Compact([]string{path, s.getPath(hash)}) {
+			if file, err := s.openVerifiedFile(path, hash, 0); err == nil {
+				_ = file.Close() // Nothing was written.
+			}
+		}
+	}}
 	file.SectionReader = io.NewSectionReader(checked, 0, file.Size())
 	return file, nil
 }
 
-func (s *Store) checkContent(hash protocol.Hash, file *vfs.Reader) (blockChecksums, error) {
+// checkContent deletes path unless file, which was opened there, has the expected hash.
+func (s *Store) checkContent(path string, expected protocol.Hash, file *vfs.Reader) (checksums.Blocks, error) {
 	hasher := sha256.New()
-	checksums, err := computeChecksums(file.SectionReader, hasher)
-	if err != nil {
-		return nil, err
+	blocks, err := checksums.ComputeBlocks(file.SectionReader, hasher)
+	if actual := protocol.Hash(hasher.Sum(nil)); err == nil && actual != expected {
+		s.logger.Warn("deleting a corrupt model file", "hash", expected, "actual_hash", actual)
+		err = errors.Join(fmt.Errorf("model file %s had hash %s: %w", expected, actual, fs.ErrNotExist), s.deletePath(path))
 	}
-	return checksums, s.checkHash(hash, protocol.Hash(hasher.Sum(nil)))
+	return blocks, err
 }
 
-func (s *Store) checkHash(expected, actual protocol.Hash) error {
-	if actual == expected {
-		return nil
-	}
-	s.logger.Warn("deleting a corrupt model file", "hash", expected, "actual_hash", actual)
-	return errors.Join(fmt.Errorf("model file %s had hash %s: %w", expected, actual, fs.ErrNotExist), s.DeleteFile(expected))
-}
-
-func (s *Store) findVerification(hash protocol.Hash, file *vfs.Reader, maxCheckAge time.Duration) (_ blockChecksums, isFound bool) {
+func (s *Store) findVerification(hash protocol.Hash, file *vfs.Reader, maxCheckAge time.Duration) (_ checksums.Blocks, isFound bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.verifications[hash]
@@ -194,9 +199,11 @@ func (s *Store) recordVerification(hash protocol.Hash, added verification) {
 }
 
 // DeleteFile removes a file if it exists.
-func (s *Store) DeleteFile(hash protocol.Hash) error {
+func (s *Store) DeleteFile(hash protocol.Hash) error { return s.deletePath(s.getPath(hash)) }
+
+func (s *Store) deletePath(path string) error {
 	defer s.changes.Broadcast()
-	if err := s.fs.Remove(s.getPath(hash)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
