@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -76,7 +77,7 @@ func TestLedgerOnlyAuditNeedsNoContent(t *testing.T) {
 		return body
 	})
 	result := runAudit(t, history, Options{IsLedgerOnly: true}, url)
-	const expectedSignatureCount = 11*protocol.Quorum + 2*(8*(1+protocol.Quorum)+protocol.WeakQuorum)
+	const expectedSignatureCount = 11*testcommittee.Quorum + 2*(8*(1+testcommittee.Quorum)+testcommittee.WeakQuorum)
 	if result.requireRounds(t, 1, 2); result.rounds[0].Content != ContentNotChecked || result.SignatureCount != expectedSignatureCount {
 		t.Errorf("content is %s and report is %+v, expected %s and %d signatures", result.rounds[0].Content, result.Report, ContentNotChecked, expectedSignatureCount)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/notice"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -56,8 +57,8 @@ func (m *comparison) compareWithoutTLS(ctx context.Context, routes ...route) (er
 func (m *comparison) compareAttestations(ctx context.Context, routes []route) error {
 	c := m.client
 	var claims []*claim
-	sources := c.sources.listForRead()
-	sources = sources[:min(len(sources), protocol.DepotCount)]
+	sources, committee := c.sources.listForRead(), c.GetCommittee()
+	sources = sources[:min(len(sources), committee.Len(), notice.MaxAttesterCount)]
 	for _, head := range slices.Concat(m.heads, m.staleHeads) {
 		claims = append(claims, &claim{head.source, head.getLog(), head})
 		if !head.isAnonymous {
@@ -69,7 +70,7 @@ func (m *comparison) compareAttestations(ctx context.Context, routes []route) er
 	}
 	var refusalCount atomic.Int32
 	fetchUnlessOverloaded := func(ctx context.Context, asked routedSource) (log protocol.Checkpoint, err error) {
-		if refusalCount.Load() >= protocol.WeakQuorum { // The other depots are probably as overloaded.
+		if int(refusalCount.Load()) >= committee.GetWeakQuorum() { // The other depots are probably as overloaded.
 			return log, errNeedsTLS
 		}
 		if log, err = c.fetchAttestation(ctx, asked); getResponseCode(err) == protocol.CodeOverloaded {
@@ -78,8 +79,8 @@ func (m *comparison) compareAttestations(ctx context.Context, routes []route) er
 		return log, err
 	}
 	// Each faulty depot can spoil one pass with its attestation, and one by withholding its notice.
-	for range 1 + 2*protocol.MaxFaultyDepots {
-		missingCount := protocol.WeakQuorum - len(listCounted())
+	for range 1 + 2*committee.GetMaxFaultyCount() {
+		missingCount := committee.GetWeakQuorum() - len(listCounted())
 		result := askWithoutTLS(ctx, c, sources, routes, missingCount, fetchUnlessOverloaded)
 		if len(result.answers) < missingCount {
 			m.recordMissingAttestations(result)
@@ -97,7 +98,7 @@ func (m *comparison) compareAttestations(ctx context.Context, routes []route) er
 		if claims, err = m.examineClaims(ctx, head, claims); err != nil {
 			return err
 		}
-		if counted := listCounted(); len(counted) >= protocol.WeakQuorum && head.hasPrefix(claims[0].log) {
+		if counted := listCounted(); len(counted) >= committee.GetWeakQuorum() && head.hasPrefix(claims[0].log) {
 			return m.acceptHead(ctx, head, counted)
 		}
 	}

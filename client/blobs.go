@@ -39,7 +39,7 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 				delay, isRetryable := policy.recordFailure(store, failureIndex, err)
 				siblings.setRetryable(store, isRetryable)
 				if getResponseCode(err) == protocol.CodeExpired && store.depotIndex >= 0 {
-					if claimingDepots = claimingDepots.Add(store.depotIndex); claimingDepots.Len() >= protocol.WeakQuorum {
+					if claimingDepots = claimingDepots.Add(store.depotIndex); claimingDepots.Len() >= c.GetCommittee().GetWeakQuorum() {
 						stopJob()
 					}
 				}
@@ -85,7 +85,7 @@ type siblingLimit struct {
 	mutex sync.Mutex
 	// retryable holds the stores that the retryPolicy repeats, whatever their duration.
 	retryable map[source]bool
-	durations [protocol.DepotCount]time.Duration
+	durations [protocol.MaxDepotCount]time.Duration
 }
 
 func (l *siblingLimit) admitStore(store source) bool {
@@ -177,7 +177,7 @@ func (s *sourceSet) listBlobSources(round uint64, update *protocol.CommittedUpda
 	for index, store := range sources {
 		penalty := s.penalties[store.getGroup()]
 		isTrusted := !penalty.hasServedInvalidData || time.Now().After(penalty.endTime)
-		if index < protocol.DepotCount && update.Holders.Contains(store.depotIndex) && isTrusted {
+		if index < s.roster.GetCommittee().Len() && update.Holders.Contains(store.depotIndex) && isTrusted {
 			holders = append(holders, store)
 		} else {
 			others = append(others, store)

@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -80,7 +81,7 @@ func TestHostileHoldersGainNothingFromListingManyStores(t *testing.T) {
 		for index, key := range network.UnitKeys[1:] {
 			commitUpdate(t, network, key, byte(2+index))
 		}
-		for depotIndex := range protocol.MaxFaultyDepots {
+		for depotIndex := range testcommittee.MaxFaultyDepots {
 			endpoints := network.Network.Genesis.Depots[depotIndex].Endpoints
 			for index := 1; index < protocol.MaxStoresPerDepot; index++ {
 				sibling := protocol.Store{Name: fmt.Sprintf("store-%x", index), Address: fmt.Sprintf("sibling-%d.invalid:%d", depotIndex, index)}
@@ -96,7 +97,7 @@ func TestHostileHoldersGainNothingFromListingManyStores(t *testing.T) {
 		}})
 		updates := testutil.RequireValue(c.GetManifest(t.Context(), 1)).Updates
 		setFaults(network.Stores[:], limitResponseRate(blobDuration))
-		setFaults(network.Stores[:protocol.MaxFaultyDepots], mockstore.NeverRespond())
+		setFaults(network.Stores[:testcommittee.MaxFaultyDepots], mockstore.NeverRespond())
 		startTime := time.Now()
 		for index := range blobCount {
 			testutil.RequireNoError(t, c.GetBlob(t.Context(), 1, &updates[index%len(updates)], make([]byte, blobSize)))

@@ -28,7 +28,7 @@ func (c *Client) GetBlocks(ctx context.Context, start, end uint64) ([]*protocol.
 	}
 	var blocks []*protocol.CommittedBlock
 	path := httpapi.FormatBlocksPath(start, end)
-	race := flow.NewRace(c.getDelayedRaceConfig())
+	race := flow.NewRace(c.GetCommittee(), c.getDelayedRaceConfig())
 	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(_ *http.Response, body io.Reader) (err error) {
 			if err := attempt.Activate(protocol.MaxBlockSize); err != nil {

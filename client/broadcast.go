@@ -79,7 +79,7 @@ func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedPropos
 	if err := protocol.CheckHash("model file", protocol.HashBytes(modelFile), action.Model.Model); err != nil {
 		return 0, err
 	}
-	return c.submitToAll(ctx, stagingTimeout, func() transport.Request { return newStagingRequest(proposal, modelFile) })
+	return c.submitToAll(ctx, stagingTimeout, func() transport.Request { return c.newStagingRequest(proposal, modelFile) })
 }
 
 // submitToAll broadcasts a request, and trusts an acceptance or a refusal of three depots.
@@ -98,7 +98,7 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 		code := getResponseCode(response.Err)
 		refused[code] = append(refused[code], responder)
 	}
-	quorum, acceptedCount := min(protocol.WeakQuorum, countGroups(all)), countGroups(accepted)
+	quorum, acceptedCount := min(c.GetCommittee().GetWeakQuorum(), countGroups(all)), countGroups(accepted)
 	if acceptedCount >= quorum {
 		return acceptedCount, nil
 	}
@@ -107,7 +107,7 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 			return acceptedCount, fmt.Errorf("%w: %w", ErrRefused, failure)
 		}
 	}
-	return acceptedCount, summarizeFailures(fmt.Sprintf("%d of the required %d depots accepted", acceptedCount, quorum), failures)
+	return acceptedCount, c.summarizeFailures(fmt.Sprintf("%d of the required %d depots accepted", acceptedCount, quorum), failures)
 }
 
 // broadcastRequest returns the response of each of sources. Once five depots have accepted a request that is
@@ -130,7 +130,7 @@ func (c *Client) broadcastRequest(ctx context.Context, sources []source, stallTi
 		mutex.Lock()
 		defer mutex.Unlock()
 		deadline, hasDeadline := ctx.Deadline()
-		if accepted = append(accepted, acceptor); hasDeadline && graceTimer == nil && countGroups(accepted) >= protocol.Quorum {
+		if accepted = append(accepted, acceptor); hasDeadline && graceTimer == nil && countGroups(accepted) >= c.GetCommittee().GetQuorum() {
 			graceTimer = notify.StartActiveTimer(max(time.Until(deadline)/2, stallTimeout), cancel)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestSampledUnitKeepsItsPollsInTheBacklogOfFullListeners(t *testing.T) {
@@ -37,8 +37,8 @@ func TestSampledUnitKeepsItsPollsInTheBacklogOfFullListeners(t *testing.T) {
 		time.AfterFunc(2*backlogDuration, func() { network.FinishRounds(1) })
 		testutil.RequireValue(c.WaitForRound(t.Context(), c.GetView().GetRound().Number))
 		time.Sleep(shortPeriod)
-		if dialCount.Load() > protocol.WeakQuorum {
-			t.Errorf("the unit started %d handshakes, expected %d", dialCount.Load(), protocol.WeakQuorum)
+		if dialCount.Load() > testcommittee.WeakQuorum {
+			t.Errorf("the unit started %d handshakes, expected %d", dialCount.Load(), testcommittee.WeakQuorum)
 		}
 	})
 }

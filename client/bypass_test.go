@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -33,7 +34,7 @@ func TestUnitOutlastsItsOnlyMirror(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				mockstore.RunInVirtualTime(t, mockstore.Options{SampleSize: sampleSize}, func(t *testing.T, network *mockstore.Network) {
-					mirror := network.Stores[protocol.DepotCount-1]
+					mirror := network.Stores[testcommittee.DepotCount-1]
 					c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0], Mirrors: []string{mirror.GetURL()}})
 					breakMirror(network, mirror)
 					requireEveryRound(t, c, network, 20)
@@ -68,14 +69,14 @@ func requireEveryRound(t *testing.T, c *client.Client, network *mockstore.Networ
 
 func TestUnitReturnsToItsMirror(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
-		mirror := network.Stores[protocol.DepotCount-1]
+		mirror := network.Stores[testcommittee.DepotCount-1]
 		c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0], Mirrors: []string{mirror.GetURL()}})
 		mirror.SetFault(mockstore.RefuseWith(protocol.CodeInternal))
 		requireEveryRound(t, c, network, 1)
 		mirror.SetFault(nil)
 		requireEveryRound(t, c, network, 9)
 		var depotRequestCount atomic.Int64
-		setFaults(slices.Clip(network.Stores[:protocol.DepotCount-1]), func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		setFaults(slices.Clip(network.Stores[:testcommittee.DepotCount-1]), func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
 			depotRequestCount.Add(1)
 			honest.ServeHTTP(writer, request)
 		})

@@ -62,7 +62,7 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		}
 		last := &result.View.Head.Last
 		c.checkInClock.observeBlock(last.Header.Time, time.Now(), last.State.TimeOffset != view.GetState().TimeOffset)
-		if result.ComparedCount >= protocol.WeakQuorum && result.View.GetHeight() > result.Previous.GetHeight() {
+		if result.ComparedCount >= c.GetCommittee().GetWeakQuorum() && result.View.GetHeight() > result.Previous.GetHeight() {
 			c.isCheckInClockProvisional.Store(false)
 		}
 		if !isEarly {
@@ -104,7 +104,7 @@ func (c *Client) startCheckInClock(head *candidate) {
 // and some firewalls require TLS. The other sources follow for the case that those three have moved.
 func (c *Client) listCheckInSources(isInOutage bool) []routedSource {
 	sources := c.sources.listForRead()
-	firstCount := min(len(sources), protocol.WeakQuorum)
+	firstCount := min(len(sources), c.GetCommittee().GetWeakQuorum())
 	routed := c.listRoutes(sources[:firstCount], routeDatagram, routePlain)
 	for _, asked := range sources {
 		routed = append(routed, routedSource{asked, routeTLS})
@@ -150,7 +150,7 @@ func (c *Client) fetchCheckInHead(ctx context.Context, isInOutage bool) (*candid
 	} else if ctx.Err() == nil {
 		c.switchSources(sources[0].source)
 	}
-	return nil, summarizeFailures("check-in", m.failures)
+	return nil, c.summarizeFailures("check-in", m.failures)
 }
 
 // adoptCheckInHead advances the view. Only a comparison of depots shows that no round after afterRound has opened.
@@ -168,7 +168,7 @@ func (c *Client) adoptCheckInHead(ctx context.Context, head *candidate, afterRou
 	if c.bypassMirrors(head.source) { // A cache keeps serving the last head of a store that has stopped.
 		return c.Sync(ctx)
 	}
-	result, err := c.synchronize(ctx, head, protocol.WeakQuorum)
+	result, err := c.synchronize(ctx, head, c.GetCommittee().GetWeakQuorum())
 	if err == nil && result.View.GetRound().Number > head.getRound() {
 		_ = c.recordFailure(head.source, errRoundWithheld)
 	}

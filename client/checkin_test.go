@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -166,8 +167,8 @@ func TestFailedPlainCheckInFallsBackToTLSAndBlamesNoDepot(t *testing.T) {
 				})
 				u.advanceTime(period * 11 / 6)
 				u.requireRound(t, 3)
-				testutil.RequireEqual(t, "plain requests", plainCount.Load(), protocol.WeakQuorum)
-				testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, protocol.WeakQuorum+1)
+				testutil.RequireEqual(t, "plain requests", plainCount.Load(), testcommittee.WeakQuorum)
+				testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, testcommittee.WeakQuorum+1)
 				testutil.RequireEqual(t, "failures of sources", u.failureCount.Load(), 0)
 			})
 		})
@@ -188,7 +189,7 @@ func TestPlainHeadDoesNotCountInAComparison(t *testing.T) {
 		u.network.FinishRounds(2)
 		u.advanceTime(period * 11 / 6)
 		u.requireRound(t, u.network.GetHead().Last.State.Round.Number)
-		testutil.RequireEqual(t, "heads from pinned stores", pinnedCount.Load(), protocol.WeakQuorum)
+		testutil.RequireEqual(t, "heads from pinned stores", pinnedCount.Load(), testcommittee.WeakQuorum)
 	})
 }
 
@@ -221,7 +222,7 @@ func TestUnsampledUnitChecksInOncePerPeriodDuringAStall(t *testing.T) {
 		const checkInCount = 3
 		time.Sleep((1 + checkInCount) * period)
 		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), 0)
-		testutil.RequireEqual(t, "request count", u.GetTraffic().Subtract(u.traffic).RequestCount, checkInCount*(1+protocol.WeakQuorum))
+		testutil.RequireEqual(t, "request count", u.GetTraffic().Subtract(u.traffic).RequestCount, checkInCount*(1+testcommittee.WeakQuorum))
 		u.network.Modify(func(ledger *testchain.Ledger) {
 			ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(protocol.NewMilliseconds(checkInCount * period)))
 		})
@@ -269,7 +270,7 @@ func TestSampledUnitKeepsTheConnectionOfASlowerDepot(t *testing.T) {
 		u.advanceTime(period)
 		u.requireRound(t, 3)
 		time.Sleep(3 * time.Second)
-		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), protocol.WeakQuorum)
+		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), testcommittee.WeakQuorum)
 	})
 }
 
@@ -374,7 +375,7 @@ func TestUnitsCompareDepotsWithoutTLSRightAfterAnOutage(t *testing.T) {
 			isSampled := u.network.GetHead().Last.State.Round.IsSampled(u.key)
 			seenSampled, seenUnsampled = seenSampled || isSampled, seenUnsampled || !isSampled
 			testutil.RequireEqual(t, "results", len(u.results), 1)
-			testutil.RequireEqual(t, "compared depots", (<-u.results).ComparedCount, protocol.WeakQuorum)
+			testutil.RequireEqual(t, "compared depots", (<-u.results).ComparedCount, testcommittee.WeakQuorum)
 			testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), 0)
 		})
 	}
@@ -385,7 +386,7 @@ func TestSampledUnitKeepsItsConnectionsWhileItTrains(t *testing.T) {
 		u.advanceTime(period)
 		u.requireRound(t, 3)
 		u.advanceTime(20 * time.Second)
-		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), protocol.WeakQuorum)
+		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), testcommittee.WeakQuorum)
 	})
 }
 
@@ -407,7 +408,7 @@ func TestSlowStoresGetNoHandshakeFromACheckIn(t *testing.T) {
 		setFaults(u.network.Stores[:], delayResponses(7*time.Second, &pinnedCount))
 		u.advanceTime(period * 19 / 10)
 		u.requireRound(t, 3)
-		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, protocol.WeakQuorum)
+		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, testcommittee.WeakQuorum)
 		testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), 0)
 	})
 }
@@ -419,7 +420,7 @@ func TestUnitComparesSlowStoresWithoutAHandshake(t *testing.T) {
 		setFaults(u.network.Stores[:], delayResponses(7*time.Second, new(atomic.Int64)).RestrictTo(httpapi.PathNotice))
 		u.advanceTime(period * 19 / 10)
 		testutil.RequireEqual(t, "results", len(u.results), 1)
-		testutil.RequireEqual(t, "compared depots", (<-u.results).ComparedCount, protocol.WeakQuorum)
+		testutil.RequireEqual(t, "compared depots", (<-u.results).ComparedCount, testcommittee.WeakQuorum)
 		testutil.RequireEqual(t, "handshakes", u.handshakeCount.Load(), 0)
 	})
 }
@@ -434,7 +435,7 @@ func TestLatePublicationCostsACheckInNoHandshake(t *testing.T) {
 		})
 		u.advanceTime(period / 2)
 		testutil.RequireEqual(t, "round of the network", u.network.GetHead().Last.State.Round.Number, 2)
-		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 1+protocol.WeakQuorum)
+		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 1+testcommittee.WeakQuorum)
 		testutil.RequireEqual(t, "handshakes", u.handshakeCount.Load(), 0)
 	})
 }

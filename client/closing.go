@@ -21,7 +21,7 @@ func (s *submission) acceptClosing(ctx context.Context, store source, limits *ti
 	if err != nil {
 		return err
 	}
-	if !isProven && s.recordDenial(store) < protocol.WeakQuorum {
+	if !isProven && s.recordDenial(store) < s.client.GetCommittee().GetWeakQuorum() {
 		s.pollGroup.Go(func() { s.pollQuorumAfterTimeout(ctx) })
 		return nil
 	}
@@ -60,7 +60,7 @@ func (s *submission) verifyAbsence(ctx context.Context, store source, limits *ti
 // once. The race of the upload would give each later depot more time than the previous one.
 func (s *submission) pollQuorumAfterTimeout(ctx context.Context) {
 	if notify.WaitForDuration(ctx, s.client.getFailoverTimeout()) == nil {
-		for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit)[:protocol.Quorum] {
+		for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit)[:s.client.GetCommittee().GetQuorum()] {
 			s.startReceiptPoll(ctx, store)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *submission) recordDenial(store source) (denialCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.denials[store.depotIndex] = store
-	for depotIndex, depot := range &s.client.GetView().Roster {
+	for depotIndex, depot := range s.client.GetView().Roster.All() {
 		if s.denials[depotIndex].target.Key == depot.StoreKey {
 			denialCount++
 		}

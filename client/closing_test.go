@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -95,8 +96,8 @@ func TestThreeHostileDepotsCannotDenyASavedUpdate(t *testing.T) {
 			network.FinishRounds(1)
 			c := openSyncedClient(t, network, client.Options{})
 			deny := mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) { response.Receipt, response.Closed = nil, network.GetHead() })
-			setFaults(network.Stores[:protocol.WeakQuorum], delayReceipts(time.Now(), deny))
-			setFaults(network.Stores[protocol.WeakQuorum:], delayReceipts(time.Now().Add(time.Second), mockstore.RewriteBody(func(body []byte) []byte { return body })))
+			setFaults(network.Stores[:testcommittee.WeakQuorum], delayReceipts(time.Now(), deny))
+			setFaults(network.Stores[testcommittee.WeakQuorum:], delayReceipts(time.Now().Add(time.Second), mockstore.RewriteBody(func(body []byte) []byte { return body })))
 			_, err := c.Submit(t.Context(), network.UnitKeys[0], saved)
 			if version >= protocol.Version4 || !errors.Is(err, client.ErrRoundClosed) {
 				testutil.RequireNoError(t, err)
@@ -151,7 +152,7 @@ func TestProofOfAbsenceAfterAChangeOfValidators(t *testing.T) {
 		late, _ := newUpdate(network, network.UnitKeys[0], 1)
 		network.Modify(appendCutoff)
 		c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
-		for depotIndex := 4; depotIndex < protocol.DepotCount; depotIndex++ {
+		for depotIndex := 4; depotIndex < testcommittee.DepotCount; depotIndex++ {
 			network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), false)
 			network.FinishRounds(1)
 		}
@@ -174,7 +175,7 @@ func TestRoundBeforeTheUpgradeClosesWithThreeDenials(t *testing.T) {
 		before := c.GetTraffic()
 		_, err := c.Submit(newContext(t), network.UnitKeys[0], late)
 		requireClass(t, err, client.ErrRoundClosed)
-		testutil.RequireEqual(t, "request count", c.GetTraffic().Subtract(before).RequestCount, protocol.WeakQuorum)
+		testutil.RequireEqual(t, "request count", c.GetTraffic().Subtract(before).RequestCount, testcommittee.WeakQuorum)
 		testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0)
 	})
 }
@@ -185,7 +186,7 @@ func TestSilentReceiptPollsAreRenewed(t *testing.T) {
 		const outageDuration, maxDelay = 90 * time.Second, 26 * time.Second
 		c := openSyncedClient(t, network, client.Options{})
 		setFaults(network.Stores[:], mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
-		time.AfterFunc(outageDuration, func() { setFaults(network.Stores[protocol.MaxFaultyDepots:], nil) })
+		time.AfterFunc(outageDuration, func() { setFaults(network.Stores[testcommittee.MaxFaultyDepots:], nil) })
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
 		startTime := time.Now()
 		if _, err := c.Submit(t.Context(), network.UnitKeys[0], update); err != nil || time.Since(startTime) > outageDuration+maxDelay {

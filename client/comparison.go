@@ -39,7 +39,7 @@ type comparison struct {
 	timedOutSources []source
 	// overloadCounts holds for each depot the number of further failures for which it counts as overloaded.
 	// Such a depot also closes connections, or lets them time out.
-	overloadCounts [protocol.DepotCount]int
+	overloadCounts [protocol.MaxDepotCount]int
 	// overloadPassCount is the number of passes for that reason, and overloadPauseCount that of the pauses since
 	// the last head. pauseDuration is their sum, and deferralDuration that since the unit last did not yield.
 	overloadPassCount, overloadPauseCount int
@@ -102,10 +102,10 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 			})
 		}
 		// The other depots are probably as overloaded, so compareSources asks them after a pause.
-		isDeferred := refusalCount >= protocol.WeakQuorum && targetCount == protocol.WeakQuorum && c.isDeferrable(ctx, m.heads) && len(m.listOverloadCandidates()) > 0
+		isDeferred := refusalCount >= c.GetCommittee().GetWeakQuorum() && targetCount == c.GetCommittee().GetWeakQuorum() && c.isDeferrable(ctx, m.heads) && len(m.listOverloadCandidates()) > 0
 		if index >= 0 && !isDeferred {
 			next, limits, ctx := idle[index], *m.limits, c.deferHandshakes(ctx, m.heads)
-			if targetCount == protocol.WeakQuorum { // A timeout would add a handshake as well.
+			if targetCount == c.GetCommittee().GetWeakQuorum() { // A timeout would add a handshake as well.
 				limits.stall = max(limits.stall, 2*c.getFailoverTimeout())
 			}
 			asked, idle = append(asked, next), slices.Delete(idle, index, index+1)
@@ -122,12 +122,12 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 			break
 		}
 		activeTimer := hedgeTimer
-		if !hasHead && countGroups(asked) >= protocol.WeakQuorum {
+		if !hasHead && countGroups(asked) >= c.GetCommittee().GetWeakQuorum() {
 			activeTimer = nil
 		}
 		select {
 		case <-activeTimer:
-			spareCount += protocol.MaxFaultyDepots
+			spareCount += c.GetCommittee().GetMaxFaultyCount()
 			hedgeTimer = time.After(hedgeDelay * time.Duration(spareCount))
 		case result := <-results:
 			if !slices.Contains(asked, result.source) {
@@ -251,7 +251,7 @@ func (m *comparison) recordFailure(ctx context.Context, failed source, err error
 		m.timedOutSources = append(m.timedOutSources, failed)
 	}
 	if slices.Contains(m.timedOutSources, failed) {
-		m.limits.recordFailure(err)
+		m.limits.recordFailure(m.client.GetCommittee(), err)
 	}
 	if failed.depotIndex >= 0 {
 		count := &m.overloadCounts[failed.depotIndex]

@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -64,7 +65,7 @@ func (r *dialRecorder) setOutageDial(dial dialFunc) {
 }
 
 func TestUnitDialsAtABoundedRateInAnOutage(t *testing.T) {
-	const outageDuration, maxRecoveryDuration, maxDialCount = 20 * time.Second, 10 * time.Second, 9 * protocol.DepotCount
+	const outageDuration, maxRecoveryDuration, maxDialCount = 20 * time.Second, 10 * time.Second, 9 * testcommittee.DepotCount
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		c, recorder := openRecordedUnit(t, network)
 		recorder.setOutageDial(func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
@@ -119,7 +120,7 @@ func TestRetriesShareOneSlowHandshakePerStore(t *testing.T) {
 			return &delayedConnection{connection, ready.Done()}, err
 		})
 		testutil.RequireNoError(t, syncThroughOutage(newContext(t), c))
-		testutil.RequireEqual(t, "dials", recorder.dialCount.Load(), protocol.DepotCount)
+		testutil.RequireEqual(t, "dials", recorder.dialCount.Load(), testcommittee.DepotCount)
 	})
 }
 
@@ -165,7 +166,7 @@ func TestClosingALostRoundNeedsNoHandshake(t *testing.T) {
 				})
 				_, err := c.Submit(t.Context(), network.UnitKeys[0], update)
 				requireClass(t, err, client.ErrRoundClosed)
-				if count := recorder.dialCount.Load(); count > protocol.DepotCount {
+				if count := recorder.dialCount.Load(); count > testcommittee.DepotCount {
 					t.Errorf("unit made %d dials, expected at most one per store", count)
 				}
 			})
@@ -192,7 +193,7 @@ func TestComparisonOfSlowStoresCostsThreeHandshakes(t *testing.T) {
 				}
 			})
 			testutil.RequireValue(c.Sync(t.Context()))
-			testutil.RequireEqual(t, "dials with a delay of "+delay.String(), recorder.dialCount.Load(), protocol.WeakQuorum)
+			testutil.RequireEqual(t, "dials with a delay of "+delay.String(), recorder.dialCount.Load(), testcommittee.WeakQuorum)
 		})
 	}
 }

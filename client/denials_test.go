@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,7 +23,7 @@ func TestOutcomeArrivesInTimeBesideAnyTwoAdjacentHostileDepots(t *testing.T) {
 			network.Modify(appendCutoff)
 			deny := mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) { response.Receipt, response.Closed = nil, network.GetHead() })
 			for name, fault := range map[string]mockstore.Fault{"silent": mockstore.NeverRespond(), "denying": deny} {
-				for firstIndex := range protocol.DepotCount - 1 {
+				for firstIndex := range testcommittee.DepotCount - 1 {
 					setFaults(network.Stores[:], nil)
 					setFaults(network.Stores[firstIndex:][:2], fault.RestrictTo("/v1/receipts/"))
 					for unitIndex, expected := range []error{nil, client.ErrRoundClosed} {

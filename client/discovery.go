@@ -62,10 +62,10 @@ func isKeyMismatch(err error) bool { return errors.Is(err, transport.ErrKeyMisma
 
 // isRosterOutdated reports whether, given failures, store keys have changed and all the other sources
 // may belong to faulty depots.
-func isRosterOutdated(sources []source, failures map[source]error) bool {
+func (c *Client) isRosterOutdated(sources []source, failures map[source]error) bool {
 	hasKeyMismatch := slices.ContainsFunc(sources, func(store source) bool { return isKeyMismatch(failures[store]) })
 	remaining := slices.DeleteFunc(slices.Clone(sources), func(store source) bool { return failures[store] != nil })
-	return hasKeyMismatch && countGroups(remaining) < protocol.WeakQuorum
+	return hasKeyMismatch && countGroups(remaining) < c.GetCommittee().GetWeakQuorum()
 }
 
 // syncAfterKeyMismatch replaces the roster of the submission in the background if err shows that it may be outdated.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,10 +19,10 @@ import (
 // replaceCurrentDepots freezes the last staleCount stores, and then replaces the keys of all others,
 // and the addresses of movedDepots.
 func replaceCurrentDepots(t *testing.T, network *mockstore.Network, staleCount int, movedDepots protocol.DepotSet) {
-	for _, store := range network.Stores[protocol.DepotCount-staleCount:] {
+	for _, store := range network.Stores[testcommittee.DepotCount-staleCount:] {
 		store.FreezeAt(network.GetHead().Checkpoint.Checkpoint.Size)
 	}
-	for depotIndex := range protocol.DepotCount - staleCount {
+	for depotIndex := range testcommittee.DepotCount - staleCount {
 		network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", network.GetHead().Last.Header.Height), !movedDepots.Contains(depotIndex))
 		network.FinishRounds(1)
 	}
@@ -29,7 +30,7 @@ func replaceCurrentDepots(t *testing.T, network *mockstore.Network, staleCount i
 
 func TestStaleDepotsDoNotHideReplacedOnesFromANewClient(t *testing.T) {
 	for name, movedDepots := range map[string]protocol.DepotSet{"same addresses": 0, "one known address": 0b111110} {
-		for staleCount := range protocol.MaxFaultyDepots + 1 {
+		for staleCount := range testcommittee.MaxFaultyDepots + 1 {
 			for _, acceptSingleHead := range []bool{false, true} {
 				t.Run(fmt.Sprint(name, staleCount, acceptSingleHead), func(t *testing.T) {
 					mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
@@ -44,7 +45,7 @@ func TestStaleDepotsDoNotHideReplacedOnesFromANewClient(t *testing.T) {
 
 func TestNewClientRefusesTheHeadsOfTwoDepots(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
-		replaceCurrentDepots(t, network, protocol.MaxFaultyDepots, 0b11111)
+		replaceCurrentDepots(t, network, testcommittee.MaxFaultyDepots, 0b11111)
 		_, err := openClient(t, network, client.Options{}).Sync(newContext(t))
 		requireClass(t, err, client.ErrUnavailable)
 		testutil.RequireEqual(t, "mention of the head count", strings.Contains(err.Error(), "2 of 3 heads"), true)
@@ -63,7 +64,7 @@ func TestNewClientWaitsForOverloadedDepotsBesideAStaleOne(t *testing.T) {
 }
 
 func TestStaleDepotsDoNotHoldARunningClientAcrossKeyRotations(t *testing.T) {
-	for staleCount := 1; staleCount <= protocol.MaxFaultyDepots; staleCount++ {
+	for staleCount := 1; staleCount <= testcommittee.MaxFaultyDepots; staleCount++ {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
 			replaceCurrentDepots(t, network, staleCount, 0)

@@ -66,7 +66,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 		config = c.getRaceConfig(c.downlinkRate.Load())
 		config.IsResumableDownload = true
 	}
-	race := flow.NewRace(config)
+	race := flow.NewRace(c.GetCommittee(), config)
 	var isExpiryClaimed atomic.Bool
 	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		if d.urgentRound > 0 {

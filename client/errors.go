@@ -93,12 +93,12 @@ func getResponseCode(err error) protocol.ErrorCode {
 
 // summarizeFailures classifies an operation in which every source failed. It does not wrap
 // the refusals of sources, because a hostile source chooses their codes.
-func summarizeFailures(description string, failures []error) error {
+func (c *Client) summarizeFailures(description string, failures []error) error {
 	class := ErrUnavailable
 	messages := make([]string, len(failures))
 	for index, failure := range failures {
 		if errors.Is(failure, ErrVerification) {
-			return markOutage(fmt.Errorf("%s: %w", description, failure), failures)
+			return c.markOutage(fmt.Errorf("%s: %w", description, failure), failures)
 		}
 		if errors.Is(failure, ErrStale) {
 			class = fmt.Errorf("%w: %w", ErrUnavailable, ErrStale)
@@ -114,8 +114,8 @@ func summarizeFailures(description string, failures []error) error {
 
 // summarizeMissingHeads is summarizeFailures for a sync with too few valid heads. Invalid ones of faulty depots
 // do not make that an ErrVerification, because they are not the only copies.
-func summarizeMissingHeads(description string, failures []error) error {
-	err := summarizeFailures(description, failures)
+func (c *Client) summarizeMissingHeads(description string, failures []error) error {
+	err := c.summarizeFailures(description, failures)
 	if _, isMarked := errors.AsType[outageError](err); isMarked {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 	}
@@ -127,9 +127,9 @@ type outageError struct{ error }
 
 func (e outageError) Unwrap() error { return e.error }
 
-// markOutage wraps err in outageError if at most protocol.MaxFaultyDepots depots or mirrors served
+// markOutage wraps err in outageError if at most f depots or mirrors served
 // invalid data, and another source failed without doing so.
-func markOutage(err error, failures []error) error {
+func (c *Client) markOutage(err error, failures []error) error {
 	invalidSources, hasOtherFailure := map[any]bool{}, false
 	for _, failure := range failures {
 		switch failed, hasSource := errors.AsType[*SourceError](failure); {
@@ -143,7 +143,7 @@ func markOutage(err error, failures []error) error {
 			invalidSources[failed.DepotIndex] = true
 		}
 	}
-	if hasOtherFailure && len(invalidSources) <= protocol.MaxFaultyDepots {
+	if hasOtherFailure && len(invalidSources) <= c.GetCommittee().GetMaxFaultyCount() {
 		return outageError{err}
 	}
 	return err
@@ -157,11 +157,11 @@ func isOutage(err error) bool {
 
 // summarizeSyncFailures classifies a sync that obtained no head. Signatures cover the network ID,
 // so those of another network look forged. A stale head shows that network is the right one.
-func summarizeSyncFailures(network *protocol.Network, failures []error) error {
-	err := summarizeFailures("sync", failures)
+func (c *Client) summarizeSyncFailures(failures []error) error {
+	err := c.summarizeFailures("sync", failures)
 	if protocol.GetErrorCode(err) != protocol.CodeInvalidSignature || errors.Is(errors.Join(failures...), ErrStale) {
 		return err
 	}
 	return fmt.Errorf("%w; no source has a head that is signed for network %q with fingerprint %s: "+
-		"the genesis file probably belongs to another network than the sources, or else the signature is forged", err, network.Genesis.Name, network.ID)
+		"the genesis file probably belongs to another network than the sources, or else the signature is forged", err, c.network.Genesis.Name, c.network.ID)
 }

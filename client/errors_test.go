@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -72,7 +73,7 @@ func TestHostileDepotsDoNotEndTheWaitForAnOutage(t *testing.T) {
 				network.FinishRounds(1)
 				setFaults(network.Stores[:hostileCount], mockstore.RewriteBody(func([]byte) []byte { return []byte("invalid") }))
 				setFaults(network.Stores[hostileCount:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-					if failureCount.Add(1) <= 3*protocol.DepotCount {
+					if failureCount.Add(1) <= 3*testcommittee.DepotCount {
 						panic(http.ErrAbortHandler)
 					}
 					honest.ServeHTTP(writer, request)

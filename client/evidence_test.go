@@ -9,8 +9,8 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // startFork returns a history that differs from height 2, and has size blocks.
@@ -56,7 +56,7 @@ func TestHistoryRewrittenWithAllKeysIsDetected(t *testing.T) {
 					store.SetHistory(fork)
 				}
 				_, err := c.Sync(newContext(t))
-				testutil.RequireEqual(t, "number of faulty keys", len(requireEvidence(t, network, err)), protocol.Quorum)
+				testutil.RequireEqual(t, "number of faulty keys", len(requireEvidence(t, network, err)), testcommittee.Quorum)
 				testutil.RequireEqual(t, "stored checkpoint", c.GetView().Checkpoint.Checkpoint, network.GetHead().Checkpoint.Checkpoint)
 				testutil.RequireNoError(t, c.Close())
 			})

@@ -58,9 +58,9 @@ func (c *Client) FetchOptionalFile(ctx context.Context, mirrorURL, path string, 
 
 func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, maxSize int64, verify func([]byte) error) ([]byte, error) {
 	var verified []byte
-	race, isSmall := flow.NewRace(c.getDelayedRaceConfig()), maxSize <= httpapi.MaxProofSize
+	race, isSmall := flow.NewRace(c.GetCommittee(), c.getDelayedRaceConfig()), maxSize <= httpapi.MaxProofSize
 	if isSmall {
-		race = flow.NewRace(c.getRaceConfig(0))
+		race = flow.NewRace(c.GetCommittee(), c.getRaceConfig(0))
 	} else {
 		ctx = withMaxBodySize(ctx, maxSize)
 	}
@@ -117,7 +117,7 @@ func fetchValue[T any](ctx context.Context, c *Client, sources []source, path st
 func fetchProvenValue[T any](ctx context.Context, c *Client, sources []source, path string,
 	verify func(context.Context, source, *timeouts, *T) error,
 ) (verified *T, err error) {
-	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.getRaceConfig(0)), func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
+	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.GetCommittee(), c.getRaceConfig(0)), func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		value, err := requestProof[T](ctx, c, source, limits, transport.Request{Path: path})
 		if err == nil {
 			err = verify(ctx, source, limits, value)
@@ -189,7 +189,7 @@ func (c *Client) runWithRetries(ctx context.Context, sources []source, descripti
 	case ctx.Err() != nil:
 		return newCancellationError(ctx, description)
 	default:
-		err = summarizeFailures(description, slices.Collect(maps.Values(policy.failures)))
+		err = c.summarizeFailures(description, slices.Collect(maps.Values(policy.failures)))
 		for failed := range policy.failures {
 			if c.bypassMirrors(failed) {
 				return outageError{err} // The next attempt asks the depots.
@@ -202,12 +202,12 @@ func (c *Client) runWithRetries(ctx context.Context, sources []source, descripti
 // recordFailure implements hedge.Plan.OnFailure.
 func (p *retryPolicy) recordFailure(failed source, failureIndex int, err error) (time.Duration, bool) {
 	relaxed := *p.limits.Load()
-	relaxed.recordFailure(err)
+	relaxed.recordFailure(p.client.GetCommittee(), err)
 	p.limits.Store(&relaxed)
 	p.failures[failed] = p.client.recordFailure(failed, err)
 	overloaded := slices.DeleteFunc(slices.Clone(p.sources), func(other source) bool { return getResponseCode(p.failures[other]) != protocol.CodeOverloaded })
 	hasNoAlternative := p.client.unitKey == nil && len(overloaded) > 0 && len(overloaded) == len(p.client.sources.mirrors)
-	hasTime := !p.isLate.Load() || countGroups(overloaded) >= protocol.WeakQuorum || hasNoAlternative && time.Since(p.startTime) < maxMirrorOverloadDuration
+	hasTime := !p.isLate.Load() || countGroups(overloaded) >= p.client.GetCommittee().GetWeakQuorum() || hasNoAlternative && time.Since(p.startTime) < maxMirrorOverloadDuration
 	switch delay := computeRetryDelay(failureIndex, time.Since(p.startTime)); {
 	case hasTime && isRetryable(err) || p.client.mustResume(failureIndex, err):
 		return delay, true

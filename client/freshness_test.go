@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,7 +16,7 @@ import (
 // which depot 0 serves.
 func retireQuorum(t *testing.T, network *mockstore.Network) *mockstore.History {
 	fork := startFork(network, 3)
-	for depotIndex := protocol.MaxFaultyDepots; depotIndex < protocol.DepotCount; depotIndex++ {
+	for depotIndex := testcommittee.MaxFaultyDepots; depotIndex < testcommittee.DepotCount; depotIndex++ {
 		network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), true)
 		network.FinishRounds(1)
 	}
@@ -33,7 +34,7 @@ func TestReturningClientRefusesHeadOfRetiredKeys(t *testing.T) {
 				fork := retireQuorum(t, network)
 				switch absence {
 				case "offline":
-					c.AdvanceClock(protocol.Quorum * mockstore.RoundPeriod)
+					c.AdvanceClock(testcommittee.Quorum * mockstore.RoundPeriod)
 					fork.FinishRounds(1)
 				case "skipped rounds":
 					fork.Modify(func(ledger *testchain.Ledger) {
@@ -66,7 +67,7 @@ func TestReturningClientRefusesReceiptOfRetiredKeys(t *testing.T) {
 		c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
 		retireQuorum(t, network)
-		c.AdvanceClock(protocol.Quorum * mockstore.RoundPeriod)
+		c.AdvanceClock(testcommittee.Quorum * mockstore.RoundPeriod)
 		_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
 		requireEvidence(t, network, err)
 		testutil.RequireNoError(t, c.Close())

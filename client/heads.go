@@ -82,7 +82,7 @@ func (c *Client) CompareViews(ctx context.Context, first, second *View) error {
 		}
 		failures = append(failures, &SourceError{URL: prover.target.URL, DepotIndex: prover.depotIndex, Err: err})
 	}
-	return summarizeFailures(fmt.Sprintf("compare the checkpoints of sizes %d and %d", older.Checkpoint.Checkpoint.Size, newer.Checkpoint.Checkpoint.Size), failures)
+	return c.summarizeFailures(fmt.Sprintf("compare the checkpoints of sizes %d and %d", older.Checkpoint.Checkpoint.Size, newer.Checkpoint.Checkpoint.Size), failures)
 }
 
 // fetchHead requests a head from source and verifies it.
@@ -169,7 +169,7 @@ func (c *Client) proveExtension(ctx context.Context, provers []source, limits *t
 func (c *Client) listHedgedProvers(prover source) []source {
 	provers := []source{prover}
 	for _, other := range c.sources.listForRead() {
-		if len(provers) < protocol.WeakQuorum && !slices.ContainsFunc(provers, other.hasGroupOf) {
+		if len(provers) < c.GetCommittee().GetWeakQuorum() && !slices.ContainsFunc(provers, other.hasGroupOf) {
 			provers = append(provers, other)
 		}
 	}
@@ -181,7 +181,7 @@ func (c *Client) listHedgedProvers(prover source) []source {
 func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source, limits *timeouts, path string, verify func(*T) error) (verified *T, err error) {
 	failures := map[source]error{}
 	err = hedge.Run(ctx, hedge.Plan[source]{
-		Race: flow.NewRace(c.getRaceConfig(0)), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
+		Race: flow.NewRace(c.GetCommittee(), c.getRaceConfig(0)), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
 		Try: func(ctx context.Context, prover source, attempt *hedge.Attempt) error {
 			defer c.demoteIfOvertaken(ctx, prover)
 			proof, err := requestProof[T](ctx, c, prover, limits, transport.Request{Path: path})

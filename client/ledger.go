@@ -65,7 +65,7 @@ func (c *Client) GetConfig(ctx context.Context, hash protocol.Hash) (*protocol.C
 	if err != nil {
 		return nil, err
 	}
-	if err := config.Validate(); err != nil {
+	if err := config.Validate(c.GetCommittee()); err != nil {
 		return nil, markInvalid(err)
 	}
 	c.config.Store(&cachedConfig{hash: hash, config: config})

@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -21,7 +22,7 @@ const manyStoresTimeout = time.Second
 // are silent, except the last aliasCount, which reach its first store.
 func addSiblings(network *mockstore.Network, aliasCount int) client.Options {
 	aliases := map[string]string{}
-	for depotIndex := range protocol.MaxFaultyDepots {
+	for depotIndex := range testcommittee.MaxFaultyDepots {
 		endpoints := network.Network.Genesis.Depots[depotIndex].Endpoints
 		for index := 1; index < protocol.MaxStoresPerDepot; index++ {
 			sibling := protocol.Store{Name: fmt.Sprintf("store-%x", index), Address: fmt.Sprintf("sibling-%d.invalid:%d", depotIndex, index)}
@@ -51,11 +52,11 @@ func TestSilentStoresOfTwoDepotsCostAFewTimeouts(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, addSiblings(network, 0)))
 		defer reader.Close()
-		setFaults(network.Stores[:protocol.MaxFaultyDepots], mockstore.NeverRespond())
+		setFaults(network.Stores[:testcommittee.MaxFaultyDepots], mockstore.NeverRespond())
 		for _, name := range []string{"new client", "client with a view"} {
 			startTime := time.Now()
 			result := testutil.RequireValue(reader.SyncAll(t.Context()))
-			testutil.RequireEqual(t, "compared count", result.ComparedCount, protocol.Quorum)
+			testutil.RequireEqual(t, "compared count", result.ComparedCount, testcommittee.Quorum)
 			if duration, limit := time.Since(startTime), 5*manyStoresTimeout; duration > limit {
 				t.Errorf("%s: SyncAll took %s, expected at most %s", name, duration, limit)
 			}
@@ -68,13 +69,13 @@ func TestDepotCountsOnceIfSeveralSiblingsOfSilentStoresAnswer(t *testing.T) {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := openSyncedClient(t, network, addSiblings(network, 3))
 			startTime := time.Now()
-			testutil.RequireEqual(t, "compared count", testutil.RequireValue(reader.SyncAll(t.Context())).ComparedCount, protocol.DepotCount)
+			testutil.RequireEqual(t, "compared count", testutil.RequireValue(reader.SyncAll(t.Context())).ComparedCount, testcommittee.DepotCount)
 			if duration, limit := time.Since(startTime), 3*manyStoresTimeout; duration >= limit {
 				t.Errorf("SyncAll took %s, expected less than %s", duration, limit)
 			}
 			network.FinishRounds(3)
 			time.Sleep(time.Until(network.GetHead().Last.Header.Time.ToTime()))
-			for _, store := range network.Stores[protocol.MaxFaultyDepots:] {
+			for _, store := range network.Stores[testcommittee.MaxFaultyDepots:] {
 				store.Stop()
 			}
 			if _, err := reader.Sync(t.Context()); err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -20,7 +21,7 @@ import (
 func TestDatagramFloodOfTwoDepotsCostsBoundedBytes(t *testing.T) {
 	runUnit(t, protocol.LatestVersion, false, func(t *testing.T, u *runningUnit) {
 		u.hasDatagrams.Store(true)
-		setDatagramFaults(u.network.Stores[:protocol.MaxFaultyDepots], func([]byte) [][]byte {
+		setDatagramFaults(u.network.Stores[:testcommittee.MaxFaultyDepots], func([]byte) [][]byte {
 			return slices.Repeat([][]byte{make([]byte, notice.MaxDatagramSize)}, 5000)
 		})
 		u.advanceTime(period * 11 / 6)

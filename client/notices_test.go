@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -32,7 +33,7 @@ type returningUnit struct {
 	options client.Options
 	events  eventLog
 	// handshakeCounts is indexed by depot, and counts since the restart.
-	handshakeCounts [protocol.DepotCount]atomic.Int64
+	handshakeCounts [testcommittee.DepotCount]atomic.Int64
 }
 
 // newReturningUnit uses the first unit, which every round of the default options samples.
@@ -66,7 +67,7 @@ func (u *returningUnit) openConnection(ctx context.Context, kind, address string
 }
 
 func (u *returningUnit) countHandshakes(firstDepot int) (count int64) {
-	for index := firstDepot; index < protocol.DepotCount; index++ {
+	for index := firstDepot; index < testcommittee.DepotCount; index++ {
 		count += u.handshakeCounts[index].Load()
 	}
 	return count
@@ -152,7 +153,7 @@ func TestCatchUpCostIncludesNoHandshake(t *testing.T) {
 				result := requireLatestHead(t, u.Client, network)
 				t.Logf("version %d, datagrams %t: %+v", version, hasDatagrams, u.GetTraffic())
 				testutil.RequireEqual(t, "summaries", result.SummaryCount, missedCount)
-				testutil.RequireEqual(t, "compared depots", result.ComparedCount, protocol.WeakQuorum)
+				testutil.RequireEqual(t, "compared depots", result.ComparedCount, testcommittee.WeakQuorum)
 				testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
 				testutil.RequireEqual(t, "notice events", len(u.events.listEvents(client.EventNotice)), 1)
 			})
@@ -233,12 +234,12 @@ func TestHostileDatagramsCostHonestDepotsNoHandshake(t *testing.T) {
 			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 				u := newReturningUnit(t, network)
 				network.FinishRounds(5)
-				for index, store := range network.Stores[:protocol.MaxFaultyDepots] {
+				for index, store := range network.Stores[:testcommittee.MaxFaultyDepots] {
 					corrupt(hostileStore{store, network, network.StoreKeys[index]})
 				}
 				startTime := time.Now()
 				requireLatestHead(t, u.Client, network)
-				testutil.RequireEqual(t, "handshakes at honest depots", u.countHandshakes(protocol.MaxFaultyDepots), 0)
+				testutil.RequireEqual(t, "handshakes at honest depots", u.countHandshakes(testcommittee.MaxFaultyDepots), 0)
 				testutil.RequireEqual(t, "honest depots reported as invalid", u.events.listInvalidDepots()&^0b11, 0)
 				if duration := time.Since(startTime); duration > 8*time.Second {
 					t.Errorf("sync took %s of virtual time, expected at most 8s", duration)
@@ -257,7 +258,7 @@ func TestReplayedAndForeignAttestationsDoNotCount(t *testing.T) {
 				store.SetDatagramFault(replayFirstResponse())
 			}
 			requireLatestHead(t, u.Client, network)
-			for _, store := range network.Stores[protocol.WeakQuorum:] {
+			for _, store := range network.Stores[testcommittee.WeakQuorum:] {
 				store.SetDatagramFault(mockstore.DropDatagrams)
 			}
 			if name == "another key" {
@@ -287,7 +288,7 @@ func TestSpoofedDatagramsDoNotEndACheckIn(t *testing.T) {
 
 func TestReturningUnitDetectsForks(t *testing.T) {
 	const storedSize = 7
-	for _, forkedCount := range []int{1, 2, protocol.DepotCount} {
+	for _, forkedCount := range []int{1, 2, testcommittee.DepotCount} {
 		for _, forkSize := range []int{4, storedSize, 8, 40} {
 			t.Run(fmt.Sprintf("%d depots with size %d", forkedCount, forkSize), func(t *testing.T) {
 				t.Parallel()
@@ -347,9 +348,9 @@ func TestReturningUnitFollowsANewEpoch(t *testing.T) {
 
 // A store of release 0.4.0 has no UDP port, and refuses every other path without TLS.
 func TestUnitFollowsWhileDepotsAreUpgraded(t *testing.T) {
-	for upgradedCount := range protocol.DepotCount {
+	for upgradedCount := range testcommittee.DepotCount {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
-			u, oldStores := newReturningUnit(t, network), network.Stores[:protocol.DepotCount-upgradedCount]
+			u, oldStores := newReturningUnit(t, network), network.Stores[:testcommittee.DepotCount-upgradedCount]
 			setDatagramFaults(oldStores, mockstore.DropDatagrams)
 			setFaults(oldStores, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
 				if request.TLS == nil && request.URL.Path != httpapi.PathHead {
@@ -360,7 +361,7 @@ func TestUnitFollowsWhileDepotsAreUpgraded(t *testing.T) {
 			})
 			network.FinishRounds(5)
 			testutil.RequireEqual(t, "summaries", requireLatestHead(t, u.Client, network).SummaryCount, 5)
-			testutil.RequireEqual(t, "needed handshakes", u.countHandshakes(0) > 0, upgradedCount < protocol.WeakQuorum)
+			testutil.RequireEqual(t, "needed handshakes", u.countHandshakes(0) > 0, upgradedCount < testcommittee.WeakQuorum)
 			testutil.RequireEqual(t, "failures", u.events.listEvents(client.EventFailure), []client.Event{})
 		})
 	}

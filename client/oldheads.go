@@ -51,7 +51,7 @@ func (m *comparison) findCurrentHead(ctx context.Context) error {
 		} else if ctx.Err() != nil {
 			return newCancellationError(ctx, "sync")
 		} else if len(m.heads) == 0 {
-			return summarizeSyncFailures(c.network, m.failures)
+			return c.summarizeSyncFailures(m.failures)
 		}
 		m.heads = selectLargestHeads(m.heads)
 	}

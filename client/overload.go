@@ -61,7 +61,7 @@ func (m *comparison) listOverloadCandidates() []source {
 			overloaded = overloaded.Add(candidate.depotIndex)
 		}
 	}
-	if overloaded.Len() < protocol.WeakQuorum {
+	if overloaded.Len() < m.client.GetCommittee().GetWeakQuorum() {
 		return nil
 	}
 	return candidates
@@ -77,7 +77,7 @@ func (m *comparison) prepareOverloadPass(ctx context.Context, hasProgress bool) 
 		if m.pauseDuration > shortPauseCount*backoff.Min {
 			backoff.Max = min(maxWaitBackoff, m.pauseDuration)
 		}
-		index := protocol.WeakQuorum + m.overloadPassCount
+		index := m.client.GetCommittee().GetWeakQuorum() + m.overloadPassCount
 		// The failure of a store that is down is no reason to pause.
 		needsPause = needsPause && (m.overloadPassCount == 0 || m.overloadCounts[sources[(index-1)%len(sources)].depotIndex] > 0)
 		sources = []source{sources[index%len(sources)]}
@@ -86,7 +86,7 @@ func (m *comparison) prepareOverloadPass(ctx context.Context, hasProgress bool) 
 		m.overloadPauseCount, m.pauseDuration = 0, 0
 	} else if needsPause {
 		if m.overloadPauseCount >= minOutagePauseCount {
-			c.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: summarizeFailures("sync", m.failures)})
+			c.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: c.summarizeFailures("sync", m.failures)})
 		}
 		delay := backoff.DrawDelay(m.overloadPauseCount)
 		_ = notify.WaitForDuration(ctx, delay) // The caller checks ctx.

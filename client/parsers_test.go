@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -84,7 +85,7 @@ func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {
 	first := sources.listForUpload(1, protocol.PublicKey{})
 	sources.penalizeSource(first[0], false, time.Hour)
 	second := sources.listForUpload(1, protocol.PublicKey{})
-	if last := second[len(second)-1]; countGroups(first) != protocol.DepotCount || last.depotIndex != 0 || last == first[0] {
+	if last := second[len(second)-1]; countGroups(first) != testcommittee.DepotCount || last.depotIndex != 0 || last == first[0] {
 		t.Fatalf("order is %v and then %v, expected the sibling of the failed store last", first, second)
 	}
 }

@@ -103,13 +103,13 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 			}
 			failures[poll.source], s.failedSources = c.recordFailure(poll.source, poll.err), append(s.failedSources, poll.source)
 			// A depot that has missed an upgrade or the rotation of keys holds its poll forever.
-			if len(failures) == len(sources) || isRosterOutdated(sources, failures) ||
-				checkVersionClaims(slices.Collect(maps.Values(failures)), protocol.WeakQuorum) != nil {
+			if len(failures) == len(sources) || c.isRosterOutdated(sources, failures) ||
+				checkVersionClaims(slices.Collect(maps.Values(failures)), s.client.GetCommittee().GetWeakQuorum()) != nil {
 				return nil
 			}
 			s.polls = slices.DeleteFunc(s.polls, func(other *longPoll) bool { return other == poll })
 		case <-earlyPollTimer:
-			minPollCount, s.isFailover = protocol.WeakQuorum, false
+			minPollCount, s.isFailover = s.client.GetCommittee().GetWeakQuorum(), false
 		case <-overdueTimer:
 			if c.bypassMirrors(sources[0]) {
 				return nil
@@ -131,16 +131,16 @@ func (s *pollSet) reportOutage(sources []source, failures map[source]error) {
 	remaining := slices.DeleteFunc(slices.Clone(sources), func(other source) bool {
 		return failures[other] != nil && !slices.ContainsFunc(s.polls, func(poll *longPoll) bool { return poll.source == other })
 	})
-	if count, quorum := countGroups(remaining), min(protocol.WeakQuorum, countGroups(sources)); count < quorum {
+	if count, quorum := countGroups(remaining), min(s.client.GetCommittee().GetWeakQuorum(), countGroups(sources)); count < quorum {
 		description := fmt.Sprintf("wait for a round after %d at %d of %d required sources", s.afterRound, count, quorum)
-		s.client.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: summarizeFailures(description, slices.Collect(maps.Values(failures)))})
+		s.client.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: s.client.summarizeFailures(description, slices.Collect(maps.Values(failures)))})
 	}
 }
 
 // prepareHedge lets the failed sources be asked again, and ends the oldest of three polls. The open
 // polls may be hostile, or silent since a power loss.
 func (s *pollSet) prepareHedge() {
-	s.isFailover = len(s.polls) < protocol.WeakQuorum
+	s.isFailover = len(s.polls) < s.client.GetCommittee().GetWeakQuorum()
 	if s.isFailover && s.findNextSource() < 0 {
 		s.hedgeInterval = min(2*s.hedgeInterval, s.client.getMaxOutageBackoff())
 	}

@@ -36,7 +36,8 @@ type quorumResult[Source, Value any] struct {
 // cost a quorum one delay. Late requests stay open, because a busy store may still be the first to answer.
 //
 // ask runs concurrently, and must end by itself.
-func askUntilQuorum[Source groupedSource, Value any](ctx context.Context, sources []Source, answerCount int,
+func askUntilQuorum[Source groupedSource, Value any](ctx context.Context, committee protocol.Committee,
+	sources []Source, answerCount int,
 	getHedgeDelay func(Source) time.Duration, ask func(context.Context, Source) (Value, error),
 ) (result quorumResult[Source, Value]) {
 	var requests sync.WaitGroup
@@ -67,7 +68,7 @@ func askUntilQuorum[Source groupedSource, Value any](ctx context.Context, source
 		case <-ctx.Done():
 			return result
 		case <-hedgeTimer:
-			allowedCount += min(answerCount-len(result.answers), protocol.MaxFaultyDepots)
+			allowedCount += min(answerCount-len(result.answers), committee.GetMaxFaultyCount())
 		case ended := <-outcomes:
 			result.overtaken = slices.DeleteFunc(result.overtaken, func(s Source) bool { return s == ended.source })
 			if ended.err != nil {

@@ -46,13 +46,13 @@ func (r *openRequests) runRequest(ctx context.Context, store source, send func(c
 }
 
 // renewOldest renews the oldest requests of three depots, of which one is honest.
-func (r *openRequests) renewOldest() {
+func (r *openRequests) renewOldest(committee protocol.Committee) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var renewed []source
 	for _, request := range r.requests {
 		isOld := time.Since(request.startTime) >= idleConnectionTimeout/2
-		if isOld && len(renewed) < protocol.WeakQuorum && !slices.ContainsFunc(renewed, request.store.hasGroupOf) {
+		if isOld && len(renewed) < committee.GetWeakQuorum() && !slices.ContainsFunc(renewed, request.store.hasGroupOf) {
 			renewed = append(renewed, request.store)
 			request.cancel(errPollRenewed)
 		}
@@ -63,6 +63,6 @@ func (r *openRequests) renewOldest() {
 // handshake at a store that may only be busy.
 func (s *submission) renewReceiptPolls() {
 	for notify.WaitForDuration(s.ctx, idleConnectionTimeout) == nil {
-		s.openRequests.renewOldest()
+		s.openRequests.renewOldest(s.client.GetCommittee())
 	}
 }

@@ -22,12 +22,12 @@ func isFinalRefusal(code protocol.ErrorCode) bool {
 // A retired key may have leaked, so the roster of the view is not enough.
 func (s *submission) acceptRefusal(store source, code protocol.ErrorCode) {
 	s.refusals.Store(store.target.Key, code)
-	if s.countRefusals(code) < protocol.WeakQuorum {
+	if s.countRefusals(code) < s.client.GetCommittee().GetWeakQuorum() {
 		return
 	}
 	s.pollGroup.Go(func() {
-		if s.syncThroughOutage() == nil && s.countRefusals(code) >= protocol.WeakQuorum {
-			s.finish(nil, fmt.Errorf("%w by %d depots: %w", ErrRefused, protocol.WeakQuorum,
+		if s.syncThroughOutage() == nil && s.countRefusals(code) >= s.client.GetCommittee().GetWeakQuorum() {
+			s.finish(nil, fmt.Errorf("%w by %d depots: %w", ErrRefused, s.client.GetCommittee().GetWeakQuorum(),
 				protocol.Errorf(code, "%s for unit %s in round %d", code, s.envelope.Unit, s.envelope.Round)))
 		}
 	})
@@ -35,7 +35,7 @@ func (s *submission) acceptRefusal(store source, code protocol.ErrorCode) {
 
 // countRefusals counts those under the store keys of the view.
 func (s *submission) countRefusals(code protocol.ErrorCode) (refusalCount int) {
-	for _, depot := range &s.client.GetView().Roster {
+	for _, depot := range s.client.GetView().Roster.All() {
 		if refusal, _ := s.refusals.Load(depot.StoreKey); refusal == code {
 			refusalCount++
 		}

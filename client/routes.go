@@ -134,7 +134,7 @@ func askOverRoutes[Value any](ctx context.Context, c *Client, sources []routedSo
 		}
 		return c.getHedgeDelay(asked)
 	}
-	result := askUntilQuorum(ctx, sources, answerCount, getHedgeDelay, ask)
+	result := askUntilQuorum(ctx, c.GetCommittee(), sources, answerCount, getHedgeDelay, ask)
 	if ctx.Err() != nil {
 		return result
 	}

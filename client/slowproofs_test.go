@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -54,7 +55,7 @@ func TestSlowProofsOfTwoDepotsDelayNoRoundOrReceipt(t *testing.T) {
 	} {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := openSyncedClient(t, network, client.Options{FailoverTimeout: manyStoresTimeout, PreferredDepots: []int{0, 1, 2}})
-			setFaults(network.Stores[:protocol.MaxFaultyDepots], delayProofs(true))
+			setFaults(network.Stores[:testcommittee.MaxFaultyDepots], delayProofs(true))
 			startTime := time.Now()
 			run(t, network, reader)
 			if duration := time.Since(startTime); duration > manyStoresTimeout/2 {
@@ -69,8 +70,8 @@ func TestManyStoresThatRefuseProofsDoNotProlongAFailingSync(t *testing.T) {
 		reader := openSyncedClient(t, network, addSiblings(network, protocol.MaxStoresPerDepot))
 		network.FinishRounds(3)
 		time.Sleep(time.Until(network.GetHead().Last.Header.Time.ToTime()))
-		setFaults(network.Stores[:protocol.MaxFaultyDepots], delayProofs(false))
-		for _, store := range network.Stores[protocol.MaxFaultyDepots:] {
+		setFaults(network.Stores[:testcommittee.MaxFaultyDepots], delayProofs(false))
+		for _, store := range network.Stores[testcommittee.MaxFaultyDepots:] {
 			store.Stop()
 		}
 		startTime := time.Now()

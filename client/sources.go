@@ -58,7 +58,8 @@ type penalty struct {
 // sourceSet orders the sources of a client. The order is stable while nothing fails, so that
 // consecutive requests reuse one connection.
 type sourceSet struct {
-	mirrors    []source
+	mirrors []source
+	// depotOrder holds every slot, also the vacant ones.
 	depotOrder []int
 	// readKey spreads the readers of a depot over its stores.
 	readKey protocol.PublicKey
@@ -72,10 +73,12 @@ type sourceSet struct {
 
 func newSourceSet(roster *protocol.Roster, mirrors []string, preferredDepots []int) (*sourceSet, error) {
 	s := &sourceSet{roster: roster, penalties: map[source]penalty{}, readKey: protocol.PublicKey(protocol.HashValue(rand.Uint64()))}
-	for _, depotIndex := range slices.Concat(preferredDepots, rand.Perm(protocol.DepotCount)) {
-		if depotIndex < 0 || depotIndex >= protocol.DepotCount {
-			return nil, fmt.Errorf("preferred depot is %d, expected 0 to %d", depotIndex, protocol.DepotCount-1)
+	for _, depotIndex := range preferredDepots {
+		if depotIndex < 0 || depotIndex >= protocol.DefaultDepotCount {
+			return nil, fmt.Errorf("preferred depot is %d, expected 0 to %d", depotIndex, protocol.DefaultDepotCount-1)
 		}
+	}
+	for _, depotIndex := range slices.Concat(preferredDepots, rand.Perm(protocol.MaxDepotCount)) {
 		if !slices.Contains(s.depotOrder, depotIndex) {
 			s.depotOrder = append(s.depotOrder, depotIndex)
 		}
@@ -116,6 +119,13 @@ func (s *sourceSet) setRoster(roster *protocol.Roster) {
 	s.roster = roster
 }
 
+// GetCommittee returns the committee of the newest verified roster.
+func (c *Client) GetCommittee() protocol.Committee {
+	c.sources.mutex.Lock()
+	defer c.sources.mutex.Unlock()
+	return c.sources.roster.GetCommittee()
+}
+
 // listForRead returns the sources of ledger data and models.
 func (s *sourceSet) listForRead() []source { return s.listForUnit(0, s.readKey) }
 
@@ -134,7 +144,8 @@ func (s *sourceSet) listForUnit(round uint64, unit protocol.PublicKey) []source 
 
 // listForUpload returns the entry store of each depot for the update of unit in round.
 func (s *sourceSet) listForUpload(round uint64, unit protocol.PublicKey) []source {
-	return s.listStores(s.depotOrder, round, unit)[:protocol.DepotCount]
+	stores := s.listStores(s.depotOrder, round, unit)
+	return stores[:countGroups(stores)]
 }
 
 // listStores returns one store of every depot, and then their siblings, so that a hostile
@@ -142,9 +153,13 @@ func (s *sourceSet) listForUpload(round uint64, unit protocol.PublicKey) []sourc
 func (s *sourceSet) listStores(depotOrder []int, round uint64, unit protocol.PublicKey) []source {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	firstStores := make([]source, 0, protocol.DepotCount)
+	committee := s.roster.GetCommittee()
+	firstStores := make([]source, 0, committee.Len())
 	var siblings []source
 	for _, depotIndex := range depotOrder {
+		if !committee.Contains(depotIndex) {
+			continue
+		}
 		depot := &s.roster[depotIndex]
 		var stores []source
 		for _, store := range s.roster.RankStores(depotIndex, round, unit) {

@@ -18,9 +18,9 @@ var ErrNotSubmitted = errors.New("the proposal was not submitted")
 
 // newStagingRequest returns the request that stages the installed model of proposal, from modelFile
 // unless the store has it. It holds too few signatures for a store to commit the proposal.
-func newStagingRequest(proposal *protocol.SignedProposal, modelFile []byte) transport.Request {
+func (c *Client) newStagingRequest(proposal *protocol.SignedProposal, modelFile []byte) transport.Request {
 	frame := protocol.AppendFrame(nil, protocol.Encode(&protocol.SignedProposal{
-		Proposal: proposal.Proposal, Signatures: proposal.Signatures[:min(len(proposal.Signatures), protocol.WeakQuorum)],
+		Proposal: proposal.Proposal, Signatures: proposal.Signatures[:min(len(proposal.Signatures), c.GetCommittee().GetWeakQuorum())],
 	}))
 	return transport.Request{
 		Method: http.MethodPut, Path: httpapi.FormatModelPath(proposal.Proposal.Action.GetInstalledModel().Model),
@@ -38,23 +38,23 @@ func (c *Client) attestProposal(ctx context.Context, proposal *protocol.SignedPr
 	var attestations protocol.MultiSignature
 	var failures []error
 	message := proposal.Proposal.BuildStagingMessage(c.network.ID)
-	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() transport.Request { return newStagingRequest(proposal, nil) }) {
+	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() transport.Request { return c.newStagingRequest(proposal, nil) }) {
 		if response.Err != nil {
 			failures = append(failures, &SourceError{URL: response.URL, DepotIndex: response.DepotIndex, Err: response.Err})
 		} else if signature, err := protocol.Decode[protocol.Signature](response.Body); err == nil {
-			for depotIndex, key := range result.View.Roster.GetStoreKeys() { // The depot behind a mirror is unknown.
-				if key.Verify(message, *signature) {
+			for depotIndex, depot := range result.View.Roster.All() { // The depot behind a mirror is unknown.
+				if depot.StoreKey.Verify(message, *signature) {
 					attestations = attestations.Add(depotIndex, *signature)
 				}
 			}
 		}
 	}
-	if count := attestations.Signers.Len(); count < protocol.Quorum {
-		description := fmt.Sprintf("%d of the required %d depots hold the model", count, protocol.Quorum)
+	if count := attestations.Signers.Len(); count < c.GetCommittee().GetQuorum() {
+		description := fmt.Sprintf("%d of the required %d depots hold the model", count, c.GetCommittee().GetQuorum())
 		if len(failures) == 0 && len(c.sources.mirrors) > 0 {
-			return nil, fmt.Errorf("%s: %w: only the named stores are asked; name stores of %d depots as mirrors or with --store", description, ErrUnavailable, protocol.Quorum)
+			return nil, fmt.Errorf("%s: %w: only the named stores are asked; name stores of %d depots as mirrors or with --store", description, ErrUnavailable, c.GetCommittee().GetQuorum())
 		}
-		return nil, summarizeFailures(description, failures)
+		return nil, c.summarizeFailures(description, failures)
 	}
 	attested := *proposal
 	if result.View.GetState().Version > protocol.Version1 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -30,7 +31,7 @@ func TestSyncWithSomeHeadsRetriesAfterASlowFirstPass(t *testing.T) {
 		}
 		result, err := c.Sync(newContext(t))
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "compared heads", result.ComparedCount, protocol.WeakQuorum)
+		testutil.RequireEqual(t, "compared heads", result.ComparedCount, testcommittee.WeakQuorum)
 	})
 }
 
@@ -56,7 +57,7 @@ func TestReturningUnitOutlastsOverloadedDepotsWithFewRequests(t *testing.T) {
 		defer cancel()
 		result, err := c.Sync(ctx)
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "compared heads", result.ComparedCount, protocol.WeakQuorum)
+		testutil.RequireEqual(t, "compared heads", result.ComparedCount, testcommittee.WeakQuorum)
 		if refusalCount.Load() > maxRefusalCount {
 			t.Errorf("%d requests were refused, expected at most %d", refusalCount.Load(), maxRefusalCount)
 		}
@@ -74,7 +75,7 @@ func TestSyncEndsForAReaderOrIfOnlyTwoDepotsStayOverloaded(t *testing.T) {
 			time.Sleep(3 * mockstore.RoundPeriod)
 			refuseFor(network.Stores[:], 24*time.Hour)
 			time.AfterFunc(time.Minute, func() {
-				setFaults(network.Stores[protocol.MaxFaultyDepots:], mockstore.RefuseWith(protocol.CodeInternal))
+				setFaults(network.Stores[testcommittee.MaxFaultyDepots:], mockstore.RefuseWith(protocol.CodeInternal))
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), maxDuration)
 			defer cancel()
@@ -144,8 +145,8 @@ func TestStoppedDepotsDoNotProlongThePausesOfAReturningUnit(t *testing.T) {
 			c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
 			time.Sleep(3 * mockstore.RoundPeriod)
 			network.FinishRounds(3)
-			refuseFor(network.Stores[:protocol.Quorum], overloadDuration)
-			setFaults(network.Stores[protocol.Quorum:], mockstore.RefuseWith(protocol.CodeInternal))
+			refuseFor(network.Stores[:testcommittee.Quorum], overloadDuration)
+			setFaults(network.Stores[testcommittee.Quorum:], mockstore.RefuseWith(protocol.CodeInternal))
 			ctx, cancel := context.WithTimeout(t.Context(), overloadDuration+time.Minute+time.Second)
 			defer cancel()
 			_, err := c.Sync(ctx)

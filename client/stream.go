@@ -21,7 +21,7 @@ func (c *Client) OpenStream(ctx context.Context, path string) (io.ReadCloser, er
 	if location, err := url.Parse(preferred.target.URL); err == nil && location.Scheme == "file" {
 		file, err := os.Open(location.Path + path)
 		if err != nil {
-			return nil, summarizeFailures("read "+path, []error{err})
+			return nil, c.summarizeFailures("read "+path, []error{err})
 		}
 		return file, nil
 	}

@@ -87,7 +87,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
 	config := c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))
 	config.SufficientRate = min(config.SufficientRate, flow.SufficientUploadRate)
-	return s.run(ctx, flow.NewRace(config))
+	return s.run(ctx, flow.NewRace(c.GetCommittee(), config))
 }
 
 // WaitForOutcome is Submit for a round that is closed in the view, and needs no update. It returns the receipt
@@ -100,7 +100,7 @@ func (c *Client) WaitForOutcome(ctx context.Context, round uint64, unit protocol
 		return nil, fmt.Errorf("%w: round %d is not closed", ErrUnavailable, round)
 	}
 	s := c.newSubmission(&protocol.Envelope{Round: round, Unit: unit})
-	return s.run(ctx, flow.NewRace(c.getRaceConfig(0)))
+	return s.run(ctx, flow.NewRace(c.GetCommittee(), c.getRaceConfig(0)))
 }
 
 func (c *Client) newSubmission(envelope *protocol.Envelope) *submission {
@@ -128,7 +128,7 @@ type submission struct {
 	envelope *protocol.Envelope
 	chain    protocol.SegmentChain
 
-	sentBytes       [protocol.DepotCount]atomic.Int64
+	sentBytes       [protocol.MaxDepotCount]atomic.Int64
 	hasSentLastByte atomic.Bool
 	// witnessDepots is witnesses.ListDepots, for use without the mutex.
 	witnessDepots atomic.Uint32
@@ -140,7 +140,7 @@ type submission struct {
 	mutex     sync.Mutex
 	witnesses flow.Witnesses
 	// denials holds, for each depot, the store that has closed the round without the update.
-	denials [protocol.DepotCount]source
+	denials [protocol.MaxDepotCount]source
 	// Of the sentCount segments that have left the unit, an honest depot has held safeCount since proofTime.
 	sentCount, safeCount int
 	proofTime            time.Time

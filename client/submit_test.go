@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -137,7 +138,7 @@ func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
 		c := openSyncedClient(t, network, client.Options{})
 		var requestCount atomic.Int64
 		setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if requestCount.Add(1) > 2*protocol.DepotCount+3 {
+			if requestCount.Add(1) > 2*testcommittee.DepotCount+3 {
 				honest.ServeHTTP(writer, request)
 			} else {
 				mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
@@ -195,7 +196,7 @@ func TestDepotThatDropsUploadsGetsFewBytesDuringOverload(t *testing.T) {
 		c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
 		var refusalCount atomic.Int64
 		setFaults(network.Stores[2:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if strings.HasPrefix(request.URL.Path, "/v1/uploads/") && refusalCount.Add(1) <= 3*protocol.DepotCount {
+			if strings.HasPrefix(request.URL.Path, "/v1/uploads/") && refusalCount.Add(1) <= 3*testcommittee.DepotCount {
 				mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
 			} else {
 				honest.ServeHTTP(writer, request)

@@ -129,7 +129,7 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start ui
 	if sources[0].isPlainStore() { // Nobody waits for these, and a whole fleet may ask at once.
 		hedgeDelay = c.getHedgeDelay(routedSource{sources[0], routePlain})
 	}
-	race := flow.NewRace(flow.RaceConfig{HedgeDelay: hedgeDelay, TargetDuration: hedgeDelay})
+	race := flow.NewRace(c.GetCommittee(), flow.RaceConfig{HedgeDelay: hedgeDelay, TargetDuration: hedgeDelay})
 	return c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
 		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))

@@ -47,7 +47,7 @@ type SyncResult struct {
 // Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
 // validators signed.
 func (c *Client) Sync(ctx context.Context) (*SyncResult, error) {
-	return c.synchronize(ctx, nil, protocol.WeakQuorum)
+	return c.synchronize(ctx, nil, c.GetCommittee().GetWeakQuorum())
 }
 
 // SyncAll is Sync with a comparison of every reachable depot or mirror.
@@ -71,10 +71,10 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 			return nil, err
 		}
 		if len(m.heads) == 0 || c.needsComparison(m.base, knownHead.head) {
-			targetCount = protocol.WeakQuorum
+			targetCount = c.GetCommittee().GetWeakQuorum()
 		}
 	}
-	if targetCount == protocol.WeakQuorum {
+	if targetCount == c.GetCommittee().GetWeakQuorum() {
 		routes := []route{routeDatagram, routePlain}
 		if knownHead == nil && m.base != nil && c.isFollowingLedger(m.base) { // It may have connections with TLS.
 			routes = routes[:1]
@@ -122,7 +122,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 	retryPeriod, endRetryPeriod := notify.WithActiveTimeout(ctx, c.retryDuration)
 	defer endRetryPeriod()
 	sources := c.sources.listForRead()
-	quorum := min(protocol.WeakQuorum, countGroups(sources))
+	quorum := min(c.GetCommittee().GetWeakQuorum(), countGroups(sources))
 	for passCount, wasOverloaded := 0, false; ; passCount++ {
 		m.retrySources, m.staleHeads = nil, nil
 		headCount := len(m.heads)
@@ -148,7 +148,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 		case len(m.listOverloadCandidates()) > 0:
 			sources, wasOverloaded = m.prepareOverloadPass(ctx, len(m.heads) > headCount && wasOverloaded), true
 			// Datagrams recover first, and then spare the stores these handshakes.
-			if targetCount == protocol.WeakQuorum {
+			if targetCount == c.GetCommittee().GetWeakQuorum() {
 				if err := m.compareWithoutTLS(ctx, routeDatagram); err != nil || m.isAttested {
 					return err
 				}
@@ -160,13 +160,13 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			sources = m.retrySources
 			_ = notify.WaitForDuration(ctx, computeBackoff(passCount, maxBackoff))
 		case len(m.heads) > 0 && m.base == nil && !c.hasLostView:
-			return summarizeMissingHeads(fmt.Sprintf("sync has %d of %d heads, which may be stale; to read from one store regardless, name it as a mirror or with --store",
+			return c.summarizeMissingHeads(fmt.Sprintf("sync has %d of %d heads, which may be stale; to read from one store regardless, name it as a mirror or with --store",
 				len(m.heads), quorum), m.failures)
 		case len(m.heads) > 0:
-			return summarizeMissingHeads(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads; if the other depots have moved, name mirrors or --store",
+			return c.summarizeMissingHeads(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads; if the other depots have moved, name mirrors or --store",
 				len(m.heads), quorum), m.failures)
 		default:
-			return summarizeSyncFailures(c.network, m.failures)
+			return c.summarizeSyncFailures(m.failures)
 		}
 	}
 }
@@ -195,7 +195,7 @@ func (c *Client) compareAddedSources(ctx context.Context, m *comparison) error {
 		return newCancellationError(ctx, "sync")
 	}
 	if len(m.heads) == 0 {
-		return summarizeSyncFailures(c.network, m.failures)
+		return c.summarizeSyncFailures(m.failures)
 	}
 	return nil
 }
@@ -217,7 +217,7 @@ func (c *Client) listSourcesForHeads(heads []*candidate) []source {
 // others, and stores the new view.
 func (m *comparison) adoptHead(ctx context.Context) (*SyncResult, error) {
 	c, base, heads := m.client, m.base, m.heads
-	head, isCompared := heads[0], len(heads) >= protocol.WeakQuorum
+	head, isCompared := heads[0], len(heads) >= c.GetCommittee().GetWeakQuorum()
 	result := &SyncResult{View: base, Previous: base}
 	hasAdvanced := base == nil || head.getSize() > base.Head.Checkpoint.Checkpoint.Size
 	sources := c.listSourcesForHeads(heads)

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -114,14 +115,14 @@ func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
 		testutil.RequireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
 		testutil.RequireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
 		// A client that has been away compares three depots, because retired keys can sign any head.
-		for _, store := range network.Stores[protocol.DepotCount-protocol.WeakQuorum:] {
+		for _, store := range network.Stores[testcommittee.DepotCount-testcommittee.WeakQuorum:] {
 			_, err = second.Sync(newContext(t))
 			requireClass(t, err, client.ErrUnavailable)
 			store.FreezeAt(0)
 		}
 		requireLatestHead(t, second, network)
 		// Once it follows the ledger, one depot suffices.
-		for _, store := range network.Stores[:protocol.DepotCount-1] {
+		for _, store := range network.Stores[:testcommittee.DepotCount-1] {
 			store.FreezeAt(3)
 		}
 		network.FinishRounds(1)
@@ -203,15 +204,15 @@ func TestSyncFollowsReplacementOfEveryDepot(t *testing.T) {
 			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 				options := client.Options{StateDirectory: t.TempDir()}
 				testutil.RequireNoError(t, openSyncedClient(t, network, options).Close())
-				for depotIndex := range protocol.DepotCount {
+				for depotIndex := range testcommittee.DepotCount {
 					network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), !movedDepots.Contains(depotIndex))
 					network.FinishRounds(1)
 				}
 				offline := openSyncedClient(t, network, options)
-				testutil.RequireEqual(t, "transition count", len(offline.GetView().Transitions), protocol.DepotCount)
+				testutil.RequireEqual(t, "transition count", len(offline.GetView().Transitions), testcommittee.DepotCount)
 				testutil.RequireNoError(t, offline.Close())
 
-				for _, store := range network.Stores[protocol.WeakQuorum:] {
+				for _, store := range network.Stores[testcommittee.WeakQuorum:] {
 					store.Stop()
 				}
 				restarted := openClient(t, network, options)

@@ -38,13 +38,13 @@ func (c *Client) newTimeouts() *timeouts {
 	return &timeouts{stall: c.getFailoverTimeout()}
 }
 
-// recordFailure doubles the stall timeout from the third timeout, because the client's own link, or
+// recordFailure doubles the stall timeout from timeout number f + 1, because the client's own link, or
 // the whole network, is then the cause.
-func (t *timeouts) recordFailure(err error) {
+func (t *timeouts) recordFailure(committee protocol.Committee, err error) {
 	if !isTimeout(err) {
 		return
 	}
-	if t.expiryCount++; t.expiryCount > protocol.MaxFaultyDepots {
+	if t.expiryCount++; t.expiryCount > committee.GetMaxFaultyCount() {
 		t.stall = max(t.stall, min(2*t.stall, 4*maxFailoverTimeout))
 	}
 }

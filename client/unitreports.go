@@ -31,8 +31,8 @@ func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUn
 	}
 	// A report is not urgent, so only a failure adds a handshake.
 	getHedgeDelay := func(source) time.Duration { return math.MaxInt64 }
-	result := askUntilQuorum(ctx, sources, protocol.WeakQuorum, getHedgeDelay, submit)
-	if len(result.answers) == protocol.WeakQuorum {
+	result := askUntilQuorum(ctx, c.GetCommittee(), sources, c.GetCommittee().GetWeakQuorum(), getHedgeDelay, submit)
+	if len(result.answers) == c.GetCommittee().GetWeakQuorum() {
 		return nil
 	} else if ctx.Err() != nil {
 		return newCancellationError(ctx, "submit the unit report")
@@ -45,7 +45,7 @@ func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUn
 			formatErr = ErrReportFormat
 		}
 	}
-	return errors.Join(summarizeFailures("submit the unit report", failures), formatErr)
+	return errors.Join(c.summarizeFailures("submit the unit report", failures), formatErr)
 }
 
 // FleetReadiness counts the recently seen units by their support for a protocol version or an architecture.
@@ -92,8 +92,8 @@ func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.F
 		readyCounts, notReadyCounts = append(readyCounts, fleet.ReadyCount), append(notReadyCounts, fleet.SeenCount-fleet.ReadyCount)
 	}
 	count := len(readyCounts)
-	if quorum := min(protocol.Quorum, countGroups(c.sources.listForRead())); count < quorum {
-		return nil, summarizeFailures(fmt.Sprintf("%d of the required %d depots counted the fleet", count, quorum), failures)
+	if quorum := min(c.GetCommittee().GetQuorum(), countGroups(c.sources.listForRead())); count < quorum {
+		return nil, c.summarizeFailures(fmt.Sprintf("%d of the required %d depots counted the fleet", count, quorum), failures)
 	}
 	slices.Sort(readyCounts)
 	slices.Sort(notReadyCounts)

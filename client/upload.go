@@ -94,8 +94,8 @@ var errIncompleteUpload = errors.New("store acknowledged an incomplete upload")
 
 func (u *segmentUpload) RecordProgress(progress *httpapi.UploadProgress) error {
 	defer u.changed.Broadcast()
-	if len(progress.Proofs) > protocol.DepotCount {
-		return markInvalid(fmt.Errorf("store sent %d proofs, expected at most %d", len(progress.Proofs), protocol.DepotCount))
+	if depotCount := u.client.GetCommittee().Len(); len(progress.Proofs) > depotCount {
+		return markInvalid(fmt.Errorf("store sent %d proofs, expected at most %d", len(progress.Proofs), depotCount))
 	}
 	heldCount := int(min(progress.SegmentCount, uint32(u.chain.CountVerified())))
 	u.mutex.Lock()
@@ -130,14 +130,14 @@ func (u *segmentUpload) wouldWasteSegments(heldCount int) bool {
 	availableCount := min(u.safeCount, slices.Max(u.witnesses[:]))
 	// A witness may have received all later segments since its proof.
 	isBehind := heldCount+flow.MaxRepeatedSegments < availableCount || heldCount == 0 && availableCount > 0 && u.hasSentLastByte.Load()
-	isSuspect := u.unprovenDepots.Contains(u.store.depotIndex) && u.unprovenDepots.Len() <= protocol.MaxFaultyDepots && heldCount < u.chain.CountVerified()-1
+	isSuspect := u.unprovenDepots.Contains(u.store.depotIndex) && u.unprovenDepots.Len() <= u.client.GetCommittee().GetMaxFaultyCount() && heldCount < u.chain.CountVerified()-1
 	return (isBehind || isSuspect) && time.Since(u.proofTime) < u.client.GetTimeLeft()/2
 }
 
 // addProof ignores an invalid proof, which an honest store may have got from a hostile one.
 func (u *segmentUpload) addProof(proof *protocol.ProgressProof) {
 	segmentCount := int(min(proof.SegmentCount, uint32(u.sentCount)))
-	isProgress := segmentCount > u.provenCount || !u.witnesses.ListDepots().Contains(int(proof.DepotIndex%protocol.DepotCount))
+	isProgress := segmentCount > u.provenCount || !u.witnesses.ListDepots().Contains(int(proof.DepotIndex))
 	if !isProgress || !proof.IsValid(u.client.network.ID, &u.client.GetView().Roster, u.envelope) {
 		return
 	}
@@ -146,7 +146,7 @@ func (u *segmentUpload) addProof(proof *protocol.ProgressProof) {
 }
 
 func (u *segmentUpload) advanceProvenCount() {
-	if provenCount := min(u.witnesses.CountProven(u.store.depotIndex), u.nextIndex); provenCount > u.provenCount {
+	if provenCount := min(u.witnesses.CountProven(u.client.GetCommittee(), u.store.depotIndex), u.nextIndex); provenCount > u.provenCount {
 		u.unprovenDepots = u.unprovenDepots.Remove(u.store.depotIndex)
 		u.attempt.RecordProgress((provenCount - u.provenCount) * protocol.SegmentSize)
 		u.provenCount, u.safeCount, u.proofTime = provenCount, max(u.safeCount, provenCount), time.Now()

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -94,8 +95,8 @@ func reportFalseProgress(network *mockstore.Network, update *client.Update, seed
 		for reportIndex := 0; request.Context().Err() == nil; reportIndex++ {
 			counts := []int{0, reportIndex, random.IntN(totalCount), totalCount - 1, totalCount, math.MaxInt32}
 			progress := &httpapi.UploadProgress{SegmentCount: uint32(counts[random.IntN(len(counts))])}
-			for range protocol.DepotCount {
-				depotIndex := random.IntN(protocol.DepotCount + 2)
+			for range testcommittee.DepotCount {
+				depotIndex := random.IntN(testcommittee.DepotCount + 2)
 				progress.Proofs = append(progress.Proofs, protocol.SignProgress(
 					network.Network.ID, network.StoreKeys[depotIndex%2], depotIndex, &update.Envelope.Envelope, counts[random.IntN(len(counts))]))
 			}

@@ -85,7 +85,7 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64) (*SyncRes
 // adoptNewRound advances the view to head, or further if head may be stale.
 func (c *Client) adoptNewRound(ctx context.Context, head *candidate) (*SyncResult, error) {
 	if c.mayBeStale(head) {
-		return c.synchronize(ctx, head, protocol.WeakQuorum)
+		return c.synchronize(ctx, head, c.GetCommittee().GetWeakQuorum())
 	}
 	return c.synchronize(ctx, head, 1)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -16,7 +17,7 @@ func BenchmarkVerify(b *testing.B) {
 	}
 	inputs := make([]signedMessage, 4096)
 	for index := range inputs {
-		key := testchain.DeriveKey("store", index%protocol.DepotCount)
+		key := testchain.DeriveKey("store", index%testcommittee.DepotCount)
 		message := protocol.BuildAttestationMessage(protocol.Hash{}, &protocol.Envelope{Round: uint64(index)}, nil)
 		inputs[index] = signedMessage{key.GetPublicKey(), message, key.Sign(message)}
 	}

@@ -101,7 +101,7 @@ type VoteCertificate struct {
 
 // Verify checks that a quorum of validators signed the vote.
 func (c *VoteCertificate) Verify(networkID Hash, validatorKeys *DepotKeys) error {
-	return c.Signatures.Verify(validatorKeys, c.Vote.BuildMessage(networkID), Quorum)
+	return c.Signatures.Verify(validatorKeys, c.Vote.BuildMessage(networkID), validatorKeys.GetCommittee().GetQuorum())
 }
 
 // CommittedBlock is a block with its commit certificate. Honest depots may hold

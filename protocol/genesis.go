@@ -40,7 +40,7 @@ func (g *Genesis) Validate() error {
 			return Errorf(CodeInvalidValue, "unit %s is repeated or not sorted by key", unit.Key)
 		}
 	}
-	return g.Config.Validate()
+	return g.Config.Validate(g.Depots.GetCommittee())
 }
 
 // computeID returns the network ID, and the hash of the unit list if the ID covers the list through that.

@@ -10,13 +10,13 @@ import (
 
 // ParseNetwork parses a genesis file that all operators have signed.
 func ParseNetwork(data []byte) (*Network, error) {
-	return DecodeNetwork(bytes.NewReader(data), DepotCount)
+	return DecodeNetwork(bytes.NewReader(data), true)
 }
 
-// DecodeNetwork parses a genesis file with at least minSignatureCount signatures. It never
+// DecodeNetwork parses a genesis file that, with requiresAllSignatures, all operators have signed. It never
 // holds the text of the unit list, which is 26 MB for 200,000 units. The file may omit
 // a list that has a hash of its own; see Network.CheckUnitList.
-func DecodeNetwork(reader io.Reader, minSignatureCount int) (*Network, error) {
+func DecodeNetwork(reader io.Reader, requiresAllSignatures bool) (*Network, error) {
 	limitedReader := &io.LimitedReader{R: reader, N: MaxGenesisSize + 1}
 	network, err := decodeGenesisFile(limitedReader)
 	if limitedReader.N == 0 {
@@ -40,7 +40,10 @@ func DecodeNetwork(reader io.Reader, minSignatureCount int) (*Network, error) {
 	if id != network.ID {
 		return nil, Errorf(CodeHashMismatch, "genesis file was modified: network_id is %s, but the content hashes to %s", network.ID, id)
 	}
-	operatorKeys := network.Genesis.Depots.GetOperatorKeys()
+	operatorKeys, minSignatureCount := network.Genesis.Depots.GetOperatorKeys(), 0
+	if requiresAllSignatures {
+		minSignatureCount = operatorKeys.GetCommittee().Len()
+	}
 	if err := network.Signatures.Verify(operatorKeys, network.buildSignedMessage(), minSignatureCount); err != nil {
 		return nil, fmt.Errorf("genesis file: %w", err)
 	}

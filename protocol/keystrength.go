@@ -75,7 +75,7 @@ func (a *Action) CheckKeyStrength() error {
 // CheckKeyStrength checks every key. Authors and signers of a genesis call it; readers do not,
 // because it decodes one curve point per unit.
 func (g *Genesis) CheckKeyStrength() error {
-	for depotIndex := range g.Depots {
+	for depotIndex := range g.Depots.All() {
 		if err := g.Depots[depotIndex].CheckKeyStrength(); err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // maxKeyTableCount allows for the store keys of successive rosters.
-const maxKeyTableCount = 4 * DepotCount
+const maxKeyTableCount = 2 * MaxDepotCount
 
 var getBasePointTable = sync.OnceValue(func() *pointTable { return newPointTable(edwards25519.NewGeneratorPoint()) })
 
@@ -71,7 +71,7 @@ func (k PublicKey) VerifyWithTable(message []byte, signature Signature) bool {
 // isValidWithTables is VerifyWithTable for all signatures of m, which share one field inversion.
 // m has passed CheckSigners.
 func (m MultiSignature) isValidWithTables(keys *DepotKeys, message []byte) bool {
-	commitments := make([]extendedPoint, 0, DepotCount)
+	commitments := make([]extendedPoint, 0, MaxDepotCount)
 	for depotIndex, signature := range m.All() {
 		commitment, isWellFormed := keys[depotIndex].computeCommitment(message, signature)
 		if !isWellFormed {

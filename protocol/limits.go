@@ -1,16 +1,11 @@
 package protocol
 
-// Quorums. They count depots, never stores.
+// Depots. Committee has the thresholds.
 const (
-	// DepotCount is the number of depots in a network.
-	DepotCount = 7
-	// MaxFaultyDepots is the number of Byzantine depots that a network tolerates.
-	MaxFaultyDepots = 2
-	// Quorum is the number of signatures on a consensus certificate, a checkpoint or
-	// a proposal. Two quorums share at least one honest depot.
-	Quorum = DepotCount - MaxFaultyDepots
-	// WeakQuorum is the smallest number of depots that includes an honest one.
-	WeakQuorum = MaxFaultyDepots + 1
+	// MaxDepotCount is the number of depot slots, which sizes the arrays that are indexed by depot.
+	MaxDepotCount = 16
+	// DefaultDepotCount is the number of depots in a new network.
+	DefaultDepotCount = 7
 )
 
 // Update format.
@@ -84,11 +79,6 @@ const (
 	MaxUnpagedUnitCount = 1 << 16
 	// MaxUnitsPerProposal limits one enrollment or revocation batch, and the waiting units.
 	MaxUnitsPerProposal = 5000
-	// SwapWaitingRounds is the number of rounds that open, from version 3, between a swap and the
-	// round in which its new unit is active. A delegate may know the seed that is revealed in the
-	// round of the swap, and each faulty depot can tell it one more, so it could otherwise choose
-	// a key that is sampled.
-	SwapWaitingRounds = 1 + MaxFaultyDepots
 	// MaxStoresPerDepot limits the stores of one depot.
 	MaxStoresPerDepot = 16
 	// MaxDelegateCount limits the delegate keys, including withdrawn ones.

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"fmt"
+	"iter"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -58,8 +60,33 @@ func (d *Depot) Validate() error {
 }
 
 // Roster lists the depots by index. Keys change only when a round opens; endpoints
-// change in any block.
-type Roster [DepotCount]Depot
+// change in any block. A vacant slot holds the zero Depot, so loops use All.
+type Roster SlotArray[Depot]
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r Roster) MarshalCBOR() ([]byte, error) { return SlotArray[Depot](r).MarshalCBOR() }
+
+// MarshalJSON implements json.Marshaler.
+func (r Roster) MarshalJSON() ([]byte, error) { return SlotArray[Depot](r).MarshalJSON() }
+
+// GetCommittee returns the occupied slots.
+func (r *Roster) GetCommittee() (committee Committee) {
+	for depotIndex := range r.All() {
+		committee |= 1 << depotIndex
+	}
+	return committee
+}
+
+// All iterates over the occupied slots in ascending order.
+func (r *Roster) All() iter.Seq2[int, *Depot] {
+	return func(yield func(int, *Depot) bool) {
+		for depotIndex := range r {
+			if r[depotIndex].Name != "" && !yield(depotIndex, &r[depotIndex]) {
+				return
+			}
+		}
+	}
+}
 
 // GetOperatorKeys returns the operator key of each depot.
 func (r *Roster) GetOperatorKeys() *DepotKeys {
@@ -78,7 +105,7 @@ func (r *Roster) GetStoreKeys() *DepotKeys {
 
 func (r *Roster) collectKeys(selectKey func(*Depot) PublicKey) *DepotKeys {
 	var keys DepotKeys
-	for depotIndex := range r {
+	for depotIndex := range r.All() {
 		keys[depotIndex] = selectKey(&r[depotIndex])
 	}
 	return &keys
@@ -86,16 +113,25 @@ func (r *Roster) collectKeys(selectKey func(*Depot) PublicKey) *DepotKeys {
 
 // FindDepot returns the index of the depot that has key.
 func (keys *DepotKeys) FindDepot(key PublicKey) (depotIndex int, isFound bool) {
+	if key == (PublicKey{}) {
+		return -1, false
+	}
 	depotIndex = slices.Index(keys[:], key)
 	return depotIndex, depotIndex >= 0
 }
 
-// Validate checks every depot, and that no name or key occurs twice.
+// Validate checks the committee and every depot, and that no name or key occurs twice.
 func (r *Roster) Validate() error {
 	names := map[string]bool{}
 	keys := map[PublicKey]bool{{}: true}
 	for depotIndex := range r {
 		depot := &r[depotIndex]
+		if !DefaultCommittee.Contains(depotIndex) {
+			if !reflect.ValueOf(depot).Elem().IsZero() {
+				return Errorf(CodeInvalidValue, "roster has a depot with index %d, expected %d depots", depotIndex, DefaultDepotCount)
+			}
+			continue
+		}
 		if err := depot.Validate(); err != nil {
 			return err
 		}

@@ -23,8 +23,8 @@ type Parameters struct {
 	Momentum Float32 `json:"momentum"`
 	// ReplayWindow is the number of earlier rounds whose blob hashes are excluded.
 	ReplayWindow uint32 `json:"replay_window"`
-	// WriteQuorum is the number of depots that attest an update. Below Quorum, a saved
-	// update does not survive two Byzantine and two stopped holders.
+	// WriteQuorum is the number of depots that attest an update. Below 2f + 1, a saved
+	// update does not survive f Byzantine and f stopped holders.
 	WriteQuorum uint8 `json:"write_quorum"`
 	// MinBlockInterval is the shortest time for which a leader batches updates, from the oldest one.
 	MinBlockInterval Milliseconds `json:"min_block_interval_ms"`
@@ -74,7 +74,7 @@ func NewParameters(roundPeriod time.Duration, l2Bounds []Float32) Parameters {
 		L2Bounds:         l2Bounds,
 		Momentum:         NewFloat32(0.8),
 		ReplayWindow:     288,
-		WriteQuorum:      Quorum,
+		WriteQuorum:      uint8(DefaultCommittee.GetWriteQuorum()),
 		MinBlockInterval: min(150, period/10),
 		ViewTimeout:      1000,
 		MaxClockSkew:     min(2000, period/20),
@@ -100,8 +100,8 @@ type Config struct {
 	Schema     Schema     `json:"schema"`
 }
 
-// Validate checks the schema and the range of every parameter.
-func (c *Config) Validate() error {
+// Validate checks the schema and the range of every parameter in a network of committee.
+func (c *Config) Validate(committee Committee) error {
 	if err := c.Schema.Validate(); err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (c *Config) Validate() error {
 		checkRange("number of l2_bounds", len(p.L2Bounds), len(c.Schema.Groups), len(c.Schema.Groups)),
 		checkRange("momentum", p.Momentum.ToFloat(), 0, maxMomentum),
 		checkRange("replay_window", p.ReplayWindow, 0, MaxReplayWindow),
-		checkRange("write_quorum", p.WriteQuorum, WeakQuorum, Quorum),
+		checkRange("write_quorum", int(p.WriteQuorum), committee.GetWeakQuorum(), committee.GetWriteQuorum()),
 		checkRange("min_block_interval_ms", p.MinBlockInterval, 0, min(5000, p.RoundPeriod/4)),
 		checkRange("view_timeout_ms", p.ViewTimeout, 10, 60000),
 		checkRange("max_clock_skew_ms", p.MaxClockSkew, 1, p.RoundPeriod/20),

@@ -186,9 +186,9 @@ type Delegate struct {
 // Authorities count separately, so that a single key cannot invalidate a proposal
 // that five operators are signing.
 type Governance struct {
-	_              struct{}           `cbor:",toarray"`
-	Sequence       uint64             `json:"sequence"`
-	DepotSequences [DepotCount]uint64 `json:"depot_sequences"`
+	_              struct{}          `cbor:",toarray"`
+	Sequence       uint64            `json:"sequence"`
+	DepotSequences SlotArray[uint64] `json:"depot_sequences"`
 	// Delegates is in order of first delegation. A withdrawn key stays listed.
 	Delegates []Delegate `json:"delegates"`
 	// NextConfig is the hash of the Config object that the next round will use.
@@ -236,7 +236,7 @@ func (g *Governance) GetNextSequence(action *Action) (uint64, error) {
 	switch {
 	case action.SetEndpoints != nil:
 		depotIndex := action.SetEndpoints.DepotIndex
-		if err := checkRange("depot_index", depotIndex, 0, DepotCount-1); err != nil {
+		if err := checkRange("depot_index", depotIndex, 0, MaxDepotCount-1); err != nil {
 			return 0, err
 		}
 		return g.DepotSequences[depotIndex] + 1, nil

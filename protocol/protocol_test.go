@@ -147,7 +147,7 @@ func TestNetworkIDIsTheHashOfTheGenesis(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		file, err := network.FormatFile()
 		testutil.RequireNoError(t, err)
-		parsed, err := protocol.DecodeNetwork(bytes.NewReader(file), 0)
+		parsed, err := protocol.DecodeNetwork(bytes.NewReader(file), false)
 		testutil.RequireNoError(t, err)
 		if expected := protocol.HashValue(&genesis); parsed.ID != expected {
 			t.Errorf("network ID with %d units is %s, expected %s", unitCount, parsed.ID, expected)
@@ -169,7 +169,7 @@ func TestConfigRefusesUnsafeValues(t *testing.T) {
 	} {
 		config := testchain.NewConfig(8)
 		modify(config)
-		if err := config.Validate(); err == nil || !strings.Contains(err.Error(), field) {
+		if err := config.Validate(protocol.DefaultCommittee); err == nil || !strings.Contains(err.Error(), field) {
 			t.Errorf("error is %v, expected one that names %q", err, field)
 		}
 	}

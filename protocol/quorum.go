@@ -9,10 +9,7 @@ import (
 
 // DepotSet is a set of depot indexes: bit i stands for depot i. Its JSON form is an
 // array of indexes.
-type DepotSet uint8
-
-// AllDepots contains every depot index.
-const AllDepots DepotSet = 1<<DepotCount - 1
+type DepotSet uint16
 
 // Contains reports whether depotIndex is in s.
 func (s DepotSet) Contains(depotIndex int) bool { return s>>depotIndex&1 == 1 }
@@ -24,13 +21,13 @@ func (s DepotSet) Add(depotIndex int) DepotSet { return s | 1<<depotIndex }
 func (s DepotSet) Remove(depotIndex int) DepotSet { return s &^ (1 << depotIndex) }
 
 // Len returns the number of depots in s.
-func (s DepotSet) Len() int { return bits.OnesCount8(uint8(s)) }
+func (s DepotSet) Len() int { return bits.OnesCount16(uint16(s)) }
 
 // All iterates over the depot indexes of s in ascending order.
 func (s DepotSet) All() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for depotIndex := range DepotCount {
-			if s.Contains(depotIndex) && !yield(depotIndex) {
+		for remaining := uint16(s); remaining != 0; remaining &= remaining - 1 {
+			if !yield(bits.TrailingZeros16(remaining)) {
 				return
 			}
 		}
@@ -50,16 +47,37 @@ func (s *DepotSet) UnmarshalJSON(data []byte) error {
 	}
 	*s = 0
 	for _, depotIndex := range depotIndexes {
-		if depotIndex < 0 || depotIndex >= DepotCount {
-			return Errorf(CodeMalformed, "depot index is %d, expected 0 to %d", depotIndex, DepotCount-1)
+		if depotIndex < 0 || depotIndex >= MaxDepotCount {
+			return Errorf(CodeMalformed, "depot index is %d, expected 0 to %d", depotIndex, MaxDepotCount-1)
 		}
 		*s = s.Add(depotIndex)
 	}
 	return nil
 }
 
-// DepotKeys holds one key of the same role for each depot.
-type DepotKeys [DepotCount]PublicKey
+// DepotKeys holds one key of the same role for each depot. The key of a vacant slot is zero.
+type DepotKeys SlotArray[PublicKey]
+
+// MarshalCBOR implements cbor.Marshaler.
+func (keys DepotKeys) MarshalCBOR() ([]byte, error) { return SlotArray[PublicKey](keys).MarshalCBOR() }
+
+// MarshalJSON implements json.Marshaler.
+func (keys DepotKeys) MarshalJSON() ([]byte, error) { return SlotArray[PublicKey](keys).MarshalJSON() }
+
+// GetCommittee returns the slots that have a key.
+func (keys *DepotKeys) GetCommittee() (committee Committee) {
+	for depotIndex := range keys {
+		if keys[depotIndex] != (PublicKey{}) {
+			committee |= 1 << depotIndex
+		}
+	}
+	return committee
+}
+
+// ListKeys returns the keys of the members. It omits the zero key, whose signatures anyone can forge.
+func (keys *DepotKeys) ListKeys() []PublicKey {
+	return slices.DeleteFunc(slices.Clone(keys[:]), func(key PublicKey) bool { return key == PublicKey{} })
+}
 
 // MultiSignature holds signatures of distinct depots on one message. The encoding
 // cannot express a repeated signer.
@@ -95,10 +113,10 @@ func (m MultiSignature) All() iter.Seq2[int, Signature] {
 	}
 }
 
-// CheckSigners checks that m is well formed and has at least threshold signers.
-func (m MultiSignature) CheckSigners(threshold int) error {
-	if m.Signers&^AllDepots != 0 || m.Signers.Len() != len(m.Signatures) {
-		return Errorf(CodeMalformed, "signer set %08b does not match %d signatures", uint8(m.Signers), len(m.Signatures))
+// CheckSigners checks that m is well formed and has at least threshold signers, all of them in committee.
+func (m MultiSignature) CheckSigners(committee Committee, threshold int) error {
+	if m.Signers&^committee.GetMembers() != 0 || m.Signers.Len() != len(m.Signatures) {
+		return Errorf(CodeMalformed, "signer set %08b does not match %d signatures", uint16(m.Signers), len(m.Signatures))
 	}
 	if m.Signers.Len() < threshold {
 		return Errorf(CodeNoQuorum, "%d depots signed, expected at least %d", m.Signers.Len(), threshold)
@@ -109,7 +127,7 @@ func (m MultiSignature) CheckSigners(threshold int) error {
 // Verify checks that at least threshold depots signed message and that every
 // signature is valid.
 func (m MultiSignature) Verify(keys *DepotKeys, message []byte, threshold int) error {
-	if err := m.CheckSigners(threshold); err != nil {
+	if err := m.CheckSigners(keys.GetCommittee(), threshold); err != nil {
 		return err
 	}
 	for depotIndex, signature := range m.All() {

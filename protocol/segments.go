@@ -172,5 +172,6 @@ func (p *ProgressProof) buildSignedMessage(networkID Hash, envelope *Envelope) [
 
 // IsValid reports whether the depot of p signed it for envelope.
 func (p *ProgressProof) IsValid(networkID Hash, roster *Roster, envelope *Envelope) bool {
-	return int(p.DepotIndex) < DepotCount && roster[p.DepotIndex].StoreKey.Verify(p.buildSignedMessage(networkID, envelope), p.Signature)
+	return roster.GetCommittee().Contains(int(p.DepotIndex)) &&
+		roster[p.DepotIndex].StoreKey.Verify(p.buildSignedMessage(networkID, envelope), p.Signature)
 }

@@ -32,6 +32,8 @@ type shape struct {
 	valueType reflect.Type
 	// element is that of a pointer, a slice or an array.
 	element *shape
+	// isSlotArray is set for an array with the encoding of SlotArray.
+	isSlotArray bool
 	// fields is set for a structure that is an array, of which the last optionalCount may be absent.
 	// keyedFields is set for one that is a map with integer keys.
 	fields        []*shape
@@ -56,7 +58,8 @@ func buildShape(valueType reflect.Type) *shape {
 	case valueType == reflect.TypeFor[cbor.RawMessage](), kind == reflect.Interface, kind == reflect.Map:
 		return nil
 	case kind == reflect.Pointer, kind == reflect.Slice, kind == reflect.Array:
-		return &shape{valueType: valueType, element: getShape(valueType.Elem())}
+		isSlotArray := kind == reflect.Array && valueType.Implements(reflect.TypeFor[cbor.Marshaler]())
+		return &shape{valueType: valueType, element: getShape(valueType.Elem()), isSlotArray: isSlotArray}
 	case kind == reflect.Struct:
 		return buildStructureShape(valueType)
 	default:
@@ -171,6 +174,9 @@ func (s *shape) matchesHead(majorType byte, argument uint64) bool {
 		expectedType := byte(cborArray)
 		if s.valueType.Elem().Kind() == reflect.Uint8 {
 			expectedType = cborBytes
+		}
+		if s.isSlotArray {
+			return majorType == cborArray && argument >= DefaultDepotCount && argument <= MaxDepotCount
 		}
 		return majorType == expectedType && (kind == reflect.Slice || argument == uint64(s.valueType.Len()))
 	case reflect.Struct:

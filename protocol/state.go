@@ -111,7 +111,7 @@ type StateExtension struct {
 	// UnitGaps is set only in the first case, to the tree of the UnitGap leaves of its manifest.
 	ClosedRound uint64     `cbor:"13,keyasint,omitempty,omitzero" json:"closed_round,omitzero" version:"4"`
 	UnitGaps    Checkpoint `cbor:"14,keyasint,omitempty,omitzero" json:"unit_gaps,omitzero" version:"4"`
-	// DemotedDepots holds at most MaxFaultyDepots depots that were first in the seed order of a round and
+	// DemotedDepots holds at most f depots that were first in the seed order of a round and
 	// revealed no seed. They are last in that order.
 	DemotedDepots DepotSet `cbor:"15,keyasint,omitempty,omitzero" json:"demoted_depots,omitzero" version:"4"`
 }

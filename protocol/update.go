@@ -93,11 +93,12 @@ func (c *AvailabilityCertificate) VerifySignatures(networkID Hash, storeKeys *De
 		return err
 	}
 	message := BuildAttestationMessage(networkID, &c.Envelope.Envelope, c.SquaredNorms)
-	if c.Attestations.CheckSigners(WeakQuorum) == nil && c.Attestations.isValidWithTables(storeKeys, message) {
+	committee := storeKeys.GetCommittee()
+	if c.Attestations.CheckSigners(committee, committee.GetWeakQuorum()) == nil && c.Attestations.isValidWithTables(storeKeys, message) {
 		return nil
 	}
 	// Verify has the same verdict, and names the signer.
-	if err := c.Attestations.Verify(storeKeys, message, WeakQuorum); err != nil {
+	if err := c.Attestations.Verify(storeKeys, message, committee.GetWeakQuorum()); err != nil {
 		return fmt.Errorf("attestations for unit %s: %w", c.Envelope.Envelope.Unit, err)
 	}
 	return nil
@@ -117,7 +118,7 @@ func (s *ModelStatement) BuildMessage(networkID Hash) []byte {
 	return BuildSignedMessage(DomainModel, networkID, s)
 }
 
-// ModelCertificate holds at least WeakQuorum attestations of one ModelStatement.
+// ModelCertificate holds at least f + 1 attestations of one ModelStatement.
 type ModelCertificate struct {
 	_            struct{}       `cbor:",toarray"`
 	Statement    ModelStatement `json:"statement"`
@@ -126,7 +127,8 @@ type ModelCertificate struct {
 
 // VerifySignatures checks the attestations.
 func (c *ModelCertificate) VerifySignatures(networkID Hash, storeKeys *DepotKeys) error {
-	if err := c.Attestations.Verify(storeKeys, c.Statement.BuildMessage(networkID), WeakQuorum); err != nil {
+	threshold := storeKeys.GetCommittee().GetWeakQuorum()
+	if err := c.Attestations.Verify(storeKeys, c.Statement.BuildMessage(networkID), threshold); err != nil {
 		return fmt.Errorf("model attestations for round %d: %w", c.Statement.Round, err)
 	}
 	return nil

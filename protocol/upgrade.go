@@ -13,7 +13,7 @@ type SupportUpgrade struct {
 	DepotIndex uint8    `json:"depot_index"`
 }
 
-// PendingUpgrade is a committed Upgrade. It takes effect when a round opens and Quorum
+// PendingUpgrade is a committed Upgrade. It takes effect when a round opens and a quorum of
 // validators of that round support it.
 type PendingUpgrade struct {
 	_       struct{} `cbor:",toarray"`

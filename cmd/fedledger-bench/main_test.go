@@ -14,8 +14,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/scenario"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // childVariable makes the test binary act as fedledger-bench, which starts itself.
@@ -97,7 +97,7 @@ catchup = { units = 10, round = 2, missed_rounds = 3 }`)
 func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
 	const storeCount, portsPerMachine = 2, 9
 	path := writeScenario(t, fmt.Sprintf("depots = { stores = %d }\nlimits = { descriptors = 2048, disk_megabytes_per_second = 500 }", storeCount))
-	addresses := make([]string, protocol.DepotCount*storeCount)
+	addresses := make([]string, testcommittee.DepotCount*storeCount)
 	ports, err := devnet.ReservePorts(len(addresses) * portsPerMachine)
 	testutil.RequireNoError(t, err)
 	defer ports.Release()
@@ -126,7 +126,7 @@ func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
 	testutil.RequireNoError(t, startMachine("observer", "observe").Wait(ctx))
 	testutil.RequireNoError(t, load.Wait(ctx))
 	supervisor.StopAll()
-	if report, expected := requireReport(t, "report", path, supervisor.Directory), protocol.DepotCount*(1+storeCount)+2; len(report.Processes) != expected {
+	if report, expected := requireReport(t, "report", path, supervisor.Directory), testcommittee.DepotCount*(1+storeCount)+2; len(report.Processes) != expected {
 		t.Errorf("report has %d processes, expected %d", len(report.Processes), expected)
 	}
 }

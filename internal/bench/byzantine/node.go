@@ -31,7 +31,7 @@ type NodeConfig struct {
 	IsValidator   bool
 	DataDirectory string
 	// ValidatorKeys is indexed by depot. The node uses only the keys of Conditions.Colluders.
-	ValidatorKeys [protocol.DepotCount]*protocol.PrivateKey
+	ValidatorKeys [protocol.DefaultDepotCount]*protocol.PrivateKey
 	StoreKey      *protocol.PrivateKey
 }
 
@@ -48,7 +48,7 @@ type Node struct {
 func NewNode(config NodeConfig) *Node {
 	node := &Node{config: config, depotsByAddress: map[string]int{}}
 	node.SetConditions(Conditions{})
-	for depotIndex, depot := range config.Network.Genesis.Depots {
+	for depotIndex, depot := range config.Network.Genesis.Depots.All() {
 		node.depotsByAddress[depot.Endpoints.ValidatorAddress] = depotIndex
 		for _, store := range depot.Endpoints.Stores {
 			node.depotsByAddress[store.Address] = depotIndex

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -43,7 +44,7 @@ func TestEquivocationSplitsHonestValidatorsBetweenTwoValidBlocks(t *testing.T) {
 	message := &engine.Message{Consensus: &consensus.Message{Proposal: &consensus.Proposal{Signed: *signed, Block: *block}}}
 	verifier := consensus.Verifier{NetworkID: ledger.Network.ID, Scheme: consensus.Ed25519{}}
 	recipientCounts := map[protocol.Hash]int{}
-	for depotIndex := range (protocol.AllDepots &^ colluders).All() {
+	for depotIndex := range (testcommittee.AllDepots &^ colluders).All() {
 		interceptor.InterceptSend(ledger.ValidatorKeys[depotIndex].GetPublicKey(), message, func(_ protocol.PublicKey, sent *engine.Message) {
 			proposal := sent.Consensus.Proposal
 			result, err := ledger.Chain.Verify(&proposal.Block, chain.VerifyEntrySignatures)
@@ -64,7 +65,7 @@ func TestForgedHeadLacksOnlyHonestSignatures(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, checkpoint.VerifyHeaderProof(&head.Last, head.Checkpoint.Checkpoint))
 	keys, message := &ledger.Chain.GetSnapshot().Validators.Keys, head.Checkpoint.Checkpoint.BuildMessage(ledger.Network.ID)
-	testchain.RequireCode(t, head.Checkpoint.Signatures.Verify(keys, message, protocol.Quorum), protocol.CodeInvalidSignature)
+	testchain.RequireCode(t, head.Checkpoint.Signatures.Verify(keys, message, testcommittee.Quorum), protocol.CodeInvalidSignature)
 }
 
 func TestOneWayPartitionDropsOneDirectionForGood(t *testing.T) {

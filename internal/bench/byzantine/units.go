@@ -95,7 +95,7 @@ func (a *attacker) attackRound(ctx context.Context, view *client.View) []attempt
 		attempts[index] = attempt{behavior: behavior, unit: key.GetPublicKey()}
 		group.Go(func() { a.submitUpdate(ctx, key, *round, &attempts[index]) })
 	}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.DefaultDepotCount {
 		if slices.Contains(a.Behaviors, ConnectionFlood) {
 			group.Go(func() { a.floodConnections(ctx, view, depotIndex) })
 		}
@@ -143,7 +143,7 @@ func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, r
 		return
 	}
 	var uploads sync.WaitGroup
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.DefaultDepotCount {
 		blob := blobs[depotIndex%len(blobs)]
 		uploads.Go(func() {
 			envelope := client.NewUpdate(a.Network.ID, key, &round, blob, math.MaxFloat32).Envelope

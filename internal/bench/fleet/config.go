@@ -122,8 +122,8 @@ func (c *Config) Validate() error {
 	if !slices.Contains([]Workload{"", WorkloadTrain, WorkloadRandom}, c.Workload) {
 		errs = append(errs, fmt.Errorf("workload is %q, expected %q or %q", c.Workload, WorkloadTrain, WorkloadRandom))
 	}
-	if weights := c.DepotWeights; len(weights) > 0 && (len(weights) != protocol.DepotCount || !(slices.Min(weights) >= 0 && slices.Max(weights) > 0)) {
-		errs = append(errs, fmt.Errorf("depot_weights is %v, expected %d non-negative numbers that are not all zero", weights, protocol.DepotCount))
+	if weights := c.DepotWeights; len(weights) > 0 && (len(weights) != protocol.DefaultDepotCount || !(slices.Min(weights) >= 0 && slices.Max(weights) > 0)) {
+		errs = append(errs, fmt.Errorf("depot_weights is %v, expected %d non-negative numbers that are not all zero", weights, protocol.DefaultDepotCount))
 	}
 	return errors.Join(errs...)
 }

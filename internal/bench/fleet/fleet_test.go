@@ -24,6 +24,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -144,11 +145,11 @@ func TestStormUnitsCatchUp(t *testing.T) {
 			t.Fatalf("Run returned %v after %d events", err, len(events))
 		}
 		for range unitCount {
-			if event := <-events; event.Outcome != OutcomeCaughtUp || event.Round != 21 || event.ModelTime.IsZero() || event.RequestCount <= protocol.WeakQuorum {
+			if event := <-events; event.Outcome != OutcomeCaughtUp || event.Round != 21 || event.ModelTime.IsZero() || event.RequestCount <= testcommittee.WeakQuorum {
 				t.Fatalf("event is %+v, expected the model of round 21", event)
 			}
 		}
-		if actual := headRequestCount.Load(); actual < protocol.WeakQuorum*unitCount {
+		if actual := headRequestCount.Load(); actual < testcommittee.WeakQuorum*unitCount {
 			t.Errorf("%d units requested %d heads, expected that each compares three depots", unitCount, actual)
 		}
 	})

@@ -49,9 +49,9 @@ type Link struct {
 func (c *Config) drawUnit(unitIndex int) (preferredDepot int, link Link) {
 	const bytesPerMegabit = 1e6 / 8
 	random := newRandom("unit", c.Seed, unitIndex, 0)
-	preferredDepot = unitIndex % protocol.DepotCount
+	preferredDepot = unitIndex % protocol.DefaultDepotCount
 	if weights := c.DepotWeights; len(weights) > 0 {
-		preferredDepot = min(drawIndex(random, weights, computeSum(weights)), protocol.DepotCount-1)
+		preferredDepot = min(drawIndex(random, weights, computeSum(weights)), protocol.DefaultDepotCount-1)
 	}
 	if len(c.LinkClasses) == 0 {
 		rate := bytesPerMegabit * c.LinkMbits.drawValue(random)

@@ -73,7 +73,7 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 		Network: network, Config: d.buildConfig(), DepotIndex: node.DepotIndex, IsValidator: node.Role == devnet.RoleValidator,
 		DataDirectory: devnet.GetDataDirectory(d.Directory, node), StoreKey: keys.DeriveKey(devnet.RoleStore, node.DepotIndex),
 	}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.DefaultDepotCount {
 		config.ValidatorKeys[depotIndex] = keys.DeriveKey(devnet.RoleValidator, depotIndex)
 	}
 	disk := byzantine.NewVolatileDisk()
@@ -145,7 +145,7 @@ func (f *activeFault) addToConditions(node devnet.Node, conditions *nodeConditio
 	case f.Action == ActionPartition:
 		otherSide := f.depots
 		if isTarget {
-			otherSide = protocol.AllDepots &^ f.depots
+			otherSide = protocol.DefaultCommittee.GetMembers() &^ f.depots
 		}
 		if isTarget || !f.IsOneWay {
 			conditions.LostSends |= otherSide

@@ -37,8 +37,8 @@ func (e *Emulation) validate() error {
 		checkRange("queue duration in seconds", e.QueueDuration.Seconds(), 0.001, 10),
 		checkRange("loss fraction", e.LossFraction, 0, 0.05),
 	}
-	if count := len(e.LinkMbits); count != 1 && count != protocol.DepotCount {
-		errs = append(errs, fmt.Errorf("link rate has %d values, expected 1 or %d", count, protocol.DepotCount))
+	if count := len(e.LinkMbits); count != 1 && count != protocol.DefaultDepotCount {
+		errs = append(errs, fmt.Errorf("link rate has %d values, expected 1 or %d", count, protocol.DefaultDepotCount))
 	}
 	for _, megabits := range e.LinkMbits {
 		errs = append(errs, checkRange("link rate in Mbit/s", megabits, 1, 1e6))
@@ -46,7 +46,7 @@ func (e *Emulation) validate() error {
 	return errors.Join(errs...)
 }
 
-func (s *Scenario) countStores() int { return protocol.DepotCount * s.Depots.StoreCount }
+func (s *Scenario) countStores() int { return protocol.DefaultDepotCount * s.Depots.StoreCount }
 
 // startEmulator creates the hosts, and sets the layout and the emulator of d.
 func (d *Deployment) startEmulator(emulation *Emulation) (err error) {

@@ -70,7 +70,7 @@ func (m *merger) checkFaults() {
 			report.addViolation("%s never took effect", effect)
 		}
 	}
-	const pairCount = protocol.DepotCount * (protocol.DepotCount - 1) / 2
+	const pairCount = protocol.DefaultDepotCount * (protocol.DefaultDepotCount - 1) / 2
 	if m.scenario.Checks.AllStoppedPairs && report.StoppedPairCount != pairCount {
 		report.addViolation("all blobs were read for %d pairs of stopped depots, expected %d", report.StoppedPairCount, pairCount)
 	}

@@ -65,7 +65,7 @@ func GenerateForVersion(seed uint32, protocolVersion uint64) ([]byte, error) {
 		return nil, err
 	}
 	g := &generator{Rand: rand.New(rand.NewChaCha8(protocol.HashValue([]any{"generated scenario", seed})))}
-	depots := g.Perm(protocol.DepotCount)
+	depots := g.Perm(protocol.DefaultDepotCount)
 	g.byzantineDepots, g.honestDepots, g.damagedDepot, g.replacedDepot = depots[:2], depots[2:], depots[2], depots[3]
 	g.protocolVersion = 1 + g.Uint64N(lastGeneratedVersion)
 	hasUpgrade := g.protocolVersion < lastGeneratedVersion
@@ -105,7 +105,7 @@ func (g *generator) drawFault(round int) Fault {
 	fault := Fault{
 		Action: randomActions[g.IntN(len(randomActions))], Round: round,
 		Offset: g.drawSeconds(0, generatedPeriod), Duration: new(g.drawSeconds(0, generatedPeriod)),
-		Depots:  g.Perm(protocol.DepotCount)[:1+g.IntN(1+g.IntN(protocol.DepotCount))],
+		Depots:  g.Perm(protocol.DefaultDepotCount)[:1+g.IntN(1+g.IntN(protocol.DefaultDepotCount))],
 		Process: []string{"", string(devnet.RoleValidator), string(devnet.RoleStore)}[g.IntN(3)],
 	}
 	switch fault.Action {

@@ -53,7 +53,7 @@ func (f *Fault) isBeyondRecovery() bool {
 
 // selectAffectedDepots returns targets, or the smaller side of a partition.
 func (f *Fault) selectAffectedDepots(targets protocol.DepotSet) protocol.DepotSet {
-	if others := protocol.AllDepots &^ targets; f.Action == ActionPartition && others.Len() < targets.Len() {
+	if others := protocol.DefaultCommittee.GetMembers() &^ targets; f.Action == ActionPartition && others.Len() < targets.Len() {
 		return others
 	}
 	return targets

@@ -6,7 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/history"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 )
 
 const mixedFaults = `
@@ -22,7 +22,7 @@ func TestOutagesNameOnlyDisconnectedValidators(t *testing.T) {
 	scenario := requireScenario(t, mixedFaults)
 	var executed []*FaultEvent
 	for index, fault := range scenario.Faults {
-		executed = append(executed, &FaultEvent{Index: index, Depots: newDepotSet(fault.Depots), LocalValidators: protocol.AllDepots})
+		executed = append(executed, &FaultEvent{Index: index, Depots: newDepotSet(fault.Depots), LocalValidators: testcommittee.AllDepots})
 	}
 	var actual []int
 	for _, event := range scenario.convertFaults(executed) {
@@ -37,7 +37,7 @@ func TestOutagesNameOnlyDisconnectedValidators(t *testing.T) {
 
 func TestOutageOfOneMachineNamesOnlyItsValidator(t *testing.T) {
 	scenario := requireScenario(t, `faults = [{ action = "power_loss", round = 1, duration_seconds = 1, depots = [0, 1, 2, 3, 4, 5, 6] }]`)
-	events := scenario.convertFaults([]*FaultEvent{{Depots: protocol.AllDepots, LocalValidators: newDepotSet([]int{3})}})
+	events := scenario.convertFaults([]*FaultEvent{{Depots: testcommittee.AllDepots, LocalValidators: newDepotSet([]int{3})}})
 	outages := slices.DeleteFunc(events, func(event *history.Event) bool { return event.Kind != history.KindOutage })
 	if len(outages) != 1 || outages[0].Depot != 3 {
 		t.Errorf("the outages are %v, expected one of depot 3", outages)

@@ -14,7 +14,7 @@ import (
 // in depot order. The nodes of a machine use consecutive ports from its port.
 func ParseLayout(text string, storesPerDepot int) (*devnet.Layout, error) {
 	layout := &devnet.Layout{StoresPerDepot: storesPerDepot}
-	maxFirstPort := 1<<16 - devnet.CountPorts(storesPerDepot)/protocol.DepotCount
+	maxFirstPort := 1<<16 - devnet.CountPorts(storesPerDepot)/protocol.DefaultDepotCount
 	for address := range strings.SplitSeq(text, ",") {
 		host, portText, splitError := net.SplitHostPort(strings.TrimSpace(address))
 		port, portError := strconv.Atoi(portText)
@@ -23,9 +23,9 @@ func ParseLayout(text string, storesPerDepot int) (*devnet.Layout, error) {
 		}
 		layout.Machines = append(layout.Machines, devnet.Machine{Host: host, FirstPort: port})
 	}
-	if count := len(layout.Machines); count != protocol.DepotCount && count != protocol.DepotCount*storesPerDepot {
+	if count := len(layout.Machines); count != protocol.DefaultDepotCount && count != protocol.DefaultDepotCount*storesPerDepot {
 		return nil, fmt.Errorf("address list has %d elements, expected one per depot (%d) or one per store (%d)",
-			count, protocol.DepotCount, protocol.DepotCount*storesPerDepot)
+			count, protocol.DefaultDepotCount, protocol.DefaultDepotCount*storesPerDepot)
 	}
 	return layout, nil
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestLayoutPutsEachStoreOnItsMachine(t *testing.T) {
-	layout, err := ParseLayout(strings.Repeat("a:7000,b:7000,", protocol.DepotCount-1)+"c:7000, [::2]:8000", 2)
+	layout, err := ParseLayout(strings.Repeat("a:7000,b:7000,", testcommittee.DepotCount-1)+"c:7000, [::2]:8000", 2)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -60,7 +60,7 @@ func (s *Scenario) isFaultModelExceeded(executed []*FaultEvent, startTime, endTi
 			faultyDepots |= fault.selectAffectedDepots(event.Depots)
 		}
 	}
-	return faultyDepots.Len() > protocol.MaxFaultyDepots
+	return faultyDepots.Len() > protocol.DefaultCommittee.GetMaxFaultyCount()
 }
 
 // checkRoundFraction applies Checks.MinRoundSavedFraction and Checks.MinAnySavedFraction.

@@ -235,7 +235,7 @@ func (m *merger) findFaultyDepots(startTime, endTime time.Time) protocol.DepotSe
 			depots |= event.Depots
 		}
 	}
-	if (depots | stoppedDepots) == protocol.AllDepots {
+	if (depots | stoppedDepots) == protocol.DefaultCommittee.GetMembers() {
 		return stoppedDepots
 	}
 	return depots | stoppedDepots

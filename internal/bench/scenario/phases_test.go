@@ -9,8 +9,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 func requireNear(t *testing.T, name string, actual, expected float64) {
@@ -87,7 +87,7 @@ func TestLimitCountsOnlyHonestLinks(t *testing.T) {
 	schema := merger.scenario.buildSchema()
 	modelSize, _, _ := aggregate.GetFileSizes(schema)
 	limit := merger.buildPhases(record).Limit
-	testutil.RequireEqual(t, "links", limit.LinkCount, protocol.DepotCount-2)
+	testutil.RequireEqual(t, "links", limit.LinkCount, testcommittee.DepotCount-2)
 	expected := (5e6+4*10*float64(schema.GetBlobSize()))/5e6 + float64(modelSize)/1e6 + 0.4
 	requireNear(t, "limit", float64(limit.Seconds), expected)
 }

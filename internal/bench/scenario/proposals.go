@@ -108,7 +108,7 @@ func (s *Scenario) validateProposal(index int) error {
 func (s *Scenario) getSequence(index int) uint64 {
 	operatorCount := uint64(len(s.listSetupActions(0))) + min(s.Catchup.MissedCount, 1) // One proposal ends the missed rounds.
 	var swapCount uint64
-	var endpointCounts [protocol.DepotCount]uint64
+	var endpointCounts [protocol.DefaultDepotCount]uint64
 	for _, earlier := range s.Faults[:index] {
 		switch {
 		case earlier.Action == ActionSwapUnit:
@@ -190,7 +190,7 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 func (p *proposer) submitProposal(ctx context.Context, signed *protocol.SignedProposal) error {
 	if action := signed.Proposal.Action.ReplaceModel; action != nil {
 		// As in `proposal submit`, which alone checks this in version 1.
-		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&action.Config.Schema).Model); depotCount < protocol.Quorum {
+		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&action.Config.Schema).Model); depotCount < protocol.DefaultCommittee.GetQuorum() {
 			return errors.Join(fmt.Errorf("%d depots stored the model", depotCount), err)
 		}
 	}
@@ -205,7 +205,7 @@ func (p *proposer) signProposal(roster *protocol.Roster, proposal protocol.Propo
 	case action.SetEndpoints != nil:
 		signed.AddSignature(p.network.ID, p.findOperatorKey(roster, int(action.SetEndpoints.DepotIndex)))
 	default:
-		for depotIndex := range protocol.Quorum {
+		for depotIndex := range protocol.DefaultCommittee.GetQuorum() {
 			signed.AddSignature(p.network.ID, p.findOperatorKey(roster, depotIndex))
 		}
 	}

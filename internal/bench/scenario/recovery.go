@@ -157,8 +157,8 @@ func (t *timeline) checkStoppedPairs(ctx context.Context) error {
 		}
 		manifests = append(manifests, manifest)
 	}
-	for pair := range protocol.AllDepots {
-		if pair.Len() != protocol.MaxFaultyDepots {
+	for pair := range protocol.DefaultCommittee.GetMembers() {
+		if pair.Len() != protocol.DefaultCommittee.GetMaxFaultyCount() {
 			continue
 		}
 		nodes := t.selectNodes(&Fault{}, slices.Collect(pair.All()))

@@ -216,7 +216,7 @@ func newScenario() *Scenario {
 		Catchup: CatchupSettings{Round: 1, DownloadModel: true},
 		Checks:  CheckSettings{MinSavedFraction: 0.99, MaxStall: 30},
 		RandomFaults: RandomFaultSettings{
-			Actions: slices.Clone(randomActions), Depots: slices.Collect(protocol.AllDepots.All()), MaxDuration: 3, MaxRecovery: 60,
+			Actions: slices.Clone(randomActions), Depots: slices.Collect(protocol.DefaultCommittee.All()), MaxDuration: 3, MaxRecovery: 60,
 		},
 	}
 }
@@ -261,7 +261,7 @@ func (s *Scenario) validate() error {
 		checkRange("model.statistics", s.Model.StatisticCount, 0, s.Model.ParameterCount),
 		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),
 		checkRange("depots.round_trip_seconds", s.Depots.RoundTrip, 0, 10),
-		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, protocol.MaxFaultyDepots),
+		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, protocol.DefaultCommittee.GetMaxFaultyCount()),
 		checkRange("rounds.cpu_seconds", s.Rounds.CPUTime, 0, s.Rounds.Period*Seconds(runtime.GOMAXPROCS(0))),
 		checkRange("fleet.units", s.Fleet.UnitCount, 1, protocol.MaxUnitCount),
 		checkRange("fleet.processes", s.Fleet.ProcessCount, 1, min(s.Fleet.UnitCount, maxLoadProcessCount)),
@@ -287,20 +287,20 @@ func (s *Scenario) validate() error {
 	} else if encoding.GetSliceCount() > 1 && s.ProtocolVersion == protocol.Version2 {
 		errs = append(errs, fmt.Errorf("model.encoding %s requires protocol version 3", encoding))
 	}
-	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DepotCount {
-		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DepotCount))
+	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DefaultDepotCount {
+		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DefaultDepotCount))
 	}
 	for _, megabits := range s.Depots.LinkMbits {
 		errs = append(errs, checkRange("depots.link_mbits", megabits, 0, maxMegabits))
 	}
 	for _, depotIndex := range s.Depots.Stopped {
-		errs = append(errs, checkRange("depots.stopped", depotIndex, 0, protocol.DepotCount-1))
+		errs = append(errs, checkRange("depots.stopped", depotIndex, 0, protocol.DefaultDepotCount-1))
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
 	fleetConfig, stormConfig := s.buildFleetConfig(), fleet.Config{ArrivalSeconds: s.Catchup.ArrivalSeconds}
-	return errors.Join(s.buildConfig().Validate(), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies())
+	return errors.Join(s.buildConfig().Validate(protocol.DefaultCommittee), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies())
 }
 
 // checkRange requires low <= value <= high, which NaN does not satisfy.

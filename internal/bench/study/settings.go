@@ -111,7 +111,7 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 	if !s.hasDefense(defenseCoordinateLimit) {
 		parameters.CoordinateLimit = 0
 	}
-	return config, config.Validate()
+	return config, config.Validate(protocol.DefaultCommittee)
 }
 
 // openPool starts the trainers of a study, which the result ends.

@@ -47,12 +47,12 @@ func printGroups(writer io.Writer, schema *protocol.Schema) {
 
 // printUpdateSizeEffect shows how proposal changes the bytes that units send and depots store, and
 // warns if it leaves too few updates for each slice.
-func printUpdateSizeEffect(writer io.Writer, current *protocol.Config, proposal *protocol.Proposal) {
+func printUpdateSizeEffect(writer io.Writer, committee protocol.Committee, current *protocol.Config, proposal *protocol.Proposal) {
 	if !proposal.Action.IsChangingConfig() && proposal.Action.SetEncoding == nil {
 		return
 	}
 	merged, err := proposal.MergeConfig(current)
-	if err != nil || merged.Validate() != nil {
+	if err != nil || merged.Validate(committee) != nil {
 		return
 	}
 	supported := merged.SelectDefaultEncoding(protocol.MaxUnitCount)

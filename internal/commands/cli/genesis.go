@@ -31,7 +31,7 @@ func newGenesisCreateCommand() *cobra.Command {
 		Short: "Assemble an unsigned genesis file from the descriptors of seven depots",
 		Long: "Assemble an unsigned genesis file from the descriptors of seven depots, and write the initial model beside it as " +
 			initialModelFileName + ". The command needs no key, so anyone can run it.",
-		Args: cobra.ExactArgs(protocol.DepotCount),
+		Args: cobra.ExactArgs(protocol.DefaultDepotCount),
 	}
 	addRequiredFlag(command, &genesis.Name, "name", "`NAME` of the network")
 	addRequiredFlag(command, &unitsPath, "units", "CSV `FILE` of the initial units, with the columns key and name")
@@ -85,12 +85,12 @@ func newGenesisShowCommand() *cobra.Command {
 		Short: "Check a genesis file and print its content and signers",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			network, err := readGenesisFile(arguments[0], 0)
+			network, err := readGenesisFile(arguments[0], false)
 			if err != nil {
 				return err
 			}
 			writer, genesis := command.OutOrStdout(), &network.Genesis
-			for depotIndex := range genesis.Depots {
+			for depotIndex := range genesis.Depots.All() {
 				printLine(writer, "depot %d", depotIndex)
 				printDepot(writer, &genesis.Depots[depotIndex])
 			}
@@ -162,7 +162,8 @@ func newGenesisMergeCommand() *cobra.Command {
 				merged.Signatures = merged.Signatures.Add(depotIndex, signature)
 			}
 		}
-		if err := merged.Signatures.CheckSigners(protocol.DepotCount); err != nil {
+		committee := merged.Genesis.Depots.GetCommittee()
+		if err := merged.Signatures.CheckSigners(committee, committee.Len()); err != nil {
 			printNetworkStatus(command.OutOrStdout(), merged)
 			return err
 		}
@@ -215,7 +216,7 @@ func readSignedCopies(paths []string) ([]*protocol.Network, error) {
 
 // readDraftNetwork requires the unit list, which an operator must see before signing.
 func readDraftNetwork(path string) (*protocol.Network, error) {
-	network, err := readGenesisFile(path, 0)
+	network, err := readGenesisFile(path, false)
 	if err != nil {
 		return nil, err
 	}
@@ -236,8 +237,8 @@ func writeNetwork(writer io.Writer, path string, network *protocol.Network) erro
 func printNetworkStatus(writer io.Writer, network *protocol.Network) {
 	genesis := &network.Genesis
 	printLine(writer, "network %s, fingerprint %s", genesis.Name, network.ID)
-	printLine(writer, "signed by %d of %d operators", network.Signatures.Signers.Len(), protocol.DepotCount)
-	for depotIndex := range (protocol.AllDepots &^ network.Signatures.Signers).All() {
+	printLine(writer, "signed by %d of %d operators", network.Signatures.Signers.Len(), genesis.Depots.GetCommittee().Len())
+	for depotIndex := range (genesis.Depots.GetCommittee().GetMembers() &^ network.Signatures.Signers).All() {
 		printLine(writer, "  missing: %s", genesis.Depots[depotIndex].Name)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -27,7 +28,7 @@ func requireOutput(t *testing.T, expectedExitCode int, expectedText, commandLine
 func TestSigningYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 	t.Chdir(t.TempDir())
 	create := "genesis create --name transit --units units.csv --round-period 20s --min-updates 1 --retain-blobs 288"
-	for index := range protocol.DepotCount {
+	for index := range testcommittee.DepotCount {
 		operatorKey := requireOutput(t, exitSuccess, "", fmt.Sprintf("key generate operator-%d.key", index))
 		initialize := fmt.Sprintf("depot init --name d%[1]d --host d%[1]d.invalid --directory d%[1]d --operator-key %s", index, operatorKey)
 		requireOutput(t, exitSuccess, "d"+fmt.Sprint(index)+".invalid:7701", initialize)
@@ -50,7 +51,7 @@ func TestSigningYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 		requireOutput(t, exitSuccess, expectedText, "genesis show "+path)
 	}
 	requireOutput(t, exitFailure, "does not list", "genesis sign genesis.json --key operator-0.key --depot d1/depot.json")
-	for index := range protocol.DepotCount {
+	for index := range testcommittee.DepotCount {
 		if _, err := readNetworkFile("genesis.json"); protocol.GetErrorCode(err) != protocol.CodeNoQuorum {
 			t.Fatalf("with %d signatures the error is %v", index, err)
 		}

@@ -74,7 +74,7 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, ver
 		}
 		return nil, nil, newUsageError("--l2-bound needs one value for each of the tensor groups %q; fedledger calibrate recommends them", names)
 	}
-	if err := config.Validate(); err != nil {
+	if err := config.Validate(protocol.DefaultCommittee); err != nil {
 		return nil, nil, newUsageError("%w", err)
 	}
 	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())

@@ -115,7 +115,7 @@ func (l *governedLedger) hashOverwrittenValue(proposal *protocol.Proposal) proto
 	switch action := &proposal.Action; {
 	case action.SetEndpoints != nil:
 		return protocol.HashValue(new(l.getLatestEndpoints(action.SetEndpoints.DepotIndex)))
-	case action.ReplaceDepot != nil && action.ReplaceDepot.DepotIndex < protocol.DepotCount:
+	case action.ReplaceDepot != nil && l.state.GetCommittee().Contains(int(action.ReplaceDepot.DepotIndex)):
 		depotIndex := action.ReplaceDepot.DepotIndex
 		if l.state.Next.Roster[depotIndex].OperatorKey != action.ReplaceDepot.Depot.OperatorKey {
 			return protocol.Hash{} // An outgoing operator key must not be able to invalidate its own replacement.

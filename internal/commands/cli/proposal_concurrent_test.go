@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -173,7 +174,7 @@ func TestOnlyOneOfTwoWaitingChangesOfEndpointsCommits(t *testing.T) {
 					first := &fixture.createProposal(t, "", addedStoreArguments).SignedProposal
 					second := &testutil.RequireValue(readProposalFile("rotation.json", fixture.Network)).SignedProposal
 					first.AddSignature(fixture.Network.ID, fixture.OperatorKeys[0])
-					for _, key := range fixture.OperatorKeys[:protocol.Quorum] {
+					for _, key := range fixture.OperatorKeys[:testcommittee.Quorum] {
 						second.AddSignature(fixture.Network.ID, key)
 					}
 					if testCase.isRotationFirst {

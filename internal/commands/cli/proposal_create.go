@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -256,15 +255,14 @@ func newEndpointsActionCommand() *cobra.Command {
 }
 
 func findDepotByName(roster *protocol.Roster, name string) (uint8, error) {
-	names := make([]string, len(roster))
-	for depotIndex := range roster {
-		names[depotIndex] = roster[depotIndex].Name
+	var names []string
+	for depotIndex, depot := range roster.All() {
+		if depot.Name == name {
+			return uint8(depotIndex), nil
+		}
+		names = append(names, depot.Name)
 	}
-	depotIndex := slices.Index(names, name)
-	if depotIndex < 0 {
-		return 0, newUsageError("DEPOT is %q, expected one of %q", name, names)
-	}
-	return uint8(depotIndex), nil
+	return 0, newUsageError("DEPOT is %q, expected one of %q", name, names)
 }
 
 func parseUnsigned(name, text string, bitCount int) (uint64, error) {

@@ -53,7 +53,7 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.SwapUnit != nil:
 		printLine(writer, "at the next round: replace unit %s with unit %s", action.SwapUnit.OldKey, action.SwapUnit.NewKey)
 		if proposal.Version >= protocol.Version3 {
-			printLine(writer, "  the new unit becomes active %d rounds after that", protocol.SwapWaitingRounds)
+			printLine(writer, "  the new unit becomes active %d rounds after that", protocol.DefaultCommittee.GetSwapWaitingRounds())
 		}
 	case action.SetRetention != nil:
 		printLine(writer, "at commit: %s; older content is deleted permanently", formatRetention(*action.SetRetention))
@@ -103,7 +103,7 @@ func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, fi
 	if err := l.printDeletions(ctx, writer, action.SetRetention); err != nil {
 		return err
 	}
-	printUpdateSizeEffect(writer, l.state.Next.Config, &file.Proposal)
+	printUpdateSizeEffect(writer, l.state.GetCommittee(), l.state.Next.Config, &file.Proposal)
 	printTimeOffsetEffect(writer, l.view, action)
 	if file.Readiness != nil {
 		l.printReadiness(writer, file.Readiness)
@@ -138,7 +138,7 @@ func (l *governedLedger) printSideEffects(ctx context.Context, writer io.Writer,
 
 // printEndpointEffects names the addresses that action takes out of use. It writes nothing for nil.
 func (l *governedLedger) printEndpointEffects(writer io.Writer, action *protocol.ReplaceDepot) {
-	if action == nil || action.DepotIndex >= protocol.DepotCount {
+	if action == nil || !l.state.GetCommittee().Contains(int(action.DepotIndex)) {
 		return
 	}
 	previous, proposed := l.getNextEndpoints(action.DepotIndex), &action.Depot.Endpoints

@@ -128,7 +128,7 @@ func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (
 // commitProposal submits signed and returns the height of the block that holds it.
 func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile, modelPath string) (uint64, error) {
 	signed := &file.SignedProposal
-	if err := l.state.CheckSignatures(l.getContext(), signed, protocol.Quorum); err != nil {
+	if err := l.state.CheckSignatures(l.getContext(), signed, l.state.GetCommittee().GetQuorum()); err != nil {
 		return 0, err
 	}
 	if err := l.checkProposal(ctx, file); modelPath != "" && protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
@@ -202,8 +202,8 @@ func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.Signed
 		return fmt.Errorf("%s has model hash %s, but the proposal installs %s", modelPath, files.Hashes.Model, action.Model.Model)
 	}
 	depotCount, err := l.client.StageModel(ctx, signed, files.Model)
-	if err == nil && depotCount < protocol.Quorum {
-		return protocol.Errorf(protocol.CodeNotYetAvailable, "%d depots stored the model, expected at least %d", depotCount, protocol.Quorum)
+	if err == nil && depotCount < l.state.GetCommittee().GetQuorum() {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "%d depots stored the model, expected at least %d", depotCount, l.state.GetCommittee().GetQuorum())
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -81,7 +82,7 @@ func TestCommittedReplacementIsStagedAgain(t *testing.T) {
 		model := mockstore.NewModel(7).Encode()
 		testutil.RequireNoError(t, os.WriteFile("model.safetensors", model, 0o600))
 		file := fixture.createProposal(t, "", "replace-model model.safetensors --l2-bound 1")
-		for _, key := range fixture.OperatorKeys[:protocol.Quorum] {
+		for _, key := range fixture.OperatorKeys[:testcommittee.Quorum] {
 			file.AddSignature(fixture.Network.ID, key)
 		}
 		testutil.RequireNoError(t, replaceFile("proposal.json", formatJSONFile(file)))
@@ -89,7 +90,7 @@ func TestCommittedReplacementIsStagedAgain(t *testing.T) {
 		var stagedCount atomic.Int32
 		arguments := strings.Fields("proposal submit proposal.json --model model.safetensors")
 		honest := fixture.NewHandler(nil)
-		for range protocol.DepotCount {
+		for range testcommittee.DepotCount {
 			arguments = append(arguments, "--store", memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				if request.Method != http.MethodPut {
 					honest.ServeHTTP(writer, request)
@@ -99,14 +100,14 @@ func TestCommittedReplacementIsStagedAgain(t *testing.T) {
 			})))
 		}
 		fixture.runReader(t, exitSuccess, fmt.Sprint("committed at height ", height), arguments...)
-		testutil.RequireEqual(t, "stores that received the model", stagedCount.Load(), protocol.DepotCount)
+		testutil.RequireEqual(t, "stores that received the model", stagedCount.Load(), testcommittee.DepotCount)
 	})
 }
 
 func TestRollbackThroughTooFewNamedStoresNamesTheRemedy(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		var mirrors []string
-		for _, store := range network.Stores[:protocol.WeakQuorum] {
+		for _, store := range network.Stores[:testcommittee.WeakQuorum] {
 			mirrors = append(mirrors, store.GetURL())
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext, Mirrors: mirrors}))

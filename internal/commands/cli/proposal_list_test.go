@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -51,7 +52,7 @@ func TestProposalListIsCompleteAcrossVersionsWithAnyHints(t *testing.T) {
 		commitAction(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: 0}})
 		history.AppendRounds(2)
 		restoredHeight := uint64(len(history.Blocks) - 1)
-		for depotIndex := range uint8(protocol.Quorum) {
+		for depotIndex := range uint8(testcommittee.Quorum) {
 			commitAction(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}})
 		}
 		history.AppendRounds(2)

@@ -121,12 +121,12 @@ func newVerifyCommand[Output any](short string, verifyFile func(*protocol.Networ
 
 // readNetworkFile parses the genesis file at path, which all operators must have signed.
 func readNetworkFile(path string) (*protocol.Network, error) {
-	return readGenesisFile(path, protocol.DepotCount)
+	return readGenesisFile(path, true)
 }
 
-// readGenesisFile parses a genesis file with at least minSignatureCount signatures. An
+// readGenesisFile parses a genesis file with at least requiresAllSignatures signatures. An
 // unreadable file is a usage error, and invalid content is a verification failure.
-func readGenesisFile(path string, minSignatureCount int) (*protocol.Network, error) {
+func readGenesisFile(path string, requiresAllSignatures bool) (*protocol.Network, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, newUsageError("read the genesis file: %w", err)
@@ -136,7 +136,7 @@ func readGenesisFile(path string, minSignatureCount int) (*protocol.Network, err
 	if _, err := reader.Peek(1); err != nil && !errors.Is(err, io.EOF) {
 		return nil, newUsageError("read the genesis file: %w", err)
 	}
-	network, err := protocol.DecodeNetwork(reader, minSignatureCount)
+	network, err := protocol.DecodeNetwork(reader, requiresAllSignatures)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -124,7 +125,7 @@ func TestRetentionCountsAShorterPeriodThatFullStoresDoNotServe(t *testing.T) {
 		time.Sleep(time.Until(testchain.StartTime.ToTime()) + time.Hour)
 		for depotIndex, store := range network.Stores {
 			status := httpapi.Status{NetworkID: network.Network.ID, Unstored: &httpapi.UnstoredLedger{Sequence: 1, RoundPeriod: 2000}}
-			if depotIndex < protocol.MaxFaultyDepots {
+			if depotIndex < testcommittee.MaxFaultyDepots {
 				status.Unstored.RoundPeriod = []protocol.Milliseconds{1, 300_000}[depotIndex]
 			}
 			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {

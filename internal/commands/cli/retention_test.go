@@ -6,6 +6,8 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -49,7 +51,7 @@ func TestShorterPeriodNamesItsEffectOnTheRetention(t *testing.T) {
 }
 
 func TestTwoDepotsCannotChooseTheTimeOffset(t *testing.T) {
-	view := &client.View{}
+	view := &client.View{Roster: testchain.NewFixture(testchain.Options{}).Network.Genesis.Depots}
 	view.Head.Last.Header.Time = 5000
 	for _, falseTime := range []protocol.Timestamp{0, protocol.MaxTime} {
 		var stores []storeOutput
@@ -57,7 +59,7 @@ func TestTwoDepotsCannotChooseTheTimeOffset(t *testing.T) {
 			_, isKnown := measureLedgerLead(view, stores)
 			testutil.RequireEqual(t, "result with fewer than five depots", isKnown, false)
 			status := &httpapi.Status{Time: 1000}
-			if depotIndex < protocol.MaxFaultyDepots {
+			if depotIndex < testcommittee.MaxFaultyDepots {
 				status.Time = falseTime
 			}
 			stores = append(stores, storeOutput{DepotIndex: depotIndex, Status: status})

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // minSimulatedSampleSize keeps the rounds of a small city from depending on a few stops.
@@ -142,7 +143,7 @@ func (f *simulateFlags) completeSettings(settings *simulator.Settings) (err erro
 		parameters.MinUpdates = max(1, parameters.SampleSize/4)
 	}
 	settings.Seed, settings.DropoutFraction = f.seed, f.dropoutFraction
-	if err := settings.Config.Validate(); err != nil {
+	if err := settings.Config.Validate(protocol.DefaultCommittee); err != nil {
 		return newUsageError("%w", err)
 	}
 	return nil

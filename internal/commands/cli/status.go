@@ -139,7 +139,7 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	result, err := lightClient.Sync(ctx)
 	syncTime := time.Now()
 	output.Stores = fetchStoreOutputs(ctx, lightClient, lightClient.GetStatuses)
-	output.NetworkHealth = diagnosis.DescribeUnreachableNetwork(listStoreReports(output.Stores))
+	output.NetworkHealth = diagnosis.DescribeUnreachableNetwork(lightClient.GetCommittee(), listStoreReports(output.Stores))
 	if err != nil {
 		return output, err
 	}

@@ -21,7 +21,7 @@ type handoverOutput struct {
 // stores of the depot say so about the verified roster with rosterHash.
 func listHandovers(stores []storeOutput, rosterHash protocol.Hash) []handoverOutput {
 	handovers := []handoverOutput{}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.MaxDepotCount {
 		handover, isReported := handoverOutput{DepotIndex: depotIndex, IsComplete: true}, false
 		for _, store := range stores {
 			switch {
@@ -64,7 +64,7 @@ func checkPendingReplacements(ctx context.Context, lightClient *client.Client, r
 	} else if ledger.view.GetState().Roster != rosterHash {
 		return fmt.Errorf("%w: the roster has just changed", client.ErrUnavailable)
 	}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.MaxDepotCount {
 		if ledger.state.IsDepotReplaced(depotIndex) {
 			return fmt.Errorf("%w: depot %d is replaced when round %d ends", client.ErrUnavailable, depotIndex, ledger.view.GetRound().Number)
 		}

@@ -22,7 +22,7 @@ func FuzzStatusOfAHostileStorePrintsOnlyGraphicCharacters(f *testing.F) {
 			assessStore(client.StoreStatus{Name: name, Body: body}, protocol.Hash{}, nil),
 			assessStore(client.StoreStatus{DepotIndex: 1, Name: name, Err: errors.New(name)}, protocol.Hash{}, nil),
 		}
-		output := &statusOutput{Stores: stores, NetworkHealth: diagnosis.DescribeUnreachableNetwork(listStoreReports(stores)), Handovers: listHandovers(stores, protocol.Hash{})}
+		output := &statusOutput{Stores: stores, NetworkHealth: diagnosis.DescribeUnreachableNetwork(protocol.DefaultCommittee, listStoreReports(stores)), Handovers: listHandovers(stores, protocol.Hash{})}
 		var text, encoded bytes.Buffer
 		testutil.RequireNoError(t, errors.Join(printStatus(&text, output), writeJSON(&encoded, stores)))
 		if printed := text.String() + encoded.String(); strings.ContainsFunc(printed, func(character rune) bool { return character != '\n' && !unicode.IsGraphic(character) }) {

@@ -37,7 +37,7 @@ func TestEndpointsProposalKeepsAStoreThatFullStoresDoNotServe(t *testing.T) {
 		depot := network.Network.Genesis.Depots[0]
 		depot.Endpoints.Stores = []protocol.Store{depot.Endpoints.Stores[0], {Name: "first", Address: "first.invalid:1"}}
 		serveStatuses(t, network, func(_ int, status *httpapi.Status) {
-			status.Unstored = &httpapi.UnstoredLedger{Depots: [protocol.DepotCount]*httpapi.UnstoredDepot{{Sequence: 1, Endpoints: depot.Endpoints}}}
+			status.Unstored = &httpapi.UnstoredLedger{Depots: protocol.SlotArray[*httpapi.UnstoredDepot]{{Sequence: 1, Endpoints: depot.Endpoints}}}
 		})
 		result := runCommand(t, "proposal", "create", "endpoints", depot.Name, "--set-store", "second=second.invalid:1", "--output", "second.json")
 		if result.exitCode != exitSuccess || !strings.Contains(result.stdout, "first.invalid:1") || !strings.Contains(result.stdout, "second.invalid:1") {
@@ -110,7 +110,7 @@ func TestProposalsAskTheRosterBesideANamedStore(t *testing.T) {
 		depot.Endpoints.Stores = []protocol.Store{depot.Endpoints.Stores[0], {Name: "first", Address: "first.invalid:1"}}
 		serveStatuses(t, network, func(_ int, status *httpapi.Status) {
 			status.Time = status.Time.Add(-protocol.NewMilliseconds(30 * 24 * time.Hour))
-			status.Unstored = &httpapi.UnstoredLedger{Depots: [protocol.DepotCount]*httpapi.UnstoredDepot{{Sequence: 1, Endpoints: depot.Endpoints}}}
+			status.Unstored = &httpapi.UnstoredLedger{Depots: protocol.SlotArray[*httpapi.UnstoredDepot]{{Sequence: 1, Endpoints: depot.Endpoints}}}
 		})
 		for expected, arguments := range map[string][]string{
 			"first.invalid:1":        {"endpoints", depot.Name, "--set-store", "second=second.invalid:1"},

@@ -22,8 +22,8 @@ func (l *governedLedger) loadStoreReports(ctx context.Context) {
 	}
 	now := protocol.NewTimestamp(time.Now())
 	reports := listStoreReports(l.fetchStoreOutputs(ctx))
-	l.unstored = *diagnosis.CombineUnstoredLedgers(reports)
-	if median, isKnown := diagnosis.ComputeMedianHeldTime(reports); isKnown {
+	l.unstored = *diagnosis.CombineUnstoredLedgers(l.client.GetCommittee(), reports)
+	if median, isKnown := diagnosis.ComputeMedianHeldTime(l.client.GetCommittee(), reports); isKnown {
 		l.clockLead = protocol.Milliseconds(max(0, now-median))
 	}
 }

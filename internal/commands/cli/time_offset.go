@@ -14,7 +14,7 @@ import (
 
 // measureLedgerLead returns how far the last block is ahead of the depots' clocks.
 func measureLedgerLead(view *client.View, stores []storeOutput) (lead protocol.Milliseconds, isKnown bool) {
-	median, isKnown := diagnosis.ComputeMedianTime(listStoreReports(stores))
+	median, isKnown := diagnosis.ComputeMedianTime(view.Roster.GetCommittee(), listStoreReports(stores))
 	return protocol.Milliseconds(view.GetWallTime() - median), isKnown
 }
 
@@ -23,7 +23,7 @@ func buildTimeOffset(command *cobra.Command, _ []string, ledger *governedLedger)
 	state := ledger.view.GetState()
 	switch {
 	case !isKnown:
-		return protocol.Action{}, fmt.Errorf("%w: fewer than %d depots reported their time", client.ErrUnavailable, protocol.Quorum)
+		return protocol.Action{}, fmt.Errorf("%w: fewer than %d depots reported their time", client.ErrUnavailable, ledger.client.GetCommittee().GetWriteQuorum())
 	case lead <= 0:
 		return protocol.Action{}, newUsageError("the last block is not ahead of the depots' clocks, so the ledger needs no time offset")
 	case state.Version == protocol.Version1:

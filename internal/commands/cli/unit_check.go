@@ -127,7 +127,7 @@ func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
 	}
 	// The first sync of a new unit accepts one mirror, but none after a restart does.
 	mirrorCount := len(slices.Compact(slices.Sorted(slices.Values(c.settings.MirrorURLs))))
-	if requiredCount := min(protocol.WeakQuorum, mirrorCount); result.ComparedCount < requiredCount {
+	if requiredCount := min(c.client.GetCommittee().GetWeakQuorum(), mirrorCount); result.ComparedCount < requiredCount {
 		return "", fmt.Errorf("%w: %s verified, but a unit needs %d after a restart: %s",
 			client.ErrUnavailable, formatCount(result.ComparedCount, "mirror"), requiredCount, fmt.Sprint(result.Failures))
 	}
@@ -144,7 +144,7 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 			return "", err
 		}
 		if waiting, isWaiting := record.FindWaitingUnit(c.key); isWaiting {
-			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, 1+protocol.SwapWaitingRounds), nil
+			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, 1+c.client.GetCommittee().GetSwapWaitingRounds()), nil
 		}
 	}
 	return fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetRound().Number, view.GetRound().IsSampled(c.key)), err

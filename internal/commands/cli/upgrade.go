@@ -13,6 +13,8 @@ import (
 
 // protocolOutput holds the verified protocol versions of a network.
 type protocolOutput struct {
+	// quorum is the number of supporters that an upgrade needs.
+	quorum  int
 	Version uint64 `json:"version"`
 	// PendingVersion is zero unless an upgrade is pending. Supporters holds names of depots.
 	PendingVersion uint64   `json:"pending_version,omitzero"`
@@ -25,6 +27,7 @@ func fetchProtocolOutput(ctx context.Context, lightClient *client.Client, view *
 		return nil, err
 	}
 	output := &protocolOutput{Version: view.GetState().Version, PendingVersion: record.Upgrade.Version}
+	output.quorum = view.Roster.GetCommittee().GetQuorum()
 	for depotIndex := range record.Upgrade.Supporters.All() {
 		output.Supporters = append(output.Supporters, view.Roster[depotIndex].Name)
 	}
@@ -37,7 +40,7 @@ func (p *protocolOutput) printVersions(writer io.Writer) {
 		return
 	}
 	printLine(writer, "upgrade to version %d is pending, with %d of the required %d validators: [%s]",
-		p.PendingVersion, len(p.Supporters), protocol.Quorum, strings.Join(p.Supporters, ", "))
+		p.PendingVersion, len(p.Supporters), p.quorum, strings.Join(p.Supporters, ", "))
 	if err := (protocol.PendingUpgrade{Version: p.PendingVersion}).CheckSupport(); err != nil {
 		printLine(writer, "warning: %v", err)
 	}

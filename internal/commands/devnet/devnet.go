@@ -202,7 +202,7 @@ func (l *launcher) printIntroduction(store Node) {
 	l.PrintLine("genesis   %s", l.getGenesisPath())
 	l.PrintLine("explorer  %s/", l.cluster.Layout.GetPlainURL(store))
 	l.PrintLine("%d depots and %d units (%d simulated); %d are sampled every %v, and a round needs %d updates",
-		protocol.DepotCount, l.Settings.countUnits(), l.Settings.SimulatedUnitCount,
+		protocol.DefaultDepotCount, l.Settings.countUnits(), l.Settings.SimulatedUnitCount,
 		parameters.SampleSize, parameters.RoundPeriod.ToDuration(), parameters.MinUpdates)
 }
 

@@ -62,13 +62,13 @@ type Layout struct {
 
 // CountPorts returns the number of consecutive ports that NewLoopbackLayout uses.
 func CountPorts(storesPerDepot int) int {
-	return protocol.DepotCount * (1 + storesPerDepot) * portsPerNode
+	return protocol.DefaultDepotCount * (1 + storesPerDepot) * portsPerNode
 }
 
 // NewLoopbackLayout puts all nodes on the loopback interface, from firstPort.
 func NewLoopbackLayout(firstPort, storesPerDepot int) *Layout {
 	layout := &Layout{StoresPerDepot: storesPerDepot}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.DefaultDepotCount {
 		layout.Machines = append(layout.Machines, Machine{loopbackHost, firstPort + depotIndex*(1+storesPerDepot)*portsPerNode})
 	}
 	return layout
@@ -77,7 +77,7 @@ func NewLoopbackLayout(firstPort, storesPerDepot int) *Layout {
 // ListNodes returns all nodes in depot order, each validator before its stores.
 func (l *Layout) ListNodes() []Node {
 	var nodes []Node
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.DefaultDepotCount {
 		nodes = append(nodes, Node{Role: RoleValidator, DepotIndex: depotIndex})
 		for storeIndex := range l.StoresPerDepot {
 			nodes = append(nodes, Node{Role: RoleStore, DepotIndex: depotIndex, StoreIndex: storeIndex})
@@ -88,7 +88,7 @@ func (l *Layout) ListNodes() []Node {
 
 // GetMachineIndex returns the index, in the address list, of the machine that runs node.
 func (l *Layout) GetMachineIndex(node Node) int {
-	if len(l.Machines) == protocol.DepotCount {
+	if len(l.Machines) == protocol.DefaultDepotCount {
 		return node.DepotIndex
 	}
 	return node.DepotIndex*l.StoresPerDepot + node.StoreIndex

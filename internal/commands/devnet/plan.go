@@ -82,7 +82,7 @@ func ListUnits(seed uint64, count int) []protocol.Unit {
 // SignProposal returns proposal with the signatures of a quorum of the operators.
 func (p *Plan) SignProposal(networkID protocol.Hash, proposal protocol.Proposal) *protocol.SignedProposal {
 	signed := &protocol.SignedProposal{Proposal: proposal}
-	for depotIndex := range protocol.Quorum {
+	for depotIndex := range protocol.DefaultCommittee.GetQuorum() {
 		signed.AddSignature(networkID, p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return signed
@@ -90,7 +90,7 @@ func (p *Plan) SignProposal(networkID protocol.Hash, proposal protocol.Proposal)
 
 // BuildNetwork returns the genesis, signed by all operators.
 func (p *Plan) BuildNetwork() (*protocol.Network, error) {
-	if err := p.Config.Validate(); err != nil {
+	if err := p.Config.Validate(protocol.DefaultCommittee); err != nil {
 		return nil, err
 	}
 	modelFiles, err := aggregate.NewInitialFiles(&p.Config.Schema, p.Model)
@@ -106,7 +106,7 @@ func (p *Plan) BuildNetwork() (*protocol.Network, error) {
 		Retention: p.Retention,
 		Units:     p.Units,
 	})
-	for depotIndex := 0; err == nil && depotIndex < protocol.DepotCount; depotIndex++ {
+	for depotIndex := 0; err == nil && depotIndex < protocol.DefaultDepotCount; depotIndex++ {
 		err = network.AddSignature(p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return network, err

@@ -163,7 +163,7 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 		return nil, nil, err
 	}
 	ledgerConfig.SelectDefaultCopies()
-	return ledgerConfig, model.Encode(), ledgerConfig.Validate()
+	return ledgerConfig, model.Encode(), ledgerConfig.Validate(protocol.DefaultCommittee)
 }
 
 // NewShortRoundParameters returns the default parameters, except that publication may use

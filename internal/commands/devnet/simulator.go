@@ -117,7 +117,7 @@ func (s *simulator) runRound(ctx context.Context, unit *simulatedUnit, round *pr
 func (s *simulator) syncUnit(ctx context.Context, unit *simulatedUnit, round uint64) (*client.View, error) {
 	if unit.client == nil {
 		lightClient, err := client.Open(s.watcher.GetNetwork(), client.Options{
-			UnitKey: unit.key, PreferredDepots: []int{unit.index % protocol.DepotCount}, SignatureCache: &s.signatures, Predecessor: s.watcher,
+			UnitKey: unit.key, PreferredDepots: []int{unit.index % protocol.DefaultDepotCount}, SignatureCache: &s.signatures, Predecessor: s.watcher,
 		})
 		if err != nil {
 			return nil, err

@@ -85,8 +85,8 @@ func (u *Unit) Validate() error {
 		errs = append(errs, fmt.Errorf("pinned_round is %d, expected a round number or %d", u.PinnedRound, UnpinnedRound))
 	}
 	for _, depotIndex := range u.PreferredDepots {
-		if depotIndex < 0 || depotIndex >= protocol.DepotCount {
-			errs = append(errs, fmt.Errorf("preferred_depots holds %d, expected 0 to %d", depotIndex, protocol.DepotCount-1))
+		if depotIndex < 0 || depotIndex >= protocol.DefaultDepotCount {
+			errs = append(errs, fmt.Errorf("preferred_depots holds %d, expected 0 to %d", depotIndex, protocol.DefaultDepotCount-1))
 		}
 	}
 	return errors.Join(errs...)

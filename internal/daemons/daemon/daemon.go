@@ -134,5 +134,5 @@ func ReadNetwork(path string) (*protocol.Network, error) {
 		return nil, fmt.Errorf("genesis file: %w", err)
 	}
 	defer file.Close()
-	return protocol.DecodeNetwork(file, protocol.DepotCount)
+	return protocol.DecodeNetwork(file, true)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -32,11 +33,11 @@ func TestOneAddressCausesBoundedWorkOnAFastLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connectionCount, maxWorkSize = 8, 140 << 20
 		cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Schema.Tensors[0].Shape = []uint32{1 << 18} }})
-		cluster.StartDepots(protocol.AllDepots)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		oldUpdate, base := cluster.RunRound(cluster.NewBlobs(4, testchain.FirstQuorum))[0].Key, cluster.Model.Hashes.Quantized
 		cluster.RunRound(cluster.NewBlobs(4, testchain.FirstQuorum))
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		node, patchPath := cluster.Nodes[0], httpapi.FormatPatchPath(cluster.Model.Hashes.Quantized, base, 0)
 		testutil.WaitUntil(t, "the store is in round 3", func() bool { return node.Daemon.GetStatus().Round.Number == 3 })
 		patchSize := len(testutil.RequireValue(node.Send(transport.Request{Path: patchPath})))
@@ -88,10 +89,10 @@ func TestEveryFailureHasTheDocumentedForm(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{})
-		cluster.StartDepots(protocol.AllDepots)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		blob := cluster.RunRound(cluster.NewBlobs(4, testchain.FirstQuorum))[0].Key
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		expectedStatuses := map[string]int{}
 		for _, path := range []string{
 			httpapi.FormatModelPath(cluster.Model.Hashes.Model), httpapi.FormatObjectPath(cluster.Chain.GetSnapshot().State.Config), httpapi.FormatBlobPath(blob.Round, blob.Unit), "/",
@@ -120,10 +121,10 @@ func TestStalledReadersDoNotStopTheRelayOfBlobs(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Schema.Tensors[0].Shape = []uint32{1 << 20} }})
-		cluster.StartDepots(protocol.AllDepots)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		blob := cluster.RunRound(cluster.NewBlobs(2, testchain.FirstQuorum))[0].Key
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		node, path := cluster.Nodes[6], httpapi.FormatBlobPath(blob.Round, blob.Unit)
 		for range 70 {
 			sendRawRequest(t, cluster, node, "GET "+path+" HTTP/1.1\r\nHost: store\r\n\r\n")

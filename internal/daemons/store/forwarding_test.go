@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -36,8 +37,8 @@ func TestClientsFindTheSuccessorsOfStoresWithoutSpaceForTheLedger(t *testing.T) 
 func checkClientsFindSuccessors(t *testing.T, successorName string) {
 	synctest.Test(t, func(t *testing.T) {
 		c := teststores.NewCluster(t, teststores.Options{})
-		c.StartDepots(protocol.AllDepots)
-		c.WaitForModel(protocol.AllDepots)
+		c.StartDepots(testcommittee.AllDepots)
+		c.WaitForModel(testcommittee.AllDepots)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		openClient := func(unitKey *protocol.PrivateKey) *client.Client {
@@ -50,13 +51,13 @@ func checkClientsFindSuccessors(t *testing.T, successorName string) {
 		for _, node := range c.Nodes {
 			node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 30})
 		}
-		for depotIndex := range protocol.DepotCount {
+		for depotIndex := range testcommittee.DepotCount {
 			endpoints := teststores.NewEndpoints(depotIndex, 1)
 			endpoints.Stores[0].Name = successorName
 			c.AddNode(depotIndex, endpoints.Stores[0])
 			c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
 		}
-		c.StartDepots(protocol.AllDepots)
+		c.StartDepots(testcommittee.AllDepots)
 		c.CloseRound()
 		c.CloseRound()
 		time.Sleep(3 * time.Second)
@@ -81,8 +82,8 @@ func TestClientsFindTheReplacementOfADepotWithoutSpaceForTheLedger(t *testing.T)
 func checkClientsFindReplacement(t *testing.T, restartsReplacedStore bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := teststores.NewCluster(t, teststores.Options{})
-		c.StartDepots(protocol.AllDepots)
-		c.WaitForModel(protocol.AllDepots)
+		c.StartDepots(testcommittee.AllDepots)
+		c.WaitForModel(testcommittee.AllDepots)
 		for _, node := range c.Nodes {
 			node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 30})
 		}
@@ -97,10 +98,10 @@ func checkClientsFindReplacement(t *testing.T, restartsReplacedStore bool) {
 		testchain.RequireCode(t, err, protocol.CodeNotYetAvailable) // It could not deliver the proposal.
 		c.CommitEntries(replacement)
 		time.Sleep(time.Second)
-		c.StopValidators(protocol.AllDepots)
+		c.StopValidators(testcommittee.AllDepots)
 		c.CloseRound()
 		c.AcceptedStoreKeys.Store(c.Chain.GetSnapshot().StoreKeys)
-		c.StartValidators(protocol.AllDepots)
+		c.StartValidators(testcommittee.AllDepots)
 		time.Sleep(15 * time.Second)
 		if restartsReplacedStore {
 			c.Nodes[0].Crash()
@@ -137,7 +138,7 @@ func TestRestartedStoreWithoutSpaceForTheLedgerStillForwardsAfterAMove(t *testin
 		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
 		c.CloseRound()
 		time.Sleep(3 * time.Second)
-		c.StopValidators(protocol.AllDepots)
+		c.StopValidators(testcommittee.AllDepots)
 		former.Crash()
 		former.FS.TestingSetDiskUsage(fullDisk)
 		former.Start()
@@ -191,7 +192,7 @@ func TestRestartedStoreWithoutAFreeByteStillForwardsAfterAMove(t *testing.T) {
 		c.CloseRound()
 		time.Sleep(3 * time.Second)
 		testutil.RequireEqual(t, "ballast is allocated", exhaustedDisk{former.FS, isExhausted}.hasNoFreeByte(), true)
-		c.StopValidators(protocol.AllDepots)
+		c.StopValidators(testcommittee.AllDepots)
 		former.Stop()
 		former.Start()
 		time.Sleep(15 * time.Second)
@@ -215,7 +216,7 @@ func TestStoreThatWasDownDuringItsMoveForwardsWithoutSpaceForTheLedger(t *testin
 		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
 		c.CloseRound()
 		time.Sleep(3 * time.Second)
-		c.StopValidators(protocol.AllDepots)
+		c.StopValidators(testcommittee.AllDepots)
 		former.FS.TestingSetDiskUsage(fullDisk)
 		former.Start()
 		time.Sleep(15 * time.Second)

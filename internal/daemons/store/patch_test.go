@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -21,11 +22,11 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{})
-		cluster.StartDepots(protocol.AllDepots)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		old := cluster.Model
 		cluster.RunRound(cluster.NewBlobs(4, testchain.FirstQuorum))
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		current := cluster.Model
 		requestFrames := func(nodeIndex int, target protocol.Hash, query string) ([]byte, error) {
 			node := cluster.Nodes[nodeIndex]

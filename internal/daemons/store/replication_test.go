@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -53,7 +54,7 @@ func TestHostileHoldersDoNotBlockUpdates(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newTestCluster(t, teststores.Options{})
 				c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = handler.wrapHandler, handler.wrapHandler
-				requireHonestHolders(c.startDepots(protocol.AllDepots))
+				requireHonestHolders(c.startDepots(testcommittee.AllDepots))
 			})
 		})
 	}
@@ -84,7 +85,7 @@ func TestSignedWrongNormsAreIgnored(t *testing.T) {
 				report.Attestation = new(c.StoreKeys[depotIndex].Sign(protocol.BuildAttestationMessage(c.Ledger.Network.ID, envelope, []uint64{1})))
 			}).wrapHandler
 		}
-		requireHonestHolders(c.startDepots(protocol.AllDepots))
+		requireHonestHolders(c.startDepots(testcommittee.AllDepots))
 	})
 }
 
@@ -93,7 +94,7 @@ func TestWriteQuorumOfThreeHedgesWhenBothReceiversStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.WriteQuorum = 3 }})
 		c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = neverAttest.wrapHandler, neverAttest.wrapHandler
-		requireHonestHolders(c.startDepots(protocol.AllDepots))
+		requireHonestHolders(c.startDepots(testcommittee.AllDepots))
 	})
 }
 
@@ -122,7 +123,7 @@ func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 func TestHolderBecomesEntryStoreWithoutBytes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, submitted := c.getNode(1), c.newUpdate(0, 0)
 		sender := c.newOfferSender(node)
 		// Depot 6 replicates to one holder and never submits a certificate.

@@ -348,7 +348,8 @@ func (s *Store) GetStatus() httpapi.Status {
 	if latest := s.mirror.GetLatestSnapshot(); latest.Header.Height > s.mirror.GetSnapshot().Header.Height {
 		unstored = &httpapi.UnstoredLedger{Round: latest.State.Round.Number, Sequence: latest.Governance.Sequence}
 		unstored.RoundPeriod = min(latest.Config.Parameters.RoundPeriod, latest.GetNextSettings().Config.Parameters.RoundPeriod)
-		for depotIndex, sequence := range latest.Governance.DepotSequences {
+		for depotIndex := range latest.GetCommittee().All() {
+			sequence := latest.Governance.DepotSequences[depotIndex]
 			depot := &httpapi.UnstoredDepot{Sequence: sequence, Endpoints: latest.Roster[depotIndex].Endpoints, HasPendingReplacement: latest.IsDepotReplaced(depotIndex)}
 			if sequence > snapshot.Governance.DepotSequences[depotIndex] || depot.HasPendingReplacement ||
 				protocol.HashValue(&depot.Endpoints) != protocol.HashValue(&snapshot.Roster[depotIndex].Endpoints) {

@@ -25,6 +25,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -34,7 +35,7 @@ import (
 func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node := c.getNode(0)
 		committed, attested, partial := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
 		c.uploadUpdate(node, committed)
@@ -46,7 +47,7 @@ func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
 		}
 		c.requireReplicas(committed, holders)
 
-		c.startDepots(protocol.AllDepots)
+		c.startDepots(testcommittee.AllDepots)
 		second := c.newUpdate(1, 1)
 		testchain.RequireCode(t, c.newOfferSender(node).sendOffer(&second.envelope, second.blob), protocol.CodeDuplicateUpdate)
 		unit := testutil.RequireValue(c.sendSegments(node, attested, 0))
@@ -81,7 +82,7 @@ func TestDiskErrorsYieldNoAttestation(t *testing.T) {
 				for _, node := range c.ListNodes(0b110) {
 					node.WrapFS = func(fs vfs.FS) vfs.FS { return errorfs.Wrap(fs, injector) }
 				}
-				requireHonestHolders(c.startDepots(protocol.AllDepots))
+				requireHonestHolders(c.startDepots(testcommittee.AllDepots))
 				submitted := c.newUpdate(5, 0)
 				for range 2 { // The second offer finds what the first left on the disk.
 					testchain.RequireCode(t, c.newOfferSender(c.getNode(1)).sendOffer(&submitted.envelope, submitted.blob), test.expectedCode)
@@ -94,7 +95,7 @@ func TestDiskErrorsYieldNoAttestation(t *testing.T) {
 func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, stored, refused := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
 		c.uploadUpdate(node, stored)
 		node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
@@ -110,7 +111,7 @@ func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 func TestStoreWithoutRoomForTheNextModelRefusesUploads(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, schema := c.getNode(0), &c.Chain.GetSnapshot().Config.Schema
 		requiredBytes := blobfiles.DefaultReserveBytes + uint64(schema.GetBlobSize()) + aggregate.GetVersionSize(schema)
 		node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: requiredBytes - 1, TotalBytes: 1 << 40})
@@ -178,9 +179,9 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 			config.Parameters.RoundPeriod, config.Parameters.MinRoundDuration = 600_000, 600_000
 		}})
 		// These validators take the addresses of the scripted ones, and build their own chain.
-		c.StopValidators(protocol.AllDepots)
-		var stopValidators [protocol.DepotCount]func()
-		for depotIndex, depot := range c.Ledger.Network.Genesis.Depots {
+		c.StopValidators(testcommittee.AllDepots)
+		var stopValidators [testcommittee.DepotCount]func()
+		for depotIndex, depot := range c.Ledger.Network.Genesis.Depots.All() {
 			fs := crashfs.New()
 			testutil.RequireNoError(t, validator.Initialize(fs, "/data", depot.ValidatorKey))
 			daemon, err := validator.New(validator.Config{
@@ -190,7 +191,7 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 			testutil.RequireNoError(t, err)
 			stopValidators[depotIndex] = testutil.RunUntilCleanup(t, daemon.Run)
 		}
-		c.StartDepots(protocol.AllDepots)
+		c.StartDepots(testcommittee.AllDepots)
 		unitClient, err := client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial})
 		testutil.RequireNoError(t, err)
 		defer unitClient.Close()

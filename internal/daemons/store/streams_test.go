@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -68,7 +69,7 @@ func TestUnrequestedReportsCloseTheStream(t *testing.T) {
 			_, err := stream.Write(slices.Repeat(replication.AppendReport(nil, &replication.Report{OfferID: message.OfferID}), 200_000))
 			hasSentAllReports.CompareAndSwap(false, err == nil)
 		}).wrapHandler
-		submitted := c.startDepots(protocol.AllDepots).newUpdate(0, 0)
+		submitted := c.startDepots(testcommittee.AllDepots).newUpdate(0, 0)
 		c.uploadUpdate(c.getNode(0), submitted)
 		c.commitUpdate(submitted)
 		testutil.RequireEqual(t, "entry store has read 200,000 reports of one offer", hasSentAllReports.Load(), false)
@@ -106,7 +107,7 @@ func TestEntryStoreClosesStreamsThatAHolderKeepsOpen(t *testing.T) {
 					c.uploadUpdate(c.getNode(0), submitted)
 					c.commitUpdate(submitted)
 				}
-				c.startDepots(protocol.AllDepots)
+				c.startDepots(testcommittee.AllDepots)
 				saveUpdate()
 				testutil.RequireEqual(t, "open streams after the update", streamCount.Load(), 1)
 				if test.changesEndpoints {

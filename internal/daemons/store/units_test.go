@@ -19,6 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -72,7 +73,7 @@ func (c *testCluster) runCellularUnits(injectFault func()) (maxDelay time.Durati
 		submitted, uplink := c.newUpdate(index, 0), cellularUplink{(index + 1) * 500_000 / 8, make(chan struct{}, 1)}
 		updates[submitted.unitKey.GetPublicKey()] = submitted
 		unit := testutil.RequireValue(client.Open(c.Ledger.Network, client.Options{
-			PreferredDepots: []int{1, 2, (3 + index) % protocol.DepotCount},
+			PreferredDepots: []int{1, 2, (3 + index) % testcommittee.DepotCount},
 			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 				connection, err := c.Stack.Dial(ctx, network, address)
 				return cellularConnection{connection, uplink}, err
@@ -146,7 +147,7 @@ func TestHostileDepotsDelayCellularUnitsByAtMostFiveSeconds(t *testing.T) {
 	const maxDeadDelay, maxExtraDelay = 2 * time.Second, 5 * time.Second
 	var deadDelay time.Duration
 	synctest.Test(t, func(t *testing.T) {
-		deadDelay = newCellularCluster(t, 1).startDepots(protocol.AllDepots &^ 0b110).runCellularUnits(func() {})
+		deadDelay = newCellularCluster(t, 1).startDepots(testcommittee.AllDepots &^ 0b110).runCellularUnits(func() {})
 	})
 	if deadDelay > maxDeadDelay {
 		t.Fatalf("two dead depots delay a unit by %s, expected at most %s", deadDelay, maxDeadDelay)
@@ -167,7 +168,7 @@ func TestHostileDepotsDelayCellularUnitsByAtMostFiveSeconds(t *testing.T) {
 						}))
 					}
 				}
-				c.startDepots(protocol.AllDepots)
+				c.startDepots(testcommittee.AllDepots)
 				delay := c.runCellularUnits(func() {})
 				if delay > deadDelay+maxExtraDelay {
 					t.Errorf("hostile depots delay a unit by %s, and dead ones by %s", delay, deadDelay)
@@ -183,7 +184,7 @@ func TestPowerLossesDuringUploadsLoseNoReplica(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				c := newCellularCluster(t, 1+int(seed%2)).startDepots(protocol.AllDepots)
+				c := newCellularCluster(t, 1+int(seed%2)).startDepots(testcommittee.AllDepots)
 				random, endTime := rand.New(rand.NewPCG(seed, 0)), time.Now().Add(10*time.Second)
 				c.runCellularUnits(func() {
 					if node := c.Nodes[random.IntN(len(c.Nodes))]; time.Now().Before(endTime) && random.IntN(4) == 0 {

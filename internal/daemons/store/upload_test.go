@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -23,7 +24,7 @@ import (
 func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, oldUpdate, revokedKey := c.getNode(0), c.newUpdate(0, 0), c.UnitKeys[0]
 		c.AppendNext(c.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{revokedKey.GetPublicKey()}}}))
 		c.closeRound()
@@ -83,7 +84,7 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 func TestWrongContentIsDiscardedAndLimited(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, valid := c.getNode(0), c.newUpdate(0, 0)
 		corrupt := *valid
 		corrupt.blob = c.newUpdate(0, 1).blob
@@ -112,7 +113,7 @@ func (c *testCluster) startStalledUpload(node *teststores.Node, submitted *testU
 func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, submitted := c.getNode(0), c.newUpdate(0, 0)
 		stalledResult := c.startStalledUpload(node, submitted, 3)
 		startTime := time.Now()
@@ -129,7 +130,7 @@ func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
 func TestCutoffEndsUploadsAndDeletesUncommittedBlobs(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, committed := c.getNode(0), c.newUpdate(0, 0)
 		c.uploadUpdate(node, committed)
 		c.commitUpdate(committed)
@@ -163,7 +164,7 @@ func TestStoreWithoutQuorumRefusesUploads(t *testing.T) {
 func TestBurstAtOneStoreIsSavedAndPublished(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1}}).startDepots(protocol.AllDepots)
+		c := newTestCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1}}).startDepots(testcommittee.AllDepots)
 		node, updates := c.getNode(3), make([]*testUpdate, testSampleSize)
 		var uploads sync.WaitGroup
 		for index := range updates {

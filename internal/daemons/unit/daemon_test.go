@@ -27,6 +27,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -242,7 +243,7 @@ func TestBriefOutageOfAllDepotsDoesNotCostTheRound(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 		var requestCount atomic.Int32
 		u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if requestCount.Add(1) <= 3*protocol.DepotCount {
+			if requestCount.Add(1) <= 3*testcommittee.DepotCount {
 				panic(http.ErrAbortHandler)
 			}
 			honest.ServeHTTP(writer, request)

@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -75,7 +76,7 @@ func TestUnitThatReachesTwoDepotsLogsTheOutage(t *testing.T) {
 	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
 		u.startDaemon()
 		u.runUntil(0)
-		for _, store := range u.network.Stores[protocol.WeakQuorum:] {
+		for _, store := range u.network.Stores[testcommittee.WeakQuorum:] {
 			store.Stop()
 		}
 		time.Sleep(3 * mockstore.RoundPeriod)

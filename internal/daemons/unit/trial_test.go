@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -106,7 +107,7 @@ func TestReportOmitsArchitecturesOnlyForDepotsThatRefuseThem(t *testing.T) {
 				u.startDaemon()
 				u.runUntil(0)
 				u.stop()
-				testutil.RequireEqual(t, "accepted reports", accepted, slices.Repeat([]protocol.Architecture{expected}, protocol.WeakQuorum))
+				testutil.RequireEqual(t, "accepted reports", accepted, slices.Repeat([]protocol.Architecture{expected}, testcommittee.WeakQuorum))
 			})
 		})
 	}

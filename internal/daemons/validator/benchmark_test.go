@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -51,7 +52,7 @@ func BenchmarkSubmitToCommit(b *testing.B) {
 func newLoopbackCluster(b *testing.B, unitCount int) *testCluster {
 	var addresses []string
 	listeners := map[string]net.Listener{}
-	for range 2 * protocol.DepotCount {
+	for range 2 * testcommittee.DepotCount {
 		listener := testutil.RequireValue(transport.Stack{}.OpenListener(b.Context(), "127.0.0.1:0"))
 		b.Cleanup(func() { _ = listener.Close() })
 		addresses, listeners[listener.Addr().String()] = append(addresses, listener.Addr().String()), listener

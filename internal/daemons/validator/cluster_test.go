@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -69,7 +70,7 @@ func newClusterOnStack(t testing.TB, unitCount int, version uint64, stack transp
 	config := testchain.NewConfig(unitCount)
 	config.Parameters.RoundPeriod, config.Parameters.MinBlockInterval = protocol.NewMilliseconds(time.Hour), 0
 	fixture := testchain.NewFixture(testchain.Options{Version: version, UnitCount: unitCount, Config: config, Endpoints: func(depotIndex int) protocol.Endpoints {
-		return protocol.Endpoints{ValidatorAddress: getAddress(depotIndex), Stores: []protocol.Store{{Name: "unused", Address: getAddress(protocol.DepotCount + depotIndex)}}}
+		return protocol.Endpoints{ValidatorAddress: getAddress(depotIndex), Stores: []protocol.Store{{Name: "unused", Address: getAddress(testcommittee.DepotCount + depotIndex)}}}
 	}})
 	cluster := &testCluster{
 		t: t, stack: stack, ledger: testchain.NewLedger(fixture), history: checkpoint.NewValidatorHistory(fixture.Network),

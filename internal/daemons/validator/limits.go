@@ -38,7 +38,7 @@ const (
 	maxInputQueueSize = 2 * engine.MaxMessageSize
 	minInputSize      = maxInputQueueSize / 64
 	// inputQueueLength holds the full share of each peer and of each depot's stores.
-	inputQueueLength = 64 * 4 * protocol.DepotCount
+	inputQueueLength = 64 * 4 * protocol.MaxDepotCount
 )
 
 // Limits on the input of one peer, and of the stores of one depot. They bound the CPU time of its

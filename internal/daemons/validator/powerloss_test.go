@@ -20,6 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -144,7 +145,7 @@ func runRandomPowerLosses(t *testing.T, seed uint64) {
 	entries := cluster.ledger.CertifyUpdates(stepCount)
 	for step, entry := range entries {
 		for range 2 {
-			_ = cluster.postEntries(random.IntN(protocol.DepotCount), encodeEntries(entry)) // It is only load.
+			_ = cluster.postEntries(random.IntN(testcommittee.DepotCount), encodeEntries(entry)) // It is only load.
 		}
 		time.Sleep(time.Duration(random.Int64N(int64(300 * time.Millisecond))))
 		if step == stepCount/2 {
@@ -166,7 +167,7 @@ func runRandomPowerLosses(t *testing.T, seed uint64) {
 		for _, nodeIndex := range nodeIndexes {
 			// Two depots may also lose data.
 			name := []string{ledgerDirectoryName, voteLogFileName, ""}[random.IntN(3)]
-			if nodeIndex < protocol.MaxFaultyDepots && name != "" {
+			if nodeIndex < testcommittee.MaxFaultyDepots && name != "" {
 				testutil.RequireNoError(t, disks[nodeIndex].RemoveAll("/data/"+name))
 			}
 			startNode(nodeIndex, disks[nodeIndex], checkers[nodeIndex].sentVotes)

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -40,7 +41,7 @@ func TestValidatorThatNoPeerHearsIsNotReady(t *testing.T) {
 		cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
 		cluster.waitForStatus(0, "is ready", func(status Status) bool { return status.IsReady })
 		isPortOpen.Store(false)
-		for nodeIndex := 1; nodeIndex < protocol.DepotCount; nodeIndex++ { // A restart ends the streams from node 0.
+		for nodeIndex := 1; nodeIndex < testcommittee.DepotCount; nodeIndex++ { // A restart ends the streams from node 0.
 			cluster.stopNodes(nodeIndex)
 			cluster.startNodes(nodeIndex)
 			cluster.waitForStatus(nodeIndex, "votes", isVoting)

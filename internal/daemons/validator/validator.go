@@ -93,7 +93,7 @@ type Validator struct {
 	metrics   *metrics
 
 	inputs chan input
-	depots [protocol.DepotCount]depotLimits
+	depots [protocol.MaxDepotCount]depotLimits
 	// links is replaced, never modified, by the engine's goroutine.
 	links  atomic.Pointer[map[protocol.PublicKey]*link]
 	view   atomic.Pointer[ledgerView]
@@ -189,7 +189,7 @@ func (v *Validator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	client := v.config.Stack.NewClient(transport.ClientOptions{Key: v.config.Key, StallTimeout: streamStallTimeout})
 	defer client.Close()
-	for _, storeKey := range v.view.Load().snapshot.StoreKeys {
+	for _, storeKey := range v.view.Load().snapshot.StoreKeys.ListKeys() {
 		group.Go(func() error {
 			storeKey.PrepareTable()
 			return nil
@@ -245,7 +245,7 @@ func (v *Validator) CheckReadiness() error {
 	default:
 		return protocol.Errorf(protocol.CodeNotYetAvailable,
 			"validator is not ready: mode %s, height %d; it hears %d voting peers, and %d of those hear it, expected at least %d",
-			status.Mode, status.Height, status.LivePeerCount, status.ReachedPeerCount, protocol.Quorum-1)
+			status.Mode, status.Height, status.LivePeerCount, status.ReachedPeerCount, v.view.Load().snapshot.GetCommittee().GetQuorum()-1)
 	}
 }
 

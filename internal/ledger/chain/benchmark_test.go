@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -61,7 +62,7 @@ func measureRounds(b *testing.B, fixture *testchain.Fixture, updateCount int) {
 	}
 	storeObjects(genesis)
 	commitBlocks("open-ms", testchain.StartTime, nil)
-	attestations := protocol.MultiSignature{Signers: testchain.FirstQuorum, Signatures: make([]protocol.Signature, protocol.Quorum)}
+	attestations := protocol.MultiSignature{Signers: testchain.FirstQuorum, Signatures: make([]protocol.Signature, testcommittee.Quorum)}
 	for b.Loop() {
 		round := ledger.GetSnapshot().State.Round
 		var entries []protocol.Entry

@@ -150,8 +150,8 @@ func checkLinkage(parent *Snapshot, header *protocol.Header) error {
 	switch {
 	case header.Time <= parent.Header.Time || header.Time > protocol.MaxTime:
 		return protocol.Errorf(protocol.CodeInvalidBlock, "time is %d, expected %d to %d", header.Time, parent.Header.Time+1, protocol.MaxTime)
-	case header.Proposer >= protocol.DepotCount:
-		return protocol.Errorf(protocol.CodeInvalidBlock, "proposer is %d, expected 0 to %d", header.Proposer, protocol.DepotCount-1)
+	case !parent.GetCommittee().Contains(int(header.Proposer)):
+		return protocol.Errorf(protocol.CodeInvalidBlock, "proposer is %d, expected the index of a depot", header.Proposer)
 	default:
 		return errors.Join(
 			protocol.CheckVersion("header", header.Version, protocol.LatestVersion),

@@ -105,7 +105,7 @@ func checkUpdate(next *Snapshot, certificate *protocol.AvailabilityCertificate, 
 		return err
 	}
 	writeQuorum := int(config.Parameters.WriteQuorum)
-	if err := certificate.Attestations.CheckSigners(writeQuorum); err != nil {
+	if err := certificate.Attestations.CheckSigners(next.GetCommittee(), writeQuorum); err != nil {
 		return err
 	}
 	switch holderCount := certificate.Attestations.Signers.Len(); {
@@ -147,7 +147,8 @@ func (b *blockBuilder) addModel(certificate *protocol.ModelCertificate) error {
 	case statement.Manifest != current.Manifest:
 		return protocol.Errorf(protocol.CodeHashMismatch, "model certificate names manifest %s, expected %s", statement.Manifest, current.Manifest)
 	}
-	if err := certificate.Attestations.CheckSigners(protocol.WeakQuorum); err != nil {
+	committee := b.next.GetCommittee()
+	if err := certificate.Attestations.CheckSigners(committee, committee.GetWeakQuorum()); err != nil {
 		return err
 	}
 	b.model = &statement.Model

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -13,7 +14,7 @@ import (
 func signExpiringHold(ledger *testchain.Ledger, version uint64, expiryTime protocol.Timestamp) *protocol.SignedProposal {
 	signed := &protocol.SignedProposal{Proposal: ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{}}).Proposal.Proposal}
 	signed.Proposal.Version, signed.Proposal.ExpiryTime = version, expiryTime
-	for _, key := range ledger.OperatorKeys[:protocol.Quorum] {
+	for _, key := range ledger.OperatorKeys[:testcommittee.Quorum] {
 		signed.AddSignature(ledger.Network.ID, key)
 	}
 	return signed

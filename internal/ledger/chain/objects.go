@@ -118,7 +118,7 @@ func Restore(network *protocol.Network, header *protocol.Header, source ObjectSo
 		return nil, err
 	}
 	// Colluding validators can sign any object, and an auditor must fail without panicking.
-	if err := errors.Join(config.Validate(), roster.Validate()); err != nil {
+	if err := errors.Join(config.Validate(roster.GetCommittee()), roster.Validate()); err != nil {
 		return nil, err
 	}
 	snapshot := &Snapshot{

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -128,7 +129,7 @@ func TestUpgradeReleasesModelInService(t *testing.T) {
 // activateUpgrade finishes the current round, after which version 2 is in force.
 func (l releaseLedger) activateUpgrade() {
 	l.AppendNext(l.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.Version2}}))
-	for depotIndex := range uint8(protocol.Quorum) {
+	for depotIndex := range uint8(testcommittee.Quorum) {
 		l.AppendNext(l.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
 	}
 	l.AppendRound(4)

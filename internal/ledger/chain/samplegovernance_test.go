@@ -8,6 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -56,7 +57,7 @@ func TestSamplesAgreeAcrossProposalsRestartsAndTheUpgrade(t *testing.T) {
 		}
 		if roundIndex == 2 {
 			ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.Version2}}))
-			for depotIndex := range uint8(protocol.Quorum) {
+			for depotIndex := range uint8(testcommittee.Quorum) {
 				ledger.AppendNext(ledger.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
 			}
 		}

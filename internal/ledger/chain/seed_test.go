@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -29,8 +30,8 @@ func runTargetedRounds(t *testing.T, version uint64, isDown func(round uint64, d
 	for range targetedRoundCount {
 		state := ledger.GetSnapshot().State
 		current, input, opener := state.Round, state.NextSeed, 2
-		for _, proposer := range random.Perm(protocol.DepotCount) {
-			if proposer < protocol.MaxFaultyDepots {
+		for _, proposer := range random.Perm(testcommittee.DepotCount) {
+			if proposer < testcommittee.MaxFaultyDepots {
 				if buildBlock(proposer, current.Deadline).Snapshot.State.IsSampledNext(target) {
 					continue
 				}
@@ -45,14 +46,14 @@ func runTargetedRounds(t *testing.T, version uint64, isDown func(round uint64, d
 		if opened.Round.IsSampled(target) {
 			sampledCount++
 		}
-		eligible := slices.Collect((protocol.AllDepots &^ state.DemotedDepots).All())
+		eligible := slices.Collect((testcommittee.AllDepots &^ state.DemotedDepots).All())
 		first := eligible[current.Number%uint64(len(eligible))]
-		if len(eligible) < protocol.Quorum || version < protocol.Version4 && state.DemotedDepots != 0 {
+		if len(eligible) < testcommittee.Quorum || version < protocol.Version4 && state.DemotedDepots != 0 {
 			t.Fatalf("round %d has the demoted depots %07b", current.Number, state.DemotedDepots)
 		}
 		key, networkID := fixture.ValidatorKeys[first], fixture.Network.ID
 		if expected := testutil.RequireValue(protocol.VerifySeed(key.GetVRFKey(), networkID, input, key.ProveSeed(networkID, input))); opened.NextSeed != expected {
-			if redrawnCount++; first >= protocol.MaxFaultyDepots && !isDown(current.Number, first) {
+			if redrawnCount++; first >= testcommittee.MaxFaultyDepots && !isDown(current.Number, first) {
 				t.Fatalf("round %d announces seed %s, expected %s of depot %d", opened.Round.Number, opened.NextSeed, expected, first)
 			}
 		}
@@ -70,7 +71,7 @@ func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
 		}
 		// Each redrawn seed costs the target at most one sample.
 		var biasErr error
-		if redrawnCount > protocol.MaxFaultyDepots {
+		if redrawnCount > testcommittee.MaxFaultyDepots {
 			biasErr = fmt.Errorf("two depots redraw %d seeds, and the target is sampled in %d rounds instead of about %d", redrawnCount, sampledCount, unbiasedCount)
 		}
 		if version >= protocol.Version4 {
@@ -86,7 +87,7 @@ func TestEachMissedTurnOfAnHonestDepotPermitsAtMostThreeWithheldSeeds(t *testing
 	const outageCount = targetedRoundCount / outageInterval
 	// Depot 2 may have to open the round, so it stays up.
 	_, redrawnCount := runTargetedRounds(t, protocol.LatestVersion, func(round uint64, depotIndex int) bool { return depotIndex > 2 && round%outageInterval == 0 })
-	if limit := protocol.MaxFaultyDepots + (1+3)*outageCount; redrawnCount > limit || redrawnCount <= protocol.MaxFaultyDepots {
-		t.Errorf("%d seeds are redrawn, expected more than %d and at most %d", redrawnCount, protocol.MaxFaultyDepots, limit)
+	if limit := testcommittee.MaxFaultyDepots + (1+3)*outageCount; redrawnCount > limit || redrawnCount <= testcommittee.MaxFaultyDepots {
+		t.Errorf("%d seeds are redrawn, expected more than %d and at most %d", redrawnCount, testcommittee.MaxFaultyDepots, limit)
 	}
 }

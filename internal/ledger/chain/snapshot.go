@@ -37,6 +37,9 @@ type Snapshot struct {
 	announcedSample, revealedSample *drawnSample
 }
 
+// GetCommittee returns the depots of Roster, whose validators sign the next block.
+func (s *Snapshot) GetCommittee() protocol.Committee { return s.Validators.Keys.GetCommittee() }
+
 // setGovernance sets the fields that derive from governed.
 func (s *Snapshot) setGovernance(governed *governance.State) {
 	if governed.Current.Roster != s.Roster {

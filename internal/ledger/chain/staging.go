@@ -12,7 +12,7 @@ func (s *Snapshot) CheckStaging(proposal *protocol.SignedProposal) error {
 
 // CheckStagingSignatures is the part of CheckStaging that also holds after proposal has committed.
 func (s *Snapshot) CheckStagingSignatures(proposal *protocol.SignedProposal) error {
-	return s.governed.CheckSignatures(governance.NewContext(s.NetworkID, &s.State, s.Header.Time), proposal, protocol.WeakQuorum)
+	return s.governed.CheckSignatures(governance.NewContext(s.NetworkID, &s.State, s.Header.Time), proposal, s.GetCommittee().GetWeakQuorum())
 }
 
 // ComputeLastValidRound returns an upper bound for the round in which proposal can commit. proposal has

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -29,7 +30,7 @@ func signSwap(ledger *testchain.Ledger, oldKey, newKey protocol.PublicKey) proto
 
 // finishRoundWithFinalSeed lets the first depot of the round's order reveal its seed, and returns that.
 func finishRoundWithFinalSeed(ledger *testchain.Ledger) protocol.Hash {
-	for ledger.Chain.GetSnapshot().State.RevealedSeedPriority < protocol.DepotCount {
+	for ledger.Chain.GetSnapshot().State.RevealedSeedPriority < testcommittee.DepotCount {
 		ledger.AppendNext()
 	}
 	return ledger.AppendCutoff().Snapshot.State.NextSeed
@@ -40,7 +41,7 @@ func TestDelegateCannotChooseASampledKey(t *testing.T) {
 	const keysPerSeed = 10
 	preview, ledger := openDelegatedLedger(protocol.Version3), openDelegatedLedger(protocol.Version3)
 	chosenKeys, keyIndex := map[protocol.Hash][]protocol.PublicKey{}, 0
-	for seedIndex := range 1 + protocol.MaxFaultyDepots {
+	for seedIndex := range 1 + testcommittee.MaxFaultyDepots {
 		for seed := finishRoundWithFinalSeed(preview); len(chosenKeys[seed]) < keysPerSeed; keyIndex++ {
 			if key := testchain.DeriveKey("chosen", keyIndex).GetPublicKey(); protocol.ComputeSampleScore(seed, key)[0] < 4 {
 				ledger.AppendNext(signSwap(ledger, ledger.UnitKeys[seedIndex*keysPerSeed+len(chosenKeys[seed])].GetPublicKey(), key))
@@ -61,7 +62,7 @@ func TestDelegateCannotChooseASampledKey(t *testing.T) {
 }
 
 func TestSwappedUnitWaitsForOpenedRoundsFromVersion3(t *testing.T) {
-	for version, expectedCount := range map[uint64]int{protocol.Version2: 1, protocol.Version3: 1 + protocol.SwapWaitingRounds} {
+	for version, expectedCount := range map[uint64]int{protocol.Version2: 1, protocol.Version3: 1 + testcommittee.SwapWaitingRounds} {
 		ledger, newKey := openDelegatedLedger(version), testchain.DeriveKey("spare", 0).GetPublicKey()
 		ledger.AppendNext(signSwap(ledger, ledger.UnitKeys[3].GetPublicKey(), newKey))
 		for openedCount := 1; openedCount <= 5; openedCount++ {
@@ -97,7 +98,7 @@ func TestWaitingUnitCanBeEnrolledRevokedAndSwapped(t *testing.T) {
 	}
 	ledger.AppendCutoff()
 	testutil.RequireEqual(t, "units", describeUnits(), []string{"renamed/", "stop-1/revoked_unit", "stop-2/revoked_unit", "/unknown_unit"})
-	for range protocol.SwapWaitingRounds {
+	for range testcommittee.SwapWaitingRounds {
 		ledger.AppendCutoff()
 	}
 	testutil.RequireEqual(t, "units", describeUnits(), []string{"renamed/", "stop-1/revoked_unit", "stop-2/revoked_unit", "stop-2/"})

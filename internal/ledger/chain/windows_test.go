@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -130,7 +131,7 @@ func TestTimeOffsetNeedsFiveOperatorsAndOnlyGrows(t *testing.T) {
 	ledger, version1Ledger := openLedger(8, nil), openVersion1Ledger()
 	requireEntryCode(t, version1Ledger, signOffset(version1Ledger, 5000), protocol.CodeUnsupportedVersion)
 	minority := signOffset(ledger, 5000)
-	minority.Proposal.Signatures = minority.Proposal.Signatures[:protocol.Quorum-1]
+	minority.Proposal.Signatures = minority.Proposal.Signatures[:testcommittee.Quorum-1]
 	requireEntryCode(t, ledger, minority, protocol.CodeNoQuorum)
 	before := getRound(ledger)
 	ledger.AppendNext(signOffset(ledger, 5000))

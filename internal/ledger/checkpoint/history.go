@@ -96,7 +96,8 @@ func (h ValidatorHistory) VerifyCheckpoint(networkID protocol.Hash, signed *prot
 	if err := checkSizes(size, size); err != nil {
 		return err
 	}
-	if err := signed.Signatures.Verify(&h.GetSigners(size-1).Keys, signed.Checkpoint.BuildMessage(networkID), protocol.Quorum); err != nil {
+	keys := &h.GetSigners(size - 1).Keys
+	if err := signed.Signatures.Verify(keys, signed.Checkpoint.BuildMessage(networkID), keys.GetCommittee().GetQuorum()); err != nil {
 		return fmt.Errorf("checkpoint of size %d: %w", size, err)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -96,7 +97,7 @@ func (v *testValidator) deliverMessage(sender int, message *Message) {
 }
 
 func (v *testValidator) deliverProposal(proposal *Proposal) {
-	v.deliverMessage(int(proposal.Signed.Vote.View%protocol.DepotCount), &Message{Proposal: proposal})
+	v.deliverMessage(int(proposal.Signed.Vote.View%testcommittee.DepotCount), &Message{Proposal: proposal})
 }
 
 func (v *testValidator) deliverCertificates(votes ...protocol.Vote) {
@@ -154,7 +155,7 @@ func certifyVote(vote protocol.Vote) *protocol.VoteCertificate {
 
 // newProposal returns a justified proposal, which is a re-proposal if preparedView > 0.
 func newProposal(view uint64, block *protocol.Block, preparedView uint64) *Proposal {
-	proposal := &Proposal{Signed: *signTestVote(int(view%protocol.DepotCount), newVote(protocol.VoteProposal, view, block)), Block: *block}
+	proposal := &Proposal{Signed: *signTestVote(int(view%testcommittee.DepotCount), newVote(protocol.VoteProposal, view, block)), Block: *block}
 	if preparedView > 0 {
 		proposal.Prepared = certifyVote(newVote(protocol.VotePrepare, preparedView, block))
 	}

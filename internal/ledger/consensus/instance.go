@@ -66,7 +66,7 @@ type Config struct {
 
 // viewState holds the verified messages of one view.
 type viewState struct {
-	ballots [protocol.DepotCount]ballot
+	ballots [protocol.MaxDepotCount]ballot
 	// certificates is indexed by vote type.
 	certificates [protocol.VoteTimeout + 1]*protocol.VoteCertificate
 	// proposal is the leader's first proposal, unless that is known to be invalid.
@@ -77,8 +77,9 @@ type viewState struct {
 
 // Instance is the state machine of one height.
 type Instance struct {
-	config Config
-	height uint64
+	committee protocol.Committee
+	config    Config
+	height    uint64
 	// self is the index of config.Key in config.Validators, or -1.
 	self   int
 	peers  protocol.DepotSet
@@ -97,7 +98,7 @@ type Instance struct {
 	blocks map[protocol.Hash]*protocol.Block
 
 	// peerViews holds the view that the latest vote or certificate of each peer suggests.
-	peerViews [protocol.DepotCount]uint64
+	peerViews [protocol.MaxDepotCount]uint64
 
 	timers timers
 	output Output
@@ -106,13 +107,14 @@ type Instance struct {
 // NewInstance returns the instance for the height after config.Parent, in view 1.
 func NewInstance(config Config) *Instance {
 	instance := &Instance{
-		config: config,
-		height: config.Parent.Height + 1,
-		peers:  protocol.AllDepots,
-		signer: signer{verifier: config.Verifier, key: config.Key, ballots: map[uint64]ballot{}},
-		views:  map[uint64]*viewState{},
-		view:   1,
-		blocks: map[protocol.Hash]*protocol.Block{},
+		config:    config,
+		height:    config.Parent.Height + 1,
+		committee: config.Validators.GetCommittee(),
+		peers:     config.Validators.GetCommittee().GetMembers(),
+		signer:    signer{verifier: config.Verifier, key: config.Key, ballots: map[uint64]ballot{}},
+		views:     map[uint64]*viewState{},
+		view:      1,
+		blocks:    map[protocol.Hash]*protocol.Block{},
 	}
 	var isMember bool
 	instance.self, isMember = config.Validators.FindDepot(config.Key.GetPublicKey())
@@ -157,7 +159,7 @@ func (in *Instance) GetView() uint64 { return in.view }
 func (in *Instance) GetLeader() int { return in.computeLeader(in.view) }
 
 func (in *Instance) computeLeader(view uint64) int {
-	return int((uint64(in.config.Parent.Proposer) + view%protocol.DepotCount) % protocol.DepotCount)
+	return in.committee.GetSuccessor(int(in.config.Parent.Proposer), view)
 }
 
 // GetCommitted returns the decided block, or nil.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -244,7 +245,7 @@ func TestFutureViewsOccupyBoundedMemory(t *testing.T) {
 	for view := uint64(2); view < 10*MaxFutureViews; view++ {
 		v.deliverVotes(newTimeoutVote(view), 0)
 		v.deliverCertificates(newTimeoutVote(view))
-		v.deliverProposal(&Proposal{Signed: *signTestVote(int(view%protocol.DepotCount), newVote(protocol.VoteProposal, view, newTestBlock(0, 0)))})
+		v.deliverProposal(&Proposal{Signed: *signTestVote(int(view%testcommittee.DepotCount), newVote(protocol.VoteProposal, view, newTestBlock(0, 0)))})
 	}
 	if actual := len(v.views); actual > MaxFutureViews+1 {
 		t.Fatalf("instance holds %d views, expected at most %d", actual, MaxFutureViews+1)

@@ -84,7 +84,7 @@ func (in *Instance) addVote(sender int, signed *SignedVote) {
 	vote := signed.Vote
 	state := in.views[vote.View]
 	voters := state.listVoters(vote)
-	if state.certificates[vote.Type] != nil || voters.Len() < protocol.Quorum {
+	if state.certificates[vote.Type] != nil || voters.Len() < in.committee.GetQuorum() {
 		return
 	}
 	certificate := &protocol.VoteCertificate{Vote: vote, Signatures: protocol.MultiSignature{Signers: voters}}

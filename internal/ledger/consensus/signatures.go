@@ -34,7 +34,7 @@ func (v Verifier) IsVoteValid(key protocol.PublicKey, signed *SignedVote) bool {
 
 // IsCertificateValid reports whether a quorum of keys signed the vote of certificate.
 func (v Verifier) IsCertificateValid(keys *protocol.DepotKeys, certificate *protocol.VoteCertificate) bool {
-	if certificate.Signatures.CheckSigners(protocol.Quorum) != nil {
+	if committee := keys.GetCommittee(); certificate.Signatures.CheckSigners(committee, committee.GetQuorum()) != nil {
 		return false
 	}
 	message := certificate.Vote.BuildMessage(v.NetworkID)

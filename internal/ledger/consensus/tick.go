@@ -19,13 +19,13 @@ type Conditions struct {
 	StaleLeaders protocol.DepotSet
 	ShortTimer   ShortTimer
 	// TransferTimes holds, for each validator, the time that the block which it is sending may need.
-	TransferTimes [protocol.DepotCount]time.Duration
+	TransferTimes [protocol.MaxDepotCount]time.Duration
 }
 
 // getTransferTime returns the time by which both timers of the current view are extended. The first
 // views have none, so a hostile leader gains it only after an honest one has failed.
 func (in *Instance) getTransferTime(conditions *Conditions) time.Duration {
-	if in.view <= protocol.MaxFaultyDepots {
+	if in.view <= uint64(in.committee.GetMaxFaultyCount()) {
 		return 0
 	}
 	return conditions.TransferTimes[in.GetLeader()]
@@ -36,15 +36,15 @@ func (in *Instance) getTransferTime(conditions *Conditions) time.Duration {
 type ShortTimer struct {
 	// StartTime is the monotonic time from which it runs.
 	StartTime time.Duration
-	// Timeout doubles after every protocol.MaxFaultyDepots views, so one that is too short
+	// Timeout doubles after every f views, so one that is too short
 	// reaches the view timeout within a few views.
 	Timeout time.Duration
 	// ExemptLeaders get the whole view timeout.
 	ExemptLeaders protocol.DepotSet
 }
 
-func (t *ShortTimer) computeTimeout(view uint64) time.Duration {
-	return t.Timeout << min((view-1)/protocol.MaxFaultyDepots, maxDoublings)
+func (t *ShortTimer) computeTimeout(committee protocol.Committee, view uint64) time.Duration {
+	return t.Timeout << min((view-1)/uint64(committee.GetMaxFaultyCount()), maxDoublings)
 }
 
 // timers holds monotonic times. None is persisted.
@@ -175,7 +175,7 @@ func (in *Instance) HasCandidate() bool {
 
 // computeShortExpiry returns the end of timer in the current view, or Never.
 func (in *Instance) computeShortExpiry(timer *ShortTimer) time.Duration {
-	timeout := timer.computeTimeout(in.view)
+	timeout := timer.computeTimeout(in.committee, in.view)
 	if timeout == 0 || timeout >= in.config.ViewTimeout || in.GetTimeout() > in.config.ViewTimeout || timer.ExemptLeaders.Contains(in.GetLeader()) {
 		return Never
 	}
@@ -274,11 +274,11 @@ func (in *Instance) castTimeoutVotes(conditions *Conditions) {
 		expiry += in.getTransferTime(conditions)
 	}
 	hasFailed := state.isProposalInvalid || in.hasElapsed(now, expiry)
-	if hasFailed && in.hasElapsed(now, in.timers.viewStart+in.computeViewPace()) || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum {
+	if hasFailed && in.hasElapsed(now, in.timers.viewStart+in.computeViewPace()) || (timeoutVoters&in.peers).Len() >= in.committee.GetWeakQuorum() {
 		in.castVote(protocol.VoteTimeout, view, protocol.Hash{})
 	}
 	// Consecutive stale leaders are skipped together, in one message delay.
-	for skipped := view; skipped < view+protocol.MaxFaultyDepots && in.view == view &&
+	for skipped := view; skipped < view+uint64(in.committee.GetMaxFaultyCount()) && in.view == view &&
 		conditions.StaleLeaders.Contains(in.computeLeader(skipped)) && !in.isAwaitingCommit(conditions); skipped++ {
 		in.castVote(protocol.VoteTimeout, skipped, protocol.Hash{})
 	}
@@ -312,9 +312,9 @@ func (in *Instance) requestMissingBlock(now time.Duration) {
 	}
 	signers := certificate.Signatures.Signers & in.peers
 	var recipients protocol.DepotSet
-	for recipients.Len() < protocol.WeakQuorum {
+	for recipients.Len() < in.committee.GetWeakQuorum() {
 		in.timers.blockRequestCount++
-		recipients = recipients.Add((in.self+in.timers.blockRequestCount)%protocol.DepotCount) & signers
+		recipients = recipients.Add(in.committee.GetSuccessor(in.self, uint64(in.timers.blockRequestCount))) & signers
 	}
 	in.sendMessage(recipients, &Message{BlockRequest: &BlockRequest{Height: in.height, Block: certificate.Vote.Block}})
 	in.timers.blockRequest = now + in.config.RetryInterval

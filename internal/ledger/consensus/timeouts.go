@@ -57,9 +57,10 @@ func (in *Instance) resendTimeouts(startView uint64) {
 		sendRange(in.peers, startView, in.view)
 		return
 	}
+	faultyCount := uint64(in.committee.GetMaxFaultyCount())
 	for depotIndex := range in.peers.All() {
 		// A vote that skips stale leaders may be ahead of its sender's view.
-		firstView := max(startView+protocol.MaxFaultyDepots, min(in.peerViews[depotIndex], in.view)) - protocol.MaxFaultyDepots
+		firstView := max(startView+faultyCount, min(in.peerViews[depotIndex], in.view)) - faultyCount
 		sendRange(protocol.DepotSet(0).Add(depotIndex), firstView, min(firstView+MaxFutureViews, in.view-1))
 	}
 	sendRange(in.peers, in.view-1, in.view)

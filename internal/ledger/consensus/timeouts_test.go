@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -21,7 +22,7 @@ func measureLargest(values [][]byte) int {
 }
 
 func TestProposalAfterManyViewsIsSmallAndAcceptedOnlyWithEveryTimeout(t *testing.T) {
-	const view = 150*protocol.DepotCount + testSelf
+	const view = 150*testcommittee.DepotCount + testSelf
 	leader := newTestValidator(t)
 	leader.failViews(view)
 	proposal := leader.sent[slices.IndexFunc(leader.sent, func(message *Message) bool { return message.Proposal != nil })].Proposal

@@ -66,7 +66,7 @@ func (s *State) changeConfig(proposal *protocol.Proposal) error {
 	}
 	s.Next.Config = &config
 	s.Record.NextConfig = protocol.HashValue(&config)
-	return config.Validate()
+	return config.Validate(s.Next.Roster.GetCommittee())
 }
 
 func (s *State) rollBackModel(context Context, action *protocol.RollBack) error {
@@ -91,15 +91,15 @@ func (s *State) rollBackModel(context Context, action *protocol.RollBack) error 
 	return nil
 }
 
-// replaceDepot admits at most MaxFaultyDepots replacements per round, because a
+// replaceDepot admits at most f replacements per round, because a
 // replacement that is not running yet counts as a fault.
 func (s *State) replaceDepot(action *protocol.ReplaceDepot) error {
-	if err := checkDepotIndex(action.DepotIndex); err != nil {
+	if err := checkDepotIndex(s.Current.Roster, action.DepotIndex); err != nil {
 		return err
 	}
 	s.replacedDepots = s.replacedDepots.Add(int(action.DepotIndex))
-	if s.replacedDepots.Len() > protocol.MaxFaultyDepots {
-		return protocol.Errorf(protocol.CodeRateLimited, "at most %d depots can be replaced in one round", protocol.MaxFaultyDepots)
+	if maxCount := s.GetCommittee().GetMaxFaultyCount(); s.replacedDepots.Len() > maxCount {
+		return protocol.Errorf(protocol.CodeRateLimited, "at most %d depots can be replaced in one round", maxCount)
 	}
 	roster := *s.Next.Roster
 	roster[action.DepotIndex] = action.Depot

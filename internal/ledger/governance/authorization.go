@@ -14,19 +14,19 @@ func GetAuthority(roster *protocol.Roster, action *protocol.Action) (keys []prot
 	}
 	switch {
 	case action.SetEndpoints != nil:
-		if err := checkDepotIndex(action.SetEndpoints.DepotIndex); err != nil {
+		if err := checkDepotIndex(roster, action.SetEndpoints.DepotIndex); err != nil {
 			return nil, 0, err
 		}
 		return []protocol.PublicKey{roster[action.SetEndpoints.DepotIndex].OperatorKey}, 1, nil
 	case action.SwapUnit != nil:
 		return []protocol.PublicKey{action.SwapUnit.Delegate}, 1, nil
 	case action.SupportUpgrade != nil:
-		if err := checkDepotIndex(action.SupportUpgrade.DepotIndex); err != nil {
+		if err := checkDepotIndex(roster, action.SupportUpgrade.DepotIndex); err != nil {
 			return nil, 0, err
 		}
 		return []protocol.PublicKey{roster[action.SupportUpgrade.DepotIndex].ValidatorKey}, 1, nil
 	default:
-		return roster.GetOperatorKeys()[:], protocol.Quorum, nil
+		return roster.GetOperatorKeys().ListKeys(), roster.GetCommittee().GetQuorum(), nil
 	}
 }
 
@@ -125,7 +125,7 @@ func (s *State) checkBaseEndpoints(context Context, proposal *protocol.Proposal)
 		}
 		overwritten = protocol.HashValue(&s.Current.Roster[change.DepotIndex].Endpoints)
 	case replacement != nil:
-		if err := checkDepotIndex(replacement.DepotIndex); err != nil {
+		if err := checkDepotIndex(s.Current.Roster, replacement.DepotIndex); err != nil {
 			return err
 		}
 		overwritten = protocol.HashValue(&s.Next.Roster[replacement.DepotIndex].Endpoints)
@@ -141,9 +141,10 @@ func (s *State) checkBaseEndpoints(context Context, proposal *protocol.Proposal)
 	return nil
 }
 
-func checkDepotIndex(depotIndex uint8) error {
-	if depotIndex >= protocol.DepotCount {
-		return protocol.Errorf(protocol.CodeInvalidValue, "depot_index is %d, expected 0 to %d", depotIndex, protocol.DepotCount-1)
+func checkDepotIndex(roster *protocol.Roster, depotIndex uint8) error {
+	if !roster.GetCommittee().Contains(int(depotIndex)) {
+		return protocol.Errorf(protocol.CodeInvalidValue, "depot_index is %d, expected one of %v", depotIndex,
+			slices.Collect(roster.GetCommittee().All()))
 	}
 	return nil
 }

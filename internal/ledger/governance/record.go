@@ -97,7 +97,7 @@ func listSigners(signed *protocol.SignedProposal, roster *protocol.Roster) (sign
 		depot := &roster[action.SupportUpgrade.DepotIndex]
 		return []Signer{{Key: depot.ValidatorKey, Role: "validator", Name: depot.Name}}
 	}
-	for _, depot := range roster {
+	for _, depot := range roster.All() {
 		if slices.ContainsFunc(signed.Signatures, func(signature protocol.KeySignature) bool { return signature.Key == depot.OperatorKey }) {
 			signers = append(signers, Signer{Key: depot.OperatorKey, Role: "operator", Name: depot.Name})
 		}

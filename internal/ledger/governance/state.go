@@ -28,8 +28,11 @@ type State struct {
 
 	// replacedDepots and endpointChangeCounts cover the current round.
 	replacedDepots       protocol.DepotSet
-	endpointChangeCounts [protocol.DepotCount]int
+	endpointChangeCounts [protocol.MaxDepotCount]int
 }
+
+// GetCommittee returns the committee of the current round.
+func (s *State) GetCommittee() protocol.Committee { return s.Current.Roster.GetCommittee() }
 
 // NewState returns a state without pending changes, as it is when a round opens.
 func NewState(settings Settings, record *protocol.Governance, retention protocol.Retention) *State {
@@ -87,7 +90,7 @@ func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Ti
 // ApplyProposal verifies signed and returns the state after it. For AbandonRound it only
 // checks the round number; the chain closes the round.
 func (s *State) ApplyProposal(context Context, signed *protocol.SignedProposal) (*State, error) {
-	if err := s.CheckSignatures(context, signed, protocol.Quorum); err != nil {
+	if err := s.CheckSignatures(context, signed, s.GetCommittee().GetQuorum()); err != nil {
 		return nil, err
 	}
 	if err := s.checkAttestations(context, signed); err != nil {

@@ -25,7 +25,7 @@ func (s *State) activateUpgrade(previousRoster *protocol.Roster) uint64 {
 		}
 	}
 	version := upgrade.Version
-	if upgrade.Supporters.Len() < protocol.Quorum {
+	if upgrade.Supporters.Len() < s.GetCommittee().GetQuorum() {
 		return 0
 	}
 	config := protocol.UpgradeConfig(*s.Next.Config, version)

@@ -85,7 +85,7 @@ func (b *Batch) addFormerStores(added []FormerStore) {
 	}
 	stores := slices.Concat(b.index.formerStores, added)
 	slices.SortStableFunc(stores, func(a, b FormerStore) int { return cmp.Compare(b.Height, a.Height) })
-	var counts [protocol.DepotCount]int
+	var counts [protocol.MaxDepotCount]int
 	isKept := map[FormerStore]bool{}
 	b.index.formerStores = nil
 	for _, former := range stores {

@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -81,7 +82,7 @@ func (l *syntheticLedger) appendRound(blockCount int) {
 	manifest := l.appendBlock(round.Deadline).Snapshot.State.Round.Manifest
 	l.appendBlock(round.Deadline+1, protocol.Entry{Model: &protocol.ModelCertificate{
 		Statement:    protocol.ModelStatement{Round: round.Number, Manifest: manifest, Model: testchain.DeriveModel(round.Number)},
-		Attestations: l.generateSignatures(1<<protocol.WeakQuorum - 1),
+		Attestations: l.generateSignatures(1<<testcommittee.WeakQuorum - 1),
 	}})
 	testutil.RequireNoError(l.test, l.batch.Commit())
 	l.batch = l.db.NewBatch()

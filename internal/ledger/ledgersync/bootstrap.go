@@ -21,7 +21,7 @@ func (s *sources) findBootstrapStores(ctx context.Context) {
 	for _, target := range s.options.BootstrapValidators {
 		validators = append(validators, remoteSource{target.Key, target})
 	}
-	s.bootstrapStores, _ = collectResults(ctx, validators, len(validators), func(ctx context.Context, target transport.Target) (remoteSource, error) {
+	s.bootstrapStores, _ = collectResults(ctx, 0, validators, len(validators), func(ctx context.Context, target transport.Target) (remoteSource, error) {
 		endpoints, err := fetchProof[protocol.Endpoints](ctx, s.client, target, httpapi.PathValidatorEndpoints)
 		if err == nil {
 			err = endpoints.Validate()

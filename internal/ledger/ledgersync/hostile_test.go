@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -35,7 +36,7 @@ func TestDamagedLedgerIsRebuiltBesideHostileAddresses(t *testing.T) {
 		for range 20 {
 			cluster.CloseRound()
 		}
-		waitForHead(t, cluster, cluster.Nodes[:protocol.Quorum]...)
+		waitForHead(t, cluster, cluster.Nodes[:testcommittee.Quorum]...)
 		cluster.StopDepots(testchain.FirstQuorum)
 		cluster.StartDepots(testchain.FirstQuorum) // The start writes a table.
 		node := cluster.Nodes[1]

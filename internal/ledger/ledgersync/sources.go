@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -42,6 +41,9 @@ func newSources(options *Options) *sources {
 		verifierSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 }
+
+// getCommittee returns the committee of the last stored roster.
+func (s *sources) getCommittee() protocol.Committee { return s.options.DB.GetRoster().GetCommittee() }
 
 // localCopy is the database or one of its damaged copies.
 type localCopy interface {
@@ -89,7 +91,7 @@ func (s *sources) listStores(roster *protocol.Roster) (remotes []remoteSource) {
 	for _, mirror := range s.options.Mirrors {
 		remotes = append(remotes, remoteSource{mirror.URL, mirror})
 	}
-	for _, depotIndex := range rand.Perm(protocol.DepotCount) {
+	for _, depotIndex := range roster.GetCommittee().ListShuffled() {
 		remotes = append(remotes, remoteSource{roster[depotIndex].StoreKey, selectStore(&roster[depotIndex].Endpoints)})
 	}
 	// A store that is listed twice would count twice among the heads that are compared.
@@ -118,14 +120,16 @@ func (s *sources) tryTargets(ctx context.Context, remotes []remoteSource, attemp
 	return cmp.Or(ctx.Err(), err)
 }
 
-// collectResults calls fetch for remotes in order, until resultCount calls have succeeded. Two
-// additional calls run concurrently, so that two hostile depots delay nothing. lastErr is the last failure.
-func collectResults[T any](ctx context.Context, remotes []remoteSource, resultCount int, fetch func(context.Context, transport.Target) (T, error)) (results []T, lastErr error) {
+// collectResults calls fetch for remotes in order, until resultCount calls have succeeded. spareCount
+// additional calls run concurrently, so that as many hostile depots delay nothing. lastErr is the last failure.
+func collectResults[T any](ctx context.Context, spareCount int, remotes []remoteSource, resultCount int,
+	fetch func(context.Context, transport.Target) (T, error),
+) (results []T, lastErr error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
 	var requests errgroup.Group
-	requests.SetLimit(resultCount + protocol.MaxFaultyDepots)
+	requests.SetLimit(resultCount + spareCount)
 	for _, remote := range remotes {
 		requests.Go(func() error {
 			result, err := fetch(ctx, remote.target)

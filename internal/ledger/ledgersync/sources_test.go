@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -23,7 +24,7 @@ func TestHostileDepotsGainNothingFromListingManyStores(t *testing.T) {
 	for _, hostileStoreCount := range []int{1, protocol.MaxStoresPerDepot} {
 		fixture := testchain.NewFixture(testchain.Options{Endpoints: func(depotIndex int) protocol.Endpoints {
 			endpoints := protocol.Endpoints{ValidatorAddress: fmt.Sprintf("depot-%d.invalid:1", depotIndex)}
-			for index := 0; index == 0 || depotIndex < protocol.MaxFaultyDepots && index < hostileStoreCount; index++ {
+			for index := 0; index == 0 || depotIndex < testcommittee.MaxFaultyDepots && index < hostileStoreCount; index++ {
 				endpoints.Stores = append(endpoints.Stores, protocol.Store{Name: fmt.Sprintf("store-%02d", index), Address: fmt.Sprintf("depot-%d.invalid:%d", depotIndex, 2+index)})
 			}
 			return endpoints
@@ -37,7 +38,7 @@ func TestHostileDepotsGainNothingFromListingManyStores(t *testing.T) {
 			stack := transport.Stack{Listen: network.OpenListener, Dial: network.OpenConnection}
 			for depotIndex, depot := range db.GetRoster() {
 				var handler http.Handler = serveBlocks(ledger.Blocks, roundTrip, 1)
-				if depotIndex < protocol.MaxFaultyDepots {
+				if depotIndex < testcommittee.MaxFaultyDepots {
 					handler = serveBlocks(nil, time.Hour, 0)
 				}
 				for _, store := range depot.Endpoints.Stores {

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -143,14 +144,14 @@ func TestScrubbingFindsAFlippedBitAndTheStoreRebuildsItself(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{})
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		blobs := cluster.RunRound(cluster.NewBlobs(30, testchain.FirstQuorum))
 		for range 20 {
 			cluster.CloseRound()
 		}
 		waitForHead(t, cluster, cluster.Nodes...)
-		cluster.StopDepots(protocol.AllDepots)
-		cluster.StartDepots(protocol.AllDepots) // The start writes a table.
+		cluster.StopDepots(testcommittee.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots) // The start writes a table.
 		for index, node := range cluster.Nodes[1:] {
 			testchain.FlipTableBit(t, node.FS, ledgerDirectory, int64(3+18*index))
 		}
@@ -177,7 +178,7 @@ func prepareSnapshot(t *testing.T, cluster *teststores.Cluster, snapshotHeight *
 	cluster.CloseRound()
 	waitForHead(t, cluster, cluster.Nodes[1:3]...)
 	snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
-	cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
+	cluster.SetFilter(testcommittee.AllDepots, func(item *httpapi.FeedItem) {
 		if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
 			item.Block.Certificate.Vote.View++
 		}
@@ -208,7 +209,7 @@ func TestStoreRegainsTheBlocksOfItsDamagedCopyWithoutAnyOtherDaemon(t *testing.T
 		cluster.Publish()
 		waitForHead(t, cluster, node)
 		node.Stop()
-		cluster.StopValidators(protocol.AllDepots)
+		cluster.StopValidators(testcommittee.AllDepots)
 		for _, name := range testutil.RequireValue(node.FS.List(ledgerDirectory)) {
 			if strings.HasPrefix(name, "MANIFEST") {
 				testutil.RequireNoError(t, node.FS.Remove(ledgerDirectory+"/"+name))
@@ -234,12 +235,12 @@ func TestExpiredModelIsNoLossWhileOlderBlocksAreMissing(t *testing.T) {
 		for _, peer := range cluster.Nodes[1:] {
 			peer.WrapHandler = func(honest http.Handler) http.Handler { return withholdOldBlocks(&snapshotHeight, honest) }
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		for range 5 {
 			cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
 		}
 		node := cluster.Nodes[0]
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		node.Stop()
 		for range ledgersync.MinSkippedBlockCount {
 			cluster.AppendNext()

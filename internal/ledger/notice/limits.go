@@ -1,7 +1,5 @@
 package notice
 
-import "github.com/ciderlane/fedledger/protocol"
-
 const (
 	// MaxDatagramSize limits every request and response. With the headers of IPv6 and UDP it fits a packet of
 	// 1,448 bytes, and with those of IPv4 the 1,428 bytes of many cellular networks.
@@ -11,8 +9,10 @@ const (
 	// MaxBatchSize limits the nonces under one signature. The signature then costs less than a tenth of the
 	// system calls of its batch.
 	MaxBatchSize = 16
+	// MaxAttesterCount limits the depots that one comparison asks, so that their proofs fit a datagram.
+	MaxAttesterCount = 7
 	// MaxKnownSizes is one size for the client's own checkpoint, one for each depot, and one for an anonymous head.
-	MaxKnownSizes = protocol.DepotCount + 2
+	MaxKnownSizes = MaxAttesterCount + 2
 	// MaxNoticeSize limits a notice, both compressed and not.
 	MaxNoticeSize = 15 << 10
 	// compressionLevel takes half the time of level 9 for 6 bytes more. Lower ones miss repeated hashes.

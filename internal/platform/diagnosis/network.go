@@ -88,13 +88,13 @@ type Observation struct {
 
 // ComputeMedianTime returns the median of the depots' clocks. Any two depots cannot move the median
 // of five outside the honest values, so isKnown is false with fewer.
-func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
-	return computeMedian(reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
+func ComputeMedianTime(committee protocol.Committee, reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
+	return computeMedian(committee, reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
 }
 
 // ComputeMedianHeldTime is ComputeMedianTime without a step that the validators ignore.
-func ComputeMedianHeldTime(reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
-	return computeMedian(reports, getHeldTime)
+func ComputeMedianHeldTime(committee protocol.Committee, reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
+	return computeMedian(committee, reports, getHeldTime)
 }
 
 // getHeldTime returns the clock of a store without a step that the validators ignore.
@@ -102,9 +102,11 @@ func getHeldTime(status *httpapi.Status) protocol.Timestamp {
 	return status.Time.Add(-status.IgnoredClockStep)
 }
 
-func computeMedian(reports []StoreReport, getTime func(*httpapi.Status) protocol.Timestamp) (median protocol.Timestamp, isKnown bool) {
+func computeMedian(committee protocol.Committee, reports []StoreReport,
+	getTime func(*httpapi.Status) protocol.Timestamp,
+) (median protocol.Timestamp, isKnown bool) {
 	times := listDepotValues(reports, getTime)
-	if len(times) < protocol.Quorum {
+	if len(times) < committee.GetWriteQuorum() {
 		return 0, false
 	}
 	return times[len(times)/2], true
@@ -147,10 +149,10 @@ func AssessNetwork(observation *Observation) NetworkHealth {
 }
 
 // DescribeUnreachableNetwork returns the verdict of an observer that reaches too few depots.
-func DescribeUnreachableNetwork(reports []StoreReport) NetworkHealth {
+func DescribeUnreachableNetwork(committee protocol.Committee, reports []StoreReport) NetworkHealth {
 	sets := collectDepotSets(reports)
 	health := newHealth(NetworkUnknown, CauseDepotsUnreachable, "Check the link of this machine. If it works, training has stopped: start the other depots.",
-		"no recent block is known, and %d of %d depots answer", sets.answering.Len(), protocol.DepotCount)
+		"no recent block is known, and %d of %d depots answer", sets.answering.Len(), committee.Len())
 	if sets.answering == 0 && slices.ContainsFunc(reports, func(report StoreReport) bool { return report.Status != nil }) { // Only mirrors were asked.
 		health = newHealth(NetworkUnknown, CauseDepotsUnreachable, "Omit --store, or add --wait, to ask the depots.",
 			"no recent block is known, and no depot was asked for its condition")
@@ -185,6 +187,7 @@ func collectDepotSets(reports []StoreReport) (sets depotSets) {
 }
 
 type assessment struct {
+	committee protocol.Committee
 	*Observation
 	depotSets
 	// now is the ledger time.
@@ -193,10 +196,10 @@ type assessment struct {
 
 func newAssessment(observation *Observation) *assessment {
 	wallTime := observation.LocalTime
-	if median, isKnown := ComputeMedianHeldTime(observation.Reports); isKnown {
+	if median, isKnown := ComputeMedianHeldTime(observation.Roster.GetCommittee(), observation.Reports); isKnown {
 		wallTime = median.Add(observation.ReportAge)
 	}
-	return &assessment{Observation: observation, depotSets: collectDepotSets(observation.Reports), now: wallTime.Add(observation.State.TimeOffset)}
+	return &assessment{committee: observation.Roster.GetCommittee(), Observation: observation, depotSets: collectDepotSets(observation.Reports), now: wallTime.Add(observation.State.TimeOffset)}
 }
 
 func newHealth(state NetworkState, cause HealthCause, remedy, format string, arguments ...any) *NetworkHealth {
@@ -223,7 +226,7 @@ func (a *assessment) describeHealthy() *NetworkHealth {
 	if a.answering == 0 {
 		return newHealth(NetworkHealthy, CauseNone, "", "the ledger is current; no depot was asked for its condition")
 	}
-	return newHealth(NetworkHealthy, CauseNone, "", "the ledger is current, and all %d depots are up", protocol.DepotCount)
+	return newHealth(NetworkHealthy, CauseNone, "", "the ledger is current, and all %d depots are up", a.committee.Len())
 }
 
 // hasFutureBlockTime allows for clocks that differ by max_clock_skew, and a leader that adds as much again.
@@ -234,22 +237,22 @@ func (a *assessment) hasFutureBlockTime() bool {
 func (a *assessment) checkBlocks() *NetworkHealth {
 	blockTime, idleDuration := a.Header.Time, a.IdleDuration
 	claims := listDepotValues(a.Reports, func(status *httpapi.Status) protocol.Timestamp { return status.BlockTime })
-	if len(claims) >= protocol.WeakQuorum && claims[protocol.WeakQuorum-1] > blockTime {
-		blockTime, idleDuration = claims[protocol.WeakQuorum-1], 0 // An honest depot has a block that is at least as late.
+	if len(claims) >= a.committee.GetWeakQuorum() && claims[a.committee.GetWeakQuorum()-1] > blockTime {
+		blockTime, idleDuration = claims[a.committee.GetWeakQuorum()-1], 0 // An honest depot has a block that is at least as late.
 	}
 	age, viewTimeout := protocol.Milliseconds(a.now-blockTime), a.Parameters.ViewTimeout
-	maxIdleDuration := idleBlockInterval + maxViewsPerBlock*viewTimeout
+	maxIdleDuration := idleBlockInterval + protocol.Milliseconds(a.committee.GetWeakQuorum()+1)*viewTimeout
 	// A leader may backdate its block by max_clock_skew and its view's timeout, by a clock that is behind.
 	isOverdue := idleDuration > maxIdleDuration || age > maxIdleDuration+viewTimeout+2*a.Parameters.MaxClockSkew
 	isDue := isOverdue || age > idleBlockInterval+viewTimeout || a.hasFutureBlockTime()
 	switch {
-	case isDue && a.answering.Len() >= protocol.WeakQuorum && a.validators.Len() < protocol.Quorum:
+	case isDue && a.answering.Len() >= a.committee.GetWeakQuorum() && a.validators.Len() < a.committee.GetQuorum():
 		return newHealth(NetworkStalled, CauseTooFewValidators,
 			fmt.Sprintf("Start the daemons or restore the links of %s. Rounds then resume by themselves.", a.formatNames(^a.validators)),
-			"%d of %d validators are up, and %d are needed", a.validators.Len(), protocol.DepotCount, protocol.Quorum)
-	case isOverdue && a.answering.Len() < protocol.WeakQuorum:
-		return new(DescribeUnreachableNetwork(a.Reports))
-	case isOverdue && a.withUnstoredBlocks.Len() >= protocol.WeakQuorum && a.checkStores() != nil:
+			"%d of %d validators are up, and %d are needed", a.validators.Len(), a.committee.Len(), a.committee.GetQuorum())
+	case isOverdue && a.answering.Len() < a.committee.GetWeakQuorum():
+		return new(DescribeUnreachableNetwork(a.committee, a.Reports))
+	case isOverdue && a.withUnstoredBlocks.Len() >= a.committee.GetWeakQuorum() && a.checkStores() != nil:
 		return a.checkStores() // An honest store has later blocks than it can serve.
 	case isOverdue:
 		description := "no block for " + formatDuration(max(age, idleDuration))
@@ -281,14 +284,14 @@ func (a *assessment) checkBlockTime() *NetworkHealth {
 
 // findDepotsReachedByOthers returns the depots that three depots, and so an honest one, report as live.
 func (a *assessment) findDepotsReachedByOthers() (reached protocol.DepotSet) {
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range a.committee.All() {
 		var witnesses protocol.DepotSet
 		for _, report := range a.Reports {
 			if report.Status != nil && report.DepotIndex >= 0 && report.Status.LiveDepots.Contains(depotIndex) {
 				witnesses = witnesses.Add(report.DepotIndex)
 			}
 		}
-		if witnesses.Len() >= protocol.WeakQuorum {
+		if witnesses.Len() >= a.committee.GetWeakQuorum() {
 			reached = reached.Add(depotIndex)
 		}
 	}
@@ -298,7 +301,7 @@ func (a *assessment) findDepotsReachedByOthers() (reached protocol.DepotSet) {
 // isObserverCutOff reports whether too few stores answer to vouch for the others, and none of them shows that
 // too few are running. A depot that is alone cannot tell that from a fault of its own link.
 func (a *assessment) isObserverCutOff() bool {
-	if a.faulty == 0 || a.answering == 0 || a.answering.Len() >= protocol.WeakQuorum {
+	if a.faulty == 0 || a.answering == 0 || a.answering.Len() >= a.committee.GetWeakQuorum() {
 		return false
 	}
 	return a.answering.Len() == 1 || !slices.ContainsFunc(a.Reports, func(report StoreReport) bool {
@@ -311,18 +314,18 @@ func (a *assessment) checkObserver() *NetworkHealth {
 		return nil
 	}
 	return newHealth(NetworkUnknown, CauseDepotsUnreachable, "Check the link and the firewall of this machine. If they work, the other stores accept no connections.",
-		"the ledger is current, but the stores of only %d of %d depots answer", a.answering.Len(), protocol.DepotCount)
+		"the ledger is current, but the stores of only %d of %d depots answer", a.answering.Len(), a.committee.Len())
 }
 
 // checkStores does not count a store that only the observer fails to reach.
 func (a *assessment) checkStores() *NetworkHealth {
 	unusable := a.faulty &^ a.stores &^ (a.findDepotsReachedByOthers() &^ a.answering)
-	if a.isObserverCutOff() || protocol.DepotCount-unusable.Len() >= int(a.Parameters.WriteQuorum) {
+	if a.isObserverCutOff() || a.committee.Len()-unusable.Len() >= int(a.Parameters.WriteQuorum) {
 		return nil
 	}
 	return newHealth(NetworkStalled, CauseTooFewStores,
 		fmt.Sprintf("Start the stores of %s, restore their links or free their disks. Until then no update can be saved.", a.formatNames(unusable)),
-		"the stores of %d of %d depots take uploads, and %d are needed", a.stores.Len(), protocol.DepotCount, a.Parameters.WriteQuorum)
+		"the stores of %d of %d depots take uploads, and %d are needed", a.stores.Len(), a.committee.Len(), a.Parameters.WriteQuorum)
 }
 
 func (a *assessment) checkRounds() *NetworkHealth {
@@ -349,7 +352,7 @@ func (a *assessment) checkDepots() *NetworkHealth {
 			faults = append(faults, a.Roster[report.DepotIndex].Name+": "+strings.ReplaceAll(string(report.Health), "_", " "))
 		}
 	}
-	description := fmt.Sprintf("%d of %d depots are healthy (%s)", protocol.DepotCount-a.faulty.Len(), protocol.DepotCount, strings.Join(slices.Compact(faults), "; "))
+	description := fmt.Sprintf("%d of %d depots are healthy (%s)", a.committee.Len()-a.faulty.Len(), a.committee.Len(), strings.Join(slices.Compact(faults), "; "))
 	switch {
 	case a.damaged != 0:
 		health := newHealth(NetworkDegraded, CauseDamagedDatabase, "It is rebuilt automatically. Check that disk, and afterwards delete ledger.damaged-* there.",

@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -17,7 +18,7 @@ import (
 // healthFixture is a network with a round period of 10 s. A nil status is an unreachable store.
 type healthFixture struct {
 	Observation
-	statuses [protocol.DepotCount]*httpapi.Status
+	statuses [testcommittee.DepotCount]*httpapi.Status
 }
 
 var openedSnapshot = testchain.NewLedger(testchain.NewFixture(testchain.Options{})).AppendNext().Snapshot
@@ -103,11 +104,11 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.LastSummary.Reason = protocol.ReasonTooFewUpdates
 		}},
 		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 1 of 7", func(f *healthFixture) {
-			f.statuses[0].ActiveDepots = protocol.AllDepots
+			f.statuses[0].ActiveDepots = testcommittee.AllDepots
 			clear(f.statuses[1:])
 		}},
 		{0, CauseTooFewUpdates, "Stalled: round 7 was void", func(f *healthFixture) {
-			f.statuses[0].ActiveDepots, f.LastSummary = protocol.AllDepots, voidSummary
+			f.statuses[0].ActiveDepots, f.LastSummary = testcommittee.AllDepots, voidSummary
 			clear(f.statuses[1:])
 		}},
 		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 1 of 7", func(f *healthFixture) {
@@ -115,19 +116,19 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			clear(f.statuses[1:])
 		}},
 		{0, CauseDepotsUnreachable, "Unknown: the ledger is current, but the stores of only 2 of 7", func(f *healthFixture) {
-			f.statuses[0].ActiveDepots, f.statuses[1].ActiveDepots = 0b1, protocol.AllDepots
+			f.statuses[0].ActiveDepots, f.statuses[1].ActiveDepots = 0b1, testcommittee.AllDepots
 			clear(f.statuses[2:])
 		}},
 		{0, CauseTooFewStores, "Stalled: the stores of 2 of 7", func(f *healthFixture) {
-			f.statuses[0].ActiveDepots, f.statuses[1].ActiveDepots = 0b1111, protocol.AllDepots
+			f.statuses[0].ActiveDepots, f.statuses[1].ActiveDepots = 0b1111, testcommittee.AllDepots
 			clear(f.statuses[2:])
 		}},
 		{0, CauseDepotFaults, "Degraded: 4 of 7", func(f *healthFixture) {
-			f.editStatuses(1, func(s *httpapi.Status) { s.LiveDepots = protocol.AllDepots })
+			f.editStatuses(1, func(s *httpapi.Status) { s.LiveDepots = testcommittee.AllDepots })
 			clear(f.statuses[4:])
 		}},
 		{0, CauseTooFewStores, "Stalled: the stores of 4 of 7", func(f *healthFixture) {
-			f.editStatuses(2, func(s *httpapi.Status) { s.LiveDepots = protocol.AllDepots })
+			f.editStatuses(2, func(s *httpapi.Status) { s.LiveDepots = testcommittee.AllDepots })
 			clear(f.statuses[4:])
 		}},
 		{0, CauseDepotFaults, "Degraded: 6 of 7 depots are healthy (depot-3: validator not ready)", func(f *healthFixture) { f.statuses[3].ValidatorFault = "mode starting" }},
@@ -157,8 +158,8 @@ func TestTwoHostileDepotsNeitherHideNorFakeAStall(t *testing.T) {
 			fixture.LastSummary = voidSummary
 		}
 		times := rapid.SampledFrom([]protocol.Timestamp{-1 << 63, 0, fixture.Header.Time, fixture.LocalTime, 1<<63 - 1})
-		for range protocol.MaxFaultyDepots {
-			fixture.statuses[rapid.IntRange(0, protocol.DepotCount-1).Draw(t, "depot")] = rapid.SampledFrom([]*httpapi.Status{nil, {
+		for range testcommittee.MaxFaultyDepots {
+			fixture.statuses[rapid.IntRange(0, testcommittee.DepotCount-1).Draw(t, "depot")] = rapid.SampledFrom([]*httpapi.Status{nil, {
 				Time: times.Draw(t, "time"), BlockTime: times.Draw(t, "block time"), DepotIndex: rapid.Int().Draw(t, "claimed depot"),
 				IsValidatorReachable: rapid.Bool().Draw(t, "validator"), IsDiskFull: rapid.Bool().Draw(t, "full disk"),
 			}}).Draw(t, "status")
@@ -192,8 +193,8 @@ func TestTwoDepotsCannotRaiseTheUnstoredSequence(t *testing.T) {
 		report := StoreReport{DepotIndex: depotIndex, Status: &httpapi.Status{Unstored: unstored}}
 		reports = append(reports, report, report) // A depot may have several stores.
 	}
-	testutil.RequireEqual(t, "result of four depots", CombineUnstoredLedgers(reports), reports[4].Status.Unstored)
-	testutil.RequireEqual(t, "result of two depots", CombineUnstoredLedgers(reports[:4]), &httpapi.UnstoredLedger{})
+	testutil.RequireEqual(t, "result of four depots", CombineUnstoredLedgers(protocol.DefaultCommittee, reports), reports[4].Status.Unstored)
+	testutil.RequireEqual(t, "result of two depots", CombineUnstoredLedgers(protocol.DefaultCommittee, reports[:4]), &httpapi.UnstoredLedger{})
 }
 
 func TestUnstoredEndpointsNeedThreeDepotsThatAgree(t *testing.T) {
@@ -203,11 +204,11 @@ func TestUnstoredEndpointsNeedThreeDepotsThatAgree(t *testing.T) {
 	forged, committed := newDepot(2, "forged:1"), newDepot(2, "committed:1")
 	var reports []StoreReport
 	for depotIndex, claim := range []*httpapi.UnstoredDepot{forged, forged, committed, committed, committed} {
-		testutil.RequireEqual(t, "result without an agreement", CombineUnstoredLedgers(reports).Depots[6], nil)
-		report := StoreReport{DepotIndex: depotIndex, Status: &httpapi.Status{Unstored: &httpapi.UnstoredLedger{Depots: [protocol.DepotCount]*httpapi.UnstoredDepot{6: claim}}}}
+		testutil.RequireEqual(t, "result without an agreement", CombineUnstoredLedgers(protocol.DefaultCommittee, reports).Depots[6], nil)
+		report := StoreReport{DepotIndex: depotIndex, Status: &httpapi.Status{Unstored: &httpapi.UnstoredLedger{Depots: protocol.SlotArray[*httpapi.UnstoredDepot]{6: claim}}}}
 		reports = append(reports, report, report)
 	}
-	testutil.RequireEqual(t, "result", CombineUnstoredLedgers(reports).Depots[6], committed)
+	testutil.RequireEqual(t, "result", CombineUnstoredLedgers(protocol.DefaultCommittee, reports).Depots[6], committed)
 }
 
 func TestNoValidatorIsBlamedForLackingAQuorumInAStall(t *testing.T) {

@@ -35,7 +35,7 @@ func (a *assessment) findLimitingResources() (description, remedy string) {
 			}
 		}
 	}
-	if last := a.LastSummary; saturated.Len() < protocol.WeakQuorum || last == nil || last.CommittedCount >= last.SampledCount {
+	if last := a.LastSummary; saturated.Len() < a.committee.GetWeakQuorum() || last == nil || last.CommittedCount >= last.SampledCount {
 		return "", ""
 	}
 	var descriptions, remedies []string

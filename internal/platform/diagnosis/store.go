@@ -28,12 +28,9 @@ const (
 // maxBlockTimeLag is the block time by which a healthy store may trail the reader.
 const maxBlockTimeLag protocol.Milliseconds = 10_000
 
-// An idle network starts a block after idleBlockInterval. It commits within maxViewsPerBlock view
-// timeouts: those of two faulty leaders and an honest one, and one more for busy machines.
-const (
-	idleBlockInterval protocol.Milliseconds = 5000
-	maxViewsPerBlock                        = protocol.MaxFaultyDepots + 2
-)
+// An idle network starts a block after idleBlockInterval. It commits within f + 2 view
+// timeouts: those of f faulty leaders and an honest one, and one more for busy machines.
+const idleBlockInterval protocol.Milliseconds = 5000
 
 // AssessStatus interprets the body of httpapi.PathStatus. blockTime is the time of the last block
 // that the reader knows, or zero. The status is nil for HealthInvalid.

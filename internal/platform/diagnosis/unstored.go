@@ -12,7 +12,7 @@ func IsOlderThanIdleInterval(blockTime, now protocol.Timestamp) bool {
 
 // CombineUnstoredLedgers returns, for each number, the greatest value that three depots report, or zero. An
 // honest depot has verified at least that value. Of the periods it returns the shortest that three report.
-func CombineUnstoredLedgers(reports []StoreReport) *httpapi.UnstoredLedger {
+func CombineUnstoredLedgers(committee protocol.Committee, reports []StoreReport) *httpapi.UnstoredLedger {
 	selectValue := func(getValue func(*httpapi.UnstoredLedger) uint64) uint64 {
 		values := listDepotValues(reports, func(status *httpapi.Status) uint64 {
 			if status.Unstored == nil {
@@ -20,10 +20,10 @@ func CombineUnstoredLedgers(reports []StoreReport) *httpapi.UnstoredLedger {
 			}
 			return getValue(status.Unstored)
 		})
-		if len(values) < protocol.WeakQuorum {
+		if len(values) < committee.GetWeakQuorum() {
 			return 0
 		}
-		return values[protocol.WeakQuorum-1]
+		return values[committee.GetWeakQuorum()-1]
 	}
 	combined := &httpapi.UnstoredLedger{
 		Round:    selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return unstored.Round }),
@@ -33,15 +33,15 @@ func CombineUnstoredLedgers(reports []StoreReport) *httpapi.UnstoredLedger {
 	if complement := selectValue(func(unstored *httpapi.UnstoredLedger) uint64 { return ^uint64(unstored.RoundPeriod) }); complement != 0 {
 		combined.RoundPeriod = protocol.Milliseconds(^complement)
 	}
-	for depotIndex := range combined.Depots {
-		combined.Depots[depotIndex] = selectUnstoredDepot(reports, depotIndex)
+	for depotIndex := range committee.All() {
+		combined.Depots[depotIndex] = selectUnstoredDepot(committee, reports, depotIndex)
 	}
 	return combined
 }
 
 // selectUnstoredDepot returns the latest value on which three depots agree, or nil. The sequence number must
 // belong to the endpoints, or the next proposal would undo a change.
-func selectUnstoredDepot(reports []StoreReport, depotIndex int) (selected *httpapi.UnstoredDepot) {
+func selectUnstoredDepot(committee protocol.Committee, reports []StoreReport, depotIndex int) (selected *httpapi.UnstoredDepot) {
 	witnesses := map[protocol.Hash]protocol.DepotSet{}
 	for _, report := range reports {
 		if report.DepotIndex < 0 || report.Status == nil || report.Status.Unstored == nil || report.Status.Unstored.Depots[depotIndex] == nil {
@@ -50,7 +50,7 @@ func selectUnstoredDepot(reports []StoreReport, depotIndex int) (selected *httpa
 		claim := report.Status.Unstored.Depots[depotIndex]
 		hash := protocol.HashValue([]any{claim.Sequence, claim.Endpoints, claim.HasPendingReplacement})
 		witnesses[hash] = witnesses[hash].Add(report.DepotIndex)
-		if witnesses[hash].Len() >= protocol.WeakQuorum && (selected == nil || claim.Sequence > selected.Sequence) {
+		if witnesses[hash].Len() >= committee.GetWeakQuorum() && (selected == nil || claim.Sequence > selected.Sequence) {
 			selected = claim
 		}
 	}

@@ -32,8 +32,8 @@ const (
 	publicationShare
 	backgroundShare
 	firstDepotControlShare
-	firstDepotBulkShare = firstDepotControlShare + protocol.DepotCount
-	shareCount          = firstDepotBulkShare + protocol.DepotCount
+	firstDepotBulkShare = firstDepotControlShare + protocol.MaxDepotCount
+	shareCount          = firstDepotBulkShare + protocol.MaxDepotCount
 )
 
 func getShareIndex(class Class, depotIndex int) int {

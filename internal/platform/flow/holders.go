@@ -96,8 +96,8 @@ func (a holderRank) isBetter(b holderRank) bool {
 // nearest successor of the own depot, so that ingress is balanced and a round has 7 holder sets instead of 21.
 func (r *Replication) findSpare(now time.Time, job *Job) (spareIndex int, best holderRank) {
 	spareIndex = -1
-	for distance := 1; distance < protocol.DepotCount; distance++ {
-		depotIndex := (r.ownIndex + distance) % protocol.DepotCount
+	for distance := 1; distance < protocol.MaxDepotCount; distance++ {
+		depotIndex := (r.ownIndex + distance) % protocol.MaxDepotCount
 		spare, candidate := &job.replicas[depotIndex], &r.holders[depotIndex]
 		if !(r.liveDepots &^ job.attested).Contains(depotIndex) || spare.isSelected || now.Before(spare.retryTime) {
 			continue

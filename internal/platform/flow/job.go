@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -32,10 +31,10 @@ type Job struct {
 	receiveTime   time.Time
 	// batchTimes holds, for each segment of a batch, when the batch began.
 	batchTimes []time.Time
-	// progressTimes holds, for each segment and then for the attestation, when all but MaxFaultyDepots
+	// progressTimes holds, for each segment and then for the attestation, when all but f
 	// of the required holders had acknowledged it, or when the attestation became due.
 	progressTimes []time.Time
-	replicas      [protocol.DepotCount]replica
+	replicas      [protocol.MaxDepotCount]replica
 	// attested has been nonempty since attestationTime.
 	attested        protocol.DepotSet
 	attestationTime time.Time
@@ -127,18 +126,17 @@ func (j *Job) getPosition(depotIndex int) int {
 
 // updateProgress extends progressTimes. A delay that all holders share is that of the own link or
 // processor, and so makes none of them late.
-func (j *Job) updateProgress(now time.Time) {
+func (j *Job) updateProgress(committee protocol.Committee, now time.Time) {
 	position := len(j.batchTimes)
 	if position == j.SegmentCount {
 		position++
 	}
-	if honestCount := j.HolderCount - protocol.MaxFaultyDepots; honestCount > 0 {
-		var positions [protocol.DepotCount]int
-		for depotIndex := range positions {
+	if honestCount := j.HolderCount - committee.GetMaxFaultyCount(); honestCount > 0 {
+		var positions [protocol.MaxDepotCount]int
+		for depotIndex := range committee.All() {
 			positions[depotIndex] = j.getPosition(depotIndex)
 		}
-		slices.Sort(positions[:])
-		position = min(position, positions[len(positions)-honestCount])
+		position = min(position, protocol.SelectGreatest(committee, positions, honestCount))
 	}
 	// Attestations are also due after twice the time of the first, so a slow second one does not delay the duplicates.
 	if position == j.SegmentCount && j.attested != 0 && now.Sub(j.attestationTime) >= j.attestationTime.Sub(j.batchTimes[position-1]) {

@@ -74,7 +74,7 @@ const (
 	downloadFraction = 0.22
 	// The shares of all sampled units take unitDownloadFraction of a round at all stores, which is half of
 	// a round at five of seven. A download beyond a share is an excess download.
-	unitDownloadFraction = 0.5 * 5 / protocol.DepotCount
+	unitDownloadFraction = 0.5 * 5 / 7
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
 	minSpareFraction = 0.06

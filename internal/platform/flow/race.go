@@ -53,6 +53,8 @@ func (c *RaceConfig) LimitTargetDuration(size int64) {
 // source is slow too while it is overloaded, so a link that is known to be fast is trusted for longer.
 type Race struct {
 	config RaceConfig
+	// faultyCount is the number of sources that may be hostile.
+	faultyCount int
 	// measurements holds the latest rate of each source that was active, newest last.
 	measurements []measurement
 	// priorRate is the known rate, or else burstRate. Each late source after the first lowers it.
@@ -98,15 +100,15 @@ type activePeriod struct {
 }
 
 // NewRace returns a race that has asked no source.
-func NewRace(config RaceConfig) *Race {
-	return &Race{config: config, priorRate: cmp.Or(config.KnownRate, config.MinRate)}
+func NewRace(committee protocol.Committee, config RaceConfig) *Race {
+	return &Race{config: config, faultyCount: committee.GetMaxFaultyCount(), priorRate: cmp.Or(config.KnownRate, config.MinRate)}
 }
 
 // GetAskTime returns when to ask a further source. The delay grows once an honest one must be
 // among those asked, and from then on only spreads the load.
 func (r *Race) GetAskTime() (askTime time.Time) {
 	if r.waitingCount > 0 {
-		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots-r.config.ExtraAskCount), maxAskDelayDoublings))
+		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-r.faultyCount-r.config.ExtraAskCount), maxAskDelayDoublings))
 	}
 	if r.active != nil {
 		return slices.MaxFunc([]time.Time{askTime, r.active.dueTime, r.active.comparisonEndTime}, time.Time.Compare)
@@ -134,13 +136,13 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	}
 	isTakeover := r.active != nil
 	r.RecordEnd(now)
-	if !slices.ContainsFunc(r.listRecentMeasurements(protocol.MaxFaultyDepots), func(recent measurement) bool { return recent.sourceID == sourceID }) {
+	if !slices.ContainsFunc(r.listRecentMeasurements(r.faultyCount), func(recent measurement) bool { return recent.sourceID == sourceID }) {
 		r.alternationCount = 0
 	} else if isTakeover {
 		r.alternationCount++
 	}
 	r.activationCount++
-	if r.activationCount > protocol.MaxFaultyDepots && remainingSize > 0 {
+	if r.activationCount > r.faultyCount && remainingSize > 0 {
 		r.priorRate /= priorRateDivisor
 	}
 	r.totalSize = max(r.totalSize, remainingSize, protocol.SegmentSize)
@@ -153,7 +155,7 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
 	// become rarer once an honest source must have been among them.
 	maxLead := max(r.config.HedgeDelay, r.config.HedgeDelay*3/4+computeDuration(min(remainingSize, protocol.SegmentSize), minRate))
-	maxLead <<= min(max(0, r.activationCount-protocol.WeakQuorum), maxAskDelayDoublings)
+	maxLead <<= min(max(0, r.activationCount-r.faultyCount-1), maxAskDelayDoublings)
 	// Two sources could otherwise replace each other forever, without a result or a timeout.
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
 	r.active = &activePeriod{sourceID: sourceID, expectedSize: remainingSize, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
@@ -177,18 +179,18 @@ func (r *Race) GetTakeoverTime() time.Time {
 // sourceID. Without a known rate, it is infinite until an honest source has surely been measured: one
 // pause of a short period may be a lost packet, so such a period needs a further source.
 func (r *Race) getReferenceRate(sourceID int) float64 {
-	rate, comparedCount, requiredCount := r.priorRate, 0, protocol.MaxFaultyDepots
+	rate, comparedCount, requiredCount := r.priorRate, 0, r.faultyCount
 	for _, other := range slices.Backward(r.measurements) {
 		if other.sourceID == sourceID {
 			continue
 		}
 		rate = max(rate, other.provenRate)
-		if comparedCount < protocol.MaxFaultyDepots {
+		if comparedCount < r.faultyCount {
 			rate = max(rate, other.rate)
 		}
 		comparedCount++
 		if other.rate > 2*other.provenRate {
-			requiredCount = protocol.WeakQuorum
+			requiredCount = r.faultyCount + 1
 		}
 	}
 	if comparedCount < requiredCount && r.config.KnownRate == 0 {
@@ -207,7 +209,7 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 		active.comparisonEndTime = active.startTime.Add(min(now.Sub(active.startTime)+active.maxLead*3/4, minComparedSegments*active.maxLead))
 	}
 	active.burstSize += size
-	if active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 && r.activationCount <= protocol.WeakQuorum+protocol.MaxFaultyDepots {
+	if active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 && r.activationCount <= 2*r.faultyCount+1 {
 		// Buffers let a burst exceed the rate of the link.
 		rate := float64(active.burstSize) / max(now.Sub(active.burstTime), minBurstDuration).Seconds() / priorRateDivisor
 		r.priorRate, r.burstRate = max(r.priorRate, rate), max(r.burstRate, rate)
@@ -225,8 +227,8 @@ func (r *Race) RecordCompletion(now time.Time) {
 	r.active.size = max(r.active.size, r.active.expectedSize) // The last segments of an upload get no proof.
 	r.recordRate(now)
 	r.completionCount++
-	delay := r.config.ResultDelay << min(max(0, r.completionCount-protocol.MaxFaultyDepots), maxResultDelayDoublings)
-	if r.completionCount == protocol.MaxFaultyDepots {
+	delay := r.config.ResultDelay << min(max(0, r.completionCount-r.faultyCount), maxResultDelayDoublings)
+	if r.completionCount == r.faultyCount {
 		delay = min(delay, r.config.HedgeDelay)
 	}
 	r.active.dueTime, r.active.isHedged = now.Add(delay), false
@@ -261,10 +263,10 @@ func (r *Race) listRecentMeasurements(maxCount int) []measurement {
 // GetMinRate returns a rate that the link has reached.
 func (r *Race) GetMinRate() float64 {
 	rate := r.burstRate
-	if len(r.measurements) < protocol.WeakQuorum {
+	if len(r.measurements) <= r.faultyCount {
 		rate = max(rate, r.priorRate)
 	}
-	for _, recent := range r.listRecentMeasurements(protocol.WeakQuorum) {
+	for _, recent := range r.listRecentMeasurements(r.faultyCount + 1) {
 		rate = max(rate, recent.provenRate)
 	}
 	return rate
@@ -274,7 +276,7 @@ func (r *Race) GetMinRate() float64 {
 // unknown rate stays zero, unless a source has shown that the link is no limit.
 func (r *Race) GetRate() float64 {
 	rate := r.GetMinRate()
-	if r.config.KnownRate == 0 && len(r.measurements) < protocol.WeakQuorum && minRateFraction*rate < min(r.config.SufficientRate, SufficientUploadRate) {
+	if r.config.KnownRate == 0 && len(r.measurements) <= r.faultyCount && minRateFraction*rate < min(r.config.SufficientRate, SufficientUploadRate) {
 		return 0
 	}
 	return rate

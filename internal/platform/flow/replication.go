@@ -15,17 +15,18 @@ import (
 // from there to its attestation. An upload starts while enough windows have room. A replica that the
 // others have overtaken gets a duplicate at a depot with room, so overload never adds work.
 type Replication struct {
+	committee  protocol.Committee
 	ownIndex   int
 	liveDepots protocol.DepotSet
-	holders    [protocol.DepotCount]holder
+	holders    [protocol.MaxDepotCount]holder
 	// leases is ascending by leaseEndTime.
 	leases []*Job
 	jobs   []*Job
 }
 
-// SetDepots sets the own depot, and the other depots that answer probes.
-func (r *Replication) SetDepots(ownIndex int, liveDepots protocol.DepotSet) {
-	r.ownIndex, r.liveDepots = ownIndex, liveDepots.Remove(ownIndex)
+// SetDepots sets the committee, the own depot, and the other depots that answer probes.
+func (r *Replication) SetDepots(committee protocol.Committee, ownIndex int, liveDepots protocol.DepotSet) {
+	r.committee, r.ownIndex, r.liveDepots = committee, ownIndex, liveDepots.Remove(ownIndex)
 }
 
 // StartRound forgets what held for the previous round only.
@@ -160,7 +161,7 @@ func (r *Replication) EndOffer(now time.Time, job *Job, depotIndex int, outcome 
 // EndJob ends a job at any stage. The caller ends its offers, whose results no longer count.
 func (r *Replication) EndJob(ended *Job) {
 	r.countReplicas(ended, -1)
-	ended.replicas, ended.startTime, ended.leaseSize = [protocol.DepotCount]replica{}, time.Time{}, 0
+	ended.replicas, ended.startTime, ended.leaseSize = [protocol.MaxDepotCount]replica{}, time.Time{}, 0
 	r.jobs = slices.DeleteFunc(r.jobs, func(other *Job) bool { return other == ended })
 }
 
@@ -184,7 +185,7 @@ func (r *Replication) changeJob(now time.Time, job *Job, change func()) {
 		job.leaseSize = 0
 	}
 	job.isLeased = now.Before(job.leaseEndTime)
-	job.updateProgress(now)
+	job.updateProgress(r.committee, now)
 	r.selectHolders(now, job)
 	r.countReplicas(job, 1)
 	for depotIndex := range job.replicas {
@@ -229,7 +230,7 @@ func (r *Replication) selectHolders(now time.Time, job *Job) {
 // Advance forwards late batches, repeats failed offers and duplicates overtaken replicas. The caller
 // calls it every AdvanceInterval while there are jobs.
 func (r *Replication) Advance(now time.Time) {
-	var lags, delays [protocol.DepotCount]time.Duration
+	var lags, delays [protocol.MaxDepotCount]time.Duration
 	lowestDelay := time.Hour
 	for depotIndex := range r.liveDepots.All() {
 		if other := &r.holders[depotIndex]; other.wasteScore == 0 {
@@ -241,17 +242,16 @@ func (r *Replication) Advance(now time.Time) {
 		other.lag, other.delay = other.lag-other.lag/decayStepCount, other.delay-other.delay/decayStepCount
 		lags[depotIndex], delays[depotIndex], other.isSlow = other.lag, other.delay, other.delay > lowestDelay+maxExtraDelay
 	}
-	maxLag, maxDelay := minOvertakingLag+2*getHonestBound(lags), getHonestBound(delays)
+	maxLag, maxDelay := minOvertakingLag+2*r.getHonestBound(lags), r.getHonestBound(delays)
 	for _, job := range r.jobs {
 		r.changeJob(now, job, func() { r.markOvertakenReplica(now, job, maxLag, maxDelay) })
 	}
 }
 
-// getHonestBound returns the third highest of durations. At least one honest depot has that much, so it
+// getHonestBound returns the greatest of durations that f + 1 depots reach. At least one honest depot has that much, so it
 // is normal on these links.
-func getHonestBound(durations [protocol.DepotCount]time.Duration) time.Duration {
-	slices.Sort(durations[:])
-	return durations[protocol.DepotCount-protocol.WeakQuorum]
+func (r *Replication) getHonestBound(durations [protocol.MaxDepotCount]time.Duration) time.Duration {
+	return protocol.SelectGreatest(r.committee, durations, r.committee.GetWeakQuorum())
 }
 
 // markOvertakenReplica marks the first replica of job that lags by more than maxLag, if a spare depot

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -44,17 +45,17 @@ type replicationDriver struct {
 	now     time.Time
 	events  map[int64][]func()
 	link    simulatedLink
-	depots  [protocol.DepotCount]simulatedHolder
+	depots  [testcommittee.DepotCount]simulatedHolder
 	waiting []*simulatedUpload
 	// heldCounts holds the segments that each depot has of the next upload.
-	heldCounts     [protocol.DepotCount]int
+	heldCounts     [testcommittee.DepotCount]int
 	certifiedCount int
 }
 
 type simulatedUpload struct {
 	Job
-	heldCounts   [protocol.DepotCount]int
-	isOffered    [protocol.DepotCount]bool
+	heldCounts   [testcommittee.DepotCount]int
+	isOffered    [testcommittee.DepotCount]bool
 	witnesses    Witnesses
 	sentCount    int
 	hasCompleted bool
@@ -65,7 +66,7 @@ func newReplicationDriver() *replicationDriver {
 	for depotIndex := range d.depots {
 		d.depots[depotIndex] = simulatedHolder{link: simulatedLink{rate: testLinkRate}, resultDelay: 20 * time.Millisecond, outcome: OutcomeAttested}
 	}
-	d.SetDepots(0, protocol.AllDepots)
+	d.SetDepots(protocol.DefaultCommittee, 0, testcommittee.AllDepots)
 	return d
 }
 
@@ -86,7 +87,7 @@ func (d *replicationDriver) addUploads(uploadCount, holderCount int) {
 
 // continueUpload sends what the proofs allow the unit to send.
 func (d *replicationDriver) continueUpload(upload *simulatedUpload) {
-	limit := min(testSegmentCount, GetSendLimit(upload.heldCounts[0], upload.witnesses.CountProven(0)))
+	limit := min(testSegmentCount, GetSendLimit(upload.heldCounts[0], upload.witnesses.CountProven(protocol.DefaultCommittee, 0)))
 	if limit > upload.sentCount || upload.startTime.IsZero() {
 		upload.sentCount = limit
 		d.schedule(d.now.Add(testRoundTrip), func() {
@@ -167,7 +168,7 @@ func (d *replicationDriver) runJobs(jobCount int) {
 	d.runFor(10 * time.Second)
 }
 
-func (d *replicationDriver) listOfferCounts() (counts [protocol.DepotCount]int) {
+func (d *replicationDriver) listOfferCounts() (counts [testcommittee.DepotCount]int) {
 	for depotIndex, other := range d.depots {
 		counts[depotIndex] = other.offerCount
 	}
@@ -318,7 +319,7 @@ func TestSlowHoldersThatAreNeededFinish(t *testing.T) {
 
 func TestRefusalIsRetriedRarelyAndCountsAsNoWaste(t *testing.T) {
 	d := newReplicationDriver()
-	d.SetDepots(0, 0b11110)
+	d.SetDepots(protocol.DefaultCommittee, 0, 0b11110)
 	d.depots[1].outcome = OutcomeRefused
 	d.runJobs(1)
 	if d.certifiedCount != 0 || d.depots[1].offerCount > 12 || d.depots[1].segmentCount > minUploadWindow || d.holders[1].wasteScore != 0 {
@@ -335,7 +336,7 @@ func TestResumedJobSendsOnlyWhatItsHoldersLack(t *testing.T) {
 	d := newReplicationDriver()
 	d.heldCounts = [...]int{40, 0, 0, 40, 40, 40, 0}
 	d.runJobs(1)
-	var sentCounts [protocol.DepotCount]int
+	var sentCounts [testcommittee.DepotCount]int
 	for depotIndex, other := range d.depots {
 		sentCounts[depotIndex] = other.segmentCount
 	}

@@ -1,21 +1,18 @@
 package flow
 
 import (
-	"slices"
-
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Witnesses holds the number of segments of an upload that each depot has signed for.
-type Witnesses [protocol.DepotCount]int
+type Witnesses [protocol.MaxDepotCount]int
 
-// CountProven returns the number of segments that two depots other than the entry depot hold. One
-// of the three is honest, so the unit never sends those again.
-func (w *Witnesses) CountProven(entryIndex int) int {
+// CountProven returns the number of segments that f depots other than the entry depot hold. One
+// of the f + 1 is honest, so the unit never sends those again.
+func (w *Witnesses) CountProven(committee protocol.Committee, entryIndex int) int {
 	others := *w
 	others[entryIndex] = 0
-	slices.Sort(others[:])
-	return others[len(others)-protocol.MaxFaultyDepots]
+	return protocol.SelectGreatest(committee, others, committee.GetMaxFaultyCount())
 }
 
 // GetSendLimit returns the number of segments that a unit may have sent to an entry store at which

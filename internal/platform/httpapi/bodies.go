@@ -145,7 +145,7 @@ type UnstoredLedger struct {
 	// RoundPeriod is the shorter of the periods of the current and the next round.
 	RoundPeriod protocol.Milliseconds `json:"round_period_ms"`
 	// Depots is nil for a depot without an endpoints proposal, new addresses or a pending replacement in those blocks.
-	Depots [protocol.DepotCount]*UnstoredDepot `json:"depots"`
+	Depots protocol.SlotArray[*UnstoredDepot] `json:"depots"`
 }
 
 // UnstoredDepot holds the sequence number of a depot's last endpoints proposal, and its current endpoints.

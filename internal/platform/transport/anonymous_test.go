@@ -22,6 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -523,7 +524,7 @@ func TestReconnectingPlainClientHasABoundedRate(t *testing.T) {
 func TestCheckInsOfALargeFleetAtOneAddressAreNotDelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The 85,000 units of one address check in at seven stores within 6 s.
-		const checkInCount, duration = 85_000 / protocol.DepotCount, 6 * time.Second
+		const checkInCount, duration = 85_000 / testcommittee.DepotCount, 6 * time.Second
 		server := startLimitedServer(t)
 		for range checkInCount {
 			startTime := time.Now()

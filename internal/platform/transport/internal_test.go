@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -53,7 +54,7 @@ func TestConnectionTableKeepsItsLimitsAndNeverEvictsAPeer(t *testing.T) {
 			case owner == 0:
 				table.removeConnection(selected)
 			case owner < 18:
-				table.protectConnection(selected, connectionOwner{key: protocol.PublicKey{owner}, isPeer: owner <= protocol.DepotCount})
+				table.protectConnection(selected, connectionOwner{key: protocol.PublicKey{owner}, isPeer: owner <= testcommittee.DepotCount})
 			}
 		}
 		for _, connection := range connections {

@@ -18,7 +18,7 @@ const (
 	// keepAliveInterval is the longest silence of an upload that waits. It is below defaultStallTimeout.
 	keepAliveInterval = 15 * time.Second
 	// maxReportSizePerSegment allows a report of about 180 bytes, with TLS, for each proof of each depot.
-	maxReportSizePerSegment = 256 * protocol.DepotCount
+	maxReportSizePerSegment = 256 * protocol.MaxDepotCount
 	// maxErrorMessageSize limits the message of a remote error, and maxErrorCodeSize its code.
 	maxErrorMessageSize = 512
 	maxErrorCodeSize    = 64

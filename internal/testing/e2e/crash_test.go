@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -64,18 +65,18 @@ func TestNewValidatorsStartInAnyOrder(t *testing.T) {
 		n := newNetwork(t, smallNetwork)
 		nodes := n.plan.Layout.ListNodes()
 		testutil.RequireNoError(t, n.cluster.StartNodes(n.ctx, devnet.FilterNodes(nodes, devnet.RoleStore)...))
-		order := rand.New(rand.NewPCG(seed, 0)).Perm(protocol.DepotCount)
+		order := rand.New(rand.NewPCG(seed, 0)).Perm(testcommittee.DepotCount)
 		for startedCount, depotIndex := range order {
 			switch startedCount {
-			case protocol.Quorum - 1:
+			case testcommittee.Quorum - 1:
 				n.requireNoCheckpoint()
-			case protocol.Quorum:
+			case testcommittee.Quorum:
 				n.waitForNewRound()
 			}
 			testutil.RequireNoError(t, n.cluster.StartNodes(n.ctx, devnet.Node{Role: devnet.RoleValidator, DepotIndex: depotIndex}))
 		}
 		// The remaining five include the two that started after the first block.
-		n.killDepots(order[:protocol.MaxFaultyDepots]...)
+		n.killDepots(order[:testcommittee.MaxFaultyDepots]...)
 		n.checkOutcome(n.saveUpdates(n.unitKeys[:smallNetwork.minUpdates]))
 		n.requireAudit()
 		n.cluster.StopAll()

@@ -23,6 +23,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -49,7 +50,7 @@ func (f *fleetExplorer) FindReport(unit protocol.PublicKey) *protocol.UnitReport
 }
 
 func (f *fleetExplorer) fetchStatus(_ context.Context, store peers.Peer) ([]byte, error) {
-	if store.DepotIndex >= protocol.DepotCount-int(f.stoppedDepotCount.Load()) {
+	if store.DepotIndex >= testcommittee.DepotCount-int(f.stoppedDepotCount.Load()) {
 		return nil, errors.New("connection refused")
 	}
 	snapshot := f.mirror.GetSnapshot()

@@ -21,8 +21,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // shellBlockPattern matches a block of the guide. Its first line lists the roles that run it.
@@ -68,7 +68,7 @@ func runProgram(t *testing.T, name string, arguments ...string) string {
 
 func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 	const portsPerDepot, firstUnitCount, newUnitCount = 4, 3, 2
-	ports, err := devnet.ReservePorts(portsPerDepot * protocol.DepotCount)
+	ports, err := devnet.ReservePorts(portsPerDepot * testcommittee.DepotCount)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	release, exchange := buildRelease(t, runtime.GOARCH), t.TempDir()
@@ -79,7 +79,7 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 			"PATH="+directory+"/prefix/bin:"+os.Getenv("PATH"), "DIRECTORY="+directory+"/state", privacy.DeviceDirectoryVariable+"="+directory+"/noise")})
 		return machines[len(machines)-1]
 	}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range testcommittee.DepotCount {
 		depot, port := "DEPOT="+devnet.FormatDepotName(depotIndex), ports.First+portsPerDepot*depotIndex
 		server := addMachine([]string{"server", "server without systemd"},
 			depot, "HOST=localhost", fmt.Sprint("PORT=", port), fmt.Sprint("MONITORING_PORT=", port+2))

@@ -23,6 +23,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -52,7 +53,7 @@ func (n *testNetwork) applyProposal(arguments ...string) {
 	n.t.Helper()
 	path := filepath.Join(n.t.TempDir(), "proposal.json")
 	n.runCommand(slices.Concat([]string{"proposal", "create"}, arguments, []string{"--output", path})...)
-	for depotIndex := range protocol.Quorum {
+	for depotIndex := range testcommittee.Quorum {
 		n.runCommand("proposal", "sign", path, "--key", filepath.Join(n.cluster.Directory, devnet.FormatDepotName(depotIndex), "operator.key"))
 	}
 	n.runCommand("proposal", "submit", path, "--wait")

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -30,7 +31,7 @@ func TestExternalRollingUpgrade(t *testing.T) {
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.restartUnit(earlyUnit, executable)
 	u.waitForLog(earlyUnit, `msg="update saved"`)
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range testcommittee.DepotCount {
 		u.replaceDepots(depotIndex)
 		u.runCommand("status --wait 2m")
 		checkAggregation(t, u.finishWholeRound())

@@ -23,6 +23,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -40,7 +41,7 @@ const blocksPerHistoryRound = 1000
 type historyWriter struct {
 	*testNetwork
 	chain         *chain.Chain
-	validatorKeys [protocol.DepotCount]*protocol.PrivateKey
+	validatorKeys [testcommittee.DepotCount]*protocol.PrivateKey
 }
 
 func generateSignatures(signers protocol.DepotSet) protocol.MultiSignature {
@@ -84,7 +85,7 @@ func (w *historyWriter) buildRound(updateCount int) (results []*chain.Result) {
 	manifest := appendBlock(round.Deadline).State.Round.Manifest
 	appendBlock(round.Deadline+1, protocol.Entry{Model: &protocol.ModelCertificate{
 		Statement:    protocol.ModelStatement{Round: round.Number, Manifest: manifest, Model: round.BaseModel},
-		Attestations: generateSignatures(1<<protocol.WeakQuorum - 1),
+		Attestations: generateSignatures(1<<testcommittee.WeakQuorum - 1),
 	}})
 	return results
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -82,7 +83,7 @@ func createReleasedNetwork(t *testing.T, oldVersion uint64) *upgradeTest {
 			t.Log(strings.Join(u.searchLogs(`level=(WARN|ERROR)`), "\n"))
 		}
 	})
-	for depotIndex := range protocol.Quorum {
+	for depotIndex := range testcommittee.Quorum {
 		u.operatorKeys = append(u.operatorKeys, getOperatorKeyPath(depotIndex))
 	}
 	return u
@@ -107,7 +108,7 @@ func runUpgradeTest(t *testing.T, oldVersion uint64) {
 	status := u.runCommand("status --wait 2m")
 	requireText(t, status, fmt.Sprintf("protocol version %d is in force", oldVersion))
 	supportText := fmt.Sprint("versions 1 to ", protocol.LatestVersion)
-	requireEqual(t, "daemons with "+supportText, 2*protocol.DepotCount, strings.Count(status, supportText))
+	requireEqual(t, "daemons with "+supportText, 2*testcommittee.DepotCount, strings.Count(status, supportText))
 	firstRound := u.finishRound() + 1
 	for version := oldVersion + 1; version <= protocol.LatestVersion; version++ {
 		copyPaths := u.signProposal(fmt.Sprint("upgrade ", version), u.operatorKeys...)
@@ -232,7 +233,7 @@ func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
 	proposal := protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: math.MaxUint64, Action: protocol.Action{Upgrade: &protocol.Upgrade{Version: 6}}}
 	submitProposal(n.plan.SignProposal(n.genesis.ID, proposal), "install fedledger 0.6 or later")
 	n.applyProposal("abandon 1")
-	for depotIndex := range protocol.Quorum {
+	for depotIndex := range testcommittee.Quorum {
 		proposal.Action = protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(depotIndex)}}
 		signed := &protocol.SignedProposal{Proposal: proposal}
 		signed.AddSignature(n.genesis.ID, n.plan.DeriveKey(devnet.RoleValidator, depotIndex))

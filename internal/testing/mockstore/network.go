@@ -20,6 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -51,7 +52,7 @@ type Options struct {
 // Network is seven stores that serve History.
 type Network struct {
 	*History
-	Stores [protocol.DepotCount]*Store
+	Stores [testcommittee.DepotCount]*Store
 	// DialContext connects to the stores of RunInVirtualTime. It is nil after Start.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Memory is the network of DialContext, to which a test may add mirrors.
@@ -82,7 +83,7 @@ func startNetwork(scope Scope, options Options, stack transport.Stack, openListe
 	config.Parameters.MinRoundDuration = cmp.Or(protocol.NewMilliseconds(options.MinRoundDuration), config.Parameters.MinRoundDuration)
 	config.Parameters.ReleaseInterval = options.ReleaseInterval
 	files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
-	var listeners [protocol.DepotCount]*socket
+	var listeners [testcommittee.DepotCount]*socket
 	fixture := testchain.NewFixture(testchain.Options{
 		Version: options.Version, Config: config, Model: files.Hashes, Retention: options.Retention,
 		Endpoints: func(depotIndex int) protocol.Endpoints {

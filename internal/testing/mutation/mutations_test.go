@@ -37,7 +37,7 @@ func buildFixedAbstention(abstainThrough string) []replacement {
 	const signature = "func (e *Engine) advanceStart() {\n"
 	return []replacement{{"internal/daemons/validator/engine/restart.go", signature, signature + `
 		for height := uint64(0); !e.restart.record.IsComplete && e.depotIndex >= 0 && height <= e.getHeight(); height++ {
-			if _, intactCount := e.countResponses(height); intactCount >= protocol.Quorum {
+			if _, intactCount := e.countResponses(height); intactCount >= e.getCommittee().GetQuorum() {
 				e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: height + 2, AbstainThrough: ` + abstainThrough + `})
 			}
 		}
@@ -47,7 +47,7 @@ func buildFixedAbstention(abstainThrough string) []replacement {
 var mutations = []mutation{
 	{
 		name:              "quorum_of_four",
-		replacements:      []replacement{{"protocol/limits.go", "Quorum = DepotCount - MaxFaultyDepots\n", "Quorum = 4\n"}},
+		replacements:      []replacement{{"protocol/committee.go", "max(1, c.Len()-c.GetMaxFaultyCount())", "4"}},
 		scenario:          "no-quorum.toml",
 		rules:             []history.Rule{history.RuleQuorum, history.RuleStall},
 		simulationFailure: "fork at height",

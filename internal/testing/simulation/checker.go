@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -76,7 +77,7 @@ func (c *checker) checkLedgerWrite(n *node, commits []engine.Commit, signed *pro
 		}
 	}
 	if signed != nil {
-		c.checkCheckpoint(n, signed, protocol.Quorum)
+		c.checkCheckpoint(n, signed, testcommittee.Quorum)
 	}
 }
 
@@ -94,7 +95,7 @@ func (c *checker) checkNewBlock(commit engine.Commit) {
 	if certificate.Vote != expectedVote {
 		w.reportViolation("block %d has a certificate of vote %+v, expected %+v", header.Height, certificate.Vote, expectedVote)
 	}
-	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures, protocol.Quorum)
+	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures, testcommittee.Quorum)
 	maxOffset := c.maxClockOffset + max(parent.State.TimeOffset.ToDuration(), w.localTimeOffset)
 	maxTime := max(parent.Header.Time+1, testchain.StartTime.Add(protocol.NewMilliseconds(w.now+maxOffset+maxClockSkew)))
 	if header.Time > maxTime {
@@ -108,7 +109,7 @@ func (c *checker) checkNewBlock(commit engine.Commit) {
 }
 
 func (c *checker) checkSignatures(keys *protocol.DepotKeys, message []byte, signatures protocol.MultiSignature, threshold int) {
-	if err := signatures.CheckSigners(threshold); err != nil {
+	if err := signatures.CheckSigners(protocol.DefaultCommittee, threshold); err != nil {
 		c.world.reportViolation("signatures on %q: %v", message, err)
 	}
 	for depotIndex, signature := range signatures.All() {
@@ -187,7 +188,7 @@ func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
 	}
 	if vote.Type == protocol.VoteCommit {
 		c.commitVoters[vote] = c.commitVoters[vote].Add(n.depotIndex)
-		if (c.commitVoters[vote] | w.listByzantineDepots()).Len() >= protocol.Quorum {
+		if (c.commitVoters[vote] | w.listByzantineDepots()).Len() >= testcommittee.Quorum {
 			c.checkDecision(vote.Height, vote.Block)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -73,7 +74,7 @@ func (w *world) repairDisks() {
 	for _, n := range w.listNodes(roleHonest) {
 		switch withDepot := faultyDepots.Add(n.depotIndex); {
 		case w.isRecovered(n):
-		case withDepot.Len() <= protocol.MaxFaultyDepots:
+		case withDepot.Len() <= testcommittee.MaxFaultyDepots:
 			faultyDepots = withDepot
 		default:
 			n.crashProcess()

@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -14,13 +15,13 @@ import (
 // for proof of an old disk. Forcing one of them adds no third fault.
 func TestFormerEquivocatorsAndAWipedValidatorStallUntilAnEquivocatorIsOverridden(t *testing.T) {
 	runScenario(t, func(w *world) {
-		equivocators := w.nodes[:protocol.MaxFaultyDepots]
+		equivocators := w.nodes[:testcommittee.MaxFaultyDepots]
 		w.runFor(viewTimeout / 4)
 		for _, n := range equivocators {
 			n.role = roleScripted
 			hostile := &attacker{node: n}
 			vote := hostile.signVote(protocol.Vote{Type: protocol.VotePrepare, Height: w.getHeight() + 1, View: 1, Block: protocol.Hash{1}})
-			for _, recipient := range w.nodes[protocol.MaxFaultyDepots:] {
+			for _, recipient := range w.nodes[testcommittee.MaxFaultyDepots:] {
 				recipient.engine.Receive(recipient.readClocks(), n.key.GetPublicKey(), &engine.Message{Consensus: &consensus.Message{Vote: vote}})
 			}
 		}
@@ -50,17 +51,17 @@ func checkHonestSeeds(t *testing.T, version uint64) {
 	config.Parameters.RoundPeriod = protocol.NewMilliseconds(period)
 	fixture := testchain.NewFixture(testchain.Options{Version: version, UnitCount: unitCount, Config: &config})
 	runScenarioOnFixture(t, fixture, func(w *world) {
-		for _, depotIndex := range w.random.Perm(protocol.DepotCount)[:protocol.MaxFaultyDepots] {
+		for _, depotIndex := range w.random.Perm(testcommittee.DepotCount)[:testcommittee.MaxFaultyDepots] {
 			n := w.nodes[depotIndex]
 			n.role, n.attacker = roleScripted, &attacker{node: n, attacks: attackSet(w.random.Uint32()) &^ attackNeverCommit}
 		}
 		w.startWorkload(period/6, 0.5)
-		w.runUntil("each depot has been first", (protocol.DepotCount+1)*period, func() bool {
-			return w.checker.getSnapshot().State.Round.Number > protocol.DepotCount
+		w.runUntil("each depot has been first", (testcommittee.DepotCount+1)*period, func() bool {
+			return w.checker.getSnapshot().State.Round.Number > testcommittee.DepotCount
 		})
 		for height := 2; height < len(w.checker.results); height++ {
 			finished, result := w.checker.results[height-1].Snapshot.State.Round, w.checker.results[height]
-			eligible := slices.Collect((protocol.AllDepots &^ w.checker.results[height-1].Snapshot.State.DemotedDepots).All())
+			eligible := slices.Collect((testcommittee.AllDepots &^ w.checker.results[height-1].Snapshot.State.DemotedDepots).All())
 			first := w.nodes[eligible[finished.Number%uint64(len(eligible))]]
 			if !result.HasOpenedRound || first.role != roleHonest {
 				continue

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -52,7 +53,7 @@ func TestSpreadUpdatesShareBlocksWithoutViewChanges(t *testing.T) {
 // Each message and each write takes up to a view timeout, so a block needs about four.
 func TestSaturatedValidatorsKeepTheirLongerTimeoutUntilBlocksAreFastAgain(t *testing.T) {
 	fixture := newLoadFixture()
-	for stoppedCount := range protocol.MaxFaultyDepots + 1 {
+	for stoppedCount := range testcommittee.MaxFaultyDepots + 1 {
 		runScenarioOnFixture(t, fixture, func(w *world) {
 			crashNodes(w.nodes[:stoppedCount]...)
 			w.startWorkload(viewTimeout/2, 1)
@@ -65,7 +66,7 @@ func TestSaturatedValidatorsKeepTheirLongerTimeoutUntilBlocksAreFastAgain(t *tes
 			w.runFor(10 * viewTimeout)
 			leader := slices.IndexFunc(w.nodes, func(n *node) bool { return n.engine != nil })
 			w.dropProposals(protocol.DepotSet(0).Add(leader))
-			for range protocol.DepotCount {
+			for range testcommittee.DepotCount {
 				w.commitOneBlock(2 * viewTimeout)
 			}
 			w.dropProposals(0)

@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -14,7 +15,7 @@ const (
 	// maxRotationCount leaves two honest genesis keys, so that no node needs bootstrap peers.
 	maxRotationCount = 3
 	// maxLeakedKeyCount keeps the hostile keys of each validator set below a quorum.
-	maxLeakedKeyCount = protocol.Quorum - 1 - protocol.MaxFaultyDepots
+	maxLeakedKeyCount = testcommittee.Quorum - 1 - testcommittee.MaxFaultyDepots
 )
 
 // actionBuilder returns an action for the latest snapshot.
@@ -56,7 +57,7 @@ func (w *world) signProposal(action protocol.Action) *protocol.Entry {
 		Version: snapshot.State.Version, Sequence: snapshot.Governance.Sequence + 1, ExpiryRound: math.MaxUint32, Action: action,
 	}}
 	signed.Proposal.SetBase(snapshot.GetNextSettings().Config)
-	for _, operatorKey := range w.fixture.OperatorKeys[:protocol.Quorum] {
+	for _, operatorKey := range w.fixture.OperatorKeys[:testcommittee.Quorum] {
 		signed.AddSignature(snapshot.NetworkID, operatorKey)
 	}
 	return &protocol.Entry{Proposal: signed}
@@ -101,7 +102,7 @@ func (w *world) rotateRandomKey() {
 		return
 	}
 	w.operators.rotationCount++
-	successor := w.rotateValidatorKey(w.random.IntN(protocol.DepotCount), w.operators.rotationCount)
+	successor := w.rotateValidatorKey(w.random.IntN(testcommittee.DepotCount), w.operators.rotationCount)
 	if w.listByzantineDepots().Contains(successor.depotIndex) {
 		successor.role = roleTwin
 		w.addTwin(successor)

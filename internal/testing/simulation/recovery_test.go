@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -36,7 +37,7 @@ func TestUnrecordedVotesOfRunningValidatorsDoNotStallARecovery(t *testing.T) {
 			w.waitForProgress(progressTimeout)
 		}
 		w.runFor(viewTimeout / 4)
-		w.sendUnrecordedVotes(w.nodes[:protocol.MaxFaultyDepots], late)
+		w.sendUnrecordedVotes(w.nodes[:testcommittee.MaxFaultyDepots], late)
 		w.conditions.isBlocked = nil
 		w.runFor(viewTimeout)
 		wipeNodes(w.nodes[2])
@@ -66,7 +67,7 @@ func checkProgressAfter(t *testing.T, applyFaults func(*world)) error {
 func TestLostDiskBesideTwoStoppedValidators(t *testing.T) {
 	knownissue.ExpectFailure(t, "a lost disk beside two stopped validators stalls the ledger", func() error {
 		return checkProgressAfter(t, func(w *world) {
-			crashNodes(w.nodes[:protocol.MaxFaultyDepots]...)
+			crashNodes(w.nodes[:testcommittee.MaxFaultyDepots]...)
 			wipeNodes(w.nodes[2])
 		})
 	})
@@ -75,8 +76,8 @@ func TestLostDiskBesideTwoStoppedValidators(t *testing.T) {
 func TestLostDiskBesideTwoValidatorsThatRestartAfterUnrecordedVotes(t *testing.T) {
 	knownissue.ExpectFailure(t, "three validators that abstain stall the ledger", func() error {
 		return checkProgressAfter(t, func(w *world) {
-			hostile := w.nodes[:protocol.MaxFaultyDepots]
-			w.sendUnrecordedVotes(hostile, w.nodes[protocol.MaxFaultyDepots:]...)
+			hostile := w.nodes[:testcommittee.MaxFaultyDepots]
+			w.sendUnrecordedVotes(hostile, w.nodes[testcommittee.MaxFaultyDepots:]...)
 			crashNodes(hostile...)
 			startNodes(hostile...)
 			w.runFor(viewTimeout / 2)
@@ -123,7 +124,7 @@ func TestValidatorThatReplayedAFalseBlockRecoversOnceItsDataIsDeleted(t *testing
 		crashNodes(victim)
 		block := forger.buildBlock()
 		certificate := protocol.VoteCertificate{Vote: protocol.Vote{Type: protocol.VoteCommit, Height: block.Header.Height, View: 1, Block: block.Header.ComputeHash()}}
-		for _, n := range w.nodes[:protocol.Quorum] {
+		for _, n := range w.nodes[:testcommittee.Quorum] {
 			certificate.Signatures = certificate.Signatures.Add(n.depotIndex, (&attacker{node: n}).signVote(certificate.Vote).Signature)
 		}
 		w.runFor(viewTimeout)

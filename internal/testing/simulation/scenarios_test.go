@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -229,7 +230,7 @@ func TestWipedValidatorThatWasAheadDoesNotVoteAgain(t *testing.T) {
 	runScenario(t, func(w *world) {
 		w.runFor(viewTimeout / 4)
 		// The leader of the second height from now is the only one to commit the first.
-		ahead, height := w.nodes[(w.checker.getSnapshot().Header.Proposer+2)%protocol.DepotCount], w.getHeight()
+		ahead, height := w.nodes[(w.checker.getSnapshot().Header.Proposer+2)%testcommittee.DepotCount], w.getHeight()
 		w.conditions.isBlocked = func(sender, recipient *node, message *engine.Message) bool {
 			return recipient != ahead && getVoteType(message) == protocol.VoteCommit || sender == ahead && len(message.Blocks) > 0
 		}
@@ -260,8 +261,8 @@ func TestOnlyCommitterLosesItsLedgerBesideTwoStoppedDepots(t *testing.T) {
 		runScenario(t, func(w *world) {
 			w.runFor(viewTimeout / 4)
 			proposer, height := w.checker.getSnapshot().Header.Proposer, w.getHeight()
-			committer := w.nodes[(proposer+2)%protocol.DepotCount]
-			crashNodes(w.nodes[(proposer+5)%protocol.DepotCount], w.nodes[(proposer+6)%protocol.DepotCount])
+			committer := w.nodes[(proposer+2)%testcommittee.DepotCount]
+			crashNodes(w.nodes[(proposer+5)%testcommittee.DepotCount], w.nodes[(proposer+6)%testcommittee.DepotCount])
 			w.conditions.isBlocked = func(sender, _ *node, message *engine.Message) bool {
 				return sender == committer && (getVoteType(message) == protocol.VoteCommit || sender.disk.getHeight() > height)
 			}
@@ -332,10 +333,10 @@ func TestRetiredKeySignsItsTransitionCheckpoint(t *testing.T) {
 func TestValidatorJoinsAfterAllGenesisKeysAreGone(t *testing.T) {
 	runScenario(t, func(w *world) {
 		w.startWorkload(viewTimeout, 1)
-		for depotIndex := range protocol.DepotCount {
+		for depotIndex := range testcommittee.DepotCount {
 			successor := w.rotateValidatorKey(depotIndex, depotIndex)
 			if depotIndex > 0 {
-				successor.bootstrapPeers = []engine.Peer{{Key: w.nodes[protocol.DepotCount].key.GetPublicKey()}}
+				successor.bootstrapPeers = []engine.Peer{{Key: w.nodes[testcommittee.DepotCount].key.GetPublicKey()}}
 			}
 			w.runUntil("the key is replaced", progressTimeout, func() bool { return w.checker.getSnapshot().Validators.Epoch > uint64(depotIndex) })
 			crashNodes(w.nodes[depotIndex])
@@ -349,12 +350,12 @@ func TestEntryOfOneValidatorPassesTwoCensoringLeaders(t *testing.T) {
 	runScenario(t, func(w *world) {
 		w.runFor(viewTimeout / 4)
 		leader := w.nodes[0].engine.GetStatus().Leader
-		for offset := range protocol.MaxFaultyDepots {
-			n := w.nodes[(leader+offset)%protocol.DepotCount]
+		for offset := range testcommittee.MaxFaultyDepots {
+			n := w.nodes[(leader+offset)%testcommittee.DepotCount]
 			n.role, n.attacker = roleScripted, &attacker{node: n, attacks: attackCensor}
 		}
 		entry := w.buildUncommittedEntry()
-		w.nodes[(leader+protocol.DepotCount-1)%protocol.DepotCount].submitEntry(entry)
+		w.nodes[(leader+testcommittee.DepotCount-1)%testcommittee.DepotCount].submitEntry(entry)
 		w.runUntil("the entry commits", 3*viewTimeout, func() bool { return w.hasCommittedUpdate(&entry.Update.Envelope.Envelope) })
 	})
 }

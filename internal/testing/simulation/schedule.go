@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -107,7 +108,7 @@ func RunSeed(seed uint64) (report Report, err error) {
 
 func (w *world) runFaultPhase() {
 	duration := maxFaultDuration/4 + w.drawDuration(maxFaultDuration*3/4)
-	depotOrder, rotationRate := w.random.Perm(protocol.DepotCount), 0.3
+	depotOrder, rotationRate := w.random.Perm(testcommittee.DepotCount), 0.3
 	if w.drawChance(splitRate) {
 		duration, rotationRate = duration+maxFaultDuration/2, 0.9
 		w.scheduleSplitFaults(depotOrder, duration)
@@ -129,7 +130,7 @@ func (w *world) runFaultPhase() {
 
 // scheduleMixedFaults draws two roles, and short network faults, crashes and disk faults.
 func (w *world) scheduleMixedFaults(depotOrder []int, endTime time.Duration) {
-	for _, depotIndex := range depotOrder[:protocol.MaxFaultyDepots] {
+	for _, depotIndex := range depotOrder[:testcommittee.MaxFaultyDepots] {
 		w.assignRole(w.nodes[depotIndex], endTime)
 	}
 	w.maxWriteLatency = drawElement(w, time.Millisecond, time.Millisecond, 20*time.Millisecond)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,7 +31,7 @@ func TestTwoHostileLeadersCostLessThanOneViewTimeout(t *testing.T) {
 			attackBlock := func(description string, isCommitted func() bool) {
 				proposer, startTime := int(w.checker.getSnapshot().Header.Proposer), w.now
 				w.delayMessages(func(sender *node, message *engine.Message) time.Duration {
-					if distance := (sender.depotIndex - proposer + protocol.DepotCount) % protocol.DepotCount; distance != 1 && distance != 2 {
+					if distance := (sender.depotIndex - proposer + testcommittee.DepotCount) % testcommittee.DepotCount; distance != 1 && distance != 2 {
 						return 0
 					} else if getVoteType(message) == protocol.VoteProposal {
 						return delay + w.drawDuration(delay/3)
@@ -43,7 +44,7 @@ func TestTwoHostileLeadersCostLessThanOneViewTimeout(t *testing.T) {
 				w.conditions.isBlocked, worstDuration = nil, max(worstDuration, w.now-startTime)
 			}
 			getRound := func() *protocol.Round { return &w.checker.getSnapshot().State.Round }
-			for range protocol.DepotCount {
+			for range testcommittee.DepotCount {
 				w.commitOneBlock(viewTimeout)
 			}
 			height, round := w.getHeight(), getRound()
@@ -76,7 +77,7 @@ func (w *world) dropProposals(leaders protocol.DepotSet) {
 
 func (w *world) makeLeadersLate(leaders protocol.DepotSet) {
 	w.dropProposals(leaders)
-	for range 3 * protocol.DepotCount { // An honest leader may have missed the first block.
+	for range 3 * testcommittee.DepotCount { // An honest leader may have missed the first block.
 		w.commitOneBlock(3 * viewTimeout)
 	}
 }
@@ -84,7 +85,7 @@ func (w *world) makeLeadersLate(leaders protocol.DepotSet) {
 func TestLeadersThatMissedATurnAreSkippedWithoutATimer(t *testing.T) {
 	runScenarioOnFixture(t, newLongRoundFixture(60_000), func(w *world) {
 		w.makeLeadersLate(lateLeaders)
-		for range 2 * protocol.DepotCount {
+		for range 2 * testcommittee.DepotCount {
 			w.commitOneBlock(viewTimeout / 5)
 		}
 	})
@@ -97,7 +98,7 @@ func TestLateLeadersCommitTheCutoffIfNoOtherLeaderDoes(t *testing.T) {
 		w.makeLeadersLate(lateLeaders)
 		round := w.checker.getSnapshot().State.Round
 		w.runFor(protocol.Milliseconds(round.Deadline-w.nodes[0].readClocks().Wall).ToDuration() - viewTimeout)
-		w.dropProposals(protocol.AllDepots &^ lateLeaders)
+		w.dropProposals(testcommittee.AllDepots &^ lateLeaders)
 		w.runUntil("the cutoff commits", 30*viewTimeout, func() bool { return w.checker.getSnapshot().State.Round.IsClosed(round.Number) })
 		w.dropProposals(0)
 	})
@@ -115,7 +116,7 @@ func TestDistantValidatorRevealsItsSeedUnderLoad(t *testing.T) {
 	w.delayMessages(func(sender *node, _ *engine.Message) time.Duration {
 		return viewTimeout / 2 * time.Duration(sender.depotIndex/6)
 	})
-	if w.runFor((protocol.DepotCount + 2) * period); w.err != nil {
+	if w.runFor((testcommittee.DepotCount + 2) * period); w.err != nil {
 		t.Fatal(w.err)
 	}
 	var cutoffRounds []uint64
@@ -126,15 +127,15 @@ func TestDistantValidatorRevealsItsSeedUnderLoad(t *testing.T) {
 			}
 		}
 	}
-	if actual := len(slices.Compact(cutoffRounds)); actual < protocol.DepotCount {
-		t.Fatalf("%d rounds closed, expected at least %d", actual, protocol.DepotCount)
+	if actual := len(slices.Compact(cutoffRounds)); actual < testcommittee.DepotCount {
+		t.Fatalf("%d rounds closed, expected at least %d", actual, testcommittee.DepotCount)
 	}
 }
 
 // A hostile store gives an update to every validator except the leader.
 func TestLeaderThatLacksAnUpdateKeepsItsTurn(t *testing.T) {
 	runScenarioOnFixture(t, getFixtures()[1], func(w *world) {
-		for range protocol.DepotCount {
+		for range testcommittee.DepotCount {
 			w.commitOneBlock(viewTimeout)
 		}
 		entry, height, leader := w.buildUncommittedEntry(), w.getHeight(), w.nodes[0].engine.GetStatus().Leader

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -11,11 +12,11 @@ import (
 // on each side, and honest nodes change sides with or without their disks. Unlike a short
 // partition, this lets one side fall many blocks and validator changes behind.
 func (w *world) scheduleSplitFaults(depotOrder []int, endTime time.Duration) {
-	for _, depotIndex := range depotOrder[:protocol.MaxFaultyDepots] {
+	for _, depotIndex := range depotOrder[:testcommittee.MaxFaultyDepots] {
 		w.nodes[depotIndex].role = roleTwin
 		w.addTwin(w.nodes[depotIndex])
 	}
-	for _, depotIndex := range depotOrder[protocol.MaxFaultyDepots:][:drawElement(w, 1, 2, 2)] {
+	for _, depotIndex := range depotOrder[testcommittee.MaxFaultyDepots:][:drawElement(w, 1, 2, 2)] {
 		w.nodes[depotIndex].isSeparated = true
 	}
 	w.conditions.isBlocked = func(sender, recipient *node, _ *engine.Message) bool {
@@ -73,6 +74,6 @@ func (w *world) newVoterSeparator() func(*node, *engine.Message) {
 				remaining = remaining.Add(n.depotIndex)
 			}
 		}
-		sender.isSeparated = remaining.Len() >= protocol.Quorum && w.drawChance(0.8)
+		sender.isSeparated = remaining.Len() >= testcommittee.Quorum && w.drawChance(0.8)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -31,9 +32,9 @@ type Options struct {
 // Fixture is a signed genesis with all of its private keys.
 type Fixture struct {
 	Network       *protocol.Network
-	OperatorKeys  [protocol.DepotCount]*protocol.PrivateKey
-	ValidatorKeys [protocol.DepotCount]*protocol.PrivateKey
-	StoreKeys     [protocol.DepotCount]*protocol.PrivateKey
+	OperatorKeys  [testcommittee.DepotCount]*protocol.PrivateKey
+	ValidatorKeys [testcommittee.DepotCount]*protocol.PrivateKey
+	StoreKeys     [testcommittee.DepotCount]*protocol.PrivateKey
 	// UnitKeys is in the order of Genesis.Units.
 	UnitKeys []*protocol.PrivateKey
 }
@@ -77,7 +78,7 @@ func NewFixture(options Options) *Fixture {
 	if genesis.Version == protocol.Version1 {
 		genesis.Config.Parameters.ParametersExtension = protocol.ParametersExtension{}
 	}
-	for index := range protocol.DepotCount {
+	for index := range testcommittee.DepotCount {
 		operatorKey, validatorKey, storeKey := DeriveKey("operator", index), DeriveKey("validator", index), DeriveKey("store", index)
 		fixture.OperatorKeys[index], fixture.ValidatorKeys[index], fixture.StoreKeys[index] = operatorKey, validatorKey, storeKey
 		genesis.Depots[index] = NewDepot(fmt.Sprintf("depot-%d", index), operatorKey, validatorKey, storeKey)
@@ -107,7 +108,7 @@ func NewFixture(options Options) *Fixture {
 }
 
 // SignMessage returns the signatures of the keys of signers on message.
-func SignMessage(keys *[protocol.DepotCount]*protocol.PrivateKey, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
+func SignMessage(keys *[testcommittee.DepotCount]*protocol.PrivateKey, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
 	var signatures protocol.MultiSignature
 	for depotIndex := range signers.All() {
 		signatures = signatures.Add(depotIndex, keys[depotIndex].Sign(message))

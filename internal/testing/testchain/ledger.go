@@ -8,12 +8,13 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // FirstQuorum is the set of the first five depots.
-const FirstQuorum protocol.DepotSet = 1<<protocol.Quorum - 1
+const FirstQuorum protocol.DepotSet = 1<<testcommittee.Quorum - 1
 
 // StartTime is the time of block 1 under AppendNext.
 const StartTime protocol.Timestamp = 1_800_000_000_000
@@ -51,8 +52,9 @@ func (l *Ledger) AddKeys(keys ...*protocol.PrivateKey) {
 func (l *Ledger) CopyKeys(other *Ledger) { maps.Copy(l.privateKeys, other.privateKeys) }
 
 func (l *Ledger) signMessage(publicKeys *protocol.DepotKeys, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
-	var keys [protocol.DepotCount]*protocol.PrivateKey
-	for depotIndex, publicKey := range publicKeys {
+	var keys [testcommittee.DepotCount]*protocol.PrivateKey
+	for depotIndex := range publicKeys.GetCommittee().All() {
+		publicKey := publicKeys[depotIndex]
 		keys[depotIndex] = l.privateKeys[publicKey]
 	}
 	return SignMessage(&keys, signers, message)
@@ -128,7 +130,7 @@ func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
 	statement := protocol.ModelStatement{Round: snapshot.State.Round.Number, Manifest: snapshot.State.Round.Manifest, Model: model}
 	return protocol.Entry{Model: &protocol.ModelCertificate{
 		Statement:    statement,
-		Attestations: l.signMessage(snapshot.StoreKeys, 1<<protocol.WeakQuorum-1, statement.BuildMessage(l.Network.ID)),
+		Attestations: l.signMessage(snapshot.StoreKeys, 1<<testcommittee.WeakQuorum-1, statement.BuildMessage(l.Network.ID)),
 	}}
 }
 
@@ -140,7 +142,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 		ExpiryRound: math.MaxUint32, Action: action,
 	}}
 	signed.Proposal.SetBase(snapshot.GetNextSettings().Config)
-	signers := snapshot.Roster.GetOperatorKeys()[:protocol.Quorum]
+	signers := snapshot.Roster.GetOperatorKeys()[:testcommittee.Quorum]
 	if action.SupportUpgrade != nil {
 		signers = []protocol.PublicKey{snapshot.Roster[action.SupportUpgrade.DepotIndex].ValidatorKey}
 	} else if action.SetEndpoints != nil {
@@ -160,7 +162,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 // RenewSignatures signs a modified entry again with those of its signers whose keys the ledger has.
 func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
 	renewAttestations := func(attestations *protocol.MultiSignature, message []byte) {
-		if attestations != nil && attestations.Signers&^protocol.AllDepots == 0 {
+		if attestations != nil && attestations.Signers&^testcommittee.AllDepots == 0 {
 			*attestations = l.signMessage(l.Chain.GetSnapshot().StoreKeys, attestations.Signers, message)
 		}
 	}
@@ -186,7 +188,7 @@ func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
 // BuildNext returns a block at time with those of entries that are valid, without committing it.
 func (l *Ledger) BuildNext(time protocol.Timestamp, entries ...protocol.Entry) *chain.Result {
 	parent := l.Chain.GetSnapshot()
-	proposer := (int(parent.Header.Proposer) + 1) % protocol.DepotCount
+	proposer := (int(parent.Header.Proposer) + 1) % testcommittee.DepotCount
 	return l.Chain.Build(entries, time, proposer, l.privateKeys[parent.Validators.Keys[proposer]])
 }
 

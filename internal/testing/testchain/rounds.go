@@ -1,6 +1,9 @@
 package testchain
 
-import "github.com/ciderlane/fedledger/protocol"
+import (
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // DeriveModel returns distinct model hashes for each round.
 func DeriveModel(round uint64) protocol.ModelHashes {
@@ -20,7 +23,7 @@ func (l *Ledger) AppendRound(updateCount int) {
 // It takes effect when the next round opens.
 func (l *Ledger) AppendUpgrade() {
 	l.AppendNext(l.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: l.Chain.GetSnapshot().State.Version + 1}}))
-	for depotIndex := range uint8(protocol.Quorum) {
+	for depotIndex := range uint8(testcommittee.Quorum) {
 		l.AppendNext(l.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -54,14 +55,14 @@ type Network struct {
 
 	test           testing.TB
 	publishedCount int
-	stopValidator  [protocol.DepotCount]func()
+	stopValidator  [testcommittee.DepotCount]func()
 
 	mutex           sync.Mutex
 	items           []httpapi.FeedItem
 	transitionSizes []uint64
-	filters         [protocol.DepotCount]Filter
-	entries         [protocol.DepotCount][]protocol.Entry
-	feedCounts      [protocol.DepotCount]int
+	filters         [testcommittee.DepotCount]Filter
+	entries         [testcommittee.DepotCount][]protocol.Entry
+	feedCounts      [testcommittee.DepotCount]int
 	published       chan struct{}
 }
 

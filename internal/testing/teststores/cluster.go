@@ -29,6 +29,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -123,13 +124,13 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	})}
 	c.client = c.Stack.NewClient(transport.ClientOptions{})
 	t.Cleanup(c.client.Close)
-	for depotIndex, depot := range c.Network.Network.Genesis.Depots {
+	for depotIndex, depot := range c.Network.Network.Genesis.Depots.All() {
 		for _, entry := range depot.Endpoints.Stores {
 			c.AddNode(depotIndex, entry)
 		}
 	}
 	testutil.RequireNoError(t, vfs.WriteFileAtomic(c.Nodes[0].FS, initialModelPath, model.Model))
-	c.StartValidators(protocol.AllDepots)
+	c.StartValidators(testcommittee.AllDepots)
 	c.CommitEntries()
 	return c
 }
@@ -160,7 +161,7 @@ func (c *Cluster) startNodes(nodes ...*Node) {
 	for _, node := range nodes {
 		node.stop = testutil.RunUntilCleanup(c.test, node.Daemon.Run)
 	}
-	c.test.Cleanup(func() { c.StopDepots(protocol.AllDepots) }) // Runs before the sequential cleanups.
+	c.test.Cleanup(func() { c.StopDepots(testcommittee.AllDepots) }) // Runs before the sequential cleanups.
 	time.Sleep(time.Nanosecond)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -23,7 +24,7 @@ type Blob struct {
 
 // ListHolderSets returns all sets of size depots among depots.
 func ListHolderSets(depots protocol.DepotSet, size int) (holderSets []protocol.DepotSet) {
-	for holders := range protocol.AllDepots + 1 {
+	for holders := range testcommittee.AllDepots + 1 {
 		if holders.Len() == size && holders&^depots == 0 {
 			holderSets = append(holderSets, holders)
 		}
@@ -151,7 +152,7 @@ func (c *Cluster) WaitForModel(depots protocol.DepotSet) {
 // RunRound stores and commits blobs, closes the round, and commits the certificate of the stores.
 func (c *Cluster) RunRound(blobs []Blob) []Blob {
 	c.test.Helper()
-	c.StoreBlobs(protocol.AllDepots, blobs)
+	c.StoreBlobs(testcommittee.AllDepots, blobs)
 	c.CommitBlobs(blobs)
 	c.CloseRound()
 	c.CommitEntries(c.WaitForCertificate())

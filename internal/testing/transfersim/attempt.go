@@ -131,7 +131,7 @@ func (a *attempt) sendBlob(heldCount int) {
 		u.scheduleEvent(min(delay, timerResolution), func() { a.sendBlob(heldCount) })
 		return
 	}
-	if heldCount+flow.MaxRepeatedSegments < u.witnesses.CountProven(a.store.depotIndex) {
+	if heldCount+flow.MaxRepeatedSegments < u.witnesses.CountProven(protocol.DefaultCommittee, a.store.depotIndex) {
 		u.race.RecordRefusal()
 		a.disconnect()
 		u.askDepots()
@@ -171,7 +171,7 @@ func (a *attempt) receiveProof(depotIndex, segmentCount int) {
 		return
 	}
 	u.witnesses[depotIndex] = max(u.witnesses[depotIndex], segmentCount)
-	if provenCount := u.witnesses.CountProven(a.store.depotIndex); provenCount > a.provenCount {
+	if provenCount := u.witnesses.CountProven(protocol.DefaultCommittee, a.store.depotIndex); provenCount > a.provenCount {
 		a.recordProgress((provenCount - a.provenCount) * protocol.SegmentSize)
 		a.provenCount = provenCount
 		a.body.sendSegments()

@@ -2,7 +2,7 @@ package transfersim
 
 import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 )
 
 // job is the upload and replication of one blob at an entry store, as replication.Job.
@@ -12,7 +12,7 @@ type job struct {
 	state  flow.Job
 	// transfer is nil until the first segment.
 	transfer *flow.Transfer
-	offers   [protocol.DepotCount]*offer
+	offers   [testcommittee.DepotCount]*offer
 	request  flow.AdmissionRequest
 	hasEnded bool
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,7 +23,7 @@ type Config struct {
 	UnitCount, UploadCount, ContentSize int
 	Period, RoundTrip                   time.Duration
 	// DepotRates and the range of the units' rates are in bytes per second.
-	DepotRates               [protocol.DepotCount]float64
+	DepotRates               [testcommittee.DepotCount]float64
 	MinUnitRate, MaxUnitRate float64
 	// A unit waits up to MaxArrivalDelay before its download, and up to MaxTrainingTime after it.
 	MaxArrivalDelay, MaxTrainingTime time.Duration
@@ -52,7 +53,7 @@ type simulation struct {
 	startTime, now time.Time
 	events         eventQueue
 	eventCount     int
-	stores         [protocol.DepotCount]*store
+	stores         [testcommittee.DepotCount]*store
 	// delays has an element for each receipt.
 	delays []time.Duration
 	// replicaCount is the number of segments that honest stores have sent to holders.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -20,7 +21,7 @@ type store struct {
 	depotIndex  int
 	link        *flow.Link
 	replication flow.Replication
-	streams     [protocol.DepotCount][]*stream
+	streams     [testcommittee.DepotCount][]*stream
 	admission   flow.Admission
 	// wakeTime is when the link is next advanced.
 	wakeTime      time.Time
@@ -30,7 +31,7 @@ type store struct {
 func newStore(s *simulation, depotIndex int) *store {
 	d := &store{simulation: s, host: host{bytesPerSecond: s.DepotRates[depotIndex]}, depotIndex: depotIndex}
 	d.link = flow.NewLink(func() time.Duration { return d.outgoingDelay })
-	d.replication.SetDepots(depotIndex, s.getLiveDepots())
+	d.replication.SetDepots(protocol.DefaultCommittee, depotIndex, s.getLiveDepots())
 	s.scheduleEvent(0, d.advanceReplication)
 	d.admission.RecordCompletion(math.MaxInt) // The processor is no limit here.
 	s.scheduleEvent(0, d.advanceAdmission)
@@ -39,9 +40,9 @@ func newStore(s *simulation, depotIndex int) *store {
 
 func (s *simulation) getLiveDepots() protocol.DepotSet {
 	if s.Strategy == nil {
-		return protocol.AllDepots &^ s.FaultyDepots
+		return testcommittee.AllDepots &^ s.FaultyDepots
 	}
-	return protocol.AllDepots
+	return testcommittee.AllDepots
 }
 
 func (d *store) advanceReplication() {

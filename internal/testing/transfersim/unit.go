@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -41,8 +42,8 @@ type unit struct {
 	submitTime time.Time
 	witnesses  flow.Witnesses
 	// heldCounts and jobs hold the state of the unit's blob at each depot.
-	heldCounts     [protocol.DepotCount]int
-	jobs           [protocol.DepotCount]*job
+	heldCounts     [testcommittee.DepotCount]int
+	jobs           [testcommittee.DepotCount]*job
 	admittedDepots protocol.DepotSet
 }
 
@@ -51,7 +52,7 @@ func startUnit(s *simulation, random *rand.Rand, willUpload bool) *unit {
 	u := &unit{
 		simulation: s, host: host{bytesPerSecond: s.MinUnitRate + random.Float64()*(s.MaxUnitRate-s.MinUnitRate)},
 		trainingTime: drawDuration(s.MaxTrainingTime), willUpload: willUpload, victimRank: random.Float64(),
-		idleDepots: random.Perm(protocol.DepotCount),
+		idleDepots: random.Perm(testcommittee.DepotCount),
 	}
 	if index := slices.IndexFunc(u.idleDepots, s.FaultyDepots.Contains); random.IntN(2) == 0 && index > 0 {
 		u.idleDepots[0], u.idleDepots[index] = u.idleDepots[index], u.idleDepots[0]
@@ -63,7 +64,7 @@ func startUnit(s *simulation, random *rand.Rand, willUpload bool) *unit {
 // startPolls asks three depots for the round.
 func (u *unit) startPolls() {
 	for _, depotIndex := range u.idleDepots {
-		if u.getLiveDepots().Contains(depotIndex) && u.pollingDepots.Len() < protocol.WeakQuorum {
+		if u.getLiveDepots().Contains(depotIndex) && u.pollingDepots.Len() < testcommittee.WeakQuorum {
 			u.pollingDepots = u.pollingDepots.Add(depotIndex)
 			u.stores[depotIndex].servePoll(u, func() { u.receiveOpening(depotIndex) })
 		}
@@ -86,7 +87,7 @@ func (u *unit) startRace(knownRate, minRate float64) {
 		config.SufficientRate = flow.SufficientUploadRate
 	}
 	slices.SortStableFunc(u.idleDepots, func(a, b int) int { return int(u.demotedDepots>>a&1) - int(u.demotedDepots>>b&1) })
-	u.race, u.askedDepots = flow.NewRace(config), 0
+	u.race, u.askedDepots = flow.NewRace(protocol.DefaultCommittee, config), 0
 	u.askDepots()
 }
 

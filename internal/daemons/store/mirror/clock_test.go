@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -59,7 +60,7 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 func TestMirrorThatStartsAfterAClockStepReportsThatOfItsValidator(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network, startTime := startNetwork(t, protocol.AllDepots), time.Now()
+		network, startTime := startNetwork(t, testcommittee.AllDepots), time.Now()
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
@@ -91,7 +92,7 @@ func TestMirrorThatStartsAfterAClockStepReportsThatOfItsValidator(t *testing.T) 
 func TestMirrorThatStartsAfterAClockStepIsCurrentWhileBlocksArrive(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network, startTime := startNetwork(t, protocol.AllDepots), time.Now()
+		network, startTime := startNetwork(t, testcommittee.AllDepots), time.Now()
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
@@ -108,7 +109,7 @@ func TestMirrorThatStartsAfterAClockStepIsCurrentWhileBlocksArrive(t *testing.T)
 			testutil.RequireEqual(t, "catching up", follower.GetStatus().IsCatchingUp, false)
 			time.Sleep(700 * time.Millisecond)
 		}
-		network.StopValidators(protocol.AllDepots)
+		network.StopValidators(testcommittee.AllDepots)
 		time.Sleep(20 * time.Second)
 		testutil.RequireEqual(t, "catching up without a feed", follower.GetStatus().IsCatchingUp, true)
 	})
@@ -117,7 +118,7 @@ func TestMirrorThatStartsAfterAClockStepIsCurrentWhileBlocksArrive(t *testing.T)
 func TestBlockAheadOfTheClockIsCurrentOnlyIfFeedsConfirmIt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network, startTime := startNetwork(t, protocol.AllDepots), time.Now()
+		network, startTime := startNetwork(t, testcommittee.AllDepots), time.Now()
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		follower := testutil.RequireValue(mirror.New(mirror.Options{
@@ -132,7 +133,7 @@ func TestBlockAheadOfTheClockIsCurrentOnlyIfFeedsConfirmIt(t *testing.T) {
 			network.PublishTo(follower)
 			testutil.RequireEqual(t, "catching up with two feeds", follower.GetStatus().IsCatchingUp, false)
 		}
-		network.StopValidators(protocol.AllDepots.Remove(0))
+		network.StopValidators(testcommittee.AllDepots.Remove(0))
 		time.Sleep(20 * time.Second)
 		testutil.RequireEqual(t, "catching up without feeds", follower.GetStatus().IsCatchingUp, true)
 	})

@@ -64,12 +64,13 @@ func (m *Mirror) countConnectedFeeds() (count int) {
 // selectFeedDepot returns the depot that a feed follows in its connection number attempt.
 // The other depots are divided among the other feeds, so no two feeds follow the same one,
 // and every validator initially feeds the same number of depots.
-func selectFeedDepot(ownDepotIndex, feedIndex, attempt int) int {
-	const depotsPerFeed = (protocol.DepotCount - 1) / (feedCount - 1)
+func selectFeedDepot(committee protocol.Committee, ownDepotIndex, feedIndex, attempt int) int {
+	otherFeedCount := committee.GetMaxFaultyCount()
+	depotsPerFeed := (committee.Len() - 1) / otherFeedCount
 	if feedIndex == ownFeedIndex {
 		return ownDepotIndex
 	}
-	return (ownDepotIndex + feedIndex + attempt%depotsPerFeed*(feedCount-1)) % protocol.DepotCount
+	return committee.GetSuccessor(ownDepotIndex, uint64(feedIndex+attempt%depotsPerFeed*otherFeedCount))
 }
 
 func getValidatorTarget(depot *protocol.Depot) transport.Target {
@@ -82,7 +83,8 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 		// A new store key is absent from the early rosters; any depot then serves as the first.
 		snapshot := m.GetLatestSnapshot()
 		ownDepotIndex, _ := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
-		target := getValidatorTarget(&snapshot.Roster[selectFeedDepot(max(ownDepotIndex, 0), feedIndex, attempt)])
+		depotIndex := selectFeedDepot(snapshot.GetCommittee(), max(ownDepotIndex, 0), feedIndex, attempt)
+		target := getValidatorTarget(&snapshot.Roster[depotIndex])
 		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target)
 		wasConnected := m.feeds[feedIndex].isConnected.Swap(false)
 		if mismatch, isMismatch := errors.AsType[*transport.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !m.isCurrent() {

@@ -9,8 +9,6 @@ import (
 
 // Limits on following the ledger.
 const (
-	// feedCount is the number of concurrent feeds, of which at least one is honest.
-	feedCount = protocol.WeakQuorum
 	// maxFeedItemSize limits one frame of a feed.
 	maxFeedItemSize = protocol.MaxBlockSize + 4<<10
 	// maxQueuedSize limits the encoded size of the unapplied items of one source.

@@ -66,8 +66,9 @@ type Mirror struct {
 	deliveries    chan delivery
 	syncer        *ledgersync.Syncer
 	// skips announces that the database has skipped to a snapshot.
-	skips          notify.Signal
-	feeds          [feedCount]feedState
+	skips notify.Signal
+	// feeds has f + 1 elements, so one of them follows an honest validator.
+	feeds          []feedState
 	validatorFault atomic.Pointer[string]
 	// validatorClockStep holds the milliseconds of a clock step that the own validator ignores, or zero unless that is ready.
 	validatorClockStep atomic.Int64
@@ -128,6 +129,7 @@ func New(options Options) (*Mirror, error) {
 		return nil, err
 	}
 	m.restoreView()
+	m.feeds = make([]feedState, m.GetSnapshot().GetCommittee().GetWeakQuorum())
 	m.validatorFault.Store(new(""))
 	m.head.Store(newEmptyHead())
 	if err := m.publishHead(); err != nil {
@@ -150,7 +152,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 	group.Go(func() error { return m.applyDeliveries(ctx) })
 	var sources sync.WaitGroup
 	defer sources.Wait()
-	for feedIndex := range feedCount {
+	for feedIndex := range len(m.feeds) {
 		sources.Go(func() { m.followFeeds(ctx, client, feedIndex) })
 	}
 	sources.Go(func() { m.pollStores(ctx, client) })
@@ -160,7 +162,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 }
 
 func (m *Mirror) newClient() *transport.Client {
-	return m.options.Stack.NewClient(transport.ClientOptions{Key: m.options.Key, MaxConnectionsPerHost: feedCount, StallTimeout: stallTimeout})
+	return m.options.Stack.NewClient(transport.ClientOptions{Key: m.options.Key, MaxConnectionsPerHost: len(m.feeds), StallTimeout: stallTimeout})
 }
 
 // GetNetwork returns the genesis file.
@@ -206,12 +208,12 @@ func (m *Mirror) isCurrent() bool {
 	latest := m.GetLatestSnapshot()
 	wallTime, step := m.readClock(latest)
 	if header.Time > wallTime.Add(latest.State.TimeOffset-step+protocol.NewMilliseconds(maxBlockAge)) {
-		return endCount >= feedCount-1 // The clock is behind, so it tells nothing about the block's age.
+		return endCount >= len(m.feeds)-1 // The clock is behind, so it tells nothing about the block's age.
 	}
-	if m.clockMatch.Load() == nil && m.measureClockStep() > 0 && endCount >= feedCount-1 {
+	if m.clockMatch.Load() == nil && m.measureClockStep() > 0 && endCount >= len(m.feeds)-1 {
 		return true // The mirror started after a clock step, and only its validator tells that the block is recent.
 	}
-	return idleCount == feedCount && m.hasValidatorStarted.Load() || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
+	return idleCount == len(m.feeds) && m.hasValidatorStarted.Load() || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
 }
 
 // GetStatus returns the current status.

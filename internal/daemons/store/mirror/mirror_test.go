@@ -22,6 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -54,7 +55,7 @@ func requireCurrentHead(t *testing.T, network *testfeed.Network, follower *mirro
 func TestSubscriberReceivesEachBlockOnceInOrder(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := startNetwork(t, protocol.AllDepots)
+		network := startNetwork(t, testcommittee.AllDepots)
 		follower := network.NewMirror(crashfs.New())
 		var heights []uint64
 		follower.Subscribe(func(result *chain.Result) { heights = append(heights, result.Block.Header.Height) })
@@ -75,7 +76,7 @@ func TestSubscriberReceivesEachBlockOnceInOrder(t *testing.T) {
 func TestViewHoldsTheUpdatesOfTheCurrentRoundAcrossACrash(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network, fs := startNetwork(t, protocol.AllDepots), crashfs.New()
+		network, fs := startNetwork(t, testcommittee.AllDepots), crashfs.New()
 		follower := startMirror(t, network, fs)
 		network.AppendRound(5)
 		updates := network.CertifyUpdates(3)
@@ -154,7 +155,7 @@ func TestFaultyFeedsChangeNothing(t *testing.T) {
 func TestWithholdingFeedsAreReplacedWhileTheOwnValidatorIsDown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := startNetwork(t, protocol.AllDepots.Remove(0))
+		network := startNetwork(t, testcommittee.AllDepots.Remove(0))
 		network.SetFilter(0b0000110, listFaults()["only heartbeats"])
 		follower := startMirror(t, network, crashfs.New())
 		requireCurrentHead(t, network, follower)
@@ -173,7 +174,7 @@ func TestMirrorThatKnowsNoKeyOfAValidatorGetsItsBlocks(t *testing.T) {
 		for depotIndex := range network.ValidatorKeys { // Only the servers have the new keys, so the mirror never learns them.
 			network.ValidatorKeys[depotIndex] = testchain.DeriveKey("rotated", depotIndex)
 		}
-		network.StartValidators(protocol.AllDepots)
+		network.StartValidators(testcommittee.AllDepots)
 		network.ValidatorKeys = keys
 		follower := startMirror(t, network, crashfs.New())
 		requireCurrentHead(t, network, follower)
@@ -234,8 +235,8 @@ func TestConflictingCheckpointIsSavedAsEvidence(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if keys, err := evidence.Verify(network.Network); err != nil || len(keys) < protocol.WeakQuorum {
-					t.Fatalf("evidence names %d keys with error %v, expected at least %d", len(keys), err, protocol.WeakQuorum)
+				if keys, err := evidence.Verify(network.Network); err != nil || len(keys) < testcommittee.WeakQuorum {
+					t.Fatalf("evidence names %d keys with error %v, expected at least %d", len(keys), err, testcommittee.WeakQuorum)
 				}
 			})
 		})
@@ -285,7 +286,7 @@ func TestKeyChangeOfVersion1IsProvedWithoutItsCheckpoint(t *testing.T) {
 func TestFailedSyncStopsTheMirrorBeforeItPublishes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := startNetwork(t, protocol.AllDepots)
+		network := startNetwork(t, testcommittee.AllDepots)
 		failure := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
 		follower := network.NewMirror(errorfs.Wrap(crashfs.New(), failure))
 		failure.On()
@@ -300,7 +301,7 @@ func TestFailedSyncStopsTheMirrorBeforeItPublishes(t *testing.T) {
 func TestUpdateIsDecidedOnlyByASignedCheckpoint(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := startNetwork(t, protocol.AllDepots)
+		network := startNetwork(t, testcommittee.AllDepots)
 		follower := startMirror(t, network, crashfs.New())
 		var waiters sync.WaitGroup
 		defer waiters.Wait()
@@ -376,7 +377,7 @@ func TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
 		network, released := testfeed.NewNetwork(t, testchain.Options{}), make(chan struct{})
 		network.Append(testchain.StartTime - 3_600_000)
 		network.Publish()
-		network.StartValidators(protocol.AllDepots)
+		network.StartValidators(testcommittee.AllDepots)
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		follower := testutil.RequireValue(mirror.New(mirror.Options{
@@ -395,7 +396,7 @@ func TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
 
 func BenchmarkCatchUp(b *testing.B) {
 	network := testfeed.NewNetwork(b, testchain.Options{})
-	network.StartValidators(protocol.AllDepots)
+	network.StartValidators(testcommittee.AllDepots)
 	for range 10_000 {
 		network.AppendNext()
 	}

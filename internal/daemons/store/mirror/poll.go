@@ -45,12 +45,13 @@ func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 // no key: the content is verified, and a mirror that is behind knows only retired keys.
 func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
 	targets := slices.Concat(m.options.SuccessorTargets, m.mirrorTargets)
-	sourceCount := len(targets) + protocol.DepotCount
+	snapshot := m.GetLatestSnapshot()
+	sourceCount := len(targets) + snapshot.GetCommittee().Len()
 	sourceIndex := pollCount % sourceCount
 	if sourceIndex < len(targets) {
 		return targets[sourceIndex]
 	}
-	snapshot, depotIndex := m.GetLatestSnapshot(), sourceIndex-len(targets)
+	depotIndex := slices.Collect(snapshot.GetCommittee().All())[sourceIndex-len(targets)]
 	stores := snapshot.Roster[depotIndex].Endpoints.Stores
 	// The validators do not send a key the block that retires it. If the listed stores are full, only their successors serve it.
 	if snapshot.IsDepotReplaced(depotIndex) {

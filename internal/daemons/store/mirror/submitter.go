@@ -29,12 +29,12 @@ import (
 type Submitter struct {
 	mirror *Mirror
 	// wakeups signals the sender of each depot that its queue may have entries.
-	wakeups   [protocol.DepotCount]chan struct{}
+	wakeups   [protocol.MaxDepotCount]chan struct{}
 	additions notify.Signal
 
 	mutex   sync.Mutex
 	pending map[protocol.Hash]*pendingEntry
-	queues  [protocol.DepotCount][]*pendingEntry
+	queues  [protocol.MaxDepotCount][]*pendingEntry
 	// repeatLimiter limits the repetitions of entries that were delivered.
 	repeatLimiter *rate.Limiter
 }
@@ -91,7 +91,7 @@ func (s *Submitter) Submit(entry protocol.Entry) error {
 	if err := entry.Validate(); err != nil {
 		return err
 	}
-	if key := s.mirror.options.Key.GetPublicKey(); entry.Proposal != nil && !slices.Contains(s.mirror.GetLatestSnapshot().StoreKeys[:], key) {
+	if key := s.mirror.options.Key.GetPublicKey(); entry.Proposal != nil && !slices.Contains(s.mirror.GetLatestSnapshot().StoreKeys.ListKeys(), key) {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "validators accept no proposal from this store, because the roster lacks its key %s", key)
 	}
 	added := &pendingEntry{id: computeEntryID(&entry), entry: entry, encoded: protocol.Encode(&entry)}
@@ -134,7 +134,7 @@ func (s *Submitter) enqueueEntry(pending *pendingEntry) {
 	batchDuration := engine.ComputeMaxBatchDuration(&s.mirror.GetSnapshot().Config.Parameters)
 	pending.resendTime = time.Now().Add(batchDuration + resendBackoff.GetDelay(pending.sendCount))
 	pending.sendCount++
-	recipients := protocol.AllDepots &^ pending.queuedFor
+	recipients := s.mirror.GetLatestSnapshot().GetCommittee().GetMembers() &^ pending.queuedFor
 	// repeatTime alone spaces the copies of a large proposal, which would otherwise never fit the burst.
 	if recipients&pending.deliveredTo != 0 && (time.Now().Before(pending.repeatTime) ||
 		!s.repeatLimiter.AllowN(time.Now(), min(len(pending.encoded), engine.MaxSmallMessageSize))) {
@@ -171,7 +171,7 @@ func (s *Submitter) Run(ctx context.Context) error {
 	defer client.Close()
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range protocol.MaxDepotCount {
 		senders.Go(func() { s.sendQueue(ctx, client, depotIndex) })
 	}
 	for ctx.Err() == nil {

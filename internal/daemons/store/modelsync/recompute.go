@@ -30,7 +30,7 @@ func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model 
 	if err := s.config.Models.CheckSpace(aggregate.GetVersionSize(&config.Schema)); err != nil {
 		return err
 	}
-	if s.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
+	if s.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), s.config.Peers.GetCommittee().GetMembers()) != nil {
 		if err := s.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
 			return err
 		}

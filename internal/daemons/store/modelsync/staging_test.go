@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -31,8 +32,8 @@ func TestStagedReplacementReachesAllStores(t *testing.T) {
 		files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())
 		testutil.RequireNoError(t, err)
 		entry := cluster.SignProposal(protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}})
-		underSigned := protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[:protocol.WeakQuorum-1]}
-		frame := protocol.AppendFrame(nil, protocol.Encode(&protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[:protocol.WeakQuorum]}))
+		underSigned := protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[:testcommittee.WeakQuorum-1]}
+		frame := protocol.AppendFrame(nil, protocol.Encode(&protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[:testcommittee.WeakQuorum]}))
 		zeroHashes := protocol.SignedProposal{Proposal: protocol.Proposal{Action: protocol.Action{ReplaceModel: &protocol.ReplaceModel{}}}}
 
 		node := cluster.Nodes[5]
@@ -61,7 +62,7 @@ func TestStagedReplacementReachesAllStores(t *testing.T) {
 
 		cluster.CommitEntries(entry)
 		cluster.Model = files
-		cluster.WaitForModel(protocol.AllDepots) // The model is still pending.
+		cluster.WaitForModel(testcommittee.AllDepots) // The model is still pending.
 		cluster.CloseRound()
 		cluster.RunRound(cluster.NewBlobs(42, allHolderSets...))
 	})
@@ -103,10 +104,10 @@ func TestProposalReachesNoStoreUntilFiveDepotsHoldItsModel(t *testing.T) {
 			return operator.SubmitProposal(t.Context(), signed)
 		}
 		replacement := protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}}
-		if submit(replacement, files.Model) == nil || maxSignatureCount.Load() != protocol.WeakQuorum {
+		if submit(replacement, files.Model) == nil || maxSignatureCount.Load() != testcommittee.WeakQuorum {
 			t.Fatalf("four holders sufficed, or the hostile store saw %d signatures, expected 3", maxSignatureCount.Load())
 		}
-		startDepots(protocol.AllDepots)
+		startDepots(testcommittee.AllDepots)
 		if submit(protocol.Action{RollBackModel: &protocol.RollBack{Model: testchain.DeriveModel(9), Schema: protocol.HashValue(&config.Schema)}}, nil) == nil {
 			t.Fatal("a rollback to files that nobody holds was submitted")
 		}

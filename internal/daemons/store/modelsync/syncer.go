@@ -104,7 +104,7 @@ func (s *Syncer) FetchModelFile(ctx context.Context, file ModelFile, preferredDe
 
 // ReplaceModelFile overwrites the local copy of file with a verified one from a peer.
 func (s *Syncer) ReplaceModelFile(ctx context.Context, file ModelFile) error {
-	return s.downloadModelFile(ctx, file, protocol.AllDepots)
+	return s.downloadModelFile(ctx, file, s.config.Peers.GetCommittee().GetMembers())
 }
 
 func (s *Syncer) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) error {
@@ -178,7 +178,7 @@ func (s *Syncer) keepPendingModel(ctx context.Context, snapshot *chain.Snapshot)
 				return err
 			}
 			files = ListModelFiles(*snapshot.PendingModel, schema)
-			return s.fetchModelFiles(ctx, files, protocol.AllDepots)
+			return s.fetchModelFiles(ctx, files, s.config.Peers.GetCommittee().GetMembers())
 		})
 		s.waitForLostFile(ctx, files)
 	}
@@ -225,7 +225,7 @@ func (s *Syncer) findModelSigners(height uint64) protocol.DepotSet {
 			}
 		}
 	}
-	return protocol.AllDepots
+	return s.config.Mirror.GetSnapshot().GetCommittee().GetMembers()
 }
 
 // OpenBaseModel returns the verified inputs of the optimizer. It waits for missing files,

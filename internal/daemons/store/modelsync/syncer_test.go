@@ -9,17 +9,18 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-var allHolderSets = teststores.ListHolderSets(protocol.AllDepots, protocol.Quorum)
+var allHolderSets = teststores.ListHolderSets(testcommittee.AllDepots, testcommittee.Quorum)
 
 func startCluster(t *testing.T, options teststores.Options) *teststores.Cluster {
 	cluster := teststores.NewCluster(t, options)
-	cluster.StartDepots(protocol.AllDepots)
-	cluster.WaitForModel(protocol.AllDepots)
+	cluster.StartDepots(testcommittee.AllDepots)
+	cluster.WaitForModel(testcommittee.AllDepots)
 	return cluster
 }
 
@@ -27,18 +28,18 @@ func TestModelThatNoPeerServesIsRecomputed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
-		cluster.StopDepots(protocol.AllDepots)
+		cluster.StopDepots(testcommittee.AllDepots)
 		// Depots 0 to 2 certify two rounds, and then never serve those models.
 		for range 2 {
 			blobs := cluster.NewBlobs(21, allHolderSets...)
-			cluster.StoreBlobs(protocol.AllDepots, blobs)
+			cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 			cluster.CommitBlobs(blobs)
 			cluster.CloseRound()
 			cluster.CommitEntries(cluster.CertifyModel(cluster.Model.Hashes))
 		}
 		cluster.CloseRound() // A void round keeps the model.
 		cluster.StartDepots(0b1111000)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 	})
 }
 

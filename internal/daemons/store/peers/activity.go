@@ -11,7 +11,7 @@ import (
 // activity holds, for each depot, until when it counts as running although this store cannot reach it.
 type activity struct {
 	mutex                              sync.Mutex
-	requestExpiries, signatureExpiries [protocol.DepotCount]time.Time
+	requestExpiries, signatureExpiries [protocol.MaxDepotCount]time.Time
 }
 
 func (a *activity) setExpiry(expiry *time.Time, lifetime time.Duration) {
@@ -36,7 +36,7 @@ func (p *Pool) GetActiveDepots() protocol.DepotSet {
 	depots, now := p.GetLiveDepots(), time.Now()
 	p.activity.mutex.Lock()
 	defer p.activity.mutex.Unlock()
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range p.GetCommittee().All() {
 		if now.Before(p.activity.requestExpiries[depotIndex]) || now.Before(p.activity.signatureExpiries[depotIndex]) {
 			depots = depots.Add(depotIndex)
 		}

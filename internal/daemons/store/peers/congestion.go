@@ -60,7 +60,7 @@ func (e *delayEstimator) recordProbe(startTime, remoteTime, endTime time.Time) {
 func (p *Pool) GetQueueingDelay() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var newest [protocol.DepotCount]*peerState
+	var newest [protocol.MaxDepotCount]*peerState
 	for peer, state := range p.states {
 		other := newest[peer.DepotIndex]
 		isMeasured := state.downTime.IsZero() && !state.delay.sampleTime.IsZero() || state.delay.isProbeLost(time.Now())
@@ -84,16 +84,16 @@ func (p *Pool) GetQueueingDelay() time.Duration {
 		}
 		delays = append(delays, delay)
 	}
-	return selectCommonDelay(delays)
+	return selectCommonDelay(p.GetCommittee(), delays)
 }
 
 // selectCommonDelay returns the second lowest of the delays to other depots, because the lowest is
 // often an old or lucky sample. Of three it returns the lowest. At least three are thus as high as the
 // result, so hostile depots cannot invent a queue. They can hide one, which leaves it to TCP.
-func selectCommonDelay(delays []time.Duration) time.Duration {
-	if len(delays) < protocol.WeakQuorum {
+func selectCommonDelay(committee protocol.Committee, delays []time.Duration) time.Duration {
+	if len(delays) < committee.GetWeakQuorum() {
 		return flow.UnknownDelay
 	}
 	slices.Sort(delays)
-	return delays[min(1, len(delays)-protocol.WeakQuorum)]
+	return delays[min(1, len(delays)-committee.GetWeakQuorum())]
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestHostileDepotsCannotInventAQueue(t *testing.T) {
@@ -12,7 +13,7 @@ func TestHostileDepotsCannotInventAQueue(t *testing.T) {
 		delays   []time.Duration
 		expected time.Duration
 	}{{[]time.Duration{50, 40, 60, 900, 900, 45}, 45}, {[]time.Duration{900, 900, 0}, 0}, {[]time.Duration{900, 900}, flow.UnknownDelay}} {
-		if actual := selectCommonDelay(test.delays); actual != test.expected {
+		if actual := selectCommonDelay(protocol.DefaultCommittee, test.delays); actual != test.expected {
 			t.Errorf("common delay of %v is %s, expected %s", test.delays, actual, test.expected)
 		}
 	}

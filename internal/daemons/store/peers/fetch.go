@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -34,7 +33,7 @@ func FormatBlobPath(key blobfiles.Key) string {
 func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
 	sources, lastErr := p.rankSources(key, holders), errors.New("the roster has no other store")
 	err := hedge.Run(ctx, hedge.Plan[Peer]{
-		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
+		Race:    flow.NewRace(p.GetCommittee(), flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
 		Sources: sources, GetGroup: func(peer Peer) int { return peer.DepotIndex },
 		Try: func(ctx context.Context, peer Peer, attempt *hedge.Attempt) error {
 			return p.balancer.RunRequest(peer, func() error { return p.downloadBlob(ctx, peer, key, buffer, attempt) })
@@ -81,7 +80,7 @@ const (
 func (p *Pool) rankSources(key blobfiles.Key, holders protocol.DepotSet) []Peer {
 	var sources []Peer
 	tiers := map[Peer]int{}
-	for _, depotIndex := range rand.Perm(protocol.DepotCount) {
+	for _, depotIndex := range p.GetCommittee().ListShuffled() {
 		for rank, peer := range p.RankStores(depotIndex, key.Round, key.Unit) {
 			switch {
 			case p.IsSelf(peer):

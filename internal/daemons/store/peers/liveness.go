@@ -11,7 +11,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // PathProbe is the path of ServeProbe.
@@ -124,7 +123,7 @@ func (p *Pool) Close() {
 // registerNewPeers returns the probe trigger of each store that has no probe loop.
 func (p *Pool) registerNewPeers() map[Peer]chan struct{} {
 	triggers := map[Peer]chan struct{}{}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range p.GetCommittee().All() {
 		for _, peer := range p.ListStores(depotIndex) {
 			p.accessState(peer, func(state *peerState) {
 				if state.probeTrigger == nil && !p.IsSelf(peer) {

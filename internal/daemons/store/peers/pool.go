@@ -118,6 +118,9 @@ func (p *Pool) GetSelf() (self Peer, isMember bool) {
 	return self, true
 }
 
+// GetCommittee returns the committee of the current roster.
+func (p *Pool) GetCommittee() protocol.Committee { return p.options.GetRoster().GetCommittee() }
+
 // IsSelf reports whether peer is this store.
 func (p *Pool) IsSelf(peer Peer) bool {
 	return peer.Name == p.options.Name && peer.Key == p.options.Key.GetPublicKey()
@@ -134,7 +137,7 @@ func (p *Pool) ListAllStores() []Peer { return ConvertRoster(p.options.GetRoster
 
 // ConvertRoster returns the stores of all depots of roster as peers.
 func ConvertRoster(roster *protocol.Roster) (stores []Peer) {
-	for depotIndex := range roster {
+	for depotIndex := range roster.All() {
 		depot := &roster[depotIndex]
 		stores = append(stores, ConvertStores(depotIndex, depot, depot.Endpoints.Stores)...)
 	}
@@ -174,7 +177,7 @@ func ConvertStores(depotIndex int, depot *protocol.Depot, stores []protocol.Stor
 // GetLiveDepots returns the depots that have a live store.
 func (p *Pool) GetLiveDepots() protocol.DepotSet {
 	var depots protocol.DepotSet
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range p.GetCommittee().All() {
 		if slices.ContainsFunc(p.ListStores(depotIndex), p.IsLive) {
 			depots = depots.Add(depotIndex)
 		}

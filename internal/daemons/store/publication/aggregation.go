@@ -79,6 +79,7 @@ func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapsho
 		a.sets[holders] = set
 	}
 	a.exchange = sumexchange.New(sumexchange.Config{
+		Committee:  a.config.Peers.GetCommittee(),
 		DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes, MinExchangedSize: int64(minSummedCount) * blobSize,
 	})
 	return a
@@ -198,7 +199,7 @@ func (a *aggregation) downloadSum(ctx context.Context, download *sumexchange.Dow
 		PreferredDepots: download.Signers,
 		Stores:          slices.DeleteFunc(a.config.Peers.ListAllStores(), func(store peers.Peer) bool { return !slices.Contains(download.Stores, convertPeer(store)) }),
 	}
-	for depotIndex := range (cmp.Or(statement.Holders, protocol.AllDepots) &^ download.Signers).All() {
+	for depotIndex := range (cmp.Or(statement.Holders, a.config.Peers.GetCommittee().GetMembers()) &^ download.Signers).All() {
 		file.Stores = append(file.Stores, a.findResponsibleStore(depotIndex, statement.Holders))
 	}
 	if statement.Holders != sumexchange.TotalHolders {

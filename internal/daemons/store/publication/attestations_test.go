@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -24,7 +25,7 @@ func TestOversizedAttestationIsRefusedBeforeItsContent(t *testing.T) {
 			_ = http.NewResponseController(writer).Flush()
 			<-request.Context().Done()
 		}})
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		cluster.RunRound(cluster.NewBlobs(60, listWorstHolderSets()...))
 		cluster.WaitForModel(^hostileDepots)
 		for depotIndex := range hostileDepots.All() {
@@ -58,7 +59,7 @@ func TestAttestationStreamsKeepTheirConnections(t *testing.T) {
 				})
 			}
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		for range roundCount {
 			cluster.RunRound(cluster.NewBlobs(10, listWorstHolderSets()...))
 			time.Sleep(10 * time.Second)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -27,12 +28,12 @@ func measureCertification(b *testing.B, storeCount int, behavior hostileBehavior
 		ChangeConfig: func(config *protocol.Config) { config.Schema.Tensors[0].Shape = []uint32{2_000_000} },
 	})
 	installBehavior(cluster, behavior)
-	cluster.StartDepots(protocol.AllDepots)
+	cluster.StartDepots(testcommittee.AllDepots)
 	var total time.Duration
 	for b.Loop() {
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		blobs := cluster.NewBlobs(updateCount, allHolderSets...)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		cluster.CloseRound()
 		startTime := time.Now()

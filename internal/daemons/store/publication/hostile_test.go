@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -99,13 +100,13 @@ func TestHostileDepotsCannotChangeOrStopTheModel(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := teststores.NewCluster(t, teststores.Options{})
 				installBehavior(cluster, behavior)
-				cluster.StartDepots(protocol.AllDepots)
+				cluster.StartDepots(testcommittee.AllDepots)
 				for range 2 {
 					cluster.RunRound(cluster.NewBlobs(60, listWorstHolderSets()...))
 					cluster.WaitForModel(^hostileDepots)
 				}
 				for _, node := range cluster.ListNodes(^hostileDepots) {
-					for depotIndex := range (protocol.AllDepots &^ hostileDepots).All() {
+					for depotIndex := range (testcommittee.AllDepots &^ hostileDepots).All() {
 						if count := node.GetMetric("fedledger_publication_misbehavior_total", strconv.Itoa(depotIndex)); count != 0 {
 							t.Errorf("depot %d reported honest depot %d %v times", node.DepotIndex, depotIndex, count)
 						}

@@ -1,8 +1,10 @@
 package publication
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -29,26 +31,27 @@ func formatAttestationsPath(manifest protocol.Hash) string {
 }
 
 func formatSumPath(manifest protocol.Hash, resource string, holderSets ...protocol.DepotSet) string {
-	encodedSets := make([]byte, len(holderSets))
-	for index, holders := range holderSets {
-		encodedSets[index] = byte(holders)
+	var encodedSets []byte
+	for _, holders := range holderSets {
+		encodedSets = binary.AppendUvarint(encodedSets, uint64(holders))
 	}
 	return fmt.Sprintf("%s%s/%s/%x", aggregationPrefix, manifest, resource, encodedSets)
 }
 
-// ParseHolderSets parses the path wildcard holders: 1 to MaxHolderSetCount sets in
-// ascending order.
-func ParseHolderSets(text string) ([]protocol.DepotSet, error) {
+// ParseHolderSets parses the path wildcard holders: 1 to MaxHolderSetCount subsets of committee in
+// ascending order, as hexadecimal varints.
+func ParseHolderSets(committee protocol.Committee, text string) (holderSets []protocol.DepotSet, err error) {
 	encodedSets, err := hex.DecodeString(text)
-	if err != nil || len(encodedSets) == 0 || len(encodedSets) > MaxHolderSetCount {
-		return nil, protocol.Errorf(protocol.CodeMalformed, "holders is %.80q, expected 1 to %d hexadecimal bytes", text, MaxHolderSetCount)
-	}
-	holderSets := make([]protocol.DepotSet, len(encodedSets))
-	for index, encoded := range encodedSets {
-		holderSets[index] = protocol.DepotSet(encoded)
-		if holderSets[index] > protocol.AllDepots || index > 0 && encodedSets[index-1] >= encoded {
-			return nil, protocol.Errorf(protocol.CodeMalformed, "holders is %q, expected depot sets in ascending order", text)
+	for len(encodedSets) > 0 && err == nil && len(holderSets) < MaxHolderSetCount {
+		value, size := binary.Uvarint(encodedSets)
+		isCanonical := size == len(binary.AppendUvarint(nil, value))
+		if !isCanonical || value&^uint64(committee) != 0 || len(holderSets) > 0 && uint64(slices.Max(holderSets)) >= value {
+			return nil, protocol.Errorf(protocol.CodeMalformed, "holders is %.80q, expected depot sets in ascending order", text)
 		}
+		holderSets, encodedSets = append(holderSets, protocol.DepotSet(value)), encodedSets[size:]
+	}
+	if err != nil || len(holderSets) == 0 || len(encodedSets) > 0 {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "holders is %.80q, expected 1 to %d hexadecimal sets", text, MaxHolderSetCount)
 	}
 	return holderSets, nil
 }

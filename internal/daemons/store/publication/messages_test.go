@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -13,12 +14,12 @@ func FuzzParseHolderSets(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		holderSets, err := ParseHolderSets(text)
+		holderSets, err := ParseHolderSets(protocol.DefaultCommittee, text)
 		if err != nil {
 			testchain.RequireCode(t, err, protocol.CodeMalformed)
 			return
 		}
-		if len(holderSets) == 0 || !slices.IsSorted(holderSets) || len(slices.Compact(holderSets)) != len(text)/2 || slices.Max(holderSets) > protocol.AllDepots {
+		if len(holderSets) == 0 || !slices.IsSorted(holderSets) || len(slices.Compact(holderSets)) != len(text)/2 || slices.Max(holderSets) > testcommittee.AllDepots {
 			t.Fatalf("%q was accepted as %v", text, holderSets)
 		}
 	})

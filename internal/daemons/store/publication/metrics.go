@@ -21,7 +21,7 @@ type metrics struct {
 	misbehavior        *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer, logger *slog.Logger) *metrics {
+func newMetrics(committee protocol.Committee, registerer prometheus.Registerer, logger *slog.Logger) *metrics {
 	factory := promauto.With(registerer)
 	m := &metrics{
 		logger: logger,
@@ -51,7 +51,7 @@ func newMetrics(registerer prometheus.Registerer, logger *slog.Logger) *metrics 
 			Help: "Invalid attestations and downloads, by depot index.",
 		}, []string{"depot"}),
 	}
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range committee.All() {
 		m.misbehavior.WithLabelValues(strconv.Itoa(depotIndex))
 	}
 	return m

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -19,12 +20,12 @@ import (
 
 const sumsMetric = "fedledger_publication_sums_total"
 
-var allHolderSets = teststores.ListHolderSets(protocol.AllDepots, protocol.Quorum)
+var allHolderSets = teststores.ListHolderSets(testcommittee.AllDepots, testcommittee.Quorum)
 
 func startCluster(t *testing.T, options teststores.Options) *teststores.Cluster {
 	cluster := teststores.NewCluster(t, options)
-	cluster.StartDepots(protocol.AllDepots)
-	cluster.WaitForModel(protocol.AllDepots)
+	cluster.StartDepots(testcommittee.AllDepots)
+	cluster.WaitForModel(testcommittee.AllDepots)
 	return cluster
 }
 
@@ -49,7 +50,7 @@ func TestConsecutiveRoundsYieldTheReferenceModel(t *testing.T) {
 						}
 					}
 				}
-				cluster.WaitForModel(protocol.AllDepots)
+				cluster.WaitForModel(testcommittee.AllDepots)
 			})
 		})
 	}
@@ -74,17 +75,17 @@ func TestForeignSumIsDownloadedInsteadOfItsBlobs(t *testing.T) {
 		const outsiderIndex = 6
 		cluster.Nodes[outsiderIndex].Stop()
 		blobs := cluster.NewBlobs(40, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		cluster.CloseRound()
 		cluster.WaitForCertificate()
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		// The running sums are now the only source.
 		for _, node := range cluster.Nodes {
 			testutil.RequireNoError(t, node.OpenBlobs().DeleteRound(1))
 		}
 		cluster.Nodes[outsiderIndex].Start()
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		if count := cluster.Nodes[outsiderIndex].GetMetric(sumsMetric, "downloaded"); count == 0 {
 			t.Fatal("depot outside the holder set downloaded no sum")
 		}
@@ -96,8 +97,8 @@ func TestWriteQuorumThreeWithTwoDepotsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.WriteQuorum = 3 }})
 		cluster.StopDepots(0b0000011)
-		cluster.RunRound(cluster.NewBlobs(64, teststores.ListHolderSets(protocol.AllDepots, 3)...))
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.RunRound(cluster.NewBlobs(64, teststores.ListHolderSets(testcommittee.AllDepots, 3)...))
+		cluster.WaitForModel(testcommittee.AllDepots)
 	})
 }
 
@@ -121,7 +122,7 @@ func TestCorruptAndMissingReplicasNeverEnterASum(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		cluster.StopDepots(0b1111000) // The certificate then needs all three remaining depots.
 		blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		path := fmt.Sprintf("%s/1/%s", teststores.BlobDirectory, blobs[0].Key.FormatName())
 		testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[0].FS, path, blobs[1].Data))
 		testutil.RequireNoError(t, cluster.Nodes[1].OpenBlobs().DeleteBlob(blobs[2].Key))
@@ -138,9 +139,9 @@ func TestFailoverLeavesBlobsOnSeveralSiblings(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{StoresPerDepot: 3})
 		cluster.StopDepots(0b1111000) // No depot can then download a sum before all three have it.
 		blobs := cluster.NewBlobs(48, testchain.FirstQuorum, 0b1100111)
-		cluster.StoreBlobs(protocol.AllDepots, blobs[8:])
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs[8:])
 		for index, blob := range blobs {
-			for depotIndex := range protocol.WeakQuorum {
+			for depotIndex := range testcommittee.WeakQuorum {
 				// The first blobs are only on the second store, and the next are on two or three.
 				if nodes := cluster.RankNodes(depotIndex, blob); index < 24 {
 					nodes[1].PutBlob(blob)
@@ -154,7 +155,7 @@ func TestFailoverLeavesBlobsOnSeveralSiblings(t *testing.T) {
 		cluster.ListNodes(0b10)[0].Stop()
 		cluster.CloseRound()
 		cluster.CommitEntries(cluster.WaitForCertificate())
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 	})
 }
 
@@ -163,9 +164,9 @@ func TestCrashBetweenCutoffAndCommitYieldsTheSameModel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		cluster.RunRound(cluster.NewBlobs(21, allHolderSets...))
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		blobs := cluster.NewBlobs(63, allHolderSets...)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		cluster.CloseRound()
 		for _, node := range cluster.Nodes {
@@ -174,8 +175,8 @@ func TestCrashBetweenCutoffAndCommitYieldsTheSameModel(t *testing.T) {
 				testutil.RequireNoError(t, node.FS.RemoveAll(teststores.GetModelPath(hash)))
 			}
 		}
-		cluster.StartDepots(protocol.AllDepots)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		cluster.WaitForCertificate()
 	})
 }
@@ -186,10 +187,10 @@ func TestChangedAddressesLetAStuckRoundFinish(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		cluster.StopDepots(0b1111100)
 		blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		cluster.CloseRound()
-		cluster.WaitForModel(protocol.AllDepots) // Two depots attest, which is one too few.
+		cluster.WaitForModel(testcommittee.AllDepots) // Two depots attest, which is one too few.
 		endpoints := teststores.NewEndpoints(2, 1)
 		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: 2, Endpoints: endpoints}}))
 		cluster.AddNode(2, endpoints.Stores[0]).Start()
@@ -217,10 +218,10 @@ func TestAttestedModelSurvivesPowerLoss(t *testing.T) {
 		for _, node := range cluster.Nodes {
 			node.WrapFS = func(fs vfs.FS) vfs.FS { return slowModelDisk{fs} }
 		}
-		cluster.StartDepots(protocol.AllDepots)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		blobs := cluster.NewBlobs(21, allHolderSets...)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		cluster.CloseRound()
 		for _, node := range cluster.ListNodes(cluster.WaitForCertificate().Model.Attestations.Signers) {

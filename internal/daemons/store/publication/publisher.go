@@ -80,7 +80,7 @@ type Publisher struct {
 
 // New returns a publisher, after storing config.InitialModel if the ledger still needs it.
 func New(config Config) (*Publisher, error) {
-	p := &Publisher{config: config, metrics: newMetrics(config.Registerer, config.Logger)}
+	p := &Publisher{config: config, metrics: newMetrics(config.Peers.GetCommittee(), config.Registerer, config.Logger)}
 	p.blobs = &runningsums.BlobSource{Blobs: config.Blobs, Peers: config.Peers, OnDamagedBlob: config.OnDamagedBlob, Observer: p.metrics, Logger: config.Logger}
 	p.ModelSyncer = modelsync.New(modelsync.Config{
 		Key: config.Key, Mirror: config.Mirror, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,

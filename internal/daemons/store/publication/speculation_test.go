@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -20,8 +21,8 @@ func startAtDeadline(cluster *teststores.Cluster) {
 	for _, node := range cluster.Nodes {
 		node.ClockOffset = cluster.Chain.GetSnapshot().State.Round.Deadline.ToTime().Sub(testchain.StartTime.ToTime())
 	}
-	cluster.StartDepots(protocol.AllDepots)
-	cluster.WaitForModel(protocol.AllDepots)
+	cluster.StartDepots(testcommittee.AllDepots)
+	cluster.WaitForModel(testcommittee.AllDepots)
 }
 
 // commitAndSpeculate commits blobs and waits until the stores of depots have a further speculative model.
@@ -32,7 +33,7 @@ func commitAndSpeculate(t *testing.T, cluster *teststores.Cluster, depots protoc
 	for _, node := range cluster.ListNodes(depots) {
 		previousCounts[node] = node.GetMetric(metric, "")
 	}
-	cluster.StoreBlobs(protocol.AllDepots, blobs)
+	cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 	cluster.CommitBlobs(blobs)
 	for node, previousCount := range previousCounts {
 		testutil.WaitUntil(t, node.Store.Address+" has a speculative model", func() bool { return node.GetMetric(metric, "") > previousCount })
@@ -66,7 +67,7 @@ func TestCutoffAfterASpeculationNeedsNoTransfer(t *testing.T) {
 			}
 		})
 		startAtDeadline(cluster)
-		commitAndSpeculate(t, cluster, protocol.AllDepots, cluster.NewBlobs(63, allHolderSets...))
+		commitAndSpeculate(t, cluster, testcommittee.AllDepots, cluster.NewBlobs(63, allHolderSets...))
 		if submissions := cluster.ListSubmissions(0); len(submissions) != 0 {
 			t.Fatalf("stores submitted %d entries before the cutoff, expected 0", len(submissions))
 		}
@@ -74,7 +75,7 @@ func TestCutoffAfterASpeculationNeedsNoTransfer(t *testing.T) {
 		cluster.CommitBlobs([]teststores.Blob{cluster.NewBlob(63, testchain.FirstQuorum, 60000)}) // It is excluded.
 		cluster.CloseRound()
 		cluster.WaitForCertificate()
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 	})
 }
 
@@ -86,10 +87,10 @@ func TestUpdatesAfterASpeculationEnterTheModel(t *testing.T) {
 				cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: storeCount})
 				startAtDeadline(cluster)
 				blobs := cluster.NewBlobs(63, allHolderSets[1:9]...)
-				commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[:56])
-				commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[56:60])
+				commitAndSpeculate(t, cluster, testcommittee.AllDepots, blobs[:56])
+				commitAndSpeculate(t, cluster, testcommittee.AllDepots, blobs[56:60])
 				cluster.RunRound(append(blobs[60:], cluster.NewBlob(63, allHolderSets[0], 1)))
-				cluster.WaitForModel(protocol.AllDepots)
+				cluster.WaitForModel(testcommittee.AllDepots)
 			})
 		})
 	}
@@ -112,7 +113,7 @@ func TestSpeculationRetriesAFailedRequestToASibling(t *testing.T) {
 			}
 		}
 		startAtDeadline(cluster)
-		commitAndSpeculate(t, cluster, protocol.AllDepots, cluster.NewBlobs(30, testchain.FirstQuorum))
+		commitAndSpeculate(t, cluster, testcommittee.AllDepots, cluster.NewBlobs(30, testchain.FirstQuorum))
 		cluster.CloseRound()
 		cluster.WaitForCertificate()
 	})
@@ -147,11 +148,11 @@ func TestLaggingStoreFinishesFromTheTotalAfterTheSummary(t *testing.T) {
 				<-request.Context().Done()
 			}
 		})
-		cluster.StartDepots(protocol.AllDepots)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		isBlocked.Store(true)
 		blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		cluster.CloseRound()
 		lagging := cluster.Nodes[6]

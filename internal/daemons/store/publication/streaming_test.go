@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -44,9 +45,9 @@ func TestOnlyHolderSetsLargerThanTheirSumHaveOne(t *testing.T) {
 				for unitIndex := len(blobs); unitIndex < 128; unitIndex++ {
 					blobs = append(blobs, cluster.NewBlob(unitIndex, allHolderSets[1+unitIndex%20], 1))
 				}
-				commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[:120])
+				commitAndSpeculate(t, cluster, testcommittee.AllDepots, blobs[:120])
 				cluster.RunRound(blobs[120:])
-				cluster.WaitForModel(protocol.AllDepots)
+				cluster.WaitForModel(testcommittee.AllDepots)
 			})
 		})
 	}
@@ -59,7 +60,7 @@ func TestHostileDepotsCannotChangeOrStopAModelOfSmallSets(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := teststores.NewCluster(t, newSlicedOptions(1, 4096))
 				installBehavior(cluster, behavior)
-				cluster.StartDepots(protocol.AllDepots)
+				cluster.StartDepots(testcommittee.AllDepots)
 				cluster.RunRound(cluster.NewBlobs(128, listWorstHolderSets()...))
 				cluster.WaitForModel(^hostileDepots)
 			})
@@ -112,7 +113,7 @@ func startSlowSpeculation(t *testing.T, tileCount int) (*teststores.Cluster, *sl
 	startAtDeadline(cluster)
 	disk.isSlow.Store(true)
 	blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
-	cluster.StoreBlobs(protocol.AllDepots, blobs)
+	cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 	cluster.CommitBlobs(blobs[:11])
 	for disk.writeCount.Load() < 10 {
 		time.Sleep(time.Millisecond)
@@ -134,7 +135,7 @@ func TestFurtherUpdateCancelsASpeculationBetweenTiles(t *testing.T) {
 		disk.isSlow.Store(false)
 		cluster.CloseRound()
 		cluster.WaitForCertificate()
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 	})
 }
 
@@ -144,7 +145,7 @@ func TestCutoffContinuesASpeculationWithTheSameUpdates(t *testing.T) {
 		cluster, disk, _ := startSlowSpeculation(t, 100)
 		cluster.CloseRound()
 		cluster.WaitForCertificate()
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		testutil.RequireEqual(t, "created drafts", disk.createdCount.Load(), 3)
 	})
 }
@@ -161,7 +162,7 @@ func TestCrashBetweenTilesYieldsTheSameModel(t *testing.T) {
 		cluster.StopDepots(0b1111000) // The certificate then needs the crashed store.
 		disk.isSlow.Store(false)
 		node.Start()
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		cluster.WaitForCertificate()
 	})
 }
@@ -200,12 +201,12 @@ func TestSpeculativeModelTakesNoSpaceFromLaterUpdates(t *testing.T) {
 		startAtDeadline(cluster)
 		checkStatus("before the speculation")
 		blobs := cluster.NewBlobs(13, testchain.FirstQuorum)
-		commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[:11])
+		commitAndSpeculate(t, cluster, testcommittee.AllDepots, blobs[:11])
 		checkStatus("first speculation")
-		commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[11:12])
+		commitAndSpeculate(t, cluster, testcommittee.AllDepots, blobs[11:12])
 		checkStatus("second speculation")
 		cluster.RunRound(blobs[12:])
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 		checkStatus("next round")
 	})
 }

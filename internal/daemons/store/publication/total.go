@@ -18,7 +18,7 @@ import (
 )
 
 func (a *aggregation) findResponsibleStore(depotIndex int, holders protocol.DepotSet) peers.Peer {
-	return a.config.Peers.RankStores(depotIndex, a.manifest.Round, protocol.PublicKey{byte(holders)})[0]
+	return a.config.Peers.RankStores(depotIndex, a.manifest.Round, protocol.PublicKey{byte(holders), byte(holders >> 8)})[0]
 }
 
 // assignHolderSets divides the holder sets among the live stores of this depot.
@@ -64,7 +64,7 @@ func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holde
 		return a.waitForSums(ctx, holderSets)
 	}
 	err = hedge.Run(ctx, hedge.Plan[int]{
-		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: siblingTimeout, TargetDuration: siblingTimeout}),
+		Race:    flow.NewRace(a.config.Peers.GetCommittee(), flow.RaceConfig{HedgeDelay: siblingTimeout, TargetDuration: siblingTimeout}),
 		Sources: []int{0, 1}, GetGroup: func(methodIndex int) int { return methodIndex },
 		Try: func(ctx context.Context, methodIndex int, attempt *hedge.Attempt) (err error) {
 			parts := []*completeSum{{}}

@@ -14,7 +14,7 @@ type BlockDetails struct {
 	// Signers holds the depots in this store's commit certificate.
 	Signers protocol.DepotSet `json:"signers"`
 	// DepotNames is indexed by depot, from the roster that committed the block.
-	DepotNames [protocol.DepotCount]string `json:"depot_names"`
+	DepotNames protocol.SlotArray[string] `json:"depot_names"`
 	// Round is the current round after the block.
 	Round   protocol.Round     `json:"round"`
 	Entries Page[EntryDetails] `json:"entries"`

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -60,7 +61,7 @@ func TestEventsNameSignersAndDiscardedRounds(t *testing.T) {
 	testchain.RequireCode(t, err, protocol.CodeInvalidValue)
 
 	series := testutil.RequireValue(ledger.SampleSeries(10))
-	testutil.RequireEqual(t, "signers in the chart", len(series.Points[8].Events[0].SignerNames), protocol.Quorum)
+	testutil.RequireEqual(t, "signers in the chart", len(series.Points[8].Events[0].SignerNames), testcommittee.Quorum)
 	testutil.RequireEqual(t, "scores and releases of the last rounds", [2]int{len(series.Scores), len(series.Releases)}, [2]int{1, 0})
 
 	var incremental historyIndex

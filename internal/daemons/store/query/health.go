@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,10 +111,9 @@ func (c *HealthCollector) collectHealth() []DepotHealth {
 	ctx, cancel := notify.WithActiveTimeout(context.Background(), healthTimeout)
 	defer cancel()
 	snapshot := c.mirror.GetSnapshot()
-	depots := make([]DepotHealth, len(snapshot.Roster))
+	depots := make([]DepotHealth, bits.Len16(uint16(snapshot.GetCommittee()))) // Indexed by depot.
 	var requests sync.WaitGroup
-	for depotIndex := range depots {
-		depot := &snapshot.Roster[depotIndex]
+	for depotIndex, depot := range snapshot.Roster.All() {
 		stores := peers.ConvertStores(depotIndex, depot, depot.Endpoints.Stores)
 		depots[depotIndex] = DepotHealth{Name: depot.Name, Stores: make([]StoreHealth, len(stores))}
 		for storeIndex, store := range stores {

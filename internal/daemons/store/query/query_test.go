@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -237,6 +238,6 @@ func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
 		for depotIndex, expected := range []diagnosis.Health{diagnosis.HealthOK, diagnosis.HealthUnreachable, diagnosis.HealthInvalid} {
 			testutil.RequireEqual(t, "health", depots[depotIndex].Stores[0].Health, expected)
 		}
-		testutil.RequireEqual(t, "number of requests", int(requestCount.Load()), protocol.DepotCount)
+		testutil.RequireEqual(t, "number of requests", int(requestCount.Load()), testcommittee.DepotCount)
 	})
 }

@@ -65,7 +65,7 @@ func (l *Ledger) Search(text string, offset, lastRound uint64) (*SearchResult, e
 	result := &SearchResult{Units: buildPage(l.matchUnits(pattern, prefix), offset, func(unit *protocol.Unit) EnrolledUnit {
 		return l.getEnrolledUnit(unit.Key)
 	})}
-	for _, depot := range l.snapshot.Roster {
+	for _, depot := range l.snapshot.Roster.All() {
 		if text != "" && pattern.matchName(depot.Name, normalizeName("depot "+depot.Name)) {
 			result.Depots = append(result.Depots, depot.Name)
 		}
@@ -102,7 +102,7 @@ func (l *Ledger) matchNumber(result *SearchResult, text string) {
 	if (kind == "" || kind == "block" || kind == "height") && number <= l.snapshot.Header.Height {
 		result.Height = &number
 	}
-	if kind == "depot" && number < protocol.DepotCount && len(result.Depots) == 0 {
+	if kind == "depot" && number < protocol.MaxDepotCount && l.snapshot.GetCommittee().Contains(int(number)) && len(result.Depots) == 0 {
 		result.Depots = []string{l.snapshot.Roster[number].Name}
 	}
 }

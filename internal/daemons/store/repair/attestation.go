@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -36,12 +35,13 @@ func (r *Repairer) queryAttestedRound(ctx context.Context, sufficientRound uint6
 	for _, store := range stores {
 		requests.Go(func() { answers <- answer{store.DepotIndex, r.queryStoredRound(ctx, store)} })
 	}
-	var rounds [protocol.DepotCount]uint64
+	var rounds [protocol.MaxDepotCount]uint64
 	var attestedRound uint64
+	committee := r.config.Peers.GetCommittee()
 	for remainingCount := len(stores); remainingCount > 0 && attestedRound < sufficientRound; remainingCount-- {
 		next := <-answers
 		rounds[next.depotIndex] = max(rounds[next.depotIndex], next.round)
-		attestedRound = slices.Sorted(slices.Values(rounds[:]))[protocol.DepotCount-protocol.Quorum]
+		attestedRound = protocol.SelectGreatest(committee, rounds, committee.GetQuorum())
 	}
 	return attestedRound
 }

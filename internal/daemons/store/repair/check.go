@@ -242,7 +242,7 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile)
 		return err == nil && status == ModelExpired
 	}
 	if err := r.runUntilExpiry(ctx, hasExpired, func(ctx context.Context) error {
-		return r.config.ModelSyncer.FetchModelFile(ctx, file, protocol.AllDepots)
+		return r.config.ModelSyncer.FetchModelFile(ctx, file, r.config.Peers.GetCommittee().GetMembers())
 	}); err != nil {
 		return err
 	}

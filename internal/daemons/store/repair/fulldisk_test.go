@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -60,7 +61,7 @@ func TestFullStoreDownloadsNothing(t *testing.T) {
 				})
 			}
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		runRounds(cluster, 1)
 		node := cluster.Nodes[0]
 		node.Stop()
@@ -103,7 +104,7 @@ func TestStoreWithoutSpaceForTheLedgerDeletesExpiredModelFiles(t *testing.T) {
 		}}))
 		cluster.CloseRound()
 		cluster.Model = target
-		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(protocol.AllDepots.Remove(0), protocol.Quorum)...))
+		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(testcommittee.AllDepots.Remove(0), testcommittee.Quorum)...))
 		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
 		waitForModelFiles(t, node, 0, models[:3]...)
 		time.Sleep(5 * time.Second)
@@ -213,7 +214,7 @@ func TestStoreStartsWithoutAFreeByteAndMakesSpaceForARetentionProposal(t *testin
 		cluster := teststores.NewCluster(t, teststores.Options{})
 		node := cluster.Nodes[0]
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return spaciousDisk{fs} }
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		blobs, _ := runRounds(cluster, 3)
 		node.Stop()
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return diskFilledToTheBallast{fs} }
@@ -252,7 +253,7 @@ func TestUndeletableRoundDoesNotStopExpiry(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}})
 		node := cluster.Nodes[0]
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return undeletableRound{fs} }
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		blobs, models := runRounds(cluster, 5)
 		waitForBlobsFrom(t, node, slices.DeleteFunc(blobs, func(blob teststores.Blob) bool { return blob.Key.Round == 2 }), 5)
 		waitForModelFiles(t, node, 0, models[:3]...)
@@ -292,7 +293,7 @@ func TestLedgerGrowthLimitsTheDaysLeftUnderARetention(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}})
 		node := cluster.Nodes[0]
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return spaciousDisk{fs} }
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		runRounds(cluster, 3)
 		waitForReadiness(t, cluster, node)
 		var encodedSize int
@@ -321,13 +322,13 @@ func TestRebuiltStoreFetchesExactlyTheBlobsThatItsFullSiblingLacks(t *testing.T)
 				honest.ServeHTTP(writer, request)
 			})
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		earlierBlobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
 		full.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 400 << 20, TotalBytes: 1 << 40})
 		time.Sleep(2 * time.Second)
 		commitBlobs := func() []teststores.Blob {
 			blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
-			cluster.StoreBlobs(protocol.AllDepots.Remove(0), blobs)
+			cluster.StoreBlobs(testcommittee.AllDepots.Remove(0), blobs)
 			for _, blob := range blobs {
 				sibling.PutBlob(blob)
 			}

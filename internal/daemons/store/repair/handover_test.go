@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -35,14 +36,14 @@ func TestRoundFinishesAfterAllItsHoldersAreRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		initialModel, blobs := cluster.Model.Hashes, cluster.NewBlobs(12, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		var successors []*teststores.Node
 		for depotIndex := range testchain.FirstQuorum.All() {
 			endpoints := teststores.NewEndpoints(depotIndex, 1)
 			cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
 			successors = append(successors, cluster.AddNode(depotIndex, endpoints.Stores[0]))
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		for _, node := range successors {
 			testutil.WaitUntil(t, "the store reports a handover", func() bool { return node.Daemon.GetStatus().Handover != nil })
 			testutil.RequireEqual(t, "completion in the round of the removal", node.Daemon.GetStatus().Handover.IsComplete, false)
@@ -63,8 +64,8 @@ func TestReplacedDepotHandsOverItsLastCopies(t *testing.T) {
 		blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
 		model := cluster.Model.Hashes
 		runRounds(cluster, 1)
-		cluster.StopDepots(protocol.AllDepots)
-		former, others := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+		cluster.StopDepots(testcommittee.AllDepots)
+		former, others := cluster.Nodes[0], testcommittee.AllDepots.Remove(0)
 		for _, node := range cluster.ListNodes(others) {
 			testutil.RequireNoError(t, node.OpenBlobs().DeleteRound(1))
 			testutil.RequireNoError(t, node.FS.RemoveAll(teststores.GetModelPath(model.Model)))

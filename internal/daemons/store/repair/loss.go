@@ -232,7 +232,7 @@ func (r *Repairer) isRetainedAfterDenials(ctx context.Context, layout *placement
 
 // queryHeight returns the greatest height that three depots state. A store that does not answer may have any height.
 func (r *Repairer) queryHeight(ctx context.Context, stores []peers.Peer) uint64 {
-	return queryWeakQuorum(ctx, stores, func(ctx context.Context, store peers.Peer) uint64 {
+	return r.queryWeakQuorum(ctx, stores, func(ctx context.Context, store peers.Peer) uint64 {
 		var status struct {
 			Height uint64 `json:"height"`
 		}
@@ -244,11 +244,11 @@ func (r *Repairer) queryHeight(ctx context.Context, stores []peers.Peer) uint64 
 	})
 }
 
-// queryWeakQuorum returns the greatest value that the answers of three depots reach, of which one is honest.
-func queryWeakQuorum(ctx context.Context, stores []peers.Peer, queryStore func(context.Context, peers.Peer) uint64) uint64 {
+// queryWeakQuorum returns the greatest value that the answers of f + 1 depots reach, of which one is honest.
+func (r *Repairer) queryWeakQuorum(ctx context.Context, stores []peers.Peer, queryStore func(context.Context, peers.Peer) uint64) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
-	var values [protocol.DepotCount]uint64
+	var values [protocol.MaxDepotCount]uint64
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, store := range stores {
@@ -260,8 +260,8 @@ func queryWeakQuorum(ctx context.Context, stores []peers.Peer, queryStore func(c
 		})
 	}
 	requests.Wait()
-	slices.Sort(values[:])
-	return values[protocol.DepotCount-protocol.WeakQuorum]
+	committee := r.config.Peers.GetCommittee()
+	return protocol.SelectGreatest(committee, values, committee.GetWeakQuorum())
 }
 
 // isDeletedByEarlierReleases reports whether the state has expired the content. For a blob, this store must

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -39,7 +40,7 @@ func TestExpiryThatTheLedgerOfAStoreLacksIsNoLoss(t *testing.T) {
 				})
 			}
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		blobs, _ := runRounds(cluster, 3)
 		waitForReadiness(t, cluster, node)
 		node.Stop()
@@ -51,7 +52,7 @@ func TestExpiryThatTheLedgerOfAStoreLacksIsNoLoss(t *testing.T) {
 			}
 		}
 		isLagging.Store(true)
-		cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) { *item = httpapi.FeedItem{} })
+		cluster.SetFilter(testcommittee.AllDepots, func(item *httpapi.FeedItem) { *item = httpapi.FeedItem{} })
 		testutil.RequireNoError(t, node.FS.RemoveAll(teststores.BlobDirectory+"/1"))
 		node.Start()
 		requireNoLoss(t, node)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -49,7 +50,7 @@ func TestHandoverBesideAFullStoreIsCompleteWithThousandsOfIncompleteRounds(t *te
 func TestFullStoreWithdrawsAllCuredLossesOfARoundInOneCheck(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c := newSiblingCluster(t, testcommittee.AllDepots, 2, time.Hour)
 		full := c.Nodes[0]
 		c.isFull[full].Store(true)
 		var blobs []teststores.Blob

@@ -54,7 +54,7 @@ func (r *Repairer) getPlacement() *placement {
 			}
 		}
 	})
-	if lostDepots == protocol.AllDepots { // This store is the one that was cut off.
+	if lostDepots == p.roster.GetCommittee().GetMembers() { // This store is the one that was cut off.
 		clear(p.lostStores)
 	}
 	return p
@@ -105,7 +105,7 @@ func (p *placement) isSubstitute(key blobfiles.Key, holders protocol.DepotSet) b
 	}
 	computeScore := func(depotIndex int) protocol.Hash { return protocol.HashValue([]any{key.Round, key.Unit, depotIndex}) }
 	missingHolderCount := 0
-	for depotIndex := range protocol.DepotCount {
+	for depotIndex := range p.roster.GetCommittee().All() {
 		switch isLost := p.lostStores[p.getResponsibleStore(depotIndex, key)]; {
 		case holders.Contains(depotIndex):
 			if isLost {

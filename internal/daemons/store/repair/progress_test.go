@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -91,13 +92,13 @@ func TestDamageInTheOpenRoundDoesNotBlockARetry(t *testing.T) {
 
 func TestOneSubstituteReplacesEachLostHolder(t *testing.T) {
 	roster := &testchain.NewFixture(testchain.Options{}).Network.Genesis.Depots
-	for lostDepots := range protocol.AllDepots {
+	for lostDepots := range testcommittee.AllDepots {
 		lostStores := map[storeID]bool{}
 		for depotIndex := range lostDepots.All() {
 			lostStores[storeID{depotIndex, "store-0"}] = true
 		}
 		for _, holders := range []protocol.DepotSet{testchain.FirstQuorum, 0b1010100} {
-			candidates, actual := protocol.AllDepots&^holders&^lostDepots, 0
+			candidates, actual := testcommittee.AllDepots&^holders&^lostDepots, 0
 			for depotIndex := range candidates.All() {
 				layout := &placement{roster: roster, self: storeID{depotIndex, "store-0"}, lostStores: lostStores}
 				if layout.isSubstitute(blobfiles.Key{Round: uint64(lostDepots)}, holders) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -35,7 +36,7 @@ func TestBallastOutlastsAProgramThatRefillsTheDisk(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{})
 		node, isRefilled := cluster.Nodes[0], &atomic.Bool{}
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return refilledDisk{spaciousDisk{fs}, isRefilled} }
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		testutil.WaitUntil(t, "the ballast is allocated", func() bool { return hasBallast(node.FS) })
 		isRefilled.Store(true)
 		retention := cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 100}})

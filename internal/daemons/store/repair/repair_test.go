@@ -22,20 +22,21 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-var allHolderSets = teststores.ListHolderSets(protocol.AllDepots, protocol.Quorum)
+var allHolderSets = teststores.ListHolderSets(testcommittee.AllDepots, testcommittee.Quorum)
 
 // shortenRepairDelay also makes scrubbing and probing frequent.
 func shortenRepairDelay(config *protocol.Config) { config.Parameters.RepairDelay = 1000 }
 
 func startCluster(t *testing.T, options teststores.Options) *teststores.Cluster {
 	cluster := teststores.NewCluster(t, options)
-	cluster.StartDepots(protocol.AllDepots)
-	cluster.WaitForModel(protocol.AllDepots)
+	cluster.StartDepots(testcommittee.AllDepots)
+	cluster.WaitForModel(testcommittee.AllDepots)
 	return cluster
 }
 
@@ -44,7 +45,7 @@ func runRounds(cluster *teststores.Cluster, roundCount int) (blobs []teststores.
 	for range roundCount {
 		blobs = append(blobs, cluster.RunRound(cluster.NewBlobs(21, allHolderSets...))...)
 		models = append(models, cluster.Model.Hashes)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 	}
 	return blobs, models
 }
@@ -91,7 +92,7 @@ func TestOnlyUncommittedBlobsAreDeletedAfterTheCutoff(t *testing.T) {
 		for _, count := range []int{10, 1, 10} { // The second round is void.
 			blobs := cluster.NewBlobs(count+2, testchain.FirstQuorum)
 			blobs = append(blobs, cluster.NewBlob(0, testchain.FirstQuorum, 2)) // A second update of one unit.
-			cluster.StoreBlobs(protocol.AllDepots, blobs)
+			cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 			cluster.CommitBlobs(blobs[:count])
 			if cluster.CloseRound(); count > 1 {
 				cluster.CommitEntries(cluster.WaitForCertificate())
@@ -99,7 +100,7 @@ func TestOnlyUncommittedBlobsAreDeletedAfterTheCutoff(t *testing.T) {
 			committed, uncommitted = append(committed, blobs[:count]...), append(uncommitted, blobs[count:]...)
 		}
 		open := cluster.NewBlobs(2, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, open)
+		cluster.StoreBlobs(testcommittee.AllDepots, open)
 		for _, node := range cluster.ListNodes(testchain.FirstQuorum) {
 			if node.Daemon == nil {
 				node.Start() // It sees the three cutoffs while it catches up.
@@ -192,7 +193,7 @@ func TestUnreadableModelFileIsKeptUntilItIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
 		_, models := runRounds(cluster, 2)
-		cluster.StopDepots(protocol.AllDepots)
+		cluster.StopDepots(testcommittee.AllDepots)
 		node, path, unreadablePaths := cluster.Nodes[0], teststores.GetModelPath(models[0].Model), &sync.Map{}
 		unreadablePaths.Store(path, true)
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return unreadableModels{fs, unreadablePaths} }
@@ -322,7 +323,7 @@ func TestRenamedStoreKeepsItsDowntime(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.RepairDelay = 3000 }})
 		blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
 		cluster.StopDepots(0b1)
-		substitutes, storeIndex := cluster.ListNodes(protocol.AllDepots&^testchain.FirstQuorum), 0
+		substitutes, storeIndex := cluster.ListNodes(testcommittee.AllDepots&^testchain.FirstQuorum), 0
 		var renameTime time.Time
 		testutil.WaitUntil(t, "a substitute holds each blob", func() bool {
 			if time.Since(renameTime) > time.Second {

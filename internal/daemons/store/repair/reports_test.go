@@ -10,9 +10,9 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestHoldersOfALostBlobStopAskingEachOther(t *testing.T) {
@@ -28,7 +28,7 @@ func TestHoldersOfALostBlobStopAskingEachOther(t *testing.T) {
 				honest.ServeHTTP(writer, request)
 			})
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		blobs := cluster.NewBlobs(1, testchain.FirstQuorum)
 		cluster.CommitBlobs(blobs)
 		cluster.CloseRound()

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -60,7 +61,7 @@ func TestRestartAwaitsTheCheckOfOldRoundsOnlyIfTheDirectoryHasChanged(t *testing
 			disk.FS = fs
 			return disk
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
 		blobs = append(blobs, cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))...)
 		for range 270 {
@@ -293,7 +294,7 @@ func TestSnapshotFromBeforeASiblingWasRenamedAndRenamedBackAwaitsAllRounds(t *te
 func TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c := newSiblingCluster(t, testcommittee.AllDepots, 2, time.Hour)
 		successor := c.AddNode(0, teststores.NewEndpoints(0, 2).Stores[0])
 		c.isFull[successor] = &atomic.Bool{}
 		c.identifyFiles(c.Nodes[0])
@@ -305,7 +306,7 @@ func TestHandoverAwaitsABlobOfAFullStoreThatIsOnlyOnTheFormerStore(t *testing.T)
 		lastCopy := blobs[slices.IndexFunc(blobs, func(blob teststores.Blob) bool {
 			return roster.RankStores(0, 1, blob.Key.Unit)[0].Name == full.Store.Name
 		})]
-		for _, node := range c.ListNodes(protocol.AllDepots.Remove(0)) {
+		for _, node := range c.ListNodes(testcommittee.AllDepots.Remove(0)) {
 			_ = node.FS.Remove(getBlobPath(lastCopy)) // Most stores lack it.
 		}
 		isComplete := func() bool {
@@ -377,7 +378,7 @@ func TestStoreThatWasKilledBeforeSavingItsProgressIDCountsAsACopy(t *testing.T) 
 // restoreFromBeforeASiblingLostItsBlobs reports whether the restored store is ready although its depot lacks blobs.
 func restoreFromBeforeASiblingLostItsBlobs(t *testing.T, deletesProgress bool) (isReadyWithoutBlobs bool) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c := newSiblingCluster(t, testcommittee.AllDepots, 2, time.Hour)
 		full, restored := c.Nodes[0], c.Nodes[1]
 		c.identifyFiles(restored)
 		c.startStores()

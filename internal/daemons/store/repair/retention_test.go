@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -142,11 +143,11 @@ func TestRetentionProposalFreesFullDisks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		blobs, models := runRounds(cluster, 3)
-		cluster.StopDepots(protocol.AllDepots)
+		cluster.StopDepots(testcommittee.AllDepots)
 		for _, node := range cluster.Nodes {
 			node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		for _, node := range cluster.Nodes {
 			if days := node.Daemon.GetStatus().DiskDaysLeft; days == nil || *days != 0 {
 				t.Fatalf("days of disk left are %v, expected 0", days)
@@ -176,20 +177,20 @@ func TestRetentionProposalFreesADiskWithoutSpaceForTheLedger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		blobs, _ := runRounds(cluster, 3)
-		node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+		node, otherDepots := cluster.Nodes[0], testcommittee.AllDepots.Remove(0)
 		node.Stop()
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return exhaustedDisk{fs} }
 		node.Start()
 		storedHeight := node.Daemon.GetStatus().Height
 		for range 2 {
-			cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
+			cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, testcommittee.Quorum)...))
 			cluster.WaitForModel(otherDepots)
 		}
 		testutil.RequireEqual(t, "height on the exhausted disk", node.Daemon.GetStatus().Height, storedHeight)
 		waitForBlobsFrom(t, node, blobs, 1)
 		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 3, ModelRounds: 3}}))
 		waitForBlobsFrom(t, node, blobs, 3)
-		cluster.WaitForModel(protocol.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
 	})
 }
 
@@ -204,11 +205,11 @@ func TestModelFilesLeaveHalfOfTheReserveToTheLedger(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
-		node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+		node, otherDepots := cluster.Nodes[0], testcommittee.AllDepots.Remove(0)
 		node.Stop()
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return nearlyFullDisk{fs} }
 		node.Start()
-		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
+		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, testcommittee.Quorum)...))
 		cluster.WaitForModel(otherDepots)
 		waitForScrubbing(t, node)
 		if count := node.CountModelFiles(cluster.Model.Hashes); count != 0 {
@@ -286,7 +287,7 @@ func TestModelFileThatExpiresDuringItsDownloadIsDeleted(t *testing.T) {
 				})
 			}
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		_, models := runRounds(cluster, 3)
 		node := cluster.Nodes[0]
 		restoredCount := node.GetMetric("fedledger_repair_restored_files_total", "")
@@ -350,7 +351,7 @@ func TestSilentStoresOfOneDepotDoNotHoldARepairBeyondItsExpiry(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
 				blobs := cluster.NewBlobs(1, testchain.FirstQuorum) // The round is void.
-				cluster.StoreBlobs(protocol.AllDepots.Remove(0), blobs)
+				cluster.StoreBlobs(testcommittee.AllDepots.Remove(0), blobs)
 				cluster.CommitBlobs(blobs)
 				cluster.CloseRound()
 				time.Sleep(5 * time.Second)

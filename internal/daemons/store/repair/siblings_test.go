@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -159,7 +160,7 @@ func TestRebuiltStoreDoesNotAwaitTheRetryDelayOfASiblingThatHasSpaceAgain(t *tes
 func TestRebuiltStoreReportsALostBlobOfItsFullSiblingAndIsReady(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c := newSiblingCluster(t, testcommittee.AllDepots, 2, time.Hour)
 		_, sibling, blobs := startWithFullStore(t, c)
 		for _, node := range c.Nodes {
 			_ = node.FS.Remove(getBlobPath(blobs[0])) // Most stores lack it.
@@ -231,7 +232,7 @@ func TestHandoverBesideAFullStoreIsCompleteOnceTheDepotHasEachBlob(t *testing.T)
 func TestFullStoreReportsItsLostBlobAndCompletesAHandover(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c := newSiblingCluster(t, testcommittee.AllDepots, 2, time.Hour)
 		full, _, blobs := startWithFullStore(t, c)
 		endpoints := teststores.NewEndpoints(0, 0, 2)
 		roster := *c.Chain.GetSnapshot().Roster
@@ -255,7 +256,7 @@ func TestFullStoreReportsItsLostBlobAndCompletesAHandover(t *testing.T) {
 func TestStoreFetchesTheBlobsOfASiblingThatIsRebuiltOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c := newSiblingCluster(t, testcommittee.AllDepots, 2, time.Hour)
 		c.startStores()
 		blobs := c.commitUploads(c.NewBlobs(12, testchain.FirstQuorum))
 		c.CloseRound()
@@ -486,7 +487,7 @@ func TestStoreRewritesTheRecordOfAKilledProcessIfItsFsyncFails(t *testing.T) {
 func TestFullStoreWithdrawsALossAndHandsBlobsOverInALargeRound(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newSiblingCluster(t, protocol.AllDepots, 2, time.Hour)
+		c := newSiblingCluster(t, testcommittee.AllDepots, 2, time.Hour)
 		full, sibling := c.Nodes[0], c.Nodes[1]
 		c.isFull[full].Store(true)
 		blobs := c.NewBlobs(59, testchain.FirstQuorum)
@@ -495,7 +496,7 @@ func TestFullStoreWithdrawsALossAndHandsBlobsOverInALargeRound(t *testing.T) {
 		for _, blob := range blobs {
 			if blob.Key != lost.Key {
 				sibling.PutBlob(blob)
-				c.StoreBlobs(protocol.AllDepots.Remove(0), []teststores.Blob{blob})
+				c.StoreBlobs(testcommittee.AllDepots.Remove(0), []teststores.Blob{blob})
 			}
 		}
 		full.PutBlob(misplaced)

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -66,7 +67,7 @@ func TestRollingRebuildKeepsTheBlobsOfTheOpenRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		blobs := cluster.NewBlobs(21, allHolderSets...)
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		for _, node := range cluster.Nodes {
 			rebuildStore(node)
@@ -83,7 +84,7 @@ func TestMissingBlobsOfTheOpenRoundAreCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		blobs, node := cluster.NewBlobs(30, testchain.FirstQuorum), cluster.Nodes[0]
-		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
 		cluster.StopDepots(testchain.FirstQuorum.Remove(0))
 		rebuildStore(node)
@@ -112,7 +113,7 @@ func TestRollingRebuildKeepsTheReleasedAndCurrentModels(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}})
 		var isDelayed atomic.Bool
 		delayContent(cluster, &isDelayed)
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		released := releaseExpiredModel(cluster)
 		isDelayed.Store(true)
 		for _, node := range cluster.Nodes {
@@ -148,7 +149,7 @@ func TestAbandoningARoundWithLostBlobsResumesTraining(t *testing.T) {
 		const lostCount = 40
 		cluster := startCluster(t, teststores.Options{})
 		blobs := cluster.NewBlobs(lostCount+10, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, blobs[lostCount:])
+		cluster.StoreBlobs(testcommittee.AllDepots, blobs[lostCount:])
 		cluster.CommitBlobs(blobs)
 		baseModel := cluster.Model
 		cluster.CloseRound()
@@ -219,7 +220,7 @@ func TestHealthyStoreStaysReadyWhileRoundsEndAndAStoreIsLost(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
 		var isDelayed atomic.Bool
 		delayContent(cluster, &isDelayed)
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		node := cluster.Nodes[6]
 		waitForReadiness(t, cluster, node)
 		var blobs []teststores.Blob
@@ -230,7 +231,7 @@ func TestHealthyStoreStaysReadyWhileRoundsEndAndAStoreIsLost(t *testing.T) {
 				testutil.RequireEqual(t, "catching up at the end of a round", status.IsCatchingUp, false)
 				return status.Height == cluster.Chain.GetSnapshot().Header.Height
 			})
-			cluster.WaitForModel(protocol.AllDepots)
+			cluster.WaitForModel(testcommittee.AllDepots)
 		}
 		isDelayed.Store(true)
 		cluster.StopDepots(0b11)
@@ -279,12 +280,12 @@ func TestRoundsThatEarlierReleasesDeletedAreNeitherMissingNorLost(t *testing.T) 
 		for _, node := range cluster.Nodes {
 			waitForReadiness(t, cluster, node)
 		}
-		cluster.StopDepots(protocol.AllDepots)
+		cluster.StopDepots(testcommittee.AllDepots)
 		for _, node := range cluster.Nodes {
 			testutil.RequireNoError(t, node.OpenBlobs().DeleteRound(1))
 			testutil.RequireNoError(t, node.FS.Remove(teststores.GetModelPath(models[0].Model)))
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		node := cluster.Nodes[0]
 		rebuildStore(node)
 		waitForReadiness(t, cluster, node)
@@ -348,15 +349,15 @@ func TestStoreCountsUnreachableDepotsAsActiveOnlyWhileTheyRun(t *testing.T) {
 		for _, node := range cluster.Nodes[1:] {
 			node.WrapHandler = func(http.Handler) http.Handler { return http.NotFoundHandler() }
 		}
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		requireDepots := func(description string, active protocol.DepotSet) {
 			t.Helper()
 			status := cluster.Nodes[0].Daemon.GetStatus()
 			testutil.RequireEqual(t, "live and active depots "+description, []protocol.DepotSet{status.LiveDepots, status.ActiveDepots}, []protocol.DepotSet{0b1, active})
 		}
 		time.Sleep(15 * time.Second)
-		requireDepots("while the others send probes", protocol.AllDepots)
-		cluster.StopDepots(protocol.AllDepots.Remove(0))
+		requireDepots("while the others send probes", testcommittee.AllDepots)
+		cluster.StopDepots(testcommittee.AllDepots.Remove(0))
 		time.Sleep(5 * time.Second)
 		requireDepots("after they have stopped", 0b1)
 		cluster.Append(testchain.StartTime.Add(20_000)) // The next update is of the present.
@@ -372,7 +373,7 @@ func TestStoreWithTheNameOfItsSiblingIsNotReady(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 2})
 		sibling, misnamed := cluster.Nodes[0], cluster.Nodes[1]
 		misnamed.Store.Name = sibling.Store.Name
-		cluster.StartDepots(protocol.AllDepots)
+		cluster.StartDepots(testcommittee.AllDepots)
 		time.Sleep(10 * time.Second)
 		testutil.RequireEqual(t, "readiness of both stores", []bool{isReady(sibling), isReady(misnamed)}, []bool{true, false})
 	})

@@ -128,7 +128,7 @@ type restoreEvidence struct {
 }
 
 // recordFirstAnswer returns true once, when three depots have answered with a greater count.
-func (e *restoreEvidence) recordFirstAnswer(depotIndex int, count uint64) (isRestored bool) {
+func (e *restoreEvidence) recordFirstAnswer(committee protocol.Committee, depotIndex int, count uint64) (isRestored bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.answeredDepots = e.answeredDepots.Add(depotIndex)
@@ -136,7 +136,7 @@ func (e *restoreEvidence) recordFirstAnswer(depotIndex int, count uint64) (isRes
 		return false
 	}
 	e.greaterDepots = e.greaterDepots.Add(depotIndex)
-	return e.greaterDepots.Len() == protocol.WeakQuorum
+	return e.greaterDepots.Len() == committee.GetWeakQuorum()
 }
 
 func (e *restoreEvidence) getAnsweredDepots() protocol.DepotSet {
@@ -154,13 +154,13 @@ func (r *Repairer) exchangeTakeoverCount(ctx context.Context, layout *placement)
 	answeredDepots := r.restore.getAnsweredDepots()
 	var isRestored atomic.Bool
 	stores := slices.DeleteFunc(layout.listOtherStores(), func(store peers.Peer) bool { return !r.config.Peers.IsLive(store) })
-	rememberedCount := queryWeakQuorum(ctx, stores, func(ctx context.Context, store peers.Peer) uint64 {
+	rememberedCount := r.queryWeakQuorum(ctx, stores, func(ctx context.Context, store peers.Peer) uint64 {
 		if answeredDepots.Contains(store.DepotIndex) {
 			count, _ := r.sendTakeoverReport(ctx, store, &TakeoverReport{StoreName: layout.self.name, Count: currentCount}) // The report repeats.
 			return count
 		}
 		count, err := r.sendTakeoverReport(ctx, store, &TakeoverReport{StoreName: layout.self.name, Count: r.restore.startCount})
-		if err == nil && r.restore.recordFirstAnswer(store.DepotIndex, count) {
+		if err == nil && r.restore.recordFirstAnswer(r.config.Peers.GetCommittee(), store.DepotIndex, count) {
 			isRestored.Store(true)
 			r.accessProgress((*progress).awaitAllRounds)
 		}

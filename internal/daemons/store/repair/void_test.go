@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -18,7 +19,7 @@ import (
 func runVoidRounds(cluster *teststores.Cluster, roundCount int) (blobs []teststores.Blob) {
 	for range roundCount {
 		added := cluster.NewBlobs(1, testchain.FirstQuorum)
-		cluster.StoreBlobs(protocol.AllDepots, added)
+		cluster.StoreBlobs(testcommittee.AllDepots, added)
 		cluster.CommitBlobs(added)
 		cluster.CloseRound()
 		blobs = append(blobs, added...)
@@ -49,7 +50,7 @@ func TestRetentionProposalFreesDisksThatVoidRoundsFilled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, teststores.Options{})
 		blobs, node := runVoidRounds(cluster, 3), cluster.Nodes[0]
-		cluster.StopDepots(protocol.AllDepots)
+		cluster.StopDepots(testcommittee.AllDepots)
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
 		node.Start()
 		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}}))

@@ -29,9 +29,9 @@ type Holder struct {
 	options HolderOptions
 	frames  frameStore
 	// offerCounts and streamCounts hold the number of open offers and streams of each depot.
-	offerCounts, streamCounts [protocol.DepotCount]atomic.Int64
+	offerCounts, streamCounts [protocol.MaxDepotCount]atomic.Int64
 	// messageLimiters bound the processor time that each depot can take without sending segments.
-	messageLimiters [protocol.DepotCount]*rate.Limiter
+	messageLimiters [protocol.MaxDepotCount]*rate.Limiter
 	tasks           sync.WaitGroup
 
 	mutex     sync.Mutex

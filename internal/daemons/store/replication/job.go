@@ -42,6 +42,7 @@ type Upload struct {
 // Job is the replication of one blob from this entry store. It runs while the unit uploads, and
 // from a complete upload until the update is committed or the round ends.
 type Job struct {
+	committee       protocol.Committee
 	replicator      *Replicator
 	envelope        *protocol.SignedEnvelope
 	encodedEnvelope []byte
@@ -56,11 +57,11 @@ type Job struct {
 	// transfer is set at the first segment, and completionTime at the last.
 	transfer       *pacing.Transfer
 	completionTime time.Time
-	offers         [protocol.DepotCount]*outboundOffer
+	offers         [protocol.MaxDepotCount]*outboundOffer
 	// newProofs holds the latest unverified proof of each holder, until the unit gets it.
 	newProofs []protocol.ProgressProof
 	// relayedCounts holds the segment count of the latest proof of each holder.
-	relayedCounts [protocol.DepotCount]int
+	relayedCounts [protocol.MaxDepotCount]int
 	attestations  protocol.MultiSignature
 }
 
@@ -118,6 +119,7 @@ func (r *Replicator) newJob(upload *Upload) *Job {
 	round := upload.Incoming.round
 	job := &Job{replicator: r, envelope: upload.Envelope, encodedEnvelope: protocol.Encode(upload.Envelope), incoming: upload.Incoming}
 	job.ctx, job.cancel = context.WithCancel(context.Background())
+	job.committee = round.snapshot.GetCommittee()
 	job.state = flow.Job{SegmentCount: round.SegmentCount, HolderCount: round.Quorum - 1, IsResumed: upload.IsResumed, OnWork: job.enqueueOffer}
 	return job
 }
@@ -178,7 +180,7 @@ func (j *Job) addProof(proof protocol.ProgressProof) {
 	}
 	j.newProofs = slices.DeleteFunc(j.newProofs, func(older protocol.ProgressProof) bool { return older.DepotIndex == proof.DepotIndex })
 	j.newProofs, j.relayedCounts[proof.DepotIndex] = append(j.newProofs, proof), segmentCount
-	if len(j.newProofs) >= protocol.MaxFaultyDepots {
+	if len(j.newProofs) >= j.committee.GetMaxFaultyCount() {
 		j.proofAdded.Broadcast()
 	}
 }

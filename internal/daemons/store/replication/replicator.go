@@ -156,7 +156,7 @@ func (r *Replicator) refreshDepots(now time.Time, round *Round) {
 	}
 	if now.Sub(r.refreshTime) >= flow.AdvanceInterval {
 		r.refreshTime = now
-		r.scheduler.SetDepots(r.round.depotIndex, r.options.Peers.GetLiveDepots())
+		r.scheduler.SetDepots(r.options.Peers.GetCommittee(), r.round.depotIndex, r.options.Peers.GetLiveDepots())
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -45,7 +46,7 @@ func newLedgerFixture(t testing.TB) *ledgerFixture {
 
 func newLedgerFixtureWithOptions(t testing.TB, options testchain.Options) *ledgerFixture {
 	f := &ledgerFixture{Network: testfeed.NewNetwork(t, options), mux: http.NewServeMux()}
-	f.StartValidators(protocol.AllDepots)
+	f.StartValidators(testcommittee.AllDepots)
 	f.mirror = f.NewMirror(crashfs.New())
 	submitter := mirror.NewSubmitter(f.mirror)
 	testutil.RunUntilCleanup(t, f.mirror.Run)

@@ -11,7 +11,7 @@ import (
 
 // peerTransferLimiter bounds the concurrent requests of each depot. The zero value is ready.
 type peerTransferLimiter struct {
-	activeCounts [protocol.DepotCount]atomic.Int32
+	activeCounts [protocol.MaxDepotCount]atomic.Int32
 }
 
 func (l *peerTransferLimiter) limitHandler(handler transport.HandlerFunc) transport.HandlerFunc {

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -25,7 +26,7 @@ const testCopySize, testPatchSize = 2_000_000, 220_000
 func newThinLinkMux() pacedMux {
 	mux := pacedMux{pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil), admission: admission.NewScheduler(nil)}
 	mux.pacer.SetRoundParameters(flow.RoundParameters{
-		Period: time.Duration(300 * 1.25e6 / mux.pacer.GetCapacity() * float64(time.Second)), SampleSize: 2000, StoreCount: protocol.DepotCount,
+		Period: time.Duration(300 * 1.25e6 / mux.pacer.GetCapacity() * float64(time.Second)), SampleSize: 2000, StoreCount: testcommittee.DepotCount,
 	})
 	return mux
 }
@@ -67,7 +68,7 @@ func TestWholeDownloadsOfCompromisedUnitsDoNotDelayAPatch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				mux := newThinLinkMux()
-				for range 2000 / protocol.DepotCount { // The previous round.
+				for range 2000 / testcommittee.DepotCount { // The previous round.
 					mux.serveDownload(t.Context(), new(atomic.Int64), "", body[:testPatchSize], time.Now())
 				}
 				mux.pacer.StartRound(0)

@@ -23,11 +23,11 @@ type SumHandlers struct {
 func (h *SumHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+publication.PatternAttestations, flow.ClassControl, h.serveAttestations)
 	mux.Handle("GET "+publication.PatternSum, flow.ClassPublication, h.transfers.limitHandler(h.serveSum))
-	mux.Handle("GET "+publication.PatternRunningSum, flow.ClassPublication, requireSibling(h.Peers, newSumHandler(
+	mux.Handle("GET "+publication.PatternRunningSum, flow.ClassPublication, requireSibling(h.Peers, h.newSumHandler(
 		func(ctx context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
 			return h.Publisher.GetRunningSum(ctx, manifest, holderSets[0])
 		})))
-	mux.Handle("GET "+publication.PatternSubtotal, flow.ClassPublication, requireSibling(h.Peers, newSumHandler(h.Publisher.GetSubtotal)))
+	mux.Handle("GET "+publication.PatternSubtotal, flow.ClassPublication, requireSibling(h.Peers, h.newSumHandler(h.Publisher.GetSubtotal)))
 }
 
 func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *http.Request) error {
@@ -46,7 +46,7 @@ func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *htt
 }
 
 func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request) error {
-	manifest, holderSets, err := parseSumPath(request)
+	manifest, holderSets, err := h.parseSumPath(request)
 	if err != nil {
 		return err
 	}
@@ -59,16 +59,16 @@ func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request
 }
 
 // parseSumPath returns at least one holder set.
-func parseSumPath(request *http.Request) (manifest protocol.Hash, holderSets []protocol.DepotSet, err error) {
+func (h *SumHandlers) parseSumPath(request *http.Request) (manifest protocol.Hash, holderSets []protocol.DepotSet, err error) {
 	if manifest, err = transport.ParsePathHash(request, "manifest"); err == nil {
-		holderSets, err = publication.ParseHolderSets(request.PathValue("holders"))
+		holderSets, err = publication.ParseHolderSets(h.Peers.GetCommittee(), request.PathValue("holders"))
 	}
 	return manifest, holderSets, err
 }
 
-func newSumHandler(getBody func(context.Context, protocol.Hash, []protocol.DepotSet) ([]byte, error)) transport.HandlerFunc {
+func (h *SumHandlers) newSumHandler(getBody func(context.Context, protocol.Hash, []protocol.DepotSet) ([]byte, error)) transport.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		manifest, holderSets, err := parseSumPath(request)
+		manifest, holderSets, err := h.parseSumPath(request)
 		if err != nil {
 			return err
 		}

@@ -45,12 +45,12 @@ func TestBallotCountsTheFirstStatementOfEachDepot(t *testing.T) {
 	addStatement(0, "a", "true")
 	addStatement(2, "a", "true")
 	addStatement(3, "a", "true")
-	if actual := votes.findQuorum(); actual != nil {
+	if actual := votes.findQuorum(protocol.DefaultCommittee); actual != nil {
 		t.Fatalf("two depots reached a quorum on %q", actual.statement)
 	}
 	addStatement(6, "a", "true")
-	actual := votes.findQuorum()
-	if actual == nil || actual.statement != "true" || actual.signatures.Signers != 0b1001100 || len(actual.stores) != 3 || votes.listConflictingSigners() != 0b11 {
-		t.Fatalf("quorum is %+v with conflicting signers %07b, expected depots 2, 3 and 6 against 0 and 1", actual, votes.listConflictingSigners())
+	actual := votes.findQuorum(protocol.DefaultCommittee)
+	if actual == nil || actual.statement != "true" || actual.signatures.Signers != 0b1001100 || len(actual.stores) != 3 || votes.listConflictingSigners(protocol.DefaultCommittee) != 0b11 {
+		t.Fatalf("quorum is %+v with conflicting signers %07b, expected depots 2, 3 and 6 against 0 and 1", actual, votes.listConflictingSigners(protocol.DefaultCommittee))
 	}
 }

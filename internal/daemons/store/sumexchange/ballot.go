@@ -15,7 +15,7 @@ type Store struct {
 // ballot holds the statements of the depots about one subject. Only the first statement of a
 // depot counts, which bounds its memory.
 type ballot[S comparable] struct {
-	statements [protocol.DepotCount]S
+	statements [protocol.MaxDepotCount]S
 	signatures protocol.MultiSignature
 	// stores lists the stores that sent the statement of their depot.
 	stores []Store
@@ -38,8 +38,8 @@ func (b *ballot[S]) addStatement(store Store, statement S, signature protocol.Si
 	}
 }
 
-// findQuorum returns the statement of at least protocol.WeakQuorum depots, or nil.
-func (b *ballot[S]) findQuorum() *quorum[S] {
+// findQuorum returns the statement of at least f + 1 depots, or nil.
+func (b *ballot[S]) findQuorum(committee protocol.Committee) *quorum[S] {
 	for candidateIndex := range b.signatures.Signers.All() {
 		result := quorum[S]{statement: b.statements[candidateIndex]}
 		for depotIndex, signature := range b.signatures.All() {
@@ -47,7 +47,7 @@ func (b *ballot[S]) findQuorum() *quorum[S] {
 				result.signatures = result.signatures.Add(depotIndex, signature)
 			}
 		}
-		if result.signatures.Signers.Len() >= protocol.WeakQuorum {
+		if result.signatures.Signers.Len() >= committee.GetWeakQuorum() {
 			result.stores = slices.DeleteFunc(slices.Clone(b.stores), func(store Store) bool {
 				return !result.signatures.Signers.Contains(store.DepotIndex)
 			})
@@ -58,8 +58,8 @@ func (b *ballot[S]) findQuorum() *quorum[S] {
 }
 
 // listConflictingSigners returns the depots that signed a statement other than the quorum's.
-func (b *ballot[S]) listConflictingSigners() protocol.DepotSet {
-	if result := b.findQuorum(); result != nil {
+func (b *ballot[S]) listConflictingSigners(committee protocol.Committee) protocol.DepotSet {
+	if result := b.findQuorum(committee); result != nil {
 		return b.signatures.Signers &^ result.signatures.Signers
 	}
 	return 0

@@ -26,6 +26,7 @@ const Never time.Duration = math.MaxInt64
 
 // Config describes a manifest to one store.
 type Config struct {
+	Committee  protocol.Committee
 	DepotIndex int
 	// BlobSizes holds, for each holder set, the total size of its included blobs.
 	BlobSizes map[protocol.DepotSet]int64
@@ -114,7 +115,7 @@ func (e *Exchange) Step(now time.Duration, liveDepots protocol.DepotSet) Ready {
 			e.stepSum(now, holders, liveDepots, &ready)
 		}
 	}
-	if signed := e.models.findQuorum(); signed != nil && !e.isCertified {
+	if signed := e.models.findQuorum(e.config.Committee); signed != nil && !e.isCertified {
 		e.isCertified, ready.Certificate = true, &protocol.ModelCertificate{Statement: signed.statement, Attestations: signed.signatures}
 	}
 	return ready
@@ -127,7 +128,7 @@ func (e *Exchange) stepSum(now time.Duration, holders, liveDepots protocol.Depot
 	needsAssembly := isLocal || sum.hasDownloadFailed
 	if holders != TotalHolders && e.config.BlobSizes[holders] < e.config.MinExchangedSize {
 		needsAssembly = true
-	} else if signed := sum.findQuorum(); signed == nil {
+	} else if signed := sum.findQuorum(e.config.Committee); signed == nil {
 		needsAssembly = needsAssembly || ready.hasElapsed(now, e.getSignatureDeadline(holders, liveDepots))
 	} else {
 		sum.quorumTime = min(sum.quorumTime, now)
@@ -146,7 +147,7 @@ func (e *Exchange) stepSum(now time.Duration, holders, liveDepots protocol.Depot
 // their timeout restarts with each sum that this store obtains.
 func (e *Exchange) getSignatureDeadline(holders, liveDepots protocol.DepotSet) time.Duration {
 	requestTime := e.sums[holders].requestTime
-	if holders.Len() < protocol.Quorum || (holders&liveDepots).Len() < protocol.WeakQuorum {
+	if holders.Len() < e.config.Committee.GetWriteQuorum() || (holders&liveDepots).Len() < e.config.Committee.GetWeakQuorum() {
 		return requestTime + uncertainSignatureTimeout
 	}
 	return max(requestTime, e.progressTime) + signatureTimeout
@@ -163,15 +164,15 @@ func (r *Ready) hasElapsed(now, deadline time.Duration) bool {
 // IsTotalReplicated reports whether three honest depots have signed the total. Every store can then
 // download it, and needs no other sum.
 func (e *Exchange) IsTotalReplicated() bool {
-	signed := e.sums[TotalHolders].findQuorum()
-	return signed != nil && signed.signatures.Signers.Len() >= protocol.WeakQuorum+protocol.MaxFaultyDepots
+	signed := e.sums[TotalHolders].findQuorum(e.config.Committee)
+	return signed != nil && signed.signatures.Signers.Len() >= e.config.Committee.GetWriteQuorum()
 }
 
 // ListConflictingSigners returns the depots that signed a statement that three others contradict.
 func (e *Exchange) ListConflictingSigners() protocol.DepotSet {
-	signers := e.models.listConflictingSigners()
+	signers := e.models.listConflictingSigners(e.config.Committee)
 	for _, sum := range e.sums {
-		signers |= sum.listConflictingSigners()
+		signers |= sum.listConflictingSigners(e.config.Committee)
 	}
 	return signers
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -16,7 +17,7 @@ const (
 )
 
 func newTestExchange(requested protocol.DepotSet) *Exchange {
-	e := New(Config{BlobSizes: map[protocol.DepotSet]int64{ownSet: 10 * sumSize, smallSet: sumSize / 2, foreignSet: 10 * sumSize}})
+	e := New(Config{Committee: protocol.DefaultCommittee, BlobSizes: map[protocol.DepotSet]int64{ownSet: 10 * sumSize, smallSet: sumSize / 2, foreignSet: 10 * sumSize}})
 	if e.RequestSum(requested); requested != TotalHolders {
 		e.RecordSum(TotalHolders)
 	}
@@ -50,11 +51,11 @@ func TestCheaperMethodStartsFirst(t *testing.T) {
 		quorumTime          time.Duration
 		expected            string
 	}{
-		"own set":             {ownSet, protocol.AllDepots, time.Second, "assembly at 0s; download at 1.2s; "},
-		"total":               {TotalHolders, protocol.AllDepots, time.Second, "assembly at 0s; download at 1.2s; "},
-		"foreign set":         {foreignSet, protocol.AllDepots, time.Second, "download at 1s; "},
-		"few blobs":           {smallSet, protocol.AllDepots, time.Second, "assembly at 1s; download at 1.2s; "},
-		"late signatures":     {foreignSet, protocol.AllDepots, 4 * time.Second, "assembly at 3s; download at 4s; "},
+		"own set":             {ownSet, testcommittee.AllDepots, time.Second, "assembly at 0s; download at 1.2s; "},
+		"total":               {TotalHolders, testcommittee.AllDepots, time.Second, "assembly at 0s; download at 1.2s; "},
+		"foreign set":         {foreignSet, testcommittee.AllDepots, time.Second, "download at 1s; "},
+		"few blobs":           {smallSet, testcommittee.AllDepots, time.Second, "assembly at 1s; download at 1.2s; "},
+		"late signatures":     {foreignSet, testcommittee.AllDepots, 4 * time.Second, "assembly at 3s; download at 4s; "},
 		"unreachable holders": {foreignSet, 0x0f, Never, "assembly at 400ms; "},
 	} {
 		e := newTestExchange(test.holders)
@@ -69,21 +70,21 @@ func TestNoBlobsAreFetchedWhileOtherSumsArrive(t *testing.T) {
 	e := newTestExchange(foreignSet)
 	var actual string
 	for index, holders := range []protocol.DepotSet{ownSet, smallSet} {
-		actual += runSteps(e, time.Duration(index)*2*time.Second, time.Duration(index+1)*2*time.Second, protocol.AllDepots)
+		actual += runSteps(e, time.Duration(index)*2*time.Second, time.Duration(index+1)*2*time.Second, testcommittee.AllDepots)
 		e.RecordSum(holders)
 	}
-	testutil.RequireEqual(t, "work", actual+runSteps(e, 4*time.Second, Never, protocol.AllDepots), "assembly at 7s; ")
+	testutil.RequireEqual(t, "work", actual+runSteps(e, 4*time.Second, Never, testcommittee.AllDepots), "assembly at 7s; ")
 }
 
 func TestFailedDownloadStartsTheAssemblyUnlessTheSumIsResolved(t *testing.T) {
 	for isResolved, expected := range map[bool]string{false: "assembly at 1s; ", true: ""} {
 		e := newTestExchange(foreignSet)
 		attestSum(e, foreignSet, 2, 3, 4)
-		e.Step(0, protocol.AllDepots)
+		e.Step(0, testcommittee.AllDepots)
 		if e.RecordDownloadFailure(foreignSet); isResolved {
 			e.RecordSum(foreignSet)
 		}
-		testutil.RequireEqual(t, "work", runSteps(e, time.Second, Never, protocol.AllDepots), expected)
+		testutil.RequireEqual(t, "work", runSteps(e, time.Second, Never, testcommittee.AllDepots), expected)
 	}
 }
 
@@ -91,7 +92,7 @@ func TestCertificateNeedsThreeMatchingAttestationsAndIsReturnedOnce(t *testing.T
 	e := newTestExchange(TotalHolders)
 	for depotIndex, round := range []uint64{9, 9, 1, 1, 1, 1} {
 		e.AddAttestation(Store{DepotIndex: depotIndex}, &Attestation{Model: &protocol.ModelStatement{Round: round}})
-		actual := e.Step(0, protocol.AllDepots).Certificate
+		actual := e.Step(0, testcommittee.AllDepots).Certificate
 		if (actual != nil) != (depotIndex == 4) || actual != nil && (actual.Statement.Round != 1 || actual.Attestations.Signers != 0b11100) {
 			t.Fatalf("certificate after depot %d is %+v, expected one of depots 2 to 4, after depot 4", depotIndex, actual)
 		}

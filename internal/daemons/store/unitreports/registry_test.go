@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -43,7 +44,7 @@ func waitForFleet(t *testing.T, node *teststores.Node, readyCount, seenCount uin
 func TestReportsAreVerifiedExchangedAndKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := teststores.NewCluster(t, teststores.Options{})
-		c.StartDepots(protocol.AllDepots)
+		c.StartDepots(testcommittee.AllDepots)
 		c.RunRound(c.NewBlobs(3, 0b11111))
 		signReport := func(key *protocol.PrivateKey, round uint64, release string, version uint64) *protocol.SignedUnitReport {
 			return protocol.SignUnitReport(c.Fixture.Network.ID, key, protocol.UnitReport{Round: round, Software: protocol.Software{Release: release, LatestVersion: version}})
@@ -71,7 +72,7 @@ func TestReportsAreVerifiedExchangedAndKept(t *testing.T) {
 		waitForFleet(t, last, 1, 4)
 
 		filePath := path.Join(path.Dir(teststores.BlobDirectory), store.UnitReportFileName)
-		c.StopDepots(protocol.AllDepots)
+		c.StopDepots(testcommittee.AllDepots)
 		last.Crash()
 		last.Start()
 		waitForFleet(t, last, 1, 4)
@@ -135,7 +136,7 @@ func FuzzPage(f *testing.F) {
 func TestMissingSensorKeyReachesOnlyStoresThatRequestIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := teststores.NewCluster(t, teststores.Options{})
-		c.StartDepots(protocol.AllDepots)
+		c.StartDepots(testcommittee.AllDepots)
 		c.RunRound(c.NewBlobs(3, 0b11111))
 		waitForFleet(t, c.Nodes[0], 0, 3)
 		for index, sensorKey := range []string{"interval", "", "aggregation"} {

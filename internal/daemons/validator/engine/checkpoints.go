@@ -113,17 +113,18 @@ func (e *Engine) receiveCheckpoint(source *peer, received *protocol.SignedCheckp
 	}
 	merged := *state.partial[size]
 	keys, message := e.getCheckpointSigners(size), merged.Checkpoint.BuildMessage(e.snapshot.NetworkID)
+	committee := keys.GetCommittee()
 	for depotIndex, signature := range received.Signatures.All() {
-		if merged.Signatures.Signers.Contains(depotIndex) {
+		if merged.Signatures.Signers.Contains(depotIndex) || !committee.Contains(depotIndex) {
 			continue
 		}
-		if merged.Signatures.Signers.Len() == protocol.Quorum || !e.verifier.Scheme.Verify(keys[depotIndex], message, signature) {
+		if merged.Signatures.Signers.Len() == committee.GetQuorum() || !e.verifier.Scheme.Verify(keys[depotIndex], message, signature) {
 			break
 		}
 		merged.Signatures = merged.Signatures.Add(depotIndex, signature)
 	}
 	state.partial[size] = &merged
-	if merged.Signatures.Signers.Len() < protocol.Quorum {
+	if merged.Signatures.Signers.Len() < committee.GetQuorum() {
 		return
 	}
 	delete(state.partial, size)

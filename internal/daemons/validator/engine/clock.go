@@ -86,7 +86,7 @@ func (e *Engine) setTime(reading consensus.Instant) {
 	if e.config.GetLocalTimeOffset != nil {
 		offset = cmp.Or(offset, protocol.NewMilliseconds(e.config.GetLocalTimeOffset()))
 	}
-	e.clockReading, e.clock.isDisputed = reading, e.lastCommit.Vote.View > protocol.DepotCount
+	e.clockReading, e.clock.isDisputed = reading, e.lastCommit.Vote.View > uint64(e.getCommittee().Len())
 	e.now = consensus.Instant{
 		Monotonic: reading.Monotonic,
 		Wall:      e.clock.readTime(reading, offset, e.snapshot.Header.Time, &e.snapshot.Config.Parameters),

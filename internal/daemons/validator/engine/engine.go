@@ -77,7 +77,7 @@ type Engine struct {
 	restart       restartState
 	checkpoints   checkpointState
 	// missedViewCounts holds the number of failed views of each leader since its last block.
-	missedViewCounts      [protocol.DepotCount]int
+	missedViewCounts      [protocol.MaxDepotCount]int
 	invalidSignatureCount int
 
 	ready Ready
@@ -314,9 +314,12 @@ func (e *Engine) GetStatus() Status {
 			status.ReachedPeerCount++
 		}
 	}
-	status.IsReady = status.Mode == ModeVoting && status.ReachedPeerCount+1 >= protocol.Quorum
+	status.IsReady = status.Mode == ModeVoting && status.ReachedPeerCount+1 >= e.getCommittee().GetQuorum()
 	return status
 }
+
+// getCommittee returns the validators of the next block.
+func (e *Engine) getCommittee() protocol.Committee { return e.snapshot.GetCommittee() }
 
 func (e *Engine) getHeight() uint64 { return e.snapshot.Header.Height }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -216,7 +217,7 @@ func TestCheckpointIsSignedOnlyAfterItsBlockIsDurable(t *testing.T) {
 		t.Fatal("the next step signs no checkpoint")
 	}
 	signed := e.GetCheckpoint()
-	testutil.RequireNoError(t, signed.Signatures.Verify(&e.snapshot.Validators.Keys, e.ledger.Log.GetCheckpoint().BuildMessage(e.ledger.Network.ID), protocol.Quorum))
+	testutil.RequireNoError(t, signed.Signatures.Verify(&e.snapshot.Validators.Keys, e.ledger.Log.GetCheckpoint().BuildMessage(e.ledger.Network.ID), testcommittee.Quorum))
 }
 
 func TestFutureMessagesOccupyBoundedMemory(t *testing.T) {

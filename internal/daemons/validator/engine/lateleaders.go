@@ -2,7 +2,6 @@ package engine
 
 import (
 	"math"
-	"slices"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,9 +14,13 @@ import (
 // A block without entries does not reset a late leader's count, because it may have had no short timer.
 func (e *Engine) recordProposer(proposer uint8, hasEntries bool) {
 	late := e.listLateLeaders()
-	for missed := (e.snapshot.Header.Proposer + 1) % protocol.DepotCount; missed != proposer; missed = (missed + 1) % protocol.DepotCount {
-		if !late.Contains(int(missed)) {
-			e.missedViewCounts[missed] = min(e.missedViewCounts[missed]+1, protocol.WeakQuorum)
+	committee := e.getCommittee()
+	for distance := range uint64(committee.Len()) {
+		missed := committee.GetSuccessor(int(e.snapshot.Header.Proposer), 1+distance)
+		if missed == int(proposer) {
+			break
+		} else if !late.Contains(missed) {
+			e.missedViewCounts[missed] = min(e.missedViewCounts[missed]+1, committee.GetWeakQuorum())
 		}
 	}
 	if hasEntries || !late.Contains(int(proposer)) {
@@ -25,16 +28,16 @@ func (e *Engine) recordProposer(proposer uint8, hasEntries bool) {
 	}
 }
 
-// listLateLeaders returns at most two leaders: the stale ones, and then those that have missed the most views.
+// listLateLeaders returns at most f leaders: the stale ones, and then those that have missed the most views.
 func (e *Engine) listLateLeaders() (late protocol.DepotSet) {
 	counts := e.missedViewCounts
 	for stale := range e.listStaleLeaders().All() {
 		counts[stale] = math.MaxInt
 	}
-	sorted := counts
-	slices.Sort(sorted[:])
-	for leader, count := range counts {
-		if count > sorted[protocol.DepotCount-protocol.WeakQuorum] {
+	committee := e.getCommittee()
+	honestCount := protocol.SelectGreatest(committee, counts, committee.GetWeakQuorum())
+	for leader := range committee.All() {
+		if counts[leader] > honestCount {
 			late = late.Add(leader)
 		}
 	}
@@ -45,7 +48,7 @@ func (e *Engine) listLateLeaders() (late protocol.DepotSet) {
 // its view while no client waits, in the third quarter of a round, and from the second for a seed proof.
 func (e *Engine) listSkippedLeaders() protocol.DepotSet {
 	switch quarterIndex := e.getQuarterIndex(); {
-	case e.instance.GetView() > protocol.DepotCount:
+	case e.instance.GetView() > uint64(e.getCommittee().Len()):
 		// Restarts make the counts of validators differ, so progress must not depend on them.
 		return e.listStaleLeaders()
 	case quarterIndex == deadlineQuarterIndex:

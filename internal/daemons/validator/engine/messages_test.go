@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -16,14 +17,14 @@ import (
 func (e *testEngine) buildCostlyMessages() map[Kind]*Message {
 	forgeCertificate := func(vote protocol.Vote) protocol.VoteCertificate {
 		signatures := testchain.SignMessage(&e.ledger.ValidatorKeys, testchain.FirstQuorum, vote.BuildMessage(e.ledger.Network.ID))
-		signatures.Signatures[protocol.Quorum-1][0] ^= 1
+		signatures.Signatures[testcommittee.Quorum-1][0] ^= 1
 		return protocol.VoteCertificate{Vote: vote, Signatures: signatures}
 	}
 	next := e.chain.Build(nil, e.snapshot.Header.Time+1, 4, e.ledger.ValidatorKeys[4]).Block
 	commit := forgeCertificate(protocol.Vote{Type: protocol.VoteCommit, Height: 4, View: 1, Block: next.Header.ComputeHash()})
 	forgedVote := consensus.SignedVote{Vote: protocol.Vote{Type: protocol.VoteTimeout, Height: 4, View: 1}}
 	proposal := &consensus.Proposal{Block: *next, Signed: consensus.SignedVote{Vote: commit.Vote}}
-	proposal.Signed.Vote.Type, proposal.Signed.Vote.View = protocol.VoteProposal, uint64(protocol.DepotCount+4-e.snapshot.Header.Proposer)
+	proposal.Signed.Vote.Type, proposal.Signed.Vote.View = protocol.VoteProposal, uint64(testcommittee.DepotCount+4-e.snapshot.Header.Proposer)
 	forgedCheckpoint := e.ledger.SignCheckpoint(4)
 	forgedCheckpoint.Signatures.Signatures[0][0] ^= 1
 	response := e.buildResponse()

@@ -153,7 +153,7 @@ func (e *Engine) refreshPeers() {
 }
 
 func appendRoster(peers []Peer, roster *protocol.Roster) []Peer {
-	for depotIndex := range roster {
+	for depotIndex := range roster.All() {
 		peers = append(peers, Peer{Key: roster[depotIndex].ValidatorKey, Address: roster[depotIndex].Endpoints.ValidatorAddress})
 	}
 	return peers
@@ -191,9 +191,9 @@ func (e *Engine) findValidator(depotIndex int) *peer {
 
 func (e *Engine) listOtherValidators() protocol.DepotSet {
 	if e.depotIndex < 0 {
-		return protocol.AllDepots
+		return e.getCommittee().GetMembers()
 	}
-	return protocol.AllDepots.Remove(e.depotIndex)
+	return e.getCommittee().GetMembers().Remove(e.depotIndex)
 }
 
 // computeSilenceTime returns the time from which source counts as silent, unless it sends a message.
@@ -219,7 +219,7 @@ func (e *Engine) listStalePeers() (stale protocol.DepotSet) {
 // skipping every leader would pass through views without any timer.
 func (e *Engine) listStaleLeaders() (leaders protocol.DepotSet) {
 	stale := e.listStalePeers()
-	if stale.Len() > protocol.MaxFaultyDepots {
+	if stale.Len() > e.getCommittee().GetMaxFaultyCount() {
 		return 0
 	}
 	for leader := range stale.All() {
@@ -229,7 +229,7 @@ func (e *Engine) listStaleLeaders() (leaders protocol.DepotSet) {
 				reportCount++
 			}
 		}
-		if reportCount >= protocol.WeakQuorum {
+		if reportCount >= e.getCommittee().GetWeakQuorum() {
 			leaders = leaders.Add(leader)
 		}
 	}

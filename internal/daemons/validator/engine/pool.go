@@ -49,7 +49,7 @@ type pool struct {
 	// overdueKeys holds the entries that a peer has forwarded. Its short timer runs, so they wait for no batch.
 	overdueKeys map[entryKey]bool
 	// proposalCounts is indexed by source.
-	proposalCounts [protocol.DepotCount]int
+	proposalCounts [protocol.MaxDepotCount]int
 	// size is the sum of the sizes of the entries.
 	size int
 }

@@ -28,7 +28,7 @@ func (e *Engine) getMode() Mode {
 	case e.depotIndex < 0:
 		return ModeObserving
 	case !e.restart.record.IsComplete:
-		if _, intactCount := e.countResponses(e.getHeight()); intactCount < protocol.Quorum && !e.hasFreshHeight() {
+		if _, intactCount := e.countResponses(e.getHeight()); intactCount < e.getCommittee().GetQuorum() && !e.hasFreshHeight() {
 			return ModeRecovering
 		}
 		return ModeAbstaining
@@ -129,13 +129,13 @@ func (e *Engine) advanceStart() {
 		return
 	}
 	responseCount, intactCount := e.countResponses(e.getHeight())
-	if e.hasFreshHeight() && intactCount >= protocol.Quorum {
+	if e.hasFreshHeight() && intactCount >= e.getCommittee().GetQuorum() {
 		if !state.record.IsComplete {
 			e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: state.freshHeight, AbstainThrough: e.getHeight()})
 		}
 		state.freshHeight, state.isPastEarlierVotes = 0, true
 	}
-	state.isFinished = state.isFinished || state.record.IsComplete && responseCount >= protocol.Quorum-1
+	state.isFinished = state.isFinished || state.record.IsComplete && responseCount >= e.getCommittee().GetQuorum()-1
 }
 
 // advanceRecovery runs before the block of the next height is applied. It looks for a height that
@@ -155,7 +155,7 @@ func (e *Engine) advanceRecovery() {
 	if e.restart.isPastEarlierVotes || e.hasFreshHeight() || parentHeight == 0 || e.restart.record.IsComplete && !e.restart.isFinished {
 		return
 	}
-	if _, intactCount := e.countResponses(parentHeight - 1); intactCount < protocol.Quorum {
+	if _, intactCount := e.countResponses(parentHeight - 1); intactCount < e.getCommittee().GetQuorum() {
 		return
 	}
 	nextNonce := protocol.HashBytes(e.config.Nonce[:])

@@ -26,25 +26,25 @@ func (e *Engine) recordLatency() {
 	e.latency.initialTimeout = e.instance.GetTimeout()
 	if proposalTime, isKnown := e.instance.GetProposalTime(); isKnown {
 		latency := e.now.Monotonic - proposalTime
-		e.latency.addSample(latency)
+		e.latency.addSample(e.getCommittee(), latency)
 		e.latency.initialTimeout = min(max(e.latency.initialTimeout, e.getBaseTimeout()), 2*latencyFactor*latency)
 	}
 }
 
-func (w *latencyWindow) addSample(latency time.Duration) {
-	w.samples = appendBounded(w.samples, latency, protocol.DepotCount)
+func (w *latencyWindow) addSample(committee protocol.Committee, latency time.Duration) {
+	w.samples = appendBounded(w.samples, latency, committee.Len())
 }
 
-// getMedian returns a latency within the range of honest leaders, who propose most of any seven
+// getMedian returns a latency within the range of honest leaders, who propose most of any n
 // blocks. isKnown is false while half of the window is empty.
-func (w *latencyWindow) getMedian() (latency time.Duration, isKnown bool) {
-	if len(w.samples) <= protocol.DepotCount/2 {
+func (w *latencyWindow) getMedian(committee protocol.Committee) (latency time.Duration, isKnown bool) {
+	if len(w.samples) <= committee.Len()/2 {
 		return 0, false
 	}
-	var buffer [protocol.DepotCount]time.Duration
+	var buffer [protocol.MaxDepotCount]time.Duration
 	sorted := append(buffer[:0], w.samples...)
 	slices.Sort(sorted)
-	return sorted[protocol.DepotCount/2], true
+	return sorted[committee.Len()/2], true
 }
 
 // backlog is the number of entries for which the leader of view gets more time: those of the
@@ -56,7 +56,7 @@ type backlog struct {
 
 // getBaseTimeout returns the short timeout of an empty block.
 func (e *Engine) getBaseTimeout() time.Duration {
-	if latency, isKnown := e.latency.getMedian(); isKnown {
+	if latency, isKnown := e.latency.getMedian(e.getCommittee()); isKnown {
 		return max(latencyFactor*latency, e.heartbeatInterval/2)
 	}
 	return e.snapshot.Config.Parameters.ViewTimeout.ToDuration()

@@ -31,9 +31,9 @@ func (e *Engine) ObserveTransfer(sender protocol.PublicKey, transfer Transfer) {
 
 // listTransferTimes returns consensus.Conditions.TransferTimes. A hostile leader gains time only
 // for as many bytes as this validator knows to be pending.
-func (e *Engine) listTransferTimes() (times [protocol.DepotCount]time.Duration) {
+func (e *Engine) listTransferTimes() (times [protocol.MaxDepotCount]time.Duration) {
 	pendingSize := min(max(e.pool.size, e.application.largestBlockSize), protocol.MaxBlockSize)
-	for depotIndex := range times {
+	for depotIndex := range e.getCommittee().All() {
 		if source := e.findValidator(depotIndex); source != nil {
 			times[depotIndex] = ComputeTransferTime(min(source.transferSize, pendingSize))
 		} else if depotIndex == e.depotIndex && pendingSize > MaxSmallMessageSize {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,7 +16,7 @@ func TestNoBlockOfAnUnsupportedVersionIsProposed(t *testing.T) {
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.LatestVersion + 1}}))
 	builder := &application{engine: &Engine{chain: ledger.Chain, config: Config{Key: ledger.ValidatorKeys[6]}}, results: map[protocol.Hash]*chain.Result{}}
 	deadline := ledger.Chain.GetSnapshot().State.Round.Deadline
-	for depotIndex := range uint8(protocol.Quorum) {
+	for depotIndex := range uint8(testcommittee.Quorum) {
 		testutil.RequireEqual(t, "version without a quorum", builder.BuildBlock(deadline, 6).Header.Version, protocol.LatestVersion)
 		ledger.AppendNext(ledger.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
 	}

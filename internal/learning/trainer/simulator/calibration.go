@@ -75,7 +75,7 @@ func Calibrate(ctx context.Context, settings Settings, roundCount int, onRound f
 
 func (s *Simulation) finishCalibrationRound(updates []Update, norms [][]float64) error {
 	s.Config.Parameters.L2Bounds = ListBounds(recommendBounds(&s.Config.Schema, norms))
-	if err := s.Config.Validate(); err != nil {
+	if err := s.Config.Validate(protocol.DefaultCommittee); err != nil {
 		return fmt.Errorf("the norms of round %d give an invalid bound: %w", s.Round, err)
 	}
 	for index := range updates {
