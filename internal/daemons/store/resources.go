@@ -29,15 +29,15 @@ type modelSize struct {
 	bytes  uint64
 }
 
-// getNextModelSize returns the disk space that the result of the open round has yet to take. A speculative model
-// already holds its part, and passes that on to its successor. Every upload asks for it.
+// getNextModelSize returns the disk space that the result of the open round and the patch cache have yet to take.
+// A speculative model already holds its part, and passes that on to its successor. Every upload asks for it.
 func (s *Store) getNextModelSize() uint64 {
 	config, cached := s.mirror.GetSnapshot().Config, s.nextModelSize.Load()
 	if cached == nil || cached.config != config {
 		cached = &modelSize{config, aggregate.GetVersionSize(&config.Schema)}
 		s.nextModelSize.Store(cached)
 	}
-	return cached.bytes - min(cached.bytes, s.models.CountModelDraftBytes())
+	return cached.bytes - min(cached.bytes, s.models.CountModelDraftBytes()) + s.modelHandlers.CountReservedPatchBytes()
 }
 
 func (s *Store) registerAdmissionMetrics() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"io"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
@@ -57,3 +58,25 @@ func SumRecordSizes(records [][]byte) (size int) {
 	}
 	return size
 }
+
+// Body is the sequence of the records of a patch, which leads to a copy of ContentSize bytes.
+type Body struct {
+	ContentSize int
+	// Offsets holds the offset of each record, followed by the size of the body.
+	Offsets []int
+	// File has the bytes if Memory is nil.
+	Memory []byte
+	File   io.ReaderAt
+}
+
+// JoinRecords returns the body of records in memory.
+func JoinRecords(contentSize int, records [][]byte) Body {
+	offsets := make([]int, len(records)+1)
+	for index, record := range records {
+		offsets[index+1] = offsets[index] + len(record)
+	}
+	return Body{ContentSize: contentSize, Offsets: offsets, Memory: bytes.Join(records, nil)}
+}
+
+// GetSize returns the number of bytes of all records.
+func (b *Body) GetSize() int { return b.Offsets[len(b.Offsets)-1] }

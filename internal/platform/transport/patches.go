@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
@@ -12,29 +10,34 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// ServePatch answers a request with httpapi.QueryBase. records lead from base to contentSize bytes.
-func ServePatch(writer http.ResponseWriter, request *http.Request, base protocol.Hash, contentSize int, records [][]byte) error {
-	firstIndex, err := parseSegmentIndex(request, len(records))
+// ServePatch answers a request with httpapi.QueryBase. It calls onReadError if body.File is unreadable.
+func ServePatch(
+	writer http.ResponseWriter, request *http.Request, base protocol.Hash, body patch.Body, onReadError func(),
+) error {
+	firstIndex, err := parseSegmentIndex(request, len(body.Offsets)-1)
 	if err != nil {
 		return err
 	}
 	writer.Header().Set(httpapi.HeaderPatchBase, base.String())
-	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(contentSize))
-	writer.Header().Set("Content-Length", strconv.Itoa(patch.SumRecordSizes(records[firstIndex:])))
-	// The first write waits for the turn of the client, as thousands may do, so it takes no buffer.
-	unsent := net.Buffers(slices.Clone(records[firstIndex:]))
-	first := unsent[0][:min(len(unsent[0]), protocol.SegmentSize)]
-	unsent[0] = unsent[0][len(first):]
-	if writeBodyPart(writer, request, first) != nil {
-		unsent = nil
+	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(body.ContentSize))
+	writer.Header().Set("Content-Length", strconv.Itoa(body.GetSize()-body.Offsets[firstIndex]))
+	// Thousands of responses may wait for their turn, so one from memory takes no buffer.
+	var buffer *recordBuffer
+	if body.Memory == nil {
+		buffer = recordBuffers.Get().(*recordBuffer)
+		defer recordBuffers.Put(buffer)
 	}
-	buffer := recordBuffers.Get().(*recordBuffer)
-	defer recordBuffers.Put(buffer)
-	for len(unsent) > 0 {
-		size, _ := unsent.Read(buffer[:protocol.SegmentSize]) // Its only error is io.EOF.
-		if writeBodyPart(writer, request, buffer[:size]) != nil {
-			break // The client sees a body below Content-Length, or has received the error.
+	// After an error, the client sees a body below Content-Length, or has received the error.
+	for offset := body.Offsets[firstIndex]; offset < body.GetSize() && err == nil; {
+		end := min(body.GetSize(), (offset/protocol.SegmentSize+1)*protocol.SegmentSize)
+		if body.Memory != nil {
+			err = writeBodyPart(writer, request, body.Memory[offset:end])
+		} else if _, err = body.File.ReadAt(buffer[:end-offset], int64(offset)); err != nil {
+			onReadError()
+		} else {
+			err = writeBodyPart(writer, request, buffer[:end-offset])
 		}
+		offset = end
 	}
 	return nil
 }

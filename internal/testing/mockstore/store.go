@@ -98,7 +98,8 @@ func (s *Store) serveContent(writer http.ResponseWriter, request *http.Request, 
 		history.mutex.Unlock()
 		baseHash, _ := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase)) // No content has the zero hash.
 		if base, err := patch.NewBase(schema, baseHash, history.GetContent(baseHash)); err == nil {
-			return transport.ServePatch(writer, request, baseHash, len(content), testutil.RequireValue(base.EncodeRecords(content, chain)))
+			body := patch.JoinRecords(len(content), testutil.RequireValue(base.EncodeRecords(content, chain)))
+			return transport.ServePatch(writer, request, baseHash, body, nil)
 		}
 		return transport.ServeSegments(writer, request, chain, bytes.NewReader(content))
 	}

@@ -43,8 +43,9 @@ type Store struct {
 	// reserveBytes is the disk space that drafts leave free.
 	reserveBytes uint64
 	logger       *slog.Logger
-	files        vfs.SharedFiles
-	changes      notify.Signal
+	// cacheFiles has descriptors of its own, so that many patches leave those of the models alone.
+	files, cacheFiles vfs.SharedFiles
+	changes           notify.Signal
 	// checks merges the concurrent checks of one file.
 	checks singleflight.Group
 	// draftCount numbers the drafts.
@@ -76,7 +77,7 @@ func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog
 	}
 	s := &Store{
 		fs: filesystem, files: vfs.SharedFiles{FS: filesystem}, directory: directory, reserveBytes: reserveBytes, logger: logger,
-		verifications: map[protocol.Hash]verification{},
+		cacheFiles: vfs.SharedFiles{FS: filesystem}, verifications: map[protocol.Hash]verification{},
 	}
 	return s, errors.Join(s.removeDrafts(), s.loadPins())
 }
@@ -84,9 +85,14 @@ func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog
 func (s *Store) getPath(hash protocol.Hash) string { return s.fs.PathJoin(s.directory, hash.String()) }
 
 // HasFile reports whether the file with hash exists. It does not check the content.
-func (s *Store) HasFile(hash protocol.Hash) bool {
-	_, err := s.fs.Stat(s.getPath(hash))
-	return err == nil
+func (s *Store) HasFile(hash protocol.Hash) bool { return s.GetFileSize(hash) >= 0 }
+
+// GetFileSize returns the size of the file with hash, or -1 if there is none. It does not check the content.
+func (s *Store) GetFileSize(hash protocol.Hash) int64 {
+	if info, err := s.fs.Stat(s.getPath(hash)); err == nil {
+		return info.Size()
+	}
+	return -1
 }
 
 // HasModel is HasFile for all files of model.

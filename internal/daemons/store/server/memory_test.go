@@ -5,11 +5,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
+	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/stalledreaders"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -22,11 +22,14 @@ func TestStalledDownloadsHoldBoundedMemory(t *testing.T) {
 	body := make([]byte, bodySize)
 	synctest.Test(t, func(t *testing.T) {
 		var patches patchCache
+		models := openModels(t.TempDir(), 0)
 		actual := stalledreaders.CountHeldResponses(t, 40, func(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-			return writePatch(writer, request, hash, patches.getPatch(patchKey{base: patchBase{hash: hash}}, netip.Prefix{}, true, func() (*encodedPatch, error) {
-				return &encodedPatch{contentSize: bodySize, records: [][]byte{body}, cacheLimit: cachedPatchCount * bodySize}, nil
+			demand := newFreeDemand(patchKey{base: patchBase{hash: hash}})
+			return patches.writePatch(writer, request, hash, patches.getPatch(demand, models, func() (*encodedPatch, error) {
+				return &encodedPatch{body: patch.JoinRecords(bodySize, [][]byte{body}), cacheLimit: cachedPatchCount * bodySize}, nil
 			}))
 		})
+		testutil.RequireEqual(t, "cached bytes in memory", patches.memoryBytes.Load() <= maxPatchMemoryBytes, true)
 		testutil.RequireEqual(t, "held patches", actual, cachedPatchCount+uncachedCount)
 	})
 }

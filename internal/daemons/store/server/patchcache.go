@@ -1,36 +1,46 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
+// See journal/patch-cache.md for the measurements behind these limits.
 const (
 	// The cached patches take at most the size of cachedCopyCount copies if the units' copies have a mean
 	// age of up to referenceCopyAge rounds. The 60 patches of such a round of Adam training take that of 16.
-	cachedCopyCount     = 20
-	referenceCopyAge    = 10
+	cachedCopyCount  = 20
+	referenceCopyAge = 10
+	// With older copies, the cache grows to the larger of maxCachedCopyCount copies and maxCachedPatchBytes.
+	maxCachedCopyCount  = 64
 	maxCachedPatchBytes = 512 << 20
 	maxCachedPatches    = 4096
-	maxPatchWorkers     = 8
-	// publicPatchCoreShare and publicPatchBurst limit the time spent on patches for the anonymous readers
-	// of one address. All addresses get publicAddressShareCount times that, so one cannot exhaust it.
+	// maxPatchMemoryBytes is the part of the cache that is in memory. All further patches are on disk.
+	maxPatchMemoryBytes = 64 << 20
+	// maxPatchWorkers limits the encoders, each of which holds its patch in memory.
+	maxPatchWorkers = 4
+	// publicPatchCoreShare and publicPatchBurst limit the time spent on the encodings of one address that are
+	// not free. All addresses get publicAddressShareCount times that, so one cannot exhaust it.
 	publicAddressShareCount = 4
 	maxPatchBudgets         = 1024
 	publicPatchCoreShare    = 0.1
 	publicPatchBurst        = 2 * time.Second
-	// cacheMissingPatch lets a proxy absorb the whole files sent for a patch, and later get the patch.
-	cacheMissingPatch = "public, max-age=60"
 )
 
 // patchKey names the patch from base to target.
@@ -39,13 +49,31 @@ type patchKey struct {
 	target usedCopy
 }
 
+// patchDemand is what a request for a patch is entitled to.
+type patchDemand struct {
+	key     patchKey
+	address netip.Prefix
+	// The first encoding of key is free while fewer than freeCount keys have been encoded for the retained
+	// targets. Every other encoding needs the budgets of address and of all addresses.
+	freeCount int
+	// rank orders the patches by their value: one evicts only those of a lower rank, or larger ones of its own.
+	rank uint64
+}
+
+// encodedPatch is immutable once getPatch has returned it.
 type encodedPatch struct {
-	contentSize int
-	records     [][]byte
+	// body has no Memory if the patch is in file.
+	body patch.Body
+	file *modelfiles.CacheFile
 	// cacheLimit is the size of the cache in bytes when this patch is added.
 	cacheLimit int
-	// memory is set when the patch is added.
-	memory *transport.CachedBuffer
+	demand     patchDemand
+	// buffer bounds the memory or disk space that slow downloads hold after the eviction.
+	buffer *transport.CachedBuffer
+}
+
+func comparePatchValues(a, b *encodedPatch) int {
+	return cmp.Or(cmp.Compare(a.demand.rank, b.demand.rank), cmp.Compare(b.body.GetSize(), a.body.GetSize()))
 }
 
 // patchCache encodes each patch once, when it is first requested. The zero value is ready.
@@ -54,47 +82,53 @@ type patchCache struct {
 	encodings      singleflight.Group
 	// workerSlots bounds the running encoders.
 	workerSlots chan struct{}
-	// publicMutex admits one anonymous reader's encoder, and guards addressBudgets. The budgets count its microseconds.
+	// publicMutex admits one encoder that is not free, and guards addressBudgets. The budgets count its microseconds.
 	publicMutex    sync.Mutex
 	publicBudget   *rate.Limiter
 	addressBudgets *simplelru.LRU[netip.Prefix, *rate.Limiter]
+	// limit is the cacheLimit of the latest patch.
+	limit atomic.Int64
+	// memoryBytes and diskBytes include the patches that are about to be added. They change only under mutex.
+	memoryBytes, diskBytes atomic.Int64
 
-	mutex       sync.Mutex
-	patches     *simplelru.LRU[patchKey, *encodedPatch]
-	cachedBytes int
+	mutex   sync.Mutex
+	patches map[patchKey]*encodedPatch
+	// encodedKeys maps each key whose encoding has started to whether that has ended. It outlasts an eviction.
+	encodedKeys map[patchKey]bool
 }
 
 func (c *patchCache) initialize() {
 	c.workerSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0), maxPatchWorkers))
 	c.publicBudget = newPatchBudget(publicAddressShareCount)
-	c.addressBudgets, _ = simplelru.NewLRU[netip.Prefix, *rate.Limiter](maxPatchBudgets, nil)   // The size is positive.
-	c.patches, _ = simplelru.NewLRU(maxCachedPatches, func(_ patchKey, evicted *encodedPatch) { // The size is positive.
-		c.cachedBytes -= patch.SumRecordSizes(evicted.records)
-		evicted.memory.MarkEvicted()
-	})
+	c.addressBudgets, _ = simplelru.NewLRU[netip.Prefix, *rate.Limiter](maxPatchBudgets, nil) // The size is positive.
+	c.patches, c.encodedKeys = map[patchKey]*encodedPatch{}, map[patchKey]bool{}
 }
 
 func newPatchBudget(shareCount int) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(shareCount)*publicPatchCoreShare*rate.Limit(time.Second.Microseconds()), shareCount*int(publicPatchBurst.Microseconds()))
+	return rate.NewLimiter(rate.Limit(shareCount)*publicPatchCoreShare*rate.Limit(time.Second.Microseconds()),
+		shareCount*int(publicPatchBurst.Microseconds()))
 }
 
-// getPatch returns the cached result of encode. It is nil if encode fails, or if the request is not
-// exempt from the budgets of anonymous readers and that of address or of all is spent.
-func (c *patchCache) getPatch(key patchKey, address netip.Prefix, isExempt bool, encode func() (*encodedPatch, error)) *encodedPatch {
+// getPatch returns the cached result of encode, which it may move to a file of models. The result is nil if
+// encode fails, or if demand has no free encoding and a budget is spent.
+func (c *patchCache) getPatch(
+	demand patchDemand, models *modelfiles.Store, encode func() (*encodedPatch, error),
+) *encodedPatch {
 	c.initialization.Do(c.initialize)
-	if cached := c.findPatch(key); cached != nil {
+	cached, isFree := c.findPatch(demand)
+	if cached != nil {
 		return cached
-	}
-	if !isExempt {
+	} else if !isFree {
 		c.publicMutex.Lock()
 		defer c.publicMutex.Unlock()
-		addressBudget, hasBudget := c.addressBudgets.Get(address)
+		addressBudget, hasBudget := c.addressBudgets.Get(demand.address)
 		if !hasBudget {
 			addressBudget = newPatchBudget(1)
-			c.addressBudgets.Add(address, addressBudget)
+			c.addressBudgets.Add(demand.address, addressBudget)
 		}
 		if c.publicBudget.Tokens() <= 0 || addressBudget.Tokens() <= 0 {
-			return c.findPatch(key)
+			cached, _ = c.findPatch(demand)
+			return cached
 		}
 		defer func(startTime time.Time) {
 			cost := int(min(time.Since(startTime), publicPatchBurst).Microseconds())
@@ -102,46 +136,129 @@ func (c *patchCache) getPatch(key patchKey, address netip.Prefix, isExempt bool,
 			addressBudget.ReserveN(time.Now(), cost)
 		}(time.Now())
 	}
-	result, err, _ := c.encodings.Do(fmt.Sprint(key), func() (any, error) {
-		if cached := c.findPatch(key); cached != nil {
+	result, _, _ := c.encodings.Do(fmt.Sprint(demand.key), func() (any, error) {
+		if cached, _ := c.findPatch(demand); cached != nil {
 			return cached, nil
 		}
 		c.workerSlots <- struct{}{}
 		defer func() { <-c.workerSlots }()
 		encoded, err := encode()
-		if err == nil {
-			c.addPatch(key, encoded)
+		if err != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.encodedKeys[demand.key] = true
+			return (*encodedPatch)(nil), nil
 		}
-		return encoded, err
+		encoded.demand, encoded.buffer = demand, transport.NewCachedBuffer(encoded.body.GetSize())
+		c.addPatch(encoded, models)
+		return encoded, nil
 	})
-	if err != nil {
-		return nil
-	}
 	return result.(*encodedPatch)
 }
 
-func (c *patchCache) findPatch(key patchKey) *encodedPatch {
+// findPatch returns the cached patch, or else whether demand may start or join a free encoding.
+func (c *patchCache) findPatch(demand patchDemand) (cached *encodedPatch, isFree bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached, _ := c.patches.Get(key)
-	return cached
+	hasEnded, hasStarted := c.encodedKeys[demand.key]
+	if !hasStarted && len(c.encodedKeys) < demand.freeCount {
+		c.encodedKeys[demand.key], hasStarted = false, true
+	}
+	return c.patches[demand.key], hasStarted && !hasEnded
 }
 
-func (c *patchCache) addPatch(key patchKey, encoded *encodedPatch) {
+// addPatch leaves added in memory, but outside the cache, if the cache or the disk has no space for it.
+func (c *patchCache) addPatch(added *encodedPatch, models *modelfiles.Store) {
+	counter, err := c.reserveSpace(added), error(nil)
+	if counter == &c.diskBytes {
+		if added.file, err = models.WriteCacheFile(added.body.Memory); err == nil {
+			added.body.Memory = nil
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.patches.Remove(key) // Add would replace it without the callback.
-	encoded.memory = transport.NewCachedBuffer(patch.SumRecordSizes(encoded.records))
-	c.patches.Add(key, encoded)
-	c.cachedBytes += patch.SumRecordSizes(encoded.records)
-	for c.cachedBytes > encoded.cacheLimit {
-		c.patches.RemoveOldest()
+	c.encodedKeys[added.demand.key] = true
+	if err != nil {
+		counter.Add(-int64(added.body.GetSize()))
 	}
+	if counter == nil || err != nil {
+		added.buffer.MarkEvicted()
+	} else {
+		c.patches[added.demand.key] = added
+	}
+}
+
+// reserveSpace returns the counter to which it has charged added, or nil if the cache is full of better patches.
+func (c *patchCache) reserveSpace(added *encodedPatch) *atomic.Int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limit.Store(int64(added.cacheLimit))
+	size, counter := int64(added.body.GetSize()), &c.memoryBytes
+	for c.countFreeBytes() < size || len(c.patches) >= maxCachedPatches {
+		victim := slices.MinFunc(slices.AppendSeq([]*encodedPatch{added}, maps.Values(c.patches)), comparePatchValues)
+		if victim == added {
+			return nil
+		}
+		c.evictPatch(victim)
+	}
+	if c.memoryBytes.Load()+size > maxPatchMemoryBytes {
+		counter = &c.diskBytes
+	}
+	counter.Add(size)
+	return counter
+}
+
+func (c *patchCache) countFreeBytes() int64 {
+	return c.limit.Load() - c.memoryBytes.Load() - c.diskBytes.Load()
+}
+
+// evictPatch requires the mutex.
+func (c *patchCache) evictPatch(evicted *encodedPatch) {
+	delete(c.patches, evicted.demand.key)
+	evicted.buffer.MarkEvicted()
+	if evicted.file == nil {
+		c.memoryBytes.Add(-int64(evicted.body.GetSize()))
+		return
+	}
+	evicted.file.Remove()
+	c.diskBytes.Add(-int64(evicted.body.GetSize()))
+}
+
+// discardPatch makes the next request for an unreadable patch its first one.
+func (c *patchCache) discardPatch(unreadable *encodedPatch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.patches[unreadable.demand.key] == unreadable {
+		c.evictPatch(unreadable)
+		delete(c.encodedKeys, unreadable.demand.key)
+	}
+}
+
+// retainTargets removes the patches to the variants of all other 8-bit copies.
+func (c *patchCache) retainTargets(targets []protocol.Hash) {
+	c.initialization.Do(c.initialize)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.encodedKeys, func(key patchKey, _ bool) bool {
+		return !slices.Contains(targets, key.target.source)
+	})
+	for key, cached := range c.patches {
+		if !slices.Contains(targets, key.target.source) {
+			c.evictPatch(cached)
+		}
+	}
+}
+
+// CountReservedPatchBytes returns the disk space that the patch cache may still take. It does not block.
+func (h *ModelHandlers) CountReservedPatchBytes() uint64 {
+	return uint64(max(0, h.patches.limit.Load()-maxPatchMemoryBytes-h.patches.diskBytes.Load()))
 }
 
 // computePatchCacheLimit grows with the square of the mean age of the units' copies, which is unitCount
 // divided by sampledCount, because both the number of bases and the size of a patch grow with that age.
+// A small fleet has at most one base per unit, beside the copies in use.
 func computePatchCacheLimit(copySize, unitCount int, sampledCount uint32) int {
 	ageRatio := max(1, float64(unitCount)/float64(max(1, sampledCount))/referenceCopyAge)
-	return int(min(cachedCopyCount*ageRatio*ageRatio*float64(copySize), maxCachedPatchBytes))
+	copyCount := min(cachedCopyCount*ageRatio*ageRatio, float64(unitCount+maxCachedCopyFormats))
+	return int(min(copyCount*float64(copySize), max(maxCachedCopyCount*float64(copySize), maxCachedPatchBytes)))
 }

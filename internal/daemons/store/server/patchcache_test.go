@@ -1,11 +1,18 @@
 package server
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,14 +20,32 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// demandCount gives each demand a higher rank than all earlier ones, so that its patch is cached.
+var demandCount atomic.Uint64
+
+func newFreeDemand(key patchKey) patchDemand {
+	return patchDemand{key: key, freeCount: math.MaxInt, rank: demandCount.Add(1)}
+}
+
+func openModels(directory string, reserveBytes uint64) *modelfiles.Store {
+	return testutil.RequireValue(modelfiles.Open(vfs.Default, directory, reserveBytes, slog.New(slog.DiscardHandler)))
+}
+
 // requestPatch simulates an encoder that takes 10 ms for a patch of half the size of the copy.
 func requestPatch(cache *patchCache, baseIndex int, isExempt bool, encodingCount *atomic.Int32) bool {
-	return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}}, netip.Prefix{}, isExempt, func() (*encodedPatch, error) {
+	demand := newFreeDemand(patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}})
+	if !isExempt {
+		demand.freeCount = 0
+	}
+	return nil != cache.getPatch(demand, nil, func() (*encodedPatch, error) {
 		encodingCount.Add(1)
 		time.Sleep(10 * time.Millisecond)
 		return newHalfSizePatch(), nil
@@ -39,7 +64,7 @@ func TestEachPatchIsEncodedOnceInBoundedMemory(t *testing.T) {
 			requests.Wait()
 		}
 		testutil.RequireEqual(t, "encodings", encodingCount.Load(), 100)
-		testutil.RequireEqual(t, "cached bytes", cache.cachedBytes, cachedCopyCount*100)
+		testutil.RequireEqual(t, "cached bytes", cache.memoryBytes.Load(), cachedCopyCount*100)
 	})
 }
 
@@ -67,7 +92,7 @@ func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
 		previous := protocol.HashValue(baseCount)
 		for baseIndex := range baseCount {
 			key := patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}, target: usedCopy{source: previous}}
-			cache.getPatch(key, netip.Prefix{}, true, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
+			cache.getPatch(newFreeDemand(key), nil, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
 			for range baseIndex {
 				forecast.recordRequest(key)
 			}
@@ -79,12 +104,14 @@ func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "likely bases", len(keys), 1+baseCount-minPreparedRequestCount)
 		cache.retainTargets([]protocol.Hash{{}})
-		testutil.RequireEqual(t, "cached bytes of the previous target", cache.cachedBytes, 0)
-		cache.preparePatches(keys, func() bool { return false }, func(patchKey) (*encodedPatch, error) {
-			time.Sleep(10 * time.Millisecond)
-			return newHalfSizePatch(), nil
+		testutil.RequireEqual(t, "cached bytes of the previous target", cache.memoryBytes.Load(), 0)
+		cache.preparePatches(keys, func(key patchKey) *encodedPatch {
+			return cache.getPatch(newFreeDemand(key), nil, func() (*encodedPatch, error) {
+				time.Sleep(10 * time.Millisecond)
+				return newHalfSizePatch(), nil
+			})
 		})
-		for age := range 2 * (cachedCopyCount - maxPreparationWorkers) {
+		for age := range 2 * (cachedCopyCount - maxPatchWorkers) {
 			requestPatch(&cache, baseCount-age, true, &encodingCount)
 		}
 		testutil.RequireEqual(t, "encodings for the most requested bases", encodingCount.Load(), 0)
@@ -96,14 +123,14 @@ func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
 	const copySize, unitCount, sampledCount = 2_100_000, 1_000_000, 30_000
 	var cache patchCache
 	random, patchBytes := rand.New(rand.NewPCG(1, 0)), make([]byte, copySize)
-	encodingCounts := map[patchKey]int{}
+	encodingCounts, models := map[patchKey]int{}, openModels(t.TempDir(), 0)
 	for range sampledCount / 5 {
 		age := 1 + int(random.ExpFloat64()*unitCount/sampledCount)
 		key := patchKey{base: patchBase{hash: protocol.HashValue(age)}, target: usedCopy{variant: protocol.CopyVariant(1 + random.IntN(protocol.DitheredCopyCount))}}
-		cache.getPatch(key, netip.Prefix{}, true, func() (*encodedPatch, error) {
+		cache.getPatch(newFreeDemand(key), models, func() (*encodedPatch, error) {
 			encodingCounts[key]++
 			records := [][]byte{patchBytes[:min(copySize, int(90_000*math.Sqrt(float64(age))))]}
-			return &encodedPatch{contentSize: copySize, records: records, cacheLimit: computePatchCacheLimit(copySize, unitCount, sampledCount)}, nil
+			return &encodedPatch{body: patch.JoinRecords(copySize, records), cacheLimit: computePatchCacheLimit(copySize, unitCount, sampledCount)}, nil
 		})
 	}
 	testutil.RequireEqual(t, "most encodings of one patch", slices.Max(slices.Collect(maps.Values(encodingCounts))), 1)
@@ -111,7 +138,7 @@ func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
 }
 
 func newHalfSizePatch() *encodedPatch {
-	return &encodedPatch{contentSize: 100, records: [][]byte{make([]byte, 50)}, cacheLimit: computePatchCacheLimit(100, 20_000, 2_000)}
+	return &encodedPatch{body: patch.JoinRecords(100, [][]byte{make([]byte, 50)}), cacheLimit: computePatchCacheLimit(100, 20_000, 2_000)}
 }
 
 func TestOneAddressCannotSpendThePatchBudgetOfOthers(t *testing.T) {
@@ -120,7 +147,7 @@ func TestOneAddressCannotSpendThePatchBudgetOfOthers(t *testing.T) {
 		encodingCount := 0
 		requestNewPatch := func(addressIndex byte) bool {
 			address := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, 0, 0, addressIndex}), 32)
-			return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(encodingCount)}}, address, false, func() (*encodedPatch, error) {
+			return nil != cache.getPatch(patchDemand{key: patchKey{base: patchBase{hash: protocol.HashValue(encodingCount)}}, address: address}, nil, func() (*encodedPatch, error) {
 				encodingCount++
 				time.Sleep(10 * time.Millisecond)
 				return newHalfSizePatch(), nil
@@ -146,7 +173,7 @@ func TestManyAddressesCannotSpendThePatchBudgetOfOthers(t *testing.T) {
 		requestNewPatch := func(addressIndex byte) bool {
 			requestCount++
 			address := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, 0, 0, addressIndex}), 32)
-			return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(requestCount)}}, address, false, func() (*encodedPatch, error) {
+			return nil != cache.getPatch(patchDemand{key: patchKey{base: patchBase{hash: protocol.HashValue(requestCount)}}, address: address}, nil, func() (*encodedPatch, error) {
 				time.Sleep(10 * time.Millisecond)
 				return newHalfSizePatch(), nil
 			})
@@ -164,4 +191,114 @@ func TestManyAddressesCannotSpendThePatchBudgetOfOthers(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestCompromisedUnitsEvictNoRecentPatchAndBuyBoundedEncoding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recentCount, signedFreeCount, oldBaseCount = 30, 240, 3000
+		var cache patchCache
+		encodingCounts := map[bool]int{}
+		request := func(baseRound int) bool {
+			demand := patchDemand{key: patchKey{base: patchBase{hash: protocol.HashValue(baseRound)}}, rank: uint64(baseRound)}
+			isRecent := baseRound >= oldBaseCount
+			if demand.freeCount = signedFreeCount; isRecent {
+				demand.freeCount = math.MaxInt
+			}
+			demand.address = netip.PrefixFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(baseRound)}), 32)
+			return nil != cache.getPatch(demand, nil, func() (*encodedPatch, error) {
+				encodingCounts[isRecent]++
+				time.Sleep(100 * time.Millisecond)
+				return newHalfSizePatch(), nil
+			})
+		}
+		for index := range 2 * oldBaseCount {
+			request(index % oldBaseCount)
+			if index >= oldBaseCount/2 && !request(oldBaseCount+index%recentCount) {
+				t.Fatalf("recent base gets no patch after %d requests for old ones", index)
+			}
+		}
+		testutil.RequireEqual(t, "encodings of recent bases", encodingCounts[true], recentCount)
+		// The budget is a burst of 80 encodings, and 40% of the time that all encodings take.
+		if actual, limit := encodingCounts[false], signedFreeCount+(80+0.4*recentCount)/0.6+1; float64(actual) > limit {
+			t.Errorf("old bases caused %d encodings, expected at most %.0f", actual, limit)
+		}
+	})
+}
+
+// diskCacheTest has a cache whose memory is full.
+type diskCacheTest struct {
+	handlers      ModelHandlers
+	directory     string
+	content       []byte
+	encodingCount int
+}
+
+func newDiskCacheTest(t *testing.T, reserveBytes uint64) *diskCacheTest {
+	test := &diskCacheTest{directory: t.TempDir(), content: make([]byte, 100_000)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(test.content)
+	test.handlers.Models = openModels(test.directory, reserveBytes)
+	test.handlers.patches.memoryBytes.Store(maxPatchMemoryBytes)
+	return test
+}
+
+// download returns the body from the record with segmentIndex on. Each record has 10,000 bytes.
+func (d *diskCacheTest) download(baseIndex, segmentIndex int) []byte {
+	cache, key := &d.handlers.patches, patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}}
+	encoded := cache.getPatch(newFreeDemand(key), d.handlers.Models, func() (*encodedPatch, error) {
+		d.encodingCount++
+		body := patch.JoinRecords(1, slices.Collect(slices.Chunk(d.content, 10_000)))
+		return &encodedPatch{body: body, cacheLimit: maxPatchMemoryBytes + 3*len(d.content)}, nil
+	})
+	recorder := httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodGet, fmt.Sprint("/?segment=", segmentIndex), nil)
+	_ = cache.writePatch(recorder, request, protocol.Hash{}, encoded)
+	return recorder.Body.Bytes()
+}
+
+func (d *diskCacheTest) listFiles() []string {
+	return testutil.RequireValue(filepath.Glob(filepath.Join(d.directory, "*", "*")))
+}
+
+func TestPatchesOnDiskStayWithinTheReservedSpace(t *testing.T) {
+	test := newDiskCacheTest(t, 0)
+	for baseIndex := range 5 {
+		for segmentIndex := range 10 {
+			testutil.RequireEqual(t, "body is complete", bytes.Equal(test.download(baseIndex, segmentIndex), test.content[10_000*segmentIndex:]), true)
+		}
+		fileCount := min(3, 1+baseIndex)
+		testutil.RequireEqual(t, "files", len(test.listFiles()), fileCount)
+		testutil.RequireEqual(t, "reserved bytes", int(test.handlers.CountReservedPatchBytes()), (3-fileCount)*len(test.content))
+	}
+	testutil.RequireEqual(t, "encodings", test.encodingCount, 5)
+	test.handlers.patches.retainTargets(nil)
+	testutil.RequireEqual(t, "files of an outdated target", len(test.listFiles()), 0)
+	test.download(0, 0)
+	openModels(test.directory, 0)
+	testutil.RequireEqual(t, "files after a restart", len(test.listFiles()), 0)
+}
+
+func TestDamagedPatchFileSendsNoWrongByteAndIsEncodedAgain(t *testing.T) {
+	for name, damage := range map[string]func(path string, content []byte) error{
+		"flipped bit": func(path string, content []byte) error {
+			return os.WriteFile(path, slices.Concat(content[:70_000], []byte{content[70_000] ^ 1}, content[70_001:]), 0o600)
+		},
+		"zeros":     func(path string, content []byte) error { return os.WriteFile(path, make([]byte, len(content)), 0o600) },
+		"truncated": func(path string, content []byte) error { return os.Truncate(path, int64(len(content)-1)) },
+		"removed":   func(path string, _ []byte) error { return os.Remove(path) },
+	} {
+		test := newDiskCacheTest(t, 0)
+		test.download(0, 0)
+		testutil.RequireNoError(t, damage(test.listFiles()[0], test.content))
+		if actual := test.download(0, 0); len(actual) == len(test.content) || !bytes.HasPrefix(test.content, actual) {
+			t.Errorf("%s: response has %d bytes, expected a correct prefix of the patch", name, len(actual))
+		}
+		testutil.RequireEqual(t, name+": next body is complete", bytes.Equal(test.download(0, 0), test.content), true)
+		testutil.RequireEqual(t, name+": files", len(test.listFiles()), 1)
+	}
+}
+
+func TestPatchIsServedFromMemoryIfTheDiskIsFull(t *testing.T) {
+	test := newDiskCacheTest(t, math.MaxInt64)
+	testutil.RequireEqual(t, "body is complete", bytes.Equal(test.download(0, 0), test.content), true)
+	testutil.RequireEqual(t, "bytes on disk", test.handlers.patches.diskBytes.Load(), 0)
 }

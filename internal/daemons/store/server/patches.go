@@ -2,13 +2,24 @@ package server
 
 import (
 	"context"
+	"math"
 	"net/http"
 
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// recentAgeFactor times the mean age of the units' copies covers all but 0.25% of them. Such a base is recent,
+	// unless it is older than maxRecentAge rounds.
+	recentAgeFactor = 6
+	maxRecentAge    = 256
+	// cacheMissingPatch lets a proxy absorb the whole files sent for a patch, and later get the patch.
+	cacheMissingPatch = "public, max-age=60"
 )
 
 func (h *ModelHandlers) servePatchPath(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
@@ -36,12 +47,11 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	var encoded *encodedPatch
 	used, isUsed := findUsedCopy(&snapshot.State, target)
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
-		_, isBaseUsed := findUsedCopy(&snapshot.State, key.base.hash)
-		isExempt := isSampled || isBaseUsed
-		encoded = h.patches.getPatch(key, transport.ParseAddressPrefix(request.RemoteAddr), isExempt,
-			func() (*encodedPatch, error) {
-				return h.encodePatch(key, h.Models.OpenFile)
-			})
+		demand := h.assessDemand(snapshot, key, isSampled)
+		demand.address = transport.ParseAddressPrefix(request.RemoteAddr)
+		encoded = h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
+			return h.encodePatch(key, h.Models.OpenFile)
+		})
 		if encoded != nil && isSampled {
 			h.forecast.recordRequest(key)
 		}
@@ -49,14 +59,57 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if encoded == nil {
 		return h.serveFile(writer, request, target, cacheMissingPatch)
 	}
-	return writePatch(writer, request, base, encoded)
+	return h.patches.writePatch(writer, request, base, encoded)
 }
 
-func writePatch(writer http.ResponseWriter, request *http.Request, base protocol.Hash, encoded *encodedPatch) error {
+// findBaseRound returns the last round that had the 8-bit copy with hash. That of a copy in use is the open one.
+// So is that of a file that the ledger lacks, which no client can create.
+func (h *ModelHandlers) findBaseRound(state *protocol.State, hash protocol.Hash) uint64 {
+	if _, isUsed := findUsedCopy(state, hash); !isUsed {
+		if lastRound, isFound, _ := h.Mirror.GetDB().GetModelRound(hash); isFound {
+			return min(lastRound, state.Round.Number)
+		}
+	}
+	return state.Round.Number
+}
+
+// assessDemand returns what a request for key may cost. isSigned is true for a unit of a sample.
+func (h *ModelHandlers) assessDemand(snapshot *chain.Snapshot, key patchKey, isSigned bool) patchDemand {
+	round := &snapshot.State.Round
+	_, isBaseUsed := findUsedCopy(&snapshot.State, key.base.hash)
+	baseRound := h.findBaseRound(&snapshot.State, key.base.hash)
+	isForTraining := key.target.source == round.BaseModel.Quantized &&
+		round.BaseModel.HasDitheredCopies() == (key.target.variant != protocol.PlainCopy)
+	meanAge := max(referenceCopyAge, len(snapshot.Units.Active)/int(max(1, round.SampledCount)))
+	demand := patchDemand{key: key}
+	if isBaseUsed || isForTraining {
+		demand.rank = baseRound
+	}
+	if isBaseUsed || isForTraining && round.Number-baseRound <= uint64(min(recentAgeFactor*meanAge, maxRecentAge)) {
+		demand.freeCount = math.MaxInt
+	} else if isSigned { // After an outage, honest units have as many old bases as there are recent ones.
+		demand.freeCount = 2 * protocol.DitheredCopyCount * recentAgeFactor * meanAge
+	}
+	return demand
+}
+
+func (c *patchCache) writePatch(
+	writer http.ResponseWriter, request *http.Request, base protocol.Hash, encoded *encodedPatch,
+) error {
+	body := encoded.body
+	if encoded.file != nil {
+		file, err := encoded.file.Open()
+		if err != nil {
+			c.discardPatch(encoded)
+			return protocol.Errorf(protocol.CodeNotYetAvailable, "cached patch is unreadable; repeat the request")
+		}
+		defer file.Close()
+		body.File = file
+	}
 	writer.Header().Set("Content-Type", contentTypeBinary)
 	writer.Header().Set("Cache-Control", selectCacheControl(request, transport.CacheImmutable))
-	defer encoded.memory.Track(request)()
-	return transport.ServePatch(writer, request, base, encoded.contentSize, encoded.records)
+	defer encoded.buffer.Track(request)()
+	return transport.ServePatch(writer, request, base, body, func() { c.discardPatch(encoded) })
 }
 
 // findPatchKey resolves name, the base in a request. An 8-bit copy may be patched from any variant.
@@ -80,6 +133,10 @@ func (h *ModelHandlers) encodePatch(key patchKey, openTarget fileOpener) (*encod
 		return nil, err
 	}
 	defer target.Close()
+	// A request may name a whole model as its base, which must not cost the hash of that file.
+	if _, copySize, _ := aggregate.GetFileSizes(schema); h.Models.GetFileSize(key.base.hash) != int64(copySize) {
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "base %s is no copy of %d bytes", key.base.hash, copySize)
+	}
 	baseFile, err := h.Models.OpenFile(key.base.hash)
 	if err != nil {
 		return nil, err
@@ -99,5 +156,5 @@ func (h *ModelHandlers) encodePatch(key patchKey, openTarget fileOpener) (*encod
 	records, err := base.EncodeFile(target, segmentChain)
 	snapshot, size := h.Mirror.GetSnapshot(), int(target.Size())
 	cacheLimit := computePatchCacheLimit(size, len(snapshot.Units.Active), snapshot.State.Round.SampledCount)
-	return &encodedPatch{contentSize: size, records: records, cacheLimit: cacheLimit}, err
+	return &encodedPatch{body: patch.JoinRecords(size, records), cacheLimit: cacheLimit}, err
 }

@@ -3,13 +3,15 @@ package server
 import (
 	"context"
 	"maps"
-	"net/netip"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -21,8 +23,6 @@ import (
 // units of one round start predict those of the next.
 
 const (
-	// maxPreparationWorkers leaves cores for the publication of the model.
-	maxPreparationWorkers = maxPatchWorkers / 2
 	// minPreparedRequestCount excludes the bases for which half of the patches would be wasted.
 	minPreparedRequestCount = 2
 	// preparationLeadTime is the time before the deadline from which the patches of a speculative
@@ -109,6 +109,13 @@ func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *modelfile
 
 // Run prepares the segment chain and the patches of the latest announced model, until ctx is done.
 func (h *ModelHandlers) Run(ctx context.Context) error {
+	var retention sync.WaitGroup
+	defer retention.Wait()
+	retention.Go(func() { // A store that downloads a model has announced none.
+		mirror.RestartOnChange(ctx, h.Mirror, mirror.GetRoundNumber, func(_ context.Context, opened *chain.Snapshot) {
+			h.patches.retainTargets(append(listReleaseTargets(&opened.State), opened.State.Round.BaseModel.Quantized))
+		})
+	})
 	for h.forecast.changed.WaitUntil(ctx, h.forecast.hasPending) == nil {
 		next := h.forecast.swapPending(nil)
 		state := &next.snapshot.State
@@ -124,51 +131,43 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 			}
 		})
 		keys := h.forecast.listLikelyPatches(state, &next.files.Hashes)
-		usedTargets := []protocol.Hash{next.files.Hashes.Quantized}
-		for _, model := range state.Release.ListModels() {
-			usedTargets = append(usedTargets, model.Model.Quantized)
-		}
-		h.patches.retainTargets(usedTargets)
-		h.patches.preparePatches(keys, func() bool { return ctx.Err() != nil || h.forecast.hasPending() }, func(key patchKey) (*encodedPatch, error) {
-			return h.encodePatch(key, next.files.OpenFile)
+		h.patches.retainTargets(append(listReleaseTargets(state), next.files.Hashes.Quantized))
+		h.patches.preparePatches(keys, func(key patchKey) *encodedPatch {
+			if ctx.Err() != nil || h.forecast.hasPending() {
+				return nil
+			}
+			demand := patchDemand{key: key, freeCount: math.MaxInt, rank: h.findBaseRound(state, key.base.hash)}
+			return h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
+				return h.encodePatch(key, next.files.OpenFile)
+			})
 		})
 		chainPreparation.Wait()
 	}
 	return nil
 }
 
-// retainTargets removes the patches to the variants of all other 8-bit copies.
-func (c *patchCache) retainTargets(targets []protocol.Hash) {
-	c.initialization.Do(c.initialize)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, key := range c.patches.Keys() {
-		if !slices.Contains(targets, key.target.source) {
-			c.patches.Remove(key)
-		}
+func listReleaseTargets(state *protocol.State) (targets []protocol.Hash) {
+	for _, model := range state.Release.ListModels() {
+		targets = append(targets, model.Model.Quantized)
 	}
+	return targets
 }
 
-// preparePatches encodes keys in order, until isObsolete or until a further patch could evict an earlier one.
-func (c *patchCache) preparePatches(keys []patchKey, isObsolete func() bool, encode func(patchKey) (*encodedPatch, error)) {
-	c.initialization.Do(c.initialize)
+// preparePatches calls prepare for keys in order, until a further patch could evict an earlier one.
+func (c *patchCache) preparePatches(keys []patchKey, prepare func(patchKey) *encodedPatch) {
 	var workers errgroup.Group
-	workers.SetLimit(maxPreparationWorkers)
+	var isFull atomic.Bool
+	workers.SetLimit(maxPatchWorkers)
 	for _, key := range keys {
 		workers.Go(func() error {
-			if !isObsolete() && c.hasCapacity(maxPreparationWorkers) {
-				c.getPatch(key, netip.Prefix{}, true, func() (*encodedPatch, error) { return encode(key) })
+			if isFull.Load() {
+				return nil
+			}
+			if added := prepare(key); added != nil && c.countFreeBytes() < int64(maxPatchWorkers*added.body.GetSize()) {
+				isFull.Store(true)
 			}
 			return nil
 		})
 	}
 	_ = workers.Wait() // A request encodes a patch that is missing.
-}
-
-// hasCapacity reports whether patchCount more patches of the size of a copy fit.
-func (c *patchCache) hasCapacity(patchCount int) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, oldest, isFound := c.patches.GetOldest()
-	return !isFound || c.cachedBytes+patchCount*oldest.contentSize <= oldest.cacheLimit
 }
