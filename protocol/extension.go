@@ -101,6 +101,8 @@ type (
 	plainSignedProposal  SignedProposal
 	plainUnitReport      UnitReport
 	plainReceiptResponse ReceiptResponse
+	plainManifest        Manifest
+	plainModelStatement  ModelStatement
 )
 
 // MarshalCBOR implements cbor.Marshaler.
@@ -117,6 +119,22 @@ func (u *CommittedUpdate) MarshalCBOR() ([]byte, error) { return encodeExtensibl
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (u *CommittedUpdate) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainCommittedUpdate)(u))
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (m *Manifest) MarshalCBOR() ([]byte, error) { return encodeExtensible(m) }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (m *Manifest) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainManifest)(m))
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (s *ModelStatement) MarshalCBOR() ([]byte, error) { return encodeExtensible(s) }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *ModelStatement) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainModelStatement)(s))
 }
 
 // MarshalCBOR implements cbor.Marshaler.

@@ -51,4 +51,6 @@ func TestExtensionHasOneEncoding(t *testing.T) {
 	checkExtensible[protocol.Governance](t)
 	checkExtensible[protocol.Release](t)
 	checkExtensible[protocol.VoidRange](t)
+	checkExtensible[protocol.Manifest](t)
+	checkExtensible[protocol.ModelStatement](t)
 }

@@ -109,3 +109,17 @@ const (
 	// MaxReplayWindow limits replay_window, which bounds the memory of a validator.
 	MaxReplayWindow = 2016
 )
+
+// Limits on tasks.
+const (
+	// MaxTaskCount limits the tasks that are not removed, including DefaultTask.
+	MaxTaskCount = 16
+	// MaxTaskDirectoryLength limits all tasks that a network ever has. Each adds 34 bytes to TaskStates.
+	MaxTaskDirectoryLength = 1024
+	// MaxTaskListLength limits a list of eligible units, which must fit one proposal.
+	MaxTaskListLength = 25000
+	// BucketCount is the number of values of PublicKey.GetBucket.
+	BucketCount = 1 << 16
+	// MaxRoundInterval limits round_interval.
+	MaxRoundInterval = 100000
+)

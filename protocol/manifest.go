@@ -56,6 +56,8 @@ type Manifest struct {
 	Exclusions []Exclusion       `json:"exclusions"`
 	// BoundUsage has one element per group and describes the included updates.
 	BoundUsage []BoundUsage `json:"bound_usage"`
+
+	TaskExtension `cbor:"extension" version:"5"`
 }
 
 // FindUpdate returns the committed update of unit, or nil.

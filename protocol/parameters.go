@@ -61,6 +61,10 @@ type ParametersExtension struct {
 	CoordinateLimit Float32 `cbor:"11,keyasint,omitempty,omitzero" json:"coordinate_limit,omitzero"`
 	// HasDitheredCopies gives each computed model version dithered copies, whose patches are smaller.
 	HasDitheredCopies bool `cbor:"12,keyasint,omitempty,omitzero" json:"dithered_copies,omitzero" version:"3"`
+	// RoundInterval is k for a task that has a sample in every k-th round that opens. Zero stands for 1.
+	RoundInterval uint32 `cbor:"13,keyasint,omitempty,omitzero" json:"round_interval,omitzero" version:"5"`
+	// AggregationTimeout, unless zero, is the result of GetAggregationTimeout.
+	AggregationTimeout Milliseconds `cbor:"14,keyasint,omitempty,omitzero" json:"aggregation_timeout_ms,omitzero" version:"5"`
 }
 
 // NewParameters returns the default parameters for roundPeriod and l2Bounds.
@@ -120,6 +124,8 @@ func (c *Config) Validate(committee Committee) error {
 		checkRange("view_timeout_ms", p.ViewTimeout, 10, 60000),
 		checkRange("max_clock_skew_ms", p.MaxClockSkew, 1, p.RoundPeriod/20),
 		checkRange("repair_delay_ms", p.RepairDelay, 100, 30*day),
+		checkRange("round_interval", p.RoundInterval, 0, MaxRoundInterval),
+		checkRange("aggregation_timeout_ms", p.AggregationTimeout, 0, 7*day),
 		checkRange("size of time_zone", len(p.TimeZone), 0, MaxNameSize),
 		checkRange("size of trainer_config", len(p.TrainerConfig), 0, MaxTrainerConfigSize),
 	}

@@ -29,6 +29,10 @@ type Action struct {
 	HoldRelease  *HoldRelease `cbor:"15,keyasint,omitempty" json:"hold_release,omitempty" version:"2"`
 	ForceRelease *RoundModel  `cbor:"16,keyasint,omitempty" json:"force_release,omitempty" version:"2"`
 	SetEncoding  *SetEncoding `cbor:"17,keyasint,omitempty" json:"set_encoding,omitempty" version:"2"`
+
+	// These actions take effect when the next round opens.
+	AddTask       *AddTask       `cbor:"18,keyasint,omitempty" json:"add_task,omitempty" version:"5"`
+	SetTaskStatus *SetTaskStatus `cbor:"19,keyasint,omitempty" json:"set_task_status,omitempty" version:"5"`
 }
 
 // Validate checks that exactly one field is set.
@@ -36,7 +40,8 @@ func (a *Action) Validate() error {
 	return CheckUnion("action", a.EnrollUnits != nil, a.RevokeUnits != nil, a.ChangeParameters != nil,
 		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
 		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil, a.SetTimeOffset != nil,
-		a.Upgrade != nil, a.SupportUpgrade != nil, a.HoldRelease != nil, a.ForceRelease != nil, a.SetEncoding != nil)
+		a.Upgrade != nil, a.SupportUpgrade != nil, a.HoldRelease != nil, a.ForceRelease != nil, a.SetEncoding != nil,
+		a.AddTask != nil, a.SetTaskStatus != nil)
 }
 
 // EnrollUnits activates units that are not active.
@@ -130,6 +135,8 @@ type ProposalExtension struct {
 	// BaseEndpoints, unless zero, is the hash of the Endpoints that the author of a SetEndpoints or
 	// ReplaceDepot action means to overwrite.
 	BaseEndpoints Hash `cbor:"3,keyasint,omitempty,omitzero" json:"base_endpoints,omitzero" version:"4"`
+	// Task is the subject of an action for which IsPerTask holds.
+	Task TaskName `cbor:"4,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
 }
 
 // BuildMessage returns the message that an operator or delegate signs for p.
@@ -203,6 +210,8 @@ type GovernanceExtension struct {
 	Upgrade PendingUpgrade `cbor:"1,keyasint,omitempty,omitzero" json:"upgrade,omitzero"`
 	// WaitingUnits is in the order of the swaps. Its keys are in neither list of the UnitRegistry.
 	WaitingUnits []WaitingUnit `cbor:"2,keyasint,omitempty,omitzero" json:"waiting_units,omitzero" version:"3"`
+	// NextTasks is the hash of the TaskDirectory of the next round, or zero if no proposal has ever changed it.
+	NextTasks Hash `cbor:"3,keyasint,omitempty,omitzero" json:"next_tasks,omitzero" version:"5"`
 }
 
 // WaitingUnit is the new unit of a SwapUnit action that is not active yet.

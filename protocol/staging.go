@@ -10,13 +10,27 @@ type SignedProposalExtension struct {
 	Attestations *MultiSignature `cbor:"1,keyasint,omitempty,omitzero" json:"attestations,omitzero"`
 }
 
-// GetInstalledModel returns the model that a replacement or rollback installs, or nil.
+// GetInstalledModel returns the model that a replacement, a rollback or a new task installs, or nil.
 func (a *Action) GetInstalledModel() *ModelHashes {
 	switch {
 	case a.ReplaceModel != nil:
 		return &a.ReplaceModel.Model
 	case a.RollBackModel != nil:
 		return &a.RollBackModel.Model
+	case a.AddTask != nil:
+		return &a.AddTask.Model
+	default:
+		return nil
+	}
+}
+
+// GetInstalledConfig returns the config that a replacement or a new task installs with its model, or nil.
+func (a *Action) GetInstalledConfig() *Config {
+	switch {
+	case a.ReplaceModel != nil:
+		return &a.ReplaceModel.Config
+	case a.AddTask != nil:
+		return &a.AddTask.Config
 	default:
 		return nil
 	}

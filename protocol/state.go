@@ -8,11 +8,15 @@ import (
 // Phase is the stage of the current round.
 type Phase string
 
-// Phases. A network is in PhaseGenesis only at height 0.
+// Phases. A network is in PhaseGenesis only at height 0. Only the round of a task has one of the last two.
 const (
 	PhaseGenesis     Phase = "genesis"
 	PhaseOpen        Phase = "open"
 	PhaseAggregating Phase = "aggregating"
+	// PhaseFinished awaits only the block that opens the next round, and records the outcome.
+	PhaseFinished Phase = "finished"
+	// PhaseIdle has no sample, and ends as a skipped number.
+	PhaseIdle Phase = "idle"
 )
 
 // Round describes the current round.
@@ -31,7 +35,7 @@ type Round struct {
 	// ReplayStart is the first round whose blob hashes are excluded as replayed. It never
 	// decreases, so a longer replay_window does not reach into forgotten rounds.
 	ReplayStart uint64 `json:"replay_start"`
-	// Manifest is the hash of the manifest in PhaseAggregating, else zero.
+	// Manifest is the hash of the manifest once the round has one, else zero.
 	Manifest Hash `json:"manifest"`
 }
 
@@ -45,7 +49,7 @@ func ComputeSampleScore(seed Hash, unit PublicKey) Hash {
 }
 
 // IsSampled reports whether unit is in the sample, provided that it is active and, from version 2,
-// was active in the previous round.
+// was active in the previous round. With State.HasTasks, only State.FindSampledTask tells that.
 func (r *Round) IsSampled(unit PublicKey) bool {
 	return r.SampledCount > 0 && ComputeSampleScore(r.Seed, unit).Compare(r.SampleThreshold) <= 0
 }
@@ -60,6 +64,9 @@ func (r *Round) IsClosed(roundNumber uint64) bool {
 
 // State is the ledger object that a header commits to. Its hashes name further
 // ledger objects, which together determine the chain at a block that opens a round.
+//
+// It holds the number, phase and times of the network's round, and the other fields of DefaultTask. LoadTask
+// returns the view of any task, whose round number is lower while the task is overdue.
 type State struct {
 	_       struct{} `cbor:",toarray"`
 	Version uint64   `json:"version"`
@@ -114,6 +121,17 @@ type StateExtension struct {
 	// DemotedDepots holds at most f depots that were first in the seed order of a round and
 	// revealed no seed. They are last in that order.
 	DemotedDepots DepotSet `cbor:"15,keyasint,omitempty,omitzero" json:"demoted_depots,omitzero" version:"4"`
+	Tasks         TaskSet  `cbor:"16,keyasint,omitempty,omitzero" json:"tasks,omitzero" version:"5"`
+	// DefaultRound is the round of DefaultTask if that differs from Round. A view has none.
+	DefaultRound Round `cbor:"17,keyasint,omitempty,omitzero" json:"default_round,omitzero" version:"5"`
+	// Task is set only in a view, and in the object of a task.
+	Task TaskName `cbor:"18,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
+	// NextConfig is Governance.NextConfig for another task than DefaultTask, or zero if that is Config.
+	NextConfig Hash `cbor:"19,keyasint,omitempty,omitzero" json:"next_config,omitzero" version:"5"`
+	// PendingChanges is the hash of that object while the task is overdue, else zero.
+	PendingChanges Hash `cbor:"20,keyasint,omitempty,omitzero" json:"pending_changes,omitzero" version:"5"`
+	// IdleRounds counts the rounds that open before round_interval permits the next sample.
+	IdleRounds uint32 `cbor:"21,keyasint,omitempty,omitzero" json:"idle_rounds,omitzero" version:"5"`
 }
 
 // HasExpiredBlobs reports whether the blobs of the round of summary have expired.
@@ -190,4 +208,5 @@ type SummaryExtension struct {
 	Decision Decision `cbor:"2,keyasint,omitempty,omitzero" json:"decision,omitzero"`
 	// Released is set if the round changed the released model, by Decision or by a proposal.
 	Released RoundModel `cbor:"3,keyasint,omitempty,omitzero" json:"released,omitzero"`
+	Task     TaskName   `cbor:"4,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
 }

@@ -15,7 +15,9 @@ const (
 	// MaxReleaseLength limits Software.Release in a report.
 	MaxReleaseLength = 64
 	// MaxUnitReportSize limits an encoded SignedUnitReport.
-	MaxUnitReportSize = 362
+	MaxUnitReportSize = 362 + 4 + maxReportedTasksLength
+	// maxReportedTasksLength holds MaxTaskCount of the longest names.
+	maxReportedTasksLength = 33 * MaxTaskCount
 	// MaxSensorKeyLength limits MissingSensorKey in a report.
 	MaxSensorKeyLength = 23
 	// MaxArchitectureCount limits the architectures in a report.
@@ -69,6 +71,14 @@ type UnitReportExtension struct {
 	// MissingSensorKey is the key of the section [sensor] without which the unit cannot read its file, or empty.
 	// Stores of release 0.4 refuse it.
 	MissingSensorKey string `cbor:"2,keyasint,omitempty" json:"missing_sensor_key,omitempty"`
+	// Tasks holds the names of the tasks other than DefaultTask for which the unit has a trainer, separated by
+	// spaces. Stores of release 0.4 refuse it.
+	Tasks string `cbor:"3,keyasint,omitempty" json:"tasks,omitempty"`
+}
+
+// HasTask reports whether the unit has a trainer for the task with name itself.
+func (r *UnitReportExtension) HasTask(name TaskName) bool {
+	return name == DefaultTask || slices.Contains(strings.Fields(r.Tasks), string(name))
 }
 
 // SignedUnitReport is a report with the signature of its unit.
@@ -99,6 +109,9 @@ func (s *SignedUnitReport) Verify(networkID Hash) error {
 	case len(sensorKey) > MaxSensorKeyLength || strings.Trim(sensorKey, "abcdefghijklmnopqrstuvwxyz_") != "":
 		return Errorf(CodeInvalidValue, "missing sensor key is %q, expected at most %d lower-case letters and underscores",
 			sensorKey, MaxSensorKeyLength)
+	case len(s.Report.Tasks) > maxReportedTasksLength || strings.Trim(s.Report.Tasks, taskNameCharacters+" ") != "":
+		return Errorf(CodeInvalidValue, "tasks is %.64q, expected at most %d bytes of task names and spaces",
+			s.Report.Tasks, maxReportedTasksLength)
 	case failure != (UnitFailure{}) && (!isKnownCause || failure.Round > s.Report.Round):
 		return Errorf(CodeInvalidValue, "failure has cause %q and round %d, expected a known cause and at most round %d", failure.Cause, failure.Round, s.Report.Round)
 	case !s.Report.Unit.Verify(BuildSignedMessage(DomainUnitReport, networkID, &s.Report), s.Signature):

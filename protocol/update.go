@@ -21,6 +21,8 @@ type Envelope struct {
 type EnvelopeExtension struct {
 	// Score refers to the candidate and the released model of the round.
 	Score Score `cbor:"1,keyasint,omitempty,omitzero" json:"score,omitzero"`
+	// Task is the one that samples Unit. The unit and the holders sign it, so a receipt proves it.
+	Task TaskName `cbor:"2,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
 }
 
 // SignedEnvelope is an envelope with the signature of its unit.
@@ -110,6 +112,13 @@ type ModelStatement struct {
 	Round    uint64      `json:"round"`
 	Manifest Hash        `json:"manifest"`
 	Model    ModelHashes `json:"model"`
+
+	TaskExtension `cbor:"extension" version:"5"`
+}
+
+// TaskExtension holds the field that version 5 adds to ModelStatement and Manifest.
+type TaskExtension struct {
+	Task TaskName `cbor:"1,keyasint,omitempty,omitzero" json:"task,omitzero"`
 }
 
 // BuildMessage returns the message that a depot signs with its store key after it

@@ -14,19 +14,12 @@ type Object struct {
 	Data []byte
 }
 
-// ObjectSource returns the ledger object with a hash. It need not be trusted.
-type ObjectSource func(hash protocol.Hash) ([]byte, error)
+// ObjectSource is protocol.ObjectSource.
+type ObjectSource = protocol.ObjectSource
 
-// LoadObject fetches, verifies and decodes the object with hash.
+// LoadObject is protocol.LoadObject.
 func LoadObject[T any](source ObjectSource, hash protocol.Hash) (*T, error) {
-	data, err := source(hash)
-	if err != nil {
-		return nil, fmt.Errorf("load %T %s: %w", (*T)(nil), hash, err)
-	}
-	if actual := protocol.HashBytes(data); actual != hash {
-		return nil, protocol.Errorf(protocol.CodeHashMismatch, "%T has hash %s, expected %s", (*T)(nil), actual, hash)
-	}
-	return protocol.Decode[T](data)
+	return protocol.LoadObject[T](source, hash)
 }
 
 func (b *blockBuilder) addObject(value any) protocol.Hash {
@@ -59,7 +52,7 @@ func (b *blockBuilder) sealBlock(parent *Snapshot) *Result {
 	if next.Validators != parent.Validators {
 		header.Epoch, header.Validators = next.Validators.Epoch, b.addObject(&next.Validators)
 	}
-	if *state != parent.State {
+	if protocol.HashValue(state) != parent.Header.State {
 		header.State = b.addObject(state)
 	}
 	header.EntryCount, header.EntriesRoot = uint32(len(b.entries)), b.entryTree.GetCheckpoint().Root

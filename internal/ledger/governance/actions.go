@@ -49,6 +49,8 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 	case action.SetRetention != nil:
 		s.Retention = *action.SetRetention
 		return nil
+	case action.AddTask != nil, action.SetTaskStatus != nil, proposal.Task != protocol.DefaultTask:
+		return protocol.Errorf(protocol.CodeInvalidValue, "tasks are not supported")
 	case action.Upgrade != nil:
 		return s.requestUpgrade(context, action.Upgrade.Version)
 	default:

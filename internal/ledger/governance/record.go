@@ -19,6 +19,8 @@ type ProposalRecord struct {
 	// Action is the JSON name of the member of protocol.Action.
 	Action      string `json:"action"`
 	Description string `json:"description"`
+	// Task is the subject of an action for which IsPerTask holds.
+	Task protocol.TaskName `json:"task,omitzero"`
 	// TargetRound is set for a rollback and a forced release.
 	TargetRound *uint64  `json:"target_round,omitempty"`
 	Signers     []Signer `json:"signers"`
@@ -29,7 +31,7 @@ type ProposalRecord struct {
 // MarkReplacement reports whether later sets the model of the same next round as r, which then never
 // trains. It corrects r for the first such proposal.
 func (r *ProposalRecord) MarkReplacement(later *ProposalRecord) bool {
-	if r.ReplacedHeight != 0 || r.Round != later.Round || !r.setsModel() || !later.setsModel() {
+	if r.ReplacedHeight != 0 || r.Round != later.Round || r.Task != later.Task || !r.setsModel() || !later.setsModel() {
 		return false
 	}
 	request, _, _ := strings.Cut(r.Description, ",")
@@ -44,13 +46,13 @@ func (r *ProposalRecord) setsModel() bool {
 
 // MarkReplacements applies MarkReplacement to records, which are oldest first, and returns them.
 func MarkReplacements(records []ProposalRecord) []ProposalRecord {
-	var pending *ProposalRecord
+	pending := map[protocol.TaskName]*ProposalRecord{}
 	for index := range records {
 		if record := &records[index]; record.setsModel() {
-			if pending != nil {
-				pending.MarkReplacement(record)
+			if earlier := pending[record.Task]; earlier != nil {
+				earlier.MarkReplacement(record)
 			}
-			pending = record
+			pending[record.Task] = record
 		}
 	}
 	return records
@@ -75,9 +77,12 @@ func ListProposalRecords(block *protocol.Block, parent, state *protocol.State, r
 		proposal := &entry.Proposal.Proposal
 		record := ProposalRecord{
 			Hash: protocol.HashValue(proposal), Height: block.Header.Height, Round: parent.Round.Number, WallTime: state.ToWallTime(block.Header.Time),
-			Sequence: proposal.Sequence, Signers: listSigners(entry.Proposal, roster),
+			Sequence: proposal.Sequence, Task: proposal.Task, Signers: listSigners(entry.Proposal, roster),
 		}
 		record.Action, record.Description = describeAction(&proposal.Action, roster, record.Round)
+		if proposal.Task != protocol.DefaultTask || proposal.Action.SetTaskStatus != nil {
+			record.Description = fmt.Sprintf("task %s: %s", proposal.Task, record.Description)
+		}
 		if action := &proposal.Action; action.RollBackModel != nil {
 			record.TargetRound = new(action.RollBackModel.Round)
 		} else if action.ForceRelease != nil {
@@ -152,7 +157,24 @@ func describeAction(action *protocol.Action, roster *protocol.Roster, round uint
 		return "hold_release", "resume automatic releases and returns"
 	case action.ForceRelease != nil:
 		return "force_release", fmt.Sprint("release the model of round ", action.ForceRelease.Round)
+	case action.AddTask != nil:
+		return "add_task", describeAddition(action.AddTask)
+	case action.SetTaskStatus != nil:
+		return "set_task_status", fmt.Sprint("set the status to ", action.SetTaskStatus.Status)
 	default:
-		return "abandon_round", fmt.Sprint("abandon round ", round)
+		return "abandon_round", fmt.Sprint("abandon round ", action.AbandonRound.Round)
 	}
+}
+
+func describeAddition(action *protocol.AddTask) string {
+	origin, units := "", "all units"
+	if action.Source != nil {
+		origin = fmt.Sprint(" of task ", action.Source)
+	}
+	if action.BucketCount > 0 {
+		units = fmt.Sprintf("%.3g%% of the units", 100*float64(action.BucketCount)/protocol.BucketCount)
+	} else if len(action.Units) > 0 {
+		units = "a list of " + formatUnitCount(len(action.Units))
+	}
+	return fmt.Sprintf("start with the model %.16s%s on %s", action.Model.Model, origin, units)
 }

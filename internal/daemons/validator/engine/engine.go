@@ -251,7 +251,7 @@ func (e *Engine) collectOutput() {
 func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
 	e.collectOutput()
 	e.advanceRecovery()
-	isSameState := result.Snapshot.State == e.snapshot.State
+	isSameState := result.Snapshot.Header.State == e.snapshot.Header.State
 	e.recordProposer(result.Block.Header.Proposer, len(result.Block.Entries) > 0)
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
