@@ -22,6 +22,9 @@ func (a Architecture) Validate() error {
 
 // GetArchitecture returns the architecture of the models that have schema s.
 func (s *Schema) GetArchitecture() Architecture {
+	if s.FrozenBase != nil {
+		return s.FrozenBase.Architecture
+	}
 	var lines []byte
 	for _, tensor := range s.Tensors {
 		lines = fmt.Appendf(lines, "%s %s\n", tensor.Name, strings.ReplaceAll(fmt.Sprint(tensor.Shape), " ", ","))

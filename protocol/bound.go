@@ -13,6 +13,8 @@ type ModelHashesExtension struct {
 	// Dithered holds the hashes of the dithered copies, if the round that computed this version had
 	// Parameters.HasDitheredCopies. They derive from the 8-bit copy, and are never stored.
 	Dithered [DitheredCopyCount]Hash `cbor:"2,keyasint,omitempty,omitzero" json:"dithered,omitzero" version:"3"`
+	// FrozenBase is the hash of Schema.FrozenBase, so whatever retains this version retains its base.
+	FrozenBase Hash `cbor:"3,keyasint,omitempty,omitzero" json:"frozen_base,omitzero" version:"5"`
 }
 
 // GetMinBoundScale returns the lower end of the committed range of the bound's scale.

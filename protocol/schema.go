@@ -66,6 +66,8 @@ type GroupSpecExtension struct {
 	// IsAligned pads each tensor of the group to whole chunks. A chunk's rounding error spreads over
 	// all its elements, so only then does a tensor that no trainer changes stay unchanged.
 	IsAligned bool `cbor:"2,keyasint,omitempty,omitzero" json:"aligned,omitzero" version:"5"`
+	// MinAlignedLength exempts the tensors with fewer elements from IsAligned. They share chunks with each other.
+	MinAlignedLength uint32 `cbor:"3,keyasint,omitempty,omitzero" json:"min_aligned_length,omitzero" version:"5"`
 }
 
 // Schema fixes the tensors of the model and therefore the size of an update. An
@@ -76,6 +78,8 @@ type Schema struct {
 	// Tensors is sorted bytewise by name.
 	Tensors []TensorSpec `json:"tensors"`
 	Groups  []GroupSpec  `json:"groups"`
+
+	SchemaExtension `cbor:"extension" version:"5"`
 }
 
 // IsExactInCopy reports whether the 8-bit copy holds tensor with the same bytes as the model file.
@@ -106,27 +110,31 @@ func (s *Schema) CountGroupElements() []int {
 	return counts
 }
 
-// CountPaddedElements returns the number of elements that tensor, which is not frozen, takes in an update.
-func (s *Schema) CountPaddedElements(tensor *TensorSpec) int {
-	count := tensor.CountElements()
-	if group := &s.Groups[tensor.Group]; group.IsAligned {
-		count += -count & (group.Encoding.GetChunkLength() - 1) // The length is a power of two.
+// LayOutGroups returns the index of each tensor's first element within its group of an update, and the number
+// of chunks in each group.
+func (s *Schema) LayOutGroups() (tensorOffsets, chunkCounts []int) {
+	tensorOffsets, chunkCounts = make([]int, len(s.Tensors)), make([]int, len(s.Groups))
+	for groupIndex := range s.Groups {
+		group, length := &s.Groups[groupIndex], 0
+		chunkLength := group.Encoding.GetChunkLength()
+		for index := range s.Tensors {
+			if tensor := &s.Tensors[index]; tensor.Group == groupIndex {
+				count, mask := tensor.CountElements(), 0
+				if group.IsAligned && uint32(count) >= group.MinAlignedLength {
+					mask = chunkLength - 1 // The length is a power of two.
+				}
+				tensorOffsets[index] = length + -length&mask
+				length = tensorOffsets[index] + count + -count&mask
+			}
+		}
+		chunkCounts[groupIndex] = (length + chunkLength - 1) / chunkLength
 	}
-	return count
+	return tensorOffsets, chunkCounts
 }
 
 // CountGroupChunks returns the number of chunks in each group.
 func (s *Schema) CountGroupChunks() []int {
-	counts := make([]int, len(s.Groups))
-	for index := range s.Tensors {
-		if tensor := &s.Tensors[index]; tensor.Group != FrozenGroup {
-			counts[tensor.Group] += s.CountPaddedElements(tensor)
-		}
-	}
-	for groupIndex, elementCount := range counts {
-		chunkLength := s.Groups[groupIndex].Encoding.GetChunkLength()
-		counts[groupIndex] = (elementCount + chunkLength - 1) / chunkLength
-	}
+	_, counts := s.LayOutGroups()
 	return counts
 }
 
@@ -172,7 +180,7 @@ func (s *Schema) Validate() error {
 			return Errorf(CodeInvalidValue, "group %q is empty or occurs twice", name)
 		}
 	}
-	return nil
+	return s.FrozenBase.validate()
 }
 
 func (s *Schema) validateTensor(tensor *TensorSpec) error {

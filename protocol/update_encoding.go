@@ -108,7 +108,7 @@ func (s *Schema) listInt8Groups() []GroupSpec {
 
 // HashWithoutEncodings returns a hash that is equal for schemas with the same tensors and groups.
 func (s *Schema) HashWithoutEncodings() Hash {
-	return HashValue(&Schema{Tensors: s.Tensors, Groups: s.listInt8Groups()})
+	return HashValue(&Schema{Tensors: s.Tensors, Groups: s.listInt8Groups(), SchemaExtension: s.SchemaExtension})
 }
 
 // SetEncoding changes the encoding of the group with the name Group. The model is unchanged.

@@ -5,10 +5,12 @@ import (
 	"math"
 )
 
-// Extension keys of Parameters, ModelHashes, GroupSpec and TensorSpec, and constants of docs/model-formats.md.
+// Extension keys of Parameters, ModelHashes, Schema, GroupSpec and TensorSpec, and constants of docs/model-formats.md.
 const (
 	minBoundRatioKey, coordinateLimitKey = 10, 11
 	boundReductionKey                    = 1
+	frozenBaseKey, frozenBaseHashKey     = 1, 3
+	minAlignedLengthKey                  = 3
 	alignedKey, lookupTableKey           = 2, 2
 	maxLookupRowCount                    = 256
 	fullBoundScale                       = 65536
@@ -71,6 +73,9 @@ func (h *roundHistory) computeModelExtension(quantized []byte) extension {
 	}
 	if layout := computeLayout(h.config.Schema); getField[bool](h.config.Parameters.Extension, ditheredCopiesKey) {
 		fields[ditheredHashesKey] = []digest{layout.hashDitheredCopy(quantized, 1), layout.hashDitheredCopy(quantized, 2)}
+	}
+	if base := getField[[]any](h.config.Schema.Extension, frozenBaseKey); len(base) > 0 {
+		fields[frozenBaseHashKey] = base[0]
 	}
 	if len(fields) == 0 {
 		return ""

@@ -58,9 +58,14 @@ func computeLayout(schema schema) schemaLayout {
 		encoding := groupEncodings[getField[string](schema.Groups[group].Extension, encodingKey)]
 		for index := range layout.tensors {
 			if tensor := &layout.tensors[index]; tensor.Group == group {
+				isAligned := getField[bool](schema.Groups[group].Extension, alignedKey) &&
+					int64(tensor.elementCount) >= getField[int64](schema.Groups[group].Extension, minAlignedLengthKey)
+				if isAligned {
+					layout.vectorLength += -layout.vectorLength & (encoding.chunkLength - 1)
+				}
 				tensor.vectorIndex = layout.vectorLength
 				layout.vectorLength += tensor.elementCount
-				if getField[bool](schema.Groups[group].Extension, alignedKey) {
+				if isAligned {
 					layout.vectorLength += -tensor.elementCount & (encoding.chunkLength - 1)
 				}
 			}

@@ -21,6 +21,19 @@ func TestModelsAreRecomputedWithAlignmentAndALookupTable(t *testing.T) {
 	recomputeInEveryEncoding(t, config)
 }
 
+func TestModelsAreRecomputedWithSharedChunksAndAFrozenBase(t *testing.T) {
+	config := newTestConfig()
+	config.Schema.Tensors = append(config.Schema.Tensors, []protocol.TensorSpec{
+		{Name: "x", DataType: protocol.DataTypeF32, Shape: []uint32{3}},
+		{Name: "y", DataType: protocol.DataTypeF32, Shape: []uint32{5}},
+		{Name: "z", DataType: protocol.DataTypeF32, Shape: []uint32{1500}},
+	}...)
+	config.Schema.Groups[0].IsAligned, config.Schema.Groups[0].MinAlignedLength = true, 1500
+	config.Schema.FrozenBase = &protocol.FrozenBase{Hash: protocol.Hash{1}, Size: 9, Pieces: []protocol.Hash{{1}},
+		Architecture: config.Schema.GetArchitecture()}
+	recomputeInEveryEncoding(t, config)
+}
+
 func recomputeInEveryEncoding(t *testing.T, config *protocol.Config) {
 	ledger := testhistory.New(testchain.Options{UnitCount: testUnitCount, Config: config})
 	for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingSliced2, protocol.EncodingSliced4, protocol.EncodingSliced8, protocol.EncodingInt8} {

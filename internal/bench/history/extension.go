@@ -111,6 +111,14 @@ func (v *groupSpec) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainGroupSpec)(v), 2)
 }
 
+type plainSchema schema
+
+func (v schema) MarshalCBOR() ([]byte, error) { return encodeExtensible(plainSchema(v), v.Extension) }
+
+func (v *schema) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainSchema)(v), 2)
+}
+
 type plainProposal proposal
 
 func (v proposal) MarshalCBOR() ([]byte, error) {

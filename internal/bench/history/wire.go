@@ -90,9 +90,10 @@ type groupSpec struct {
 }
 
 type schema struct {
-	_       struct{} `cbor:",toarray"`
-	Tensors []tensorSpec
-	Groups  []groupSpec
+	_         struct{} `cbor:",toarray"`
+	Tensors   []tensorSpec
+	Groups    []groupSpec
+	Extension extension
 }
 
 type config struct {

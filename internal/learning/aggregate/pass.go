@@ -74,7 +74,7 @@ type modelPass struct {
 }
 
 func newModelPass(schema *protocol.Schema) *modelPass {
-	pass := &modelPass{schema: schema, layout: tensor.ComputeFileLayout(schema.Tensors)}
+	pass := &modelPass{schema: schema, layout: tensor.ComputeFileLayout(schema.Tensors, schema.FrozenBase.GetHash())}
 	pass.encodings = make([]protocol.Encoding, len(schema.Tensors))
 	for index := range schema.Tensors {
 		if groupIndex := schema.Tensors[index].Group; groupIndex != protocol.FrozenGroup {
@@ -143,6 +143,7 @@ func (p *modelPass) writeFiles(scheduler Scheduler, outputs Outputs) (hashes pro
 		return hashes, err
 	}
 	hashes.Model, hashes.Quantized, hashes.Optimizer = model.getHash(), copies[0].getHash(), optimizer.getHash()
+	hashes.FrozenBase = p.schema.FrozenBase.GetHash()
 	for index, digest := range copies[1:] {
 		digest.addBytes(hashes.Quantized[:])
 		digest.addBytes(binary.LittleEndian.AppendUint32(nil, digest.checksum.Sum32()))

@@ -109,7 +109,7 @@ func OpenCopy(schema *protocol.Schema, file tensor.Content) (*tensor.Model, erro
 		return nil, err
 	}
 	offsets := listCopyOffsets(schema)
-	return tensor.NewLazyModel(schema.Tensors, func(output *tensor.Tensor, tensorIndex, start int) error {
+	model := tensor.NewLazyModel(schema.Tensors, func(output *tensor.Tensor, tensorIndex, start int) error {
 		spec, count := &schema.Tensors[tensorIndex], len(output.Floats)+len(output.Integers)
 		offset := offsets[tensorIndex] + getQuantizedRangeSize(schema, spec, start)
 		return tensor.VisitRange(file, offset, getQuantizedRangeSize(schema, spec, count), func(data []byte) {
@@ -122,7 +122,9 @@ func OpenCopy(schema *protocol.Schema, file tensor.Content) (*tensor.Model, erro
 				decodeBlocks(output.Floats, data, start/protocol.ChunkLength, variant)
 			}
 		})
-	}), nil
+	})
+	model.FrozenBase = schema.FrozenBase.GetHash()
+	return model, nil
 }
 
 // DecodeQuantized is OpenCopy for a model with its elements.

@@ -30,7 +30,7 @@ func EncodeWholeSum(steps []int32) []byte { return appendChunks(sumFormat.newPre
 // ComputeWholeModel is ComputeNextModel for the vector steps, which it overwrites.
 func ComputeWholeModel(config *protocol.Config, roundNumber uint64, base *Files, steps []int32, included []protocol.CommittedUpdate) *Files {
 	schema := &config.Schema
-	layout, fileLayout := update.ComputeLayout(schema), tensor.ComputeFileLayout(schema.Tensors)
+	layout, fileLayout := update.ComputeLayout(schema), tensor.ComputeFileLayout(schema.Tensors, protocol.Hash{})
 	for groupIndex, encoding := range layout.Encodings {
 		for start := layout.GroupOffsets[groupIndex]; encoding.IsRotated() && start < layout.GroupOffsets[groupIndex+1]; start += protocol.RotatedChunkLength {
 			update.InvertRotation((*[protocol.RotatedChunkLength]int32)(steps[start:]), encoding, roundNumber, start)

@@ -29,7 +29,8 @@ type Outputs struct{ Model, Quantized, Optimizer io.WriterAt }
 
 // GetFileSizes returns the exact sizes of the files of every model under schema.
 func GetFileSizes(schema *protocol.Schema) (modelSize, quantizedSize, optimizerSize int) {
-	return tensor.ComputeFileLayout(schema.Tensors).Size, getQuantizedSize(schema), getOptimizerSize(schema)
+	layout := tensor.ComputeFileLayout(schema.Tensors, schema.FrozenBase.GetHash())
+	return layout.Size, getQuantizedSize(schema), getOptimizerSize(schema)
 }
 
 // GetVersionSize returns the sum of the results of GetFileSizes.

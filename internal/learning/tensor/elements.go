@@ -23,7 +23,8 @@ var elementFormats = map[string]elementFormat{
 	"F64": {bitCount: 64, decodeFloat: func(data []byte) float32 {
 		return float32(math.Float64frombits(binary.LittleEndian.Uint64(data)))
 	}},
-	"F32": {bitCount: 32, decodeFloat: LoadFloat},
+	"F32":           {bitCount: 32, decodeFloat: LoadFloat},
+	complexDataType: {bitCount: 64},
 	"F16": {bitCount: 16, roundFloat: func(value float32) float32 { return float16.Fromfloat32(value).Float32() }, decodeFloat: func(data []byte) float32 {
 		return float16.Frombits(binary.LittleEndian.Uint16(data)).Float32()
 	}},

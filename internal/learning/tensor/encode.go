@@ -38,30 +38,37 @@ func GetElementSize(spec *protocol.TensorSpec) int {
 }
 
 // ComputeFileLayout returns the layout of the canonical file of specs, which are
-// sorted by name.
-func ComputeFileLayout(specs []protocol.TensorSpec) FileLayout {
+// sorted by name. Unless frozenBase is zero, the file names that base.
+func ComputeFileLayout(specs []protocol.TensorSpec, frozenBase protocol.Hash) FileLayout {
 	offsets := make([]int, len(specs))
 	entries := make([]string, 0, len(specs))
+	if frozenBase != (protocol.Hash{}) {
+		entries = append(entries, fmt.Sprintf(`"%s":{"fedledger_frozen_base":"%s"}`, metadataKey, frozenBase))
+	}
 	dataSize := 0
 	for _, dataType := range fileOrder {
 		for index := range specs {
 			if spec := &specs[index]; spec.DataType == dataType {
 				offsets[index] = dataSize
 				dataSize += GetDataSize(spec)
-				entries = append(entries, formatHeaderEntry(spec, offsets[index], dataSize))
+				entries = append(entries, formatHeaderEntry(spec, int64(offsets[index]), int64(dataSize)))
 			}
 		}
 	}
-	text := "{" + strings.Join(entries, ",") + "}"
-	text += strings.Repeat(" ", -len(text)&7)
-	header := append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)
+	header := formatHeader(entries)
 	for index := range offsets {
 		offsets[index] += len(header)
 	}
 	return FileLayout{Header: header, Offsets: offsets, Size: len(header) + dataSize}
 }
 
-func formatHeaderEntry(spec *protocol.TensorSpec, start, end int) string {
+func formatHeader(entries []string) []byte {
+	text := "{" + strings.Join(entries, ",") + "}"
+	text += strings.Repeat(" ", -len(text)&7)
+	return append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)
+}
+
+func formatHeaderEntry(spec *protocol.TensorSpec, start, end int64) string {
 	dimensions := make([]string, len(spec.Shape))
 	for index, dimension := range spec.Shape {
 		dimensions[index] = strconv.FormatUint(uint64(dimension), 10)
@@ -72,7 +79,7 @@ func formatHeaderEntry(spec *protocol.TensorSpec, start, end int) string {
 
 // Encode returns the canonical safetensors file of m.
 func (m *Model) Encode() []byte {
-	file := bytes.NewBuffer(make([]byte, 0, ComputeFileLayout(m.ListSpecs()).Size))
+	file := bytes.NewBuffer(make([]byte, 0, ComputeFileLayout(m.ListSpecs(), m.FrozenBase).Size))
 	if err := m.WriteFile(file); err != nil {
 		panic(err) // Only a lazy model fails.
 	}
@@ -82,7 +89,7 @@ func (m *Model) Encode() []byte {
 // WriteFile writes the canonical safetensors file of m, which may be lazy.
 func (m *Model) WriteFile(writer io.Writer) error {
 	specs := m.ListSpecs()
-	_, err := writer.Write(ComputeFileLayout(specs).Header)
+	_, err := writer.Write(ComputeFileLayout(specs, m.FrozenBase).Header)
 	var buffer Tensor
 	var data []byte
 	for _, dataType := range fileOrder {

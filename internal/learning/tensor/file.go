@@ -40,44 +40,54 @@ func VisitRange(content io.ReaderAt, offset, size int, visit func(data []byte)) 
 }
 
 // OpenModel returns the lazy model in a safetensors file, and reads only its header. It converts
-// floating-point and complex tensors to F32, converts integer and boolean tensors to I64, and drops
-// metadata. It refuses data that overlaps or belongs to no tensor.
+// floating-point and complex tensors to F32, converts integer and boolean tensors to I64, and drops the
+// metadata of other programs. It refuses data that overlaps or belongs to no tensor.
 func OpenModel(content Content) (*Model, error) {
-	model, _, err := openFile(content)
-	return model, err
+	header, err := openFile(content, modelLimits)
+	if err != nil {
+		return nil, err
+	}
+	model := openEntries(header.entries)
+	model.FrozenBase = header.FrozenBase
+	return model, nil
 }
 
-// openFile also returns the header entry of each tensor.
-func openFile(content Content) (*Model, []headerEntry, error) {
+// openFile returns the header of content, whose entries have their data.
+func openFile(content Content, limits fileLimits) (*fileHeader, error) {
 	reader := io.NewSectionReader(content, 0, content.Size())
-	entries, dataSize, err := readHeader(reader)
+	header, err := readHeader(reader, limits)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	dataOffset, _ := reader.Seek(0, io.SeekCurrent) // It fails only for a negative position.
-	model, err := openData(entries, dataSize, io.NewSectionReader(content, dataOffset, content.Size()-dataOffset))
-	return model, entries, err
+	if size := content.Size() - dataOffset; uint64(size) != header.dataSize {
+		return nil, newFormatError("read %d bytes of tensor data, expected %d", size, header.dataSize)
+	}
+	for index := range header.entries {
+		start, end := int64(header.entries[index].DataOffsets[0]), int64(header.entries[index].DataOffsets[1])
+		header.entries[index].data = io.NewSectionReader(content, dataOffset+start, end-start)
+	}
+	return header, nil
 }
 
-// openData returns the model whose header has entries and declares dataSize. data is the rest of the file.
-func openData(entries []headerEntry, dataSize uint64, data Content) (*Model, error) {
-	if uint64(data.Size()) != dataSize {
-		return nil, newFormatError("read %d bytes of tensor data, expected %d", data.Size(), dataSize)
-	}
+// openEntries returns the lazy model with the tensors of entries.
+func openEntries(entries []headerEntry) *Model {
 	specs := make([]protocol.TensorSpec, len(entries))
 	for index, entry := range entries {
-		specs[index] = protocol.TensorSpec{Name: entry.name, DataType: protocol.DataTypeI64, Shape: entry.Shape}
-		if elementFormats[entry.DataType].decodeFloat != nil {
-			specs[index].DataType = protocol.DataTypeF32
+		specs[index] = protocol.TensorSpec{Name: entry.name, DataType: protocol.DataTypeF32, Shape: entry.Shape}
+		if entry.DataType == complexDataType {
+			specs[index].Shape = append(slices.Clip(entry.Shape), 2)
+		} else if elementFormats[entry.DataType].decodeFloat == nil {
+			specs[index].DataType = protocol.DataTypeI64
 		}
 	}
 	return NewLazyModel(specs, func(output *Tensor, tensorIndex, start int) error {
 		entry := &entries[tensorIndex]
 		format, count := elementFormats[entry.DataType], len(output.Floats)+len(output.Integers)
-		offset := int64(entry.DataOffsets[0]) + int64(start/8)*int64(format.bitCount)
-		return VisitRange(io.NewSectionReader(data, offset, data.Size()), 0, count*format.bitCount/8,
-			func(elements []byte) {
-				format.decodeElements(output, elements)
-			})
-	}), nil
+		if entry.DataType == complexDataType {
+			format = elementFormats[string(protocol.DataTypeF32)]
+		}
+		data := io.NewSectionReader(entry.data, int64(start/8)*int64(format.bitCount), entry.data.Size())
+		return VisitRange(data, 0, count*format.bitCount/8, func(elements []byte) { format.decodeElements(output, elements) })
+	})
 }

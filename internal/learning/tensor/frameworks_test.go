@@ -37,7 +37,7 @@ func TestParseAcceptsWhatTheLibraryLoads(t *testing.T) {
 		{buildSingleTensorFile("F6_E3M2", "[4]", "\xc0\x07\x00"), "[4] [0 28 0 0] []"},
 		{buildSingleTensorFile("F4", "[4]", "\xf1\x38"), "[4] [0.5 -6 0 1.5] []"},
 	} {
-		model, err := Read(bytes.NewReader(test.file))
+		model, err := loadOpened(OpenModel(testutil.RequireValue(ReadStream(bytes.NewReader(test.file)))))
 		testutil.RequireNoError(t, err)
 		parsed := model.Tensors[0]
 		testutil.RequireEqual(t, fmt.Sprintf("tensor of %.60q", test.file), fmt.Sprint(parsed.Shape, parsed.Floats, parsed.Integers), test.expected)
@@ -47,7 +47,11 @@ func TestParseAcceptsWhatTheLibraryLoads(t *testing.T) {
 func TestReadStopsAfterTheDeclaredData(t *testing.T) {
 	for _, file := range [][]byte{nil, nonCanonicalFile} {
 		zeros := bytes.NewReader(make([]byte, 1000))
-		if _, err := Read(io.MultiReader(bytes.NewReader(file), zeros)); err == nil || zeros.Len() < 990 {
+		content, err := ReadStream(io.MultiReader(bytes.NewReader(file), zeros))
+		if err == nil {
+			_, err = OpenModel(content)
+		}
+		if err == nil || zeros.Len() < 990 {
 			t.Errorf("error is %v with %d unread bytes, expected an early refusal", err, zeros.Len())
 		}
 	}

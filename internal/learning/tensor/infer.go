@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"cmp"
 	"path"
 	"regexp"
 	"strings"
@@ -26,11 +27,29 @@ type SchemaOptions struct {
 	// FrozenPatterns holds the patterns, as in matchName, of the tensors that updates do not change.
 	// Each pattern must match a tensor.
 	FrozenPatterns []string
+	// TrainedPatterns, unless empty, freezes the tensors that it does not match, and overrides the marks of a file.
+	TrainedPatterns []string
 	// LookupPatterns selects the lookup tables in the same way, instead of isLikelyLookupTable. The
 	// empty pattern selects none.
 	LookupPatterns []string
 	// Version is the protocol version of the network. The schema has no default that needs a later one.
 	Version uint64
+
+	// entries holds the marks of a checkpoint by tensor name.
+	entries map[string]headerEntry
+}
+
+// selectFrozen reports for each of specs whether it is frozen. isMarked tells what its file declares.
+func (o *SchemaOptions) selectFrozen(specs []protocol.TensorSpec, isMarked func(index int) bool) ([]bool, error) {
+	isFrozen, frozenErr := matchPatterns(specs, "--freeze", o.FrozenPatterns)
+	isTrained, trainedErr := matchPatterns(specs, "--train", o.TrainedPatterns)
+	if err := cmp.Or(frozenErr, trainedErr); err != nil {
+		return nil, err
+	}
+	for index := range specs {
+		isFrozen[index] = isFrozen[index] || !isTrained[index] && (len(o.TrainedPatterns) > 0 || isMarked(index))
+	}
+	return isFrozen, nil
 }
 
 // InferSchema returns a valid schema for model. I64 tensors form the group "counters",
@@ -39,7 +58,9 @@ type SchemaOptions struct {
 // The 8-bit copy holds every frozen tensor exactly.
 func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) {
 	schema := &protocol.Schema{Tensors: model.ListSpecs()}
-	isFrozen, err := matchPatterns(schema.Tensors, "--freeze", options.FrozenPatterns)
+	isFrozen, err := options.selectFrozen(schema.Tensors, func(index int) bool {
+		return options.entries[schema.Tensors[index].Name].isFrozen
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -72,11 +93,29 @@ func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) 
 	if err := markLookupTables(schema, options); err != nil {
 		return nil, err
 	}
-	schema.Groups[0].IsAligned = schema.Groups[0].HasMomentum && options.Version >= protocol.Version5
 	if err := schema.Validate(); err != nil {
 		return nil, err
 	}
+	if schema.Groups[0].HasMomentum && options.Version >= protocol.Version5 {
+		alignWeights(schema)
+	}
 	return schema, nil
+}
+
+// Padding may add one chunk for each chunksPerPaddingChunk, or else minPaddingBudget chunks, which are 2 KB
+// in 1bit. See journal/aligned-tensors.md.
+const chunksPerPaddingChunk, minPaddingBudget = 8, 16
+
+// alignWeights aligns as many tensors of the first group as the budget for padding allows, the longest first.
+func alignWeights(schema *protocol.Schema) {
+	group := &schema.Groups[0]
+	group.Encoding = protocol.EncodingRotated1Bit // No later change of the encoding has longer chunks.
+	packedCount := schema.CountGroupChunks()[0]
+	maxCount := packedCount + max(packedCount/chunksPerPaddingChunk, minPaddingBudget)
+	for group.IsAligned = true; schema.CountGroupChunks()[0] > maxCount; {
+		group.MinAlignedLength = max(2, 2*group.MinAlignedLength)
+	}
+	group.Encoding = protocol.EncodingInt8
 }
 
 func matchPatterns(specs []protocol.TensorSpec, flagName string, patterns []string) ([]bool, error) {

@@ -94,6 +94,7 @@ func (m *Model) Load() (*Model, error) {
 	}
 	defer m.Close()
 	loaded := NewModel(&protocol.Schema{Tensors: m.ListSpecs()})
+	loaded.FrozenBase = m.FrozenBase
 	for index := range loaded.Tensors {
 		whole := &loaded.Tensors[index]
 		for start, count := 0, whole.countElements(); start < count; start += rangeLength {

@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,11 +14,13 @@ import (
 const minUnnamedRowCount, minUnnamedAspectRatio = 2048, 16
 
 var (
-	// tablePattern matches the names of embeddings in PyTorch, Keras and Flax.
-	tablePattern = regexp.MustCompile(
-		`(?i)(^|[./_])(emb|embeds?|embeddings?|wte|wpe|lookup|table)([_\d][^./]*)?([./]\d+)*([./]weight|:\d+)?$`)
-	// adapterPattern matches the factors of a low-rank adapter, which are tall, dense and have no bias.
-	adapterPattern = regexp.MustCompile(`(?i)(^|[./_])lora([./_]|$)`)
+	// tablePattern matches the names of embeddings in PyTorch, Keras and Flax, also under a key or index of a container.
+	tablePattern = regexp.MustCompile(`(?i)(^|[./_])(emb|embeds?|embeddings?|wte|wpe|lookups?|tables?)([_\d][^./]*)?` +
+		`([./]\d+)*(([./][^./]+)?([./]\d+)*[./]weight|:\d+)?$`)
+	// densePattern matches the names of dense layers that may be tall, and have no bias: the factors of a low-rank
+	// adapter, output layers and projections. Only the layer's own name counts, and not that of its parents.
+	densePattern = regexp.MustCompile(`(?i)(^|[./_])lora([./_]|$)|(^|[./])kernel(:\d+)?$|(^|[./_])(head|out|output|` +
+		`logits|classifier|decoder|generator|unembed|proj|projection|fc|linear|dense|hidden|mlp)[_\d]*([./]\d+)*([./]weight)?$`)
 	// weightPattern also matches the suffix that a weight shares with its bias, as in an LSTM's "weight_ih_l0".
 	weightPattern = regexp.MustCompile(`(weight|kernel)([_:][^./]*)?$`)
 )
@@ -29,8 +32,11 @@ func markLookupTables(schema *protocol.Schema, options SchemaOptions) error {
 	}
 	for index := range schema.Tensors {
 		spec := &schema.Tensors[index]
-		spec.IsLookupTable = len(options.LookupPatterns) == 0 && options.Version >= protocol.Version5 &&
-			isCandidate(spec) && isLikelyLookupTable(schema, spec)
+		if len(options.LookupPatterns) > 0 || options.Version < protocol.Version5 || !isCandidate(spec) ||
+			spec.Shape[0] <= protocol.MaxLookupRowCount { // The mark would have no effect.
+			continue
+		}
+		spec.IsLookupTable = *cmp.Or(options.entries[spec.Name].isLookupTable, new(isLikelyLookupTable(schema, spec)))
 	}
 	for _, pattern := range options.LookupPatterns {
 		if pattern == "" {
@@ -53,12 +59,12 @@ func markLookupTables(schema *protocol.Schema, options SchemaOptions) error {
 	return nil
 }
 
-// isLikelyLookupTable reports whether the matrix spec is an embedding on which the mark has an effect.
-// A file does not record the kind of a layer, but an embedding has no bias.
+// isLikelyLookupTable reports whether the matrix spec is an embedding, for a file that does not
+// declare that. An embedding has no bias.
 func isLikelyLookupTable(schema *protocol.Schema, spec *protocol.TensorSpec) bool {
 	rowCount, columnCount := spec.Shape[0], spec.Shape[1]
-	isTall := rowCount >= minUnnamedRowCount && rowCount/minUnnamedAspectRatio >= columnCount && !adapterPattern.MatchString(spec.Name)
-	if rowCount <= protocol.MaxLookupRowCount || !isTall && !tablePattern.MatchString(spec.Name) {
+	isTall := rowCount >= minUnnamedRowCount && rowCount/minUnnamedAspectRatio >= columnCount
+	if densePattern.MatchString(spec.Name) || !isTall && !tablePattern.MatchString(spec.Name) {
 		return false
 	}
 	biasName := weightPattern.ReplaceAllString(spec.Name, "bias$2")

@@ -33,6 +33,8 @@ type Tensor struct {
 type Model struct {
 	// Tensors is sorted bytewise by name, like the tensors of a schema.
 	Tensors []Tensor
+	// FrozenBase is the hash of the file with the other tensors of the model, or zero.
+	FrozenBase protocol.Hash
 
 	// readRange is nil unless the model is lazy, and closer unless it then owns a file.
 	readRange RangeReader
@@ -41,7 +43,7 @@ type Model struct {
 
 // NewModel returns a model of schema in which every element is zero.
 func NewModel(schema *protocol.Schema) *Model {
-	model := &Model{Tensors: make([]Tensor, len(schema.Tensors))}
+	model := &Model{Tensors: make([]Tensor, len(schema.Tensors)), FrozenBase: schema.FrozenBase.GetHash()}
 	for index := range schema.Tensors {
 		spec := &schema.Tensors[index]
 		tensor := Tensor{Name: spec.Name, DataType: spec.DataType, Shape: spec.Shape}
@@ -62,18 +64,21 @@ func (m *Model) Clone() *Model {
 		tensors[index].Floats = slices.Clone(tensors[index].Floats)
 		tensors[index].Integers = slices.Clone(tensors[index].Integers)
 	}
-	return &Model{Tensors: tensors, readRange: m.readRange}
+	return &Model{Tensors: tensors, FrozenBase: m.FrozenBase, readRange: m.readRange}
 }
 
 // FindTensor returns the tensor with name, or nil.
 func (m *Model) FindTensor(name string) *Tensor {
-	index, isFound := slices.BinarySearchFunc(m.Tensors, name, func(tensor Tensor, name string) int {
+	if index, isFound := m.findIndex(name); isFound {
+		return &m.Tensors[index]
+	}
+	return nil
+}
+
+func (m *Model) findIndex(name string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(m.Tensors, name, func(tensor Tensor, name string) int {
 		return strings.Compare(tensor.Name, name)
 	})
-	if !isFound {
-		return nil
-	}
-	return &m.Tensors[index]
 }
 
 // ListSpecs returns the name, dtype and shape of each tensor. Every tensor is frozen.

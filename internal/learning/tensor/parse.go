@@ -21,6 +21,41 @@ type headerEntry struct {
 	DataType    string   `json:"dtype"`
 	Shape       []uint32 `json:"shape"`
 	DataOffsets []uint64 `json:"data_offsets"`
+	data        *io.SectionReader
+	// isFrozen and isLookupTable are what the metadata of the file declares. The latter is nil without a declaration.
+	isFrozen      bool
+	isLookupTable *bool
+}
+
+// countElements is exact for every tensor that fits a file, and cannot overflow.
+func (e *headerEntry) countElements() float64 {
+	count := 1.0
+	for _, dimension := range e.Shape {
+		count = min(count*float64(dimension), 1<<53)
+	}
+	return count
+}
+
+// fileHeader holds valid entries, sorted by name, and the metadata that docs/training.md specifies.
+type fileHeader struct {
+	entries      []headerEntry
+	dataSize     uint64
+	FrozenBase   protocol.Hash `json:"fedledger_frozen_base"`
+	Frozen       nameSet       `json:"fedledger_frozen"`
+	LookupTables nameSet       `json:"fedledger_lookup_tables"`
+}
+
+// nameSet is a JSON array within a string, because safetensors allows only strings as metadata.
+type nameSet map[string]bool
+
+func (s *nameSet) UnmarshalText(text []byte) error {
+	var names []string
+	err := json.Unmarshal(text, &names)
+	*s = nameSet{}
+	for _, name := range names {
+		(*s)[name] = true
+	}
+	return err
 }
 
 func newFormatError(format string, arguments ...any) error {
@@ -37,58 +72,50 @@ func loadOpened(model *Model, err error) (*Model, error) {
 	return model.Load()
 }
 
-// Read is Parse for a stream, of which it reads at most one byte more than the header declares.
-func Read(reader io.Reader) (*Model, error) {
-	entries, dataSize, err := readHeader(reader)
-	if err != nil {
-		return nil, err
+// ReadStream returns the file of a model in reader, of which it reads at most one byte more than the header declares.
+func ReadStream(reader io.Reader) (Content, error) {
+	var file bytes.Buffer
+	header, err := readHeader(io.TeeReader(reader, &file), modelLimits)
+	if err == nil {
+		_, err = file.ReadFrom(io.LimitReader(reader, int64(header.dataSize)+1))
 	}
-	data, err := io.ReadAll(io.LimitReader(reader, int64(dataSize)+1))
-	if err != nil {
-		return nil, err
-	}
-	return loadOpened(openData(entries, dataSize, bytes.NewReader(data)))
+	return bytes.NewReader(file.Bytes()), err
 }
 
-// readHeader returns the valid entries of a file, sorted by name, and the size of their data.
-func readHeader(reader io.Reader) (entries []headerEntry, dataSize uint64, err error) {
+func readHeader(reader io.Reader, limits fileLimits) (*fileHeader, error) {
 	const hint = "write the file with safetensors, not torch.save"
 	var headerSize uint64
 	if err := binary.Read(reader, binary.LittleEndian, &headerSize); err != nil {
-		return nil, 0, newFormatError("read the header size: %v", err)
+		return nil, newFormatError("read the header size: %v", err)
 	}
 	if headerSize > maxHeaderSize {
-		return nil, 0, protocol.Errorf(protocol.CodeTooLarge, "safetensors: header has %d bytes, limit is %d; %s", headerSize, maxHeaderSize, hint)
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "safetensors: header has %d bytes, limit is %d; %s", headerSize, maxHeaderSize, hint)
 	}
 	header, err := io.ReadAll(io.LimitReader(reader, int64(headerSize)))
 	switch {
 	case err != nil:
-		return nil, 0, err
+		return nil, err
 	case uint64(len(header)) < headerSize:
-		return nil, 0, newFormatError("header has %d bytes, but the file ends after %d; %s", headerSize, len(header), hint)
+		return nil, newFormatError("header has %d bytes, but the file ends after %d; %s", headerSize, len(header), hint)
 	case !utf8.Valid(header) || !json.Valid(header):
-		return nil, 0, newFormatError("header is not valid UTF-8 JSON; %s", hint)
+		return nil, newFormatError("header is not valid UTF-8 JSON; %s", hint)
 	}
-	if entries, err = parseHeader(header); err != nil {
-		return nil, 0, err
-	}
-	dataSize, err = computeDataSize(entries)
-	return entries, dataSize, err
+	return parseHeader(header, limits)
 }
 
 // parseHeader reads the header by tokens, which bounds the memory of one with too many entries.
 // As in the safetensors library, the last entry of a repeated name counts.
-func parseHeader(header []byte) ([]headerEntry, error) {
-	decoder := json.NewDecoder(bytes.NewReader(header))
+func parseHeader(text []byte, limits fileLimits) (header *fileHeader, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
 		return nil, newFormatError("header is not a JSON object")
 	}
-	namedEntries := map[string]headerEntry{}
-	for entryCount := 0; decoder.More(); {
+	header, namedEntries := &fileHeader{}, map[string]headerEntry{}
+	for entryCount := int64(0); decoder.More(); {
 		token, err := decoder.Token()
 		name, _ := token.(string)
 		if err == nil && name == metadataKey {
-			err = decoder.Decode(&struct{}{})
+			err = decoder.Decode(header)
 		} else if err == nil {
 			entryCount++
 			namedEntries[name], err = decodeEntry(decoder, name)
@@ -96,12 +123,25 @@ func parseHeader(header []byte) ([]headerEntry, error) {
 		if err != nil {
 			return nil, newFormatError("header entry %.*q: %v", protocol.MaxTensorNameSize, name, err)
 		}
-		if entryCount > protocol.MaxTensorCount {
-			return nil, protocol.Errorf(protocol.CodeTooLarge, "safetensors: file has more than %d tensors", protocol.MaxTensorCount)
+		if entryCount > limits.tensorCount {
+			return nil, newLimitError(limits.tensorCount, "tensors")
 		}
 	}
-	entries := slices.SortedFunc(maps.Values(namedEntries), func(a, b headerEntry) int { return strings.Compare(a.name, b.name) })
-	return entries, checkEntries(entries)
+	for _, name := range slices.Sorted(maps.Keys(namedEntries)) {
+		entry := namedEntries[name]
+		if entry.isFrozen = header.Frozen[name]; header.LookupTables != nil {
+			entry.isLookupTable = new(header.LookupTables[name])
+		}
+		header.entries = append(header.entries, entry)
+	}
+	if err = checkEntries(header.entries, limits); err == nil {
+		header.dataSize, err = computeDataSize(header.entries)
+	}
+	return header, err
+}
+
+func newLimitError(limit int64, noun string) error {
+	return protocol.Errorf(protocol.CodeTooLarge, "safetensors: file has more than %d %s", limit, noun)
 }
 
 func decodeEntry(decoder *json.Decoder, name string) (headerEntry, error) {
@@ -114,14 +154,14 @@ func decodeEntry(decoder *json.Decoder, name string) (headerEntry, error) {
 		return entry, protocol.Errorf(protocol.CodeTooLarge, "it has %d bytes, limit is %d", size, maxEntrySize)
 	}
 	err := json.Unmarshal(encoded, &entry)
-	if entry.DataType == complexDataType {
-		entry.DataType, entry.Shape = string(protocol.DataTypeF32), append(entry.Shape, 2)
-	}
 	return entry, err
 }
 
-func checkEntries(entries []headerEntry) error {
-	var parameterCount uint64
+func checkEntries(entries []headerEntry, limits fileLimits) error {
+	if int64(len(entries)) > limits.tensorCount {
+		return newLimitError(limits.tensorCount, "tensors")
+	}
+	var parameterCount float64
 	for _, entry := range entries {
 		format, isSupported := elementFormats[entry.DataType]
 		switch {
@@ -132,15 +172,14 @@ func checkEntries(entries []headerEntry) error {
 		case entry.Shape == nil || len(entry.DataOffsets) != 2 || entry.DataOffsets[0] > entry.DataOffsets[1]:
 			return newFormatError("tensor %q needs a shape and two ascending data_offsets", entry.name)
 		}
-		elementCount := uint64(1)
-		for _, dimension := range entry.Shape {
-			elementCount = min(elementCount*uint64(dimension), protocol.MaxParameterCount+1)
+		if parameterCount += entry.countElements(); entry.DataType == complexDataType {
+			parameterCount += entry.countElements()
 		}
-		if parameterCount += elementCount; parameterCount > protocol.MaxParameterCount {
-			return protocol.Errorf(protocol.CodeTooLarge, "safetensors: file has more than %d parameters", protocol.MaxParameterCount)
+		if parameterCount > float64(limits.parameterCount) {
+			return newLimitError(limits.parameterCount, "parameters")
 		}
-		bitCount := elementCount * uint64(format.bitCount)
-		if actual, expected := entry.DataOffsets[1]-entry.DataOffsets[0], float64(bitCount)/8; float64(actual) != expected {
+		expected := entry.countElements() * float64(format.bitCount) / 8
+		if actual := entry.DataOffsets[1] - entry.DataOffsets[0]; float64(actual) != expected {
 			return newFormatError("tensor %q has %d bytes, expected %.12g for dtype %s and shape %v", entry.name, actual, expected, entry.DataType, entry.Shape)
 		}
 	}

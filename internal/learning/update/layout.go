@@ -2,7 +2,7 @@
 // I/O.
 //
 // A blob holds the tensor groups in schema order. A group holds the elements of its
-// tensors in name order, padded to whole chunks. In an aligned group, so is each tensor:
+// tensors in name order, padded to whole chunks. In an aligned group, so is each large tensor:
 //
 //	chunk = multiplier (uint16, little-endian) || codes
 //
@@ -31,17 +31,16 @@ type Layout struct {
 
 // ComputeLayout returns the layout of the updates under schema.
 func ComputeLayout(schema *protocol.Schema) Layout {
-	layout := Layout{GroupOffsets: []int{0}, TensorOffsets: make([]int, len(schema.Tensors))}
-	for groupIndex, chunkCount := range schema.CountGroupChunks() {
+	tensorOffsets, chunkCounts := schema.LayOutGroups()
+	layout := Layout{GroupOffsets: []int{0}, TensorOffsets: tensorOffsets}
+	for groupIndex, chunkCount := range chunkCounts {
 		encoding := schema.Groups[groupIndex].Encoding
 		layout.Encodings = append(layout.Encodings, encoding)
 		layout.GroupOffsets = append(layout.GroupOffsets, layout.GroupOffsets[groupIndex]+chunkCount*encoding.GetChunkLength())
 	}
-	groupLengths := make([]int, len(schema.Groups))
 	for index := range schema.Tensors {
 		if spec := &schema.Tensors[index]; spec.Group != protocol.FrozenGroup {
-			layout.TensorOffsets[index] = layout.GroupOffsets[spec.Group] + groupLengths[spec.Group]
-			groupLengths[spec.Group] += schema.CountPaddedElements(spec)
+			layout.TensorOffsets[index] += layout.GroupOffsets[spec.Group]
 		}
 	}
 	return layout

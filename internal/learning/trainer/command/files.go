@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func writeModel(path string, model *tensor.Model) error {
@@ -22,7 +24,11 @@ func writeModel(path string, model *tensor.Model) error {
 
 // readTrainedModel returns a lazy model if base is one. That keeps the file open after its removal.
 func readTrainedModel(path string, base *tensor.Model) (*tensor.Model, error) {
-	file, size, err := openOutputFile(path, getMaxTrainedModelSize(tensor.ComputeFileLayout(base.ListSpecs()).Size))
+	maxSize := getMaxTrainedModelSize(tensor.ComputeFileLayout(base.ListSpecs(), base.FrozenBase).Size)
+	if base.FrozenBase != (protocol.Hash{}) { // A trainer may write the complete checkpoint, also in wider dtypes.
+		maxSize = math.MaxInt64
+	}
+	file, size, err := openOutputFile(path, maxSize)
 	if err != nil {
 		return nil, err
 	}

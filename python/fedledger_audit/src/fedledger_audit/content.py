@@ -7,7 +7,8 @@ from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.chain import RoundResult
 from fedledger_audit.encodings import compute_slice_byte
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.genesis_records import NO_DITHERED_COPIES, ModelHashes
+from fedledger_audit.frozen_base import FrozenBaseReader
+from fedledger_audit.genesis_records import NO_DITHERED_COPIES, ZERO, FrozenBase, ModelHashes
 from fedledger_audit.ledger_records import Manifest
 from fedledger_audit.merkle import hash_bytes
 from fedledger_audit.model import Layout
@@ -25,9 +26,18 @@ def fetch_model_files(reader: Reader, layout: Layout, hashes: ModelHashes) -> li
     ]
 
 
+def verify_frozen_base(reader: Reader, base: FrozenBase | None, model: ModelHashes) -> None:
+    """Reads each base once per audit."""
+    require_equal(model.frozen_base, base.hash if base else ZERO, "the frozen base of the model")
+    if base and base not in reader.verified_bases:
+        FrozenBaseReader(reader.sources, base).verify_file()
+        reader.verified_bases.add(base)
+
+
 def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> None:
     """Verifies the base model and the blobs, and recomputes the result without fetching it."""
     layout = Layout(result.config.schema)
+    verify_frozen_base(reader, result.config.schema.frozen_base, manifest.base_model)
     model_file, quantized_file, optimizer_file = fetch_model_files(
         reader, layout, manifest.base_model
     )
@@ -71,3 +81,4 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
     for name, certified_hash, data in zip(FILE_NAMES, certified.list_files(), files, strict=True):
         require_equal(certified_hash, hash_bytes(data), f"the certified hash of the {name}")
     require_equal(certified.dithered, dithered, "the certified dithered copies")
+    require_equal(certified.frozen_base, manifest.base_model.frozen_base, "the certified base")

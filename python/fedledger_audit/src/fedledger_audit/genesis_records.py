@@ -121,12 +121,25 @@ class GroupSpec:
     momentum: bool
     encoding: Annotated[str, Extension(1)] = ""
     aligned: Annotated[bool, Extension(2)] = False
+    min_aligned_length: Annotated[U32, Extension(3)] = 0
+
+
+FROZEN_PIECE_SIZE = 4 << 20
+
+
+@dataclass(frozen=True)
+class FrozenBase:
+    hash: Hash
+    size: I64
+    pieces: tuple[Hash, ...]
+    architecture: str
 
 
 @dataclass(frozen=True)
 class Schema:
     tensors: tuple[TensorSpec, ...]
     groups: tuple[GroupSpec, ...]
+    frozen_base: Annotated[FrozenBase | None, Extension(1)] = None
 
 
 @dataclass(frozen=True)
@@ -145,6 +158,7 @@ class ModelHashes:
     optimizer: Hash
     bound_reduction: Annotated[int, range(1 << 16), Extension(1)] = 0
     dithered: Annotated[tuple[Hash, ...], Length(2), Extension(2)] = NO_DITHERED_COPIES
+    frozen_base: Annotated[Hash, Extension(3)] = ZERO
 
     def list_files(self) -> tuple[Hash, Hash, Hash]:
         return self.model, self.quantized, self.optimizer

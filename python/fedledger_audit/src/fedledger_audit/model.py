@@ -59,8 +59,11 @@ class Layout:
         for group, encoding in enumerate(self.encodings):
             group_offset, blob_offset = offset, self.blob_size
             tensors = [tensor for tensor in schema.tensors if tensor.group == group]
-            alignment = encoding.chunk_length if schema.groups[group].aligned else 1
+            spec = schema.groups[group]
             for tensor in tensors:
+                is_aligned = spec.aligned and count_elements(tensor) >= spec.min_aligned_length
+                alignment = encoding.chunk_length if is_aligned else 1
+                offset += -(offset - group_offset) % alignment
                 self.vector_offsets[tensor] = offset
                 offset += math.ceil(count_elements(tensor) / alignment) * alignment
             self.group_lengths.append(sum(map(count_elements, tensors)))
@@ -206,7 +209,10 @@ class Layout:
         )
 
     def _build_header(self) -> bytes:
-        entries, offset = {}, 0
+        entries: dict[str, object] = {}
+        if base := self.schema.frozen_base:
+            entries["__metadata__"] = {"fedledger_frozen_base": base.hash.hex()}
+        offset = 0
         for tensor in self.file_order:
             end = offset + count_bytes([tensor])
             entries[tensor.name] = {

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.codec import decode, decode_json
 from fedledger_audit.errors import UnavailableError, require, require_equal
-from fedledger_audit.genesis_records import ZERO, Roster
+from fedledger_audit.genesis_records import ZERO, FrozenBase, Roster
 from fedledger_audit.ledger_records import (
     ArchiveIndex,
     Block,
@@ -67,6 +67,7 @@ class Reader:
         self.head = max(heads, key=lambda head: head.checkpoint.checkpoint.size)
         self.checkpoint = self.head.checkpoint.checkpoint
         self.state = self.head.last.state
+        self.verified_bases: set[FrozenBase] = set()
         self.pages: dict[int, tuple[Summary, ...]] = {}
         for head in {head.checkpoint.checkpoint: head for head in heads}.values():
             self._compare_head(head)

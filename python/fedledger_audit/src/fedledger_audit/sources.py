@@ -81,7 +81,7 @@ class Sources:
         """Is fetch_value for up to count groups. It retries until min_count have a valid copy."""
         errors: dict[tuple[Group, str], AuditError] = {}
         values: dict[Group, T] = {}
-        candidates = self._list_candidates()
+        candidates = self.list_candidates()
         for attempt in range(ATTEMPT_COUNT):
             time.sleep(attempt * RETRY_DELAY_SECONDS)
             for group, location in candidates:
@@ -136,7 +136,7 @@ class Sources:
         query = self.query if location.startswith(URL_PREFIXES) else ""
         return location.rstrip("/") + path + query
 
-    def _list_candidates(self) -> list[tuple[Group, str]]:
+    def list_candidates(self) -> list[tuple[Group, str]]:
         """Returns one store of every group before any second one."""
         groups = sorted(self.groups, key=lambda group: group.cost)
         candidates = [(group, location) for group in groups for location in group.locations]

@@ -10,6 +10,7 @@ from fedledger_audit.codec import DEPOT_COUNT, decode_float, decode_json, has_ex
 from fedledger_audit.encodings import ENCODINGS, is_sliced
 from fedledger_audit.errors import UsageError, require, require_equal
 from fedledger_audit.genesis_records import (
+    FROZEN_PIECE_SIZE,
     NO_DITHERED_COPIES,
     ZERO,
     Config,
@@ -110,12 +111,20 @@ def check_schema(schema: Schema) -> None:
         encodings = tuple(ENCODINGS) if group.momentum else ("",)
         require(group.encoding in encodings, f"group {index} has the encoding {group.encoding!r}")
         require(any(t.group == index for t in schema.tensors), f"group {index} has no tensor")
+    if base := schema.frozen_base:
+        require(base.hash != ZERO, "the frozen base has no hash")
+        is_architecture = re.fullmatch("[0-9a-f]{16}", base.architecture) is not None
+        require(is_architecture, "the frozen base has an invalid architecture")
+        check_range(base.size, 1, 4 << 30, "the size of the frozen base")
+        piece_count = math.ceil(base.size / FROZEN_PIECE_SIZE)
+        require_equal(len(base.pieces), piece_count, "the piece count of the frozen base")
 
 
 def _needs_version_5(schema: Schema) -> bool:
     shapes = [tensor.shape for tensor in schema.tensors]
     return (
-        any(group.aligned for group in schema.groups)
+        any(group.aligned or group.min_aligned_length for group in schema.groups)
+        or schema.frozen_base is not None
         or any(tensor.lookup_table for tensor in schema.tensors)
         or any(math.prod(filter(None, shape)) > 1 << 26 for shape in shapes)
         or sum(map(math.prod, shapes)) > 1 << 26
@@ -130,6 +139,8 @@ def check_encoding_version(value: object, version: int) -> None:
         isinstance(model, ModelHashes) and model.dithered != NO_DITHERED_COPIES
     )
     require(version > 2 or not is_dithered, "dithered copies need version 3")
+    has_base = isinstance(model, ModelHashes) and model.frozen_base != ZERO
+    require(version > 4 or not has_base, "a frozen base needs version 5")
     if isinstance(config, Config):
         value = config.schema
         require(version > 4 or not _needs_version_5(value), "the schema needs version 5")
