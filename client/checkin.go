@@ -15,7 +15,7 @@ import (
 // without that unit, it holds no connection, and returns after one datagram each way, at a random time in the
 // second half of the next round. Otherwise, and until it has seen a round open or has caught up after a
 // restart, it returns when that round opens. After a restart it checks in at least twice in each period, until a
-// comparison of depots shows a new block.
+// comparison of depots shows a new block. A unit that will probably prefetch in the next round checks in earlier.
 //
 // If the unit has missed rounds and the open one samples it, it returns before it has verified their summaries.
 // RunUntilSampled or the next sync does that, also after a restart.
@@ -28,6 +28,7 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 	}
 	var checkInTime protocol.Timestamp
 	var isInOutage bool
+	expectsPrefetch := c.isLikelySampledAfterNext(view.GetState())
 	return c.syncUntilRound(ctx, afterRound, func(ctx context.Context, afterRound uint64) (*SyncResult, error) {
 		config, err := c.GetConfig(ctx, view.GetState().Config)
 		if err != nil {
@@ -42,6 +43,9 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		isEarly := c.isCheckInClockProvisional.Load() && earlyDelay < delay
 		if isEarly {
 			delay = earlyDelay
+		} else if expectsPrefetch { // If the round opens late, the check-in at checkInTime follows.
+			prefetchDelay := c.checkInClock.getTimeUntil(view.GetRound().Deadline) + drawPrefetchOffset(period.ToDuration())
+			isEarly, delay, expectsPrefetch = prefetchDelay < delay, min(prefetchDelay, delay), false
 		}
 		if delay > 0 {
 			c.CloseIdleConnections()

@@ -25,16 +25,16 @@ type ModelFile struct {
 	Variant protocol.CopyVariant
 	// Base, unless nil, is another copy, from which stores send a patch if they can.
 	Base PatchBase
-	// Partial, unless nil, lets GetModel continue an interrupted call. DownloadModel ignores it.
+	// Partial, unless nil, lets GetModel continue an interrupted call. DownloadModel with a destination ignores it.
 	Partial *PartialDownload
+
+	// isPrefetch is set by SelectPrefetchFile.
+	isPrefetch bool
 }
 
 // GetModel returns the verified content of file.
 func (c *Client) GetModel(ctx context.Context, file ModelFile) ([]byte, error) {
 	partial := cmp.Or(file.Partial, &PartialDownload{})
-	if !partial.HasContentOf(file.Hash) {
-		*partial = PartialDownload{}
-	}
 	size, err := c.downloadModel(ctx, file, &partial.content, partial)
 	content := partial.content
 	if partial.transfer == nil {
@@ -50,7 +50,10 @@ func (c *Client) GetModel(ctx context.Context, file ModelFile) ([]byte, error) {
 // first size bytes verified; a corrupt source may have left more, which the caller truncates.
 // If destination is nil, the content is verified and discarded.
 func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination io.WriterAt) (size int64, err error) {
-	return c.downloadModel(ctx, file, destination, &PartialDownload{})
+	if destination != nil || file.Partial == nil {
+		file.Partial = &PartialDownload{}
+	}
+	return c.downloadModel(ctx, file, destination, file.Partial)
 }
 
 func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination io.WriterAt, partial *PartialDownload) (size int64, err error) {
@@ -60,6 +63,7 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 	}
 	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&config.Schema)
 	file.Base = convertBase(file.Base, file.Variant)
+	partial.selectFile(file, &config.Schema, c.GetView(), destination == nil)
 	transfer := &download{
 		client:       c,
 		path:         httpapi.FormatModelPath(file.Hash),
@@ -67,18 +71,22 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 		maxSize:      int64(max(modelSize, quantizedSize, optimizerSize)),
 		destination:  destination,
 		base:         file.Base,
+		prefix:       partial.prefix,
 	}
 	if file.Variant != protocol.PlainCopy {
 		transfer.maxSize = int64(quantizedSize + aggregate.DitheredTrailerSize)
 	}
 	if file.IsUrgent {
 		transfer.urgentRound = file.Round
+	} else if file.isPrefetch {
+		transfer.prefetchRound = file.Round + 1
 	}
+	hasBase := file.Base != nil || transfer.prefix.base != nil
 	if view := c.GetView(); view != nil {
 		transfer.hasPriority = file.IsUrgent || file.Hash == view.GetRound().BaseModel.Model
 		// Mirrors may serve only plain files, as do the stores of release 0.1, which a reader can still audit.
 		mayLackSegments := len(c.sources.mirrors) > 0 || c.unitKey == nil && view.GetState().Version == protocol.Version1
-		transfer.hasSegments = !mayLackSegments || file.Base != nil
+		transfer.hasSegments = !mayLackSegments || hasBase
 		if model := findModelInUse(view.GetState(), file.Hash); model != nil && file.Hash == model.Quantized {
 			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
 		}
@@ -89,12 +97,17 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 		return transfer.size, nil
 	}
 	partial.resumeTransfer(transfer)
-	err = transfer.run(ctx, c.listSourcesForRound(file.Round), func(state *protocol.State) bool {
+	isExpired := func(state *protocol.State) bool {
 		return file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
-	})
+	}
+	if file.isPrefetch {
+		err = transfer.runPrefetch(ctx, file.Variant, isExpired)
+	} else {
+		err = transfer.run(ctx, c.listSourcesForRound(file.Round), isExpired)
+	}
 	partial.recordTransfer(transfer, err)
 	// A static mirror has no patches, and a base may have been built for another schema.
-	if file.Base != nil && errors.Is(err, ErrVerification) && !isFatal(err) {
+	if hasBase && errors.Is(err, ErrVerification) && !isFatal(err) {
 		file.Base = nil
 		return c.downloadModel(ctx, file, destination, partial)
 	} else if err != nil {

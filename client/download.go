@@ -31,12 +31,17 @@ type download struct {
 	destination io.WriterAt
 	// urgentRound, unless zero, is the round in which the unit trains from the file.
 	urgentRound uint64
+	// prefetchRound, unless zero, is the next round, in which the unit patches the file. onRefusal then reports an
+	// overloaded source, and whether another has sent bytes since its request.
+	prefetchRound uint64
+	onRefusal     func(refusing source, hasOtherProgress bool)
 	// hasPriority is set for a file that stores serve promptly during a round.
 	hasPriority bool
 	// hasSegments selects frames, which are verified one by one. Otherwise only the whole file is.
 	hasSegments bool
-	// base, unless nil, lets a source send the frames as patches.
-	base PatchBase
+	// base, unless nil, lets a source send the frames as patches. prefix replaces it for the first segments.
+	base   PatchBase
+	prefix patchPrefix
 
 	// position counts the segments or bytes received, and receivedSize the bytes of the responses. The
 	// other fields belong to the active attempt.
@@ -65,6 +70,8 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	if d.hasPriority {
 		config = c.getRaceConfig(c.downlinkRate.Load())
 		config.IsResumableDownload = true
+	} else if d.prefetchRound > 0 {
+		config = c.getPrefetchRaceConfig()
 	}
 	race := flow.NewRace(c.GetCommittee(), config)
 	var isExpiryClaimed atomic.Bool
@@ -74,9 +81,13 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 				return err
 			}
 		}
+		receivedSize := d.receivedSize.Load()
 		err := d.resumeFrom(ctx, source, limits, attempt)
 		if errors.Is(err, errMixedContent) {
 			err = d.resumeFrom(ctx, source, limits, attempt)
+		}
+		if d.prefetchRound > 0 && getResponseCode(err) == protocol.CodeOverloaded {
+			d.onRefusal(source, d.receivedSize.Load() > receivedSize)
 		}
 		isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
 		return err
@@ -97,13 +108,19 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 	if d.isSingleSource.Load() {
 		position = 0
 	}
-	request := d.client.newDownloadRequest(d.path, d.urgentRound, current)
+	request := d.client.newDownloadRequest(d.path, max(d.urgentRound, d.prefetchRound), current)
+	if d.prefetchRound > 0 { // A whole sample would otherwise hold idle connections.
+		request.Header.Set("Connection", "close")
+	}
 	positionSize, receive := int64(1), d.receiveBytes
 	if d.hasSegments {
 		positionSize, receive = protocol.MaxSegmentFrameSize, d.receiveSegments
 		request.Path += fmt.Sprintf("?%s=%d", httpapi.QuerySegment, position)
-		if d.base != nil {
-			request.Path += fmt.Sprintf("&%s=%s", httpapi.QueryBase, d.base.GetHash())
+		if base := d.selectBase(position); base != nil {
+			request.Path += fmt.Sprintf("&%s=%s", httpapi.QueryBase, base.GetHash())
+		}
+		if position < d.prefix.segmentCount {
+			request.Path += fmt.Sprintf("&%s=%d", httpapi.QuerySegmentCount, d.prefix.segmentCount-position)
 		}
 	} else if position > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", position))
@@ -114,7 +131,8 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		if !isPrompt && !d.isSingleSource.Load() && d.receivedSize.Load()-receivedSize > flow.MaxRepeatedDownloadSize {
 			return errOutdatedResponse
 		}
-		expectedSize := getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments && !d.isPatch(response))
+		isSizeKnown := d.hasSegments && !d.isPatch(response, position)
+		expectedSize := getExpectedSize(response, d.maxSize-position*positionSize, isSizeKnown)
 		// Beside a timely source, this one becomes active with its first segment, which is already in flight.
 		// A source that keeps up cancels the request before that.
 		var prefix bytes.Buffer
@@ -129,7 +147,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		d.lastSource = current
 		return receive(response, io.TeeReader(io.MultiReader(&prefix, io.TeeReader(body, attempt)), &d.receivedSize), position)
 	})
-	if errors.Is(err, errOutdatedResponse) {
+	if errors.Is(err, errOutdatedResponse) || errors.Is(err, errEndOfPrefix) {
 		return d.resumeFrom(ctx, current, limits, attempt)
 	}
 	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && position > 0 &&
@@ -140,7 +158,10 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 	return err
 }
 
-var errOutdatedResponse = errors.New("response starts far before the position of the download")
+var (
+	errOutdatedResponse = errors.New("response starts far before the position of the download")
+	errEndOfPrefix      = errors.New("the remaining segments have another base")
+)
 
 // newDownloadRequest returns a GET of path from store. With urgentRound, it claims the priority of
 // a unit that is sampled in that round, and so waits in the queue instead of being refused.
@@ -159,15 +180,25 @@ func (c *Client) signAsSampledUnit(header http.Header, round uint64, store sourc
 	header.Set(httpapi.HeaderSampledUnit, httpapi.FormatHeaderValue(protocol.AuthorizeDownload(c.network.ID, c.unitKey, round, store.target.Key)))
 }
 
-func (d *download) isPatch(response *http.Response) bool {
-	return d.base != nil && response.Header.Get(httpapi.HeaderPatchBase) != ""
+// selectBase returns the base of the segment with segmentIndex, or nil.
+func (d *download) selectBase(segmentIndex int64) PatchBase {
+	if segmentIndex < d.prefix.segmentCount {
+		return d.prefix.base
+	}
+	return d.base
+}
+
+func (d *download) isPatch(response *http.Response, firstIndex int64) bool {
+	return d.selectBase(firstIndex) != nil && response.Header.Get(httpapi.HeaderPatchBase) != ""
 }
 
 // receiveSegments verifies and stores the frames in body, which start at firstIndex.
 func (d *download) receiveSegments(response *http.Response, body io.Reader, firstIndex int64) error {
 	size, err := strconv.ParseInt(response.Header.Get(httpapi.HeaderContentSize), 10, 64)
+	isPatch, isPrefix := d.isPatch(response, firstIndex), firstIndex < d.prefix.segmentCount
+	hasLength := !isPatch && !isPrefix && response.ContentLength >= 0 // A cache sends more than the prefix.
 	if isKnown := d.position.Load() > 0; err != nil || size < 1 || size > d.maxSize || isKnown && size != d.size ||
-		!d.isPatch(response) && response.ContentLength >= 0 && response.ContentLength != int64(protocol.SumFrameSizes(int(size), int(firstIndex))) {
+		hasLength && response.ContentLength != int64(protocol.SumFrameSizes(int(size), int(firstIndex))) {
 		return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "header %s is %.32q, which does not match the file or the body",
 			httpapi.HeaderContentSize, response.Header.Get(httpapi.HeaderContentSize)))
 	} else if !isKnown {
@@ -176,8 +207,11 @@ func (d *download) receiveSegments(response *http.Response, body io.Reader, firs
 	buffer := make([]byte, min(size, protocol.SegmentSize)+sha256.Size)
 	records := limitToContentLength(body, response)
 	for segmentIndex := int(firstIndex); !d.chain.IsComplete(); segmentIndex++ {
+		if isPrefix && int64(segmentIndex) == d.prefix.segmentCount {
+			return errEndOfPrefix
+		}
 		frame := buffer[:protocol.GetFrameSize(int(size), segmentIndex)]
-		if d.isPatch(response) {
+		if isPatch {
 			err = d.readPatchedFrame(records, frame, segmentIndex)
 		} else if _, err = io.ReadFull(body, frame); err != nil {
 			err = markInterrupted(err)

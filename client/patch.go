@@ -45,9 +45,9 @@ func (d *download) streamFrom(ctx context.Context, current source, limits *timeo
 	consume func(*http.Response, io.Reader) error,
 ) error {
 	ctx = withMaxBodySize(ctx, d.maxSize)
-	if d.base != nil && d.hasSegments && current.depotIndex < 0 {
+	if base := d.selectBase(int64(segmentIndex)); base != nil && d.hasSegments && current.depotIndex < 0 {
 		pathRequest := request
-		pathRequest.Path = httpapi.FormatPatchPath(d.expectedHash, d.base.GetHash(), segmentIndex)
+		pathRequest.Path = httpapi.FormatPatchPath(d.expectedHash, base.GetHash(), segmentIndex)
 		err := d.client.streamResponse(ctx, current, limits, pathRequest, consume)
 		if code := getResponseCode(err); code != protocol.CodeNotFound && code != protocol.CodeForbidden {
 			return err
@@ -80,5 +80,6 @@ func (d *download) readPatchedFrame(body *io.LimitedReader, frame []byte, segmen
 	if err != nil || copy(frame[:prefixSize], record) < prefixSize {
 		return markInvalid(protocol.Errorf(protocol.CodeMalformed, "response has no valid record for segment %d", segmentIndex))
 	}
-	return markInvalid(d.base.ApplyPatch(frame[prefixSize:], record[prefixSize:], segmentIndex))
+	base := d.selectBase(int64(segmentIndex))
+	return markInvalid(base.ApplyPatch(frame[prefixSize:], record[prefixSize:], segmentIndex))
 }

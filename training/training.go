@@ -2,8 +2,8 @@
 // scores candidates. The daemon "fedledger unit" is built on it, and examples/unit is a complete
 // unit that needs no other part of this module than client and protocol.
 //
-// In a round in which it is sampled, a unit calls DecodeModel, Trainer.Train with NewRequest,
-// EncodeUpdate and Client.Submit. In every round it calls Scorer.ComputeScore if Scorer.NeedsScore.
+// In a round in which it is sampled, a unit calls CopyCache.LoadCopy, Trainer.Train with NewRequest, EncodeUpdate and
+// Client.Submit. In every round it calls Scorer.ComputeScore if Scorer.NeedsScore, and then CopyCache.Prefetch.
 //
 // Updates and losses are public, and this package adds no noise. See docs/privacy.md.
 package training

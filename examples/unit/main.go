@@ -3,7 +3,7 @@
 //
 //	go run . -genesis genesis.json -key unit.key -value 0.5
 //
-// Unlike "fedledger unit", it adds no noise, downloads whole models instead of patches, and loses
+// Unlike "fedledger unit", it adds no noise, keeps its copy of the model only in memory, and loses
 // the round in which it restarts.
 package main
 
@@ -62,6 +62,7 @@ type unit struct {
 	key       *protocol.PrivateKey
 	trainer   training.Trainer
 	scorer    training.Scorer
+	copies    training.CopyCache
 	installed protocol.RoundModel
 }
 
@@ -91,7 +92,8 @@ func runUnit() error {
 		return err
 	}
 	defer u.client.Close()
-	u.scorer = training.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: u.downloadModel}
+	u.copies.Client = u.client
+	u.scorer = training.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: u.copies.LoadCopy}
 
 	for round := uint64(0); ; {
 		result, err := u.client.WaitForCheckIn(ctx, round)
@@ -104,16 +106,13 @@ func runUnit() error {
 				log.Printf("round %d: %v", round, err)
 			}
 		}
+		u.client.RunUntilSampled(ctx, round, func(ctx context.Context) {
+			if err := u.copies.Prefetch(ctx); err != nil {
+				log.Printf("round %d: %v", round, err)
+			}
+		})
 		log.Printf("round %d ended", round)
 	}
-}
-
-func (u *unit) downloadModel(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*training.Model, error) {
-	data, err := u.client.GetModel(ctx, file)
-	if err != nil {
-		return nil, err
-	}
-	return training.DecodeModel(schema, data)
 }
 
 func (u *unit) submitUpdate(ctx context.Context, view *client.View) error {
@@ -127,7 +126,7 @@ func (u *unit) submitUpdate(ctx context.Context, view *client.View) error {
 	if err != nil {
 		return err
 	}
-	base, err := u.downloadModel(ctx, view.SelectTrainingFile(u.key.GetPublicKey()), &config.Schema)
+	base, err := u.copies.LoadCopy(ctx, view.SelectTrainingFile(u.key.GetPublicKey()), &config.Schema)
 	if err != nil {
 		return err
 	}
@@ -161,7 +160,7 @@ func (u *unit) installRelease(ctx context.Context, view *client.View) error {
 	if err != nil {
 		return err
 	}
-	model, err := u.downloadModel(ctx, client.GetCopyFile(released), &config.Schema)
+	model, err := u.copies.LoadCopy(ctx, client.GetCopyFile(released), &config.Schema)
 	if err != nil {
 		return err
 	}

@@ -116,29 +116,51 @@ func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*
 	return shared, nil
 }
 
-// downloadCopy downloads and verifies file, with a patch if the unit has a copy.
-func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile) error {
+// findLastCopy returns the 8-bit copy from which the unit patches in round, or nil.
+func (u *simulatedUnit) findLastCopy(round uint64) *sharedCopy {
 	config, pool := &u.simulator.config, u.simulator.copies
 	if len(pool.pastCopies) > 0 {
-		file.Base = pool.pastCopies[config.DrawPastCopyIndex(u.index, file.Round, len(pool.pastCopies))]
+		return pool.pastCopies[config.DrawPastCopyIndex(u.index, round, len(pool.pastCopies))]
 	} else if shared, isKept := pool.copies.Peek(u.lastCopy.Hash); isKept && config.KeepsCopies {
-		file.Base = shared
+		return shared
 	}
-	if shared, hasBase := file.Base.(*sharedCopy); hasBase && file.Variant != protocol.PlainCopy {
-		file.Base = shared.dithered[file.Variant-1]()
-	} else if variant := u.client.GetView().SelectTrainingFile(u.key.GetPublicKey()).Variant; hasBase && variant != protocol.PlainCopy {
-		file.Base = shared.dithered[variant-1]().expanded() // The unit has last trained on that variant.
+	return nil
+}
+
+// selectBase returns the base that c, which may be nil, gives unit for a copy of variant.
+func (c *sharedCopy) selectBase(unit *simulatedUnit, variant protocol.CopyVariant) client.PatchBase {
+	trainedVariant := unit.client.GetView().SelectTrainingFile(unit.key.GetPublicKey()).Variant
+	switch {
+	case c == nil:
+		return nil
+	case variant != protocol.PlainCopy:
+		return c.dithered[variant-1]()
+	case trainedVariant != protocol.PlainCopy:
+		return c.dithered[trainedVariant-1]().expanded()
+	default:
+		return c
 	}
+}
+
+// downloadCopy downloads and verifies the 8-bit copy file, with a patch if the unit has a copy.
+func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile) error {
+	file.Base = u.findLastCopy(file.Round).selectBase(u, file.Variant)
 	_, err := u.client.DownloadModel(ctx, file, nil)
-	if err == nil && config.KeepsCopies && file.Variant == protocol.PlainCopy {
+	if err == nil && u.simulator.config.KeepsCopies {
 		u.lastCopy = file
 	}
 	return err
 }
 
 // downloadTrainingCopy is downloadCopy for a sampled unit. The pool derives its dithered copy from the 8-bit copy.
-func (u *simulatedUnit) downloadTrainingCopy(ctx context.Context, view *client.View) error {
-	err := u.downloadCopy(ctx, view.SelectTrainingFile(u.key.GetPublicKey()))
+func (u *simulatedUnit) downloadTrainingCopy(ctx context.Context, view *client.View, isPrefetched bool) error {
+	file := view.SelectTrainingFile(u.key.GetPublicKey())
+	last := u.findLastCopy(file.Round)
+	if pastCopies := u.simulator.copies.pastCopies; isPrefetched && len(pastCopies) > 0 {
+		last = pastCopies[0]
+	}
+	file.Base, file.Partial = last.selectBase(u, file.Variant), &u.partial
+	_, err := u.client.DownloadModel(ctx, file, nil)
 	if err == nil && u.simulator.config.KeepsCopies {
 		u.lastCopy = view.GetTrainingFile()
 	}

@@ -75,6 +75,7 @@ type Event struct {
 	ReceivedBytes uint64 `json:"received_bytes"`
 	RequestCount  uint64 `json:"request_count"`
 	// ConnectionCount counts the attempts to connect in the same time.
-	ConnectionCount uint64 `json:"connection_count"`
-	Error           string `json:"error,omitempty"`
+	ConnectionCount uint64   `json:"connection_count"`
+	Prefetch        Prefetch `json:"prefetch,omitzero"`
+	Error           string   `json:"error,omitempty"`
 }

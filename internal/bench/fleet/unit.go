@@ -29,6 +29,9 @@ type simulatedUnit struct {
 	candidateRound uint64
 	// lastCopy is the last downloaded copy. Only its hash remains once the pool has it.
 	lastCopy client.ModelFile
+	// partial and prefetch belong to the latest download of a training copy, and to the latest prefetch.
+	partial  client.PartialDownload
+	prefetch Prefetch
 	// reportedTraffic is the traffic that earlier events have covered.
 	reportedTraffic client.Traffic
 
@@ -156,7 +159,12 @@ func (u *simulatedUnit) waitOffline(ctx context.Context, afterRound uint64) *pro
 }
 
 func (u *simulatedUnit) newEvent(round *protocol.Round, outcome Outcome) *Event {
+	var prefetch Prefetch
+	if u.prefetch.round == round.Number {
+		prefetch = u.prefetch
+	}
 	return &Event{
+		Prefetch:  prefetch,
 		UnitIndex: u.index, Unit: u.key.GetPublicKey(), Round: round.Number, Outcome: outcome,
 		IsOutOfBound: u.index < u.simulator.config.OutOfBoundCount, OpenTime: round.OpenTime.ToTime(), Deadline: round.Deadline.ToTime(),
 	}
@@ -199,7 +207,11 @@ func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
 	}
 	u.recordTraffic(event)
 	u.reportEvent(event)
-	u.client.RunUntilSampled(ctx, event.Round, func(ctx context.Context) { u.scoreCandidate(ctx, view) })
+	u.client.RunUntilSampled(ctx, event.Round, func(preemptible context.Context) {
+		u.scoreCandidate(preemptible, view)
+		u.keepLastCopy(ctx)
+		u.prefetchCopy(preemptible)
+	})
 	u.keepLastCopy(ctx)
 }
 
@@ -263,7 +275,8 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	}
 	event.ArrivalTime = time.Now()
 	u.link.download.reset()
-	err := client.RetryWhileUnavailable(ctx, func() error { return u.downloadTrainingCopy(ctx, view) })
+	isPrefetched := !event.Prefetch.EndTime.IsZero()
+	err := client.RetryWhileUnavailable(ctx, func() error { return u.downloadTrainingCopy(ctx, view, isPrefetched) })
 	if event.ReceiveTime = u.link.download.getStartTime(); err != nil {
 		return nil, err
 	}

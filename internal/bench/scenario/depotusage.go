@@ -16,10 +16,11 @@ const messageDelaySeconds = 0.4
 // LimitReport holds the least round time that the links of the honest depots allow. Together they send every
 // download, and write_quorum - 1 replicas of every update. Publication adds one float32 model over their fastest link.
 type LimitReport struct {
-	// Seconds and PrefetchSeconds are 0 if no link was measured. With PrefetchSeconds, each download after the
-	// opening is the patch from the previous round's copy.
-	Seconds         Seconds `json:"seconds"`
-	PrefetchSeconds Seconds `json:"prefetch_seconds"`
+	// Seconds is 0 if no link was measured. If the units keep copies and had a round in which to prefetch, each of
+	// its downloads is the patch from the previous round's copy, whether or not the unit has prefetched.
+	Seconds Seconds `json:"seconds"`
+	// NoPrefetchSeconds has the patch from each unit's older copy instead.
+	NoPrefetchSeconds Seconds `json:"no_prefetch_seconds"`
 	// LinkBytesPerSecond is the mean measured rate of the LinkCount links of the honest stores.
 	LinkBytesPerSecond float64 `json:"link_bytes_per_second"`
 	LinkCount          int     `json:"link_count"`
@@ -88,7 +89,7 @@ func (m *merger) computeLimit(record *roundRecord, faultyDepots protocol.DepotSe
 	schema, stores := m.scenario.buildSchema(), m.listHonestStores(faultyDepots)
 	replicaCount := uint64(record.Summary.CommittedCount) * uint64(m.scenario.Rounds.WriteQuorum-1)
 	limit := LimitReport{
-		LinkCount: len(stores), DownloadBytes: record.requiredDownloadBytes,
+		LinkCount: len(stores), DownloadBytes: record.openingDownloadBytes,
 		ReplicaBytes: replicaCount * uint64(schema.GetBlobSize()),
 	}
 	var totalRate, maxRate float64
@@ -104,7 +105,7 @@ func (m *merger) computeLimit(record *roundRecord, faultyDepots protocol.DepotSe
 		return Seconds(float64(downloadBytes+limit.ReplicaBytes)/totalRate + float64(modelSize)/maxRate + messageDelaySeconds)
 	}
 	limit.LinkBytesPerSecond, limit.Seconds = totalRate/float64(len(stores)), computeSeconds(limit.DownloadBytes)
-	limit.PrefetchSeconds = computeSeconds(min(limit.DownloadBytes, record.downloadCount*uint64(m.listDownloadSizes()[0])))
+	limit.NoPrefetchSeconds = computeSeconds(record.requiredDownloadBytes)
 	return limit
 }
 

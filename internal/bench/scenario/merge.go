@@ -220,15 +220,16 @@ func (m *merger) summarizeRounds() {
 	for _, record := range m.orderedRounds {
 		m.checkOutcome(record.RoundEvent)
 		m.checkStall(record.RoundEvent)
+		round := record.finishReport()
+		m.addPeriodUsage(record)
 		if record.Ordinal < 1 {
+			report.WarmupRounds = append(report.WarmupRounds, round)
 			continue
 		}
 		if record.audit != nil {
 			report.AuditedRoundCount++
 		}
-		round := record.finishReport()
 		report.Rounds = append(report.Rounds, round)
-		m.addPeriodUsage(record)
 		round.Phases = m.buildPhases(record)
 		if round.RoundSeconds >= report.RoundSecondsMax {
 			report.RoundSecondsMax, report.Phases = round.RoundSeconds, round.Phases

@@ -42,6 +42,10 @@ type Completion struct {
 
 func (c Completion) String() string { return fmt.Sprintf("%.2f / %.2f / %.2f", c.P50, c.P90, c.Last) }
 
+func summarizeCompletion(values []Seconds) Completion {
+	return Completion{computePercentile(values, 50), computePercentile(values, 90), computePercentile(values, 100)}
+}
+
 // Latency holds the median and the 99th percentile of a duration.
 type Latency struct {
 	P50 Seconds `json:"p50"`
@@ -183,8 +187,7 @@ func summarizeUnits(savedUnits []unitRecord, openTime time.Time, faultyDepots pr
 func (m *merger) buildPhases(record *roundRecord) *PhaseReport {
 	openTime, endTime := record.getPeriod()
 	measureCompletion := func(stage int) Completion {
-		values := listDurations(record.units, stage, func(*unitRecord) time.Time { return openTime })
-		return Completion{computePercentile(values, 50), computePercentile(values, 90), computePercentile(values, 100)}
+		return summarizeCompletion(listDurations(record.units, stage, func(*unitRecord) time.Time { return openTime }))
 	}
 	measureLatency := func(previousStage, stage int) Latency {
 		getStart := func(unit *unitRecord) time.Time { return unit.stageEnds[previousStage] }

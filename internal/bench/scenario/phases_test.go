@@ -50,7 +50,7 @@ func newPhaseMerger() (*merger, *roundRecord) {
 		{Action: ActionByzantine, Depots: newDepotSet([]int{2, 3}), StartTime: getTime(-1)},
 		{Action: ActionKill, Depots: newDepotSet([]int{4}), StartTime: getTime(-2), EndTime: getTime(-1)},
 	}
-	record.requiredDownloadBytes, record.unitSentBytes = 5e6, 2e5
+	record.requiredDownloadBytes, record.openingDownloadBytes, record.unitSentBytes = 15e6, 5e6, 2e5
 	return merger, record
 }
 
@@ -90,6 +90,7 @@ func TestLimitCountsOnlyHonestLinks(t *testing.T) {
 	testutil.RequireEqual(t, "links", limit.LinkCount, testcommittee.DepotCount-2)
 	expected := (5e6+4*10*float64(schema.GetBlobSize()))/5e6 + float64(modelSize)/1e6 + 0.4
 	requireNear(t, "limit", float64(limit.Seconds), expected)
+	requireNear(t, "limit without prefetch", float64(limit.NoPrefetchSeconds), expected+2)
 }
 
 func TestPeriodUsageCountsOverlapInProportion(t *testing.T) {

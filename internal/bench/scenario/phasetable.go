@@ -39,8 +39,8 @@ func writePhaseTable(output io.Writer, rounds []*RoundReport) {
 	writeRoundRow("round time = transfer + publication, s", "%.2f = %.2f + %.2f", func(r *RoundReport) []any {
 		return []any{r.RoundSeconds, r.TransferSeconds, r.PublicationSeconds}
 	})
-	writeRoundRow("limit of the links / with prefetch, s", "%.2f / %.2f", func(r *RoundReport) []any {
-		return []any{r.Phases.Limit.Seconds, r.Phases.Limit.PrefetchSeconds}
+	writeRoundRow("limit of the links / without prefetch, s", "%.2f / %.2f", func(r *RoundReport) []any {
+		return []any{r.Phases.Limit.Seconds, r.Phases.Limit.NoPrefetchSeconds}
 	})
 	writeRoundRow("  downloads + replicas, MB", "%.0f + %.0f", func(r *RoundReport) []any {
 		return []any{float64(r.Phases.Limit.DownloadBytes) / megabyte, float64(r.Phases.Limit.ReplicaBytes) / megabyte}
@@ -50,6 +50,13 @@ func writePhaseTable(output io.Writer, rounds []*RoundReport) {
 	})
 	writeRoundRow("whole period: MB / depot CPU s", "%.0f / %.1f", func(r *RoundReport) []any {
 		return []any{float64(r.BytesPerPeriod) / megabyte, r.DepotCPUSeconds}
+	})
+	writeRoundRow("prefetched at the opening, units", "%d of %d", func(r *RoundReport) []any {
+		return []any{r.Prefetch.FinishedCount, r.Prefetch.UnitCount}
+	})
+	writeRoundRow("  finished, s: 50% / 90% / last", "%v", func(r *RoundReport) []any { return []any{r.Prefetch.Finish} })
+	writeRoundRow("  MB / connections / failed requests", "%.0f / %d / %d", func(r *RoundReport) []any {
+		return []any{float64(r.Prefetch.Bytes) / megabyte, r.Prefetch.ConnectionCount, r.Prefetch.FailedRequestCount}
 	})
 
 	writeHeading("units that have finished, s: 50% / 90% / last")

@@ -47,7 +47,9 @@ type Report struct {
 	FaultReport
 	PromiseCheck PromiseCheckReport `json:"promise_check"`
 	Rounds       []*RoundReport     `json:"rounds"`
-	Processes    []*ProcessReport   `json:"processes"`
+	// WarmupRounds count for no other figure. The units of the first have had no round in which to prefetch.
+	WarmupRounds []*RoundReport   `json:"warmup_rounds"`
+	Processes    []*ProcessReport `json:"processes"`
 	// Violations holds the first 50.
 	Violations []string `json:"violations"`
 }
@@ -81,7 +83,19 @@ type CatchupReport struct {
 	syncSeconds, noticeSeconds []Seconds
 }
 
-// RoundReport holds the figures of one measured round.
+// PrefetchReport describes the prefetches of the UnitCount sampled units in the previous round, whose BytesPerPeriod
+// and DepotCPUSeconds include them. The connections, failed requests and bytes of the units in this round do too.
+type PrefetchReport struct {
+	UnitCount int `json:"unit_count"`
+	// FinishedCount units held the previous round's copy at the opening. Finish has their times since that.
+	FinishedCount      int        `json:"finished_count"`
+	Finish             Completion `json:"finish"`
+	Bytes              uint64     `json:"bytes"`
+	ConnectionCount    uint64     `json:"connection_count"`
+	FailedRequestCount int        `json:"failed_request_count"`
+}
+
+// RoundReport holds the figures of one round.
 type RoundReport struct {
 	Round              uint64           `json:"round"`
 	Outcome            protocol.Outcome `json:"outcome"`
@@ -99,8 +113,9 @@ type RoundReport struct {
 	// DepotCPUSeconds is the CPU time of all validators and stores from the opening to the summary.
 	DepotCPUSeconds float64 `json:"depot_cpu_seconds"`
 	// BytesPerPeriod is what all depots sent in the same time, and all units for this round.
-	BytesPerPeriod uint64       `json:"bytes_per_period"`
-	Phases         *PhaseReport `json:"phases"`
+	BytesPerPeriod uint64         `json:"bytes_per_period"`
+	Phases         *PhaseReport   `json:"phases"`
+	Prefetch       PrefetchReport `json:"prefetch"`
 	// RequestsPerUnit and ConnectionsPerUnit, which counts attempts, are means over the sampled units.
 	RequestsPerUnit    float64 `json:"requests_per_unit"`
 	ConnectionsPerUnit float64 `json:"connections_per_unit"`
@@ -152,6 +167,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%d\t%s\t%d/%d\t%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.1f\n", round.Round, round.Outcome, round.SavedCount, round.ExpectedCount,
 			round.ExcludedCount, round.FailedRequestCount, round.CheckInCount, round.DownloadSeconds, round.TransferSeconds, round.PublicationSeconds,
 			round.ReceiptSecondsP99, round.AuditSeconds, round.DepotCPUSeconds, round.RequestsPerUnit, round.ConnectionsPerUnit)
+	}
+	for _, round := range r.WarmupRounds {
+		fmt.Fprintf(table, "warm-up round %d, not measured: %.2f s, %d/%d saved, %d units prefetched\n",
+			round.Round, round.RoundSeconds, round.SavedCount, round.ExpectedCount, round.Prefetch.FinishedCount)
 	}
 	fmt.Fprintln(table)
 	writePhaseTable(table, r.Rounds)

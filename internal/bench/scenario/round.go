@@ -22,7 +22,10 @@ type roundRecord struct {
 	unitCount, requestCount, connectionCount uint64
 	units                                    []unitRecord
 	// requiredDownloadBytes sums the patches or copies that those units need, and unitSentBytes covers all units.
-	requiredDownloadBytes, downloadCount, unitSentBytes uint64
+	// openingDownloadBytes replaces the first if they prefetch.
+	requiredDownloadBytes, openingDownloadBytes, unitSentBytes uint64
+	// prefetchSeconds holds the times of the finished prefetches since the opening, which are negative.
+	prefetchSeconds []Seconds
 }
 
 // newRoundRecord expects an update from every sampled unit until an event exempts it, so
@@ -39,7 +42,20 @@ func newRoundRecord(event *RoundEvent) *roundRecord {
 	}}
 }
 
+func (r *roundRecord) addPrefetch(prefetch *fleet.Prefetch) {
+	report := &r.report.Prefetch
+	report.UnitCount++
+	report.Bytes += prefetch.ReceivedBytes
+	report.ConnectionCount += prefetch.ConnectionCount
+	report.FailedRequestCount += prefetch.FailoverCount
+	if openTime, _ := r.getPeriod(); !prefetch.EndTime.IsZero() {
+		report.FinishedCount++
+		r.prefetchSeconds = append(r.prefetchSeconds, measureSeconds(openTime, prefetch.EndTime))
+	}
+}
+
 func (r *roundRecord) finishReport() *RoundReport {
+	r.report.Prefetch.Finish = summarizeCompletion(r.prefetchSeconds)
 	r.report.RoundSeconds = r.report.TransferSeconds + r.report.PublicationSeconds
 	r.report.ReceiptSecondsP50 = computePercentile(r.receiptSeconds, 50)
 	r.report.ReceiptSecondsP99 = computePercentile(r.receiptSeconds, 99)
@@ -97,13 +113,17 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	downloadSize := m.listDownloadSizes()[fleetConfig.DrawPastCopyIndex(event.UnitIndex, event.Round, len(m.listDownloadSizes()))]
 	record.units = append(record.units, newUnitRecord(event, isSaved, m.currentHost, plan.PreferredDepot))
 	if plan.DropStage != fleet.StageBeforeDownload {
-		requiredBytes := uint64(downloadSize)
-		if fleetConfig.KeepsCopies {
-			requiredBytes = min(requiredBytes, event.ReceivedBytes) // The size of its patch depends on the training.
+		requiredBytes, openingBytes := uint64(downloadSize), uint64(downloadSize)
+		if fleetConfig.KeepsCopies { // The size of its patch depends on the training.
+			requiredBytes = min(requiredBytes, event.ReceivedBytes)
+			openingBytes = min(openingBytes, event.ReceivedBytes-event.Prefetch.ReceivedBytes)
+		} else if record.Ordinal > 1-m.scenario.Rounds.WarmupCount && record.Opening.HasNextSample() {
+			openingBytes = uint64(m.listDownloadSizes()[0])
 		}
 		record.requiredDownloadBytes += requiredBytes
-		record.downloadCount++
+		record.openingDownloadBytes += openingBytes
 	}
+	record.addPrefetch(&event.Prefetch)
 	checks, roundDuration := &m.scenario.Checks, round.Deadline.ToTime().Sub(round.OpenTime.ToTime())
 	timeLeft := roundDuration - plan.ComputeSubmitTime(downloadSize, roundDuration)
 	isLate := timeLeft < checks.TimelyMargin.ToDuration() || timeLeft-uploadDuration < checks.SpareTime.ToDuration()

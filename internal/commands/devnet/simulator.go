@@ -45,10 +45,11 @@ type simulatedUnit struct {
 	index int
 	key   *protocol.PrivateKey
 
-	// mutex is held during a round. client and scorer are set in the first one.
+	// mutex is held during a round. The other fields are set in the first one.
 	mutex  sync.Mutex
 	client *client.Client
 	scorer training.Scorer
+	copies training.CopyCache
 }
 
 // RunSimulator runs shard of the simulated units of the devnet in directory, until ctx ends.
@@ -74,7 +75,7 @@ func RunSimulator(ctx context.Context, directory string, shard Shard, output, lo
 	s.sendMessage(simulatorMessage{})
 	err = FollowRounds(ctx, s.watcher, func(result *client.SyncResult) (bool, error) {
 		for _, unit := range units {
-			go s.runRound(ctx, unit, result.View.GetRound())
+			go s.runRound(ctx, unit, result.View.GetState())
 		}
 		return false, nil
 	})
@@ -90,16 +91,27 @@ func (s *simulator) sendMessage(message simulatorMessage) {
 	_ = json.NewEncoder(s.output).Encode(message) // The pipe closes only when the launcher exits.
 }
 
-// runRound submits an update after a random delay, unless unit is not sampled or drops out.
-func (s *simulator) runRound(ctx context.Context, unit *simulatedUnit, round *protocol.Round) {
+// runRound performs the round of state for unit, and the prefetch for the next one.
+func (s *simulator) runRound(ctx context.Context, unit *simulatedUnit, state *protocol.State) {
 	unit.mutex.Lock()
 	defer unit.mutex.Unlock()
-	if !round.IsSampled(unit.key.GetPublicKey()) {
-		if unit.client != nil {
-			unit.client.CloseIdleConnections()
-		}
+	if state.Round.IsSampled(unit.key.GetPublicKey()) {
+		s.contributeUpdate(ctx, unit, &state.Round)
+	} else if unit.client != nil {
+		unit.client.CloseIdleConnections()
+	}
+	if !state.IsSampledNext(unit.key.GetPublicKey()) {
 		return
 	}
+	if _, err := s.syncUnit(ctx, unit, state.Round.Number); err == nil {
+		unit.client.RunUntilSampled(ctx, state.Round.Number, func(ctx context.Context) {
+			_ = unit.copies.Prefetch(ctx) // After a failure, the download continues in the next round.
+		})
+	}
+}
+
+// contributeUpdate submits an update after a random delay, unless unit drops out.
+func (s *simulator) contributeUpdate(ctx context.Context, unit *simulatedUnit, round *protocol.Round) {
 	arrivalDelay := time.Duration(rand.Float64() * arrivalWindowFraction * float64(s.settings.RoundPeriod))
 	if rand.Float64() < s.settings.DropoutFraction || notify.WaitForDuration(ctx, arrivalDelay) != nil {
 		return
@@ -122,8 +134,10 @@ func (s *simulator) syncUnit(ctx context.Context, unit *simulatedUnit, round uin
 		if err != nil {
 			return nil, err
 		}
-		unit.client = lightClient
-		unit.scorer = training.Scorer{Client: lightClient, Trainer: crowding.NewSyntheticTrainer(fleetSeed, unit.index), LoadCopy: unit.downloadCopy}
+		unit.client, unit.copies.Client = lightClient, lightClient
+		unit.scorer = training.Scorer{
+			Client: lightClient, Trainer: crowding.NewSyntheticTrainer(fleetSeed, unit.index), LoadCopy: unit.copies.LoadCopy,
+		}
 	}
 	result, err := unit.client.WaitForRound(ctx, round-1)
 	if err != nil {
@@ -165,7 +179,7 @@ func (u *simulatedUnit) trainUpdate(ctx context.Context, view *client.View) (blo
 	if err != nil {
 		return nil, 0, err
 	}
-	base, err := u.downloadCopy(ctx, view.GetTrainingFile(), &config.Schema)
+	base, err := u.copies.LoadCopy(ctx, view.SelectTrainingFile(u.key.GetPublicKey()), &config.Schema)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -175,12 +189,4 @@ func (u *simulatedUnit) trainUpdate(ctx context.Context, view *client.View) (blo
 	}
 	blob, err = training.EncodeUpdate(config, base, result.Model, view.GetRound(), u.key.GetPublicKey())
 	return blob, result.Loss, err
-}
-
-func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*training.Model, error) {
-	data, err := u.client.GetModel(ctx, file)
-	if err != nil {
-		return nil, err
-	}
-	return training.DecodeModel(schema, data)
 }

@@ -10,6 +10,7 @@
 //	pending.bin         the update in flight: a frame with [version, envelope], then the blob
 //	receipts/ROUND.json the latest receipts
 //	copies/HASH         the 8-bit copies of the released model and of the candidate
+//	last-copy.bin       the last downloaded or prefetched copy, from which the next one is a patch
 //	model.safetensors   the model, unless Config.ModelPath names another path
 //	forecast.json       the next 24 hours, unless Config.ForecastPath names another path
 //
@@ -101,6 +102,7 @@ type Daemon struct {
 	quota   quota
 	outages outageLog
 	scorer  training.Scorer
+	copies  training.CopyCache
 	state   state
 
 	// lastState is the copy of state that other goroutines save.
@@ -194,6 +196,7 @@ func (d *Daemon) loadState() (err error) {
 		FindLastReceipt: d.findLastReceipt, DialDatagram: d.config.DialDatagram,
 	})
 	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
+	d.copies = training.CopyCache{Client: d.client, Storage: copyFile{d, lastCopyFileName}}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.state)
 	d.lastState = d.state
 	return err

@@ -2,40 +2,55 @@ package unit
 
 import (
 	"context"
+	"io"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
-	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // lastCopyFileName holds the last downloaded copy, of any variant, from which the next one is a patch.
 const lastCopyFileName = "last-copy.bin"
 
-// downloadCopy returns the verified copy that file names.
-func (d *Daemon) downloadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) ([]byte, error) {
-	// No store knows the hash of a damaged copy, so like a missing one it causes a full download.
-	_, size, _ := aggregate.GetFileSizes(schema)
-	path := d.files.GetPath(lastCopyFileName)
-	lastHash := d.hashFile(path)
-	if lastHash == file.Hash {
-		data, _ := d.files.readLimitedFile(lastCopyFileName, int64(size+aggregate.DitheredTrailerSize))
-		if protocol.HashBytes(data) == file.Hash {
-			return data, nil
-		}
-	}
-	if lastCopy, err := d.openFile(path); err == nil {
-		defer lastCopy.Close()
-		if base, err := patch.OpenBase(schema, lastHash, lastCopy); err == nil {
-			file.Base = base
-		}
-	}
-	data, err := d.client.GetModel(ctx, file)
+// copyFile implements training.CopyStorage with the file name in the directory of daemon.
+type copyFile struct {
+	daemon *Daemon
+	name   string
+}
+
+func (f copyFile) OpenCopy() (*io.SectionReader, io.Closer, error) {
+	file, err := f.daemon.openFile(f.daemon.files.GetPath(f.name))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err := d.files.WriteFile(lastCopyFileName, data); err != nil {
-		d.logger.Warn("saving the base of the next patch failed", "error", err)
+	return file.SectionReader, file, nil
+}
+
+func (f copyFile) WriteCopy(data []byte) error {
+	err := f.daemon.files.WriteFile(f.name, data)
+	if err != nil {
+		f.daemon.logger.Warn("saving the base of the next patch failed", "error", err)
 	}
-	return data, nil
+	return err
+}
+
+// prefetchCopy is training.CopyCache.Prefetch within the monthly limit. It never takes the bytes of the round itself.
+func (d *Daemon) prefetchCopy(ctx context.Context) error {
+	file, isDue := d.copies.SelectPrefetchFile()
+	if !isDue || d.client.GetView().GetState().Units == d.refusingRegistry {
+		return nil
+	}
+	config, err := d.client.GetConfig(ctx, file.Config)
+	if err != nil {
+		return err
+	}
+	_, size, _ := aggregate.GetFileSizes(&config.Schema)
+	if !d.quota.hasCapacityFor(2*size + config.Schema.GetBlobSize() + maxHedgeBytes + protocolOverheadBytes) {
+		return errMonthlyLimit
+	}
+	if err = d.reserveBytes(size); err == nil {
+		_, err = d.copies.GetCopy(ctx, file, &config.Schema)
+	}
+	if err == nil {
+		d.logger.Debug("copy prefetched", "round", file.Round)
+	}
+	return err
 }

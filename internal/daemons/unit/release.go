@@ -59,7 +59,7 @@ func (d *Daemon) readOrDownloadCopy(file client.ModelFile, schema *protocol.Sche
 		return nil, err
 	}
 	data, err = d.downloadInBackground(file, func(ctx context.Context, file client.ModelFile) ([]byte, error) {
-		return d.downloadCopy(ctx, file, schema)
+		return d.copies.GetCopy(ctx, file, schema)
 	})
 	if err != nil {
 		return nil, err

@@ -124,13 +124,14 @@ func (d *Daemon) reserveBytes(payloadBytes int) error {
 func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schema *protocol.Schema) (*tensor.Model, error) {
 	var data []byte
 	baseFile := view.SelectTrainingFile(d.GetPublicKey())
-	baseFile.Partial, d.downloadSize = &client.PartialDownload{}, 0
+	d.downloadSize = 0
 	err := client.RetryWhileUnavailable(ctx, func() (err error) {
 		startTime, startBytes := time.Now(), d.client.GetTraffic().ReceivedBytes
-		data, err = d.downloadCopy(ctx, baseFile, schema)
+		data, err = d.copies.GetCopy(ctx, baseFile, schema)
 		// The short remainder of an interrupted download would understate the rate of the link.
 		size := int(d.client.GetTraffic().ReceivedBytes - startBytes)
-		if isResumable := baseFile.Partial.HasContentOf(baseFile.Hash); size >= d.downloadSize && (err == nil || isResumable) {
+		isResumable := d.copies.Partial.HasContentOf(baseFile.Hash)
+		if size >= d.downloadSize && (err == nil || isResumable) {
 			d.downloadDuration, d.downloadSize = time.Since(startTime), size
 		}
 		return err

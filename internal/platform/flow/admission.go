@@ -22,6 +22,8 @@ const (
 	// WorkOpening is the long poll that tells a unit of its round. The unit waits there for a
 	// quarter of the memory of a download, and sends this store no other request.
 	WorkOpening
+	// WorkPrefetch is the download of a unit of the next sample. It starts only while no earlier stage waits.
+	WorkPrefetch
 	// WorkNotice is a batch of check-ins that arrive as datagrams.
 	WorkNotice
 	// WorkRead is an anonymous request on an admitted connection.
@@ -40,13 +42,13 @@ const (
 	workCount
 
 	// signedShare indexes the share of all signed stages. Each other share has the index of its Work.
-	signedShare = WorkOpening
+	signedShare = WorkPrefetch
 )
 
 func (w Work) String() string {
 	return [workCount]string{
-		"upload", "resumed_download", "download", "excess_download", "opening", "notice", "read", "peer_handshake",
-		"handshake", "plain_connection", "poll_handshake", "deferrable_handshake",
+		"upload", "resumed_download", "download", "excess_download", "opening", "prefetch", "notice", "read",
+		"peer_handshake", "handshake", "plain_connection", "poll_handshake", "deferrable_handshake",
 	}[w]
 }
 
@@ -56,7 +58,7 @@ type Decision int
 // Decisions.
 const (
 	DecisionStarted Decision = iota
-	// DecisionExpired ends a download or an opening whose round has closed.
+	// DecisionExpired ends a download, an opening or a prefetch whose round has closed.
 	DecisionExpired
 	// DecisionAbandoned ends a request whose IsAbandoned has returned true.
 	DecisionAbandoned
@@ -150,7 +152,7 @@ func (a *Admission) CancelRequest(cancelled *AdmissionRequest) bool {
 // CloseRound ends the waiting downloads and openings, which would otherwise go before those of later rounds.
 // An upload ends with the context of its round.
 func (a *Admission) CloseRound() {
-	for work := WorkResumedDownload; work <= WorkOpening; work++ {
+	for work := WorkResumedDownload; work <= WorkPrefetch; work++ {
 		for next := a.queues[work].getFirst(nil); next != nil; next = a.queues[work].getFirst(nil) {
 			a.decideRequest(next, DecisionExpired)
 		}
@@ -293,6 +295,8 @@ func (a *Admission) takeResources(now time.Time, next *AdmissionRequest) bool {
 			a.trialOpeningTime = time.Time{}
 		}
 		return isStarted
+	case next.Work == WorkPrefetch:
+		return a.queues[WorkUpload].requestCount == 0 && excess.requestCount == 0
 	case next.Work == WorkOpening:
 		if excess.requestCount > 0 && now.Before(a.trialOpeningTime) &&
 			excess.requestCount > excessDownloadsPerPatch*excess.getFirst(nil).Link.CountRecentPatches() {

@@ -17,6 +17,8 @@ const (
 	ClassReplica
 	// ClassDownload is for what the sampled units of the open round train from.
 	ClassDownload
+	// ClassPrefetch is for the same copy when a unit of the next sample requests it.
+	ClassPrefetch
 )
 
 func (c Class) isOpenRound() bool { return c == ClassReplica || c == ClassDownload }
@@ -28,6 +30,7 @@ const Public = -1
 const (
 	replicaShare = iota
 	downloadShare
+	prefetchShare
 	controlShare
 	publicationShare
 	backgroundShare
@@ -42,6 +45,8 @@ func getShareIndex(class Class, depotIndex int) int {
 		return replicaShare
 	case class == ClassDownload:
 		return downloadShare
+	case class == ClassPrefetch:
+		return prefetchShare
 	case depotIndex != Public && class == ClassControl:
 		return firstDepotControlShare + depotIndex
 	case depotIndex != Public:
@@ -59,6 +64,8 @@ func getShareWeight(shareIndex int) float64 {
 	switch {
 	case shareIndex == replicaShare || shareIndex == downloadShare:
 		return roundWeight
+	case shareIndex == prefetchShare:
+		return prefetchWeight
 	case shareIndex == controlShare || shareIndex == backgroundShare:
 		return publicWeight
 	case shareIndex == publicationShare || shareIndex >= firstDepotBulkShare:

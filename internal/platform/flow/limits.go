@@ -69,6 +69,8 @@ const (
 	publicWeight       = 3
 	publicationWeight  = 1
 	depotControlWeight = 0.3
+	// Prefetches send nothing while the round waits for the link, and otherwise leave readers a fifth.
+	prefetchWeight = 4 * publicWeight
 	// Downloads get downloadFraction of roundWeight while replicas wait, and start at that fraction of the
 	// link while uploads wait. An update takes 1.4 downloads and 4 replicas.
 	downloadFraction = 0.22

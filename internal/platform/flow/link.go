@@ -18,10 +18,10 @@ type Link struct {
 	intervalStart    time.Time
 
 	shares [shareCount]share
-	// publications and downloads hold the open transfers of publicationShare and downloadShare.
-	publications, downloads map[*Transfer]bool
-	virtualTime             float64
-	transferCount           uint64
+	// These hold the open transfers of publicationShare, downloadShare and prefetchShare.
+	publications, downloads, prefetches map[*Transfer]bool
+	virtualTime                         float64
+	transferCount                       uint64
 	// idleTime is when the link will have sent all granted bytes.
 	idleTime time.Time
 	// emptyTime is when the link last had no queue.
@@ -55,6 +55,7 @@ type Link struct {
 // NewLink returns an idle link whose outgoing queue getQueueingDelay measures.
 func NewLink(getQueueingDelay func() time.Duration) *Link {
 	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, spareFraction: 1, publications: map[*Transfer]bool{}, downloads: map[*Transfer]bool{}}
+	l.prefetches = map[*Transfer]bool{}
 	for index := range l.shares {
 		l.shares[index] = share{weight: getShareWeight(index), addressLoads: map[netip.Prefix]addressLoad{}}
 	}
@@ -79,10 +80,11 @@ func (l *Link) StartRound(modelSize int) {
 }
 
 // CloseRound makes the public yield to the exchange of sums, until StartRound. The running downloads can no
-// longer end in an update, and become ClassBackground.
+// longer end in an update, and become ClassBackground, as do the prefetches.
 func (l *Link) CloseRound() {
 	l.isPublishing, l.roundTransferCount = true, l.roundTransferCount-len(l.downloads)
 	l.moveToBackground(&l.shares[downloadShare], l.downloads)
+	l.moveToBackground(&l.shares[prefetchShare], l.prefetches)
 }
 
 // moveToBackground empties outdated and transfers, which are all that it has.
@@ -216,6 +218,8 @@ func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 	}
 	if shareIndex == publicationShare {
 		l.publications[opened] = true
+	} else if shareIndex == prefetchShare {
+		l.prefetches[opened] = true
 	} else if spec.Class.isOpenRound() {
 		l.roundTransferCount++
 	}
@@ -227,6 +231,7 @@ func (l *Link) CloseTransfer(closed *Transfer) {
 	closed.share.removeTransfer(closed)
 	delete(l.publications, closed)
 	delete(l.downloads, closed)
+	delete(l.prefetches, closed)
 	if closed.prepaidSize > 0 && l.downloadRate > 0 {
 		refund := computeDuration(closed.prepaidSize, l.downloadRate)
 		l.downloadTime, l.excessDownloadTime = l.downloadTime.Add(-refund), l.excessDownloadTime.Add(-refund)
@@ -240,7 +245,8 @@ func (l *Link) CloseTransfer(closed *Transfer) {
 func (l *Link) RequestWrite(now time.Time, requested *Write) (isGranted bool) {
 	transfer := requested.Transfer
 	// The capacity may have been overestimated at the admission.
-	if transfer.spec.Class == ClassDownload && l.IsExcessDownload(transfer.spec.UnitSize) {
+	hasUnitShare := transfer.spec.Class == ClassDownload || transfer.spec.Class == ClassPrefetch
+	if hasUnitShare && l.IsExcessDownload(transfer.spec.UnitSize) {
 		transfer.rank = float64(transfer.spec.UnitSize)
 	}
 	// A probe must not measure the queue of the process.
@@ -300,7 +306,7 @@ func (l *Link) getReadyTime(transfer *Transfer) time.Time {
 }
 
 func (l *Link) usesSpareCapacity(transfer *Transfer) bool {
-	isBulk := transfer.spec.Class == ClassPublication || transfer.spec.Class == ClassBackground
+	isBulk := transfer.spec.Class != ClassControl && !transfer.spec.Class.isOpenRound()
 	return isBulk && (transfer.spec.DepotIndex == Public || l.roundTransferCount > 0)
 }
 
@@ -310,6 +316,7 @@ func (l *Link) selectShare(now time.Time) (selected *share) {
 		candidate := &l.shares[index]
 		switch {
 		case len(candidate.writes) == 0 || l.getReadyTime(candidate.writes[0].Transfer).After(now):
+		case index == prefetchShare && l.CountRoundBacklog() > 0:
 		case candidate.writes[0].Transfer.hasAllowance():
 			return candidate
 		case selected == nil || candidate.finishTag < selected.finishTag:

@@ -14,7 +14,7 @@ type TransferSpec struct {
 	Address netip.Prefix
 	// Size is the expected number of bytes.
 	Size int
-	// UnitSize, for ClassDownload, is Size plus the bytes of the unit's earlier downloads in the round.
+	// UnitSize, for ClassDownload and ClassPrefetch, is Size plus the unit's earlier bytes of that class in the round.
 	UnitSize int
 	IsPatch  bool
 }
@@ -74,7 +74,7 @@ type addressLoad struct{ transferCount, totalSize float64 }
 // for no more bytes than its address has requested, so a stream of smaller ones does not starve it.
 func (s *share) addTransfer(added *Transfer) {
 	added.share = s
-	if !added.spec.Class.isOpenRound() {
+	if !added.spec.Class.isOpenRound() && added.spec.Class != ClassPrefetch {
 		load := s.changeAddressLoad(added, 1)
 		added.rank = s.addressSize + min(float64(added.spec.Size)*load.transferCount, load.totalSize)
 	}

@@ -14,13 +14,13 @@ import (
 func ServePatch(
 	writer http.ResponseWriter, request *http.Request, base protocol.Hash, body patch.Body, onReadError func(),
 ) error {
-	firstIndex, err := parseSegmentIndex(request, len(body.Offsets)-1)
+	firstIndex, endIndex, err := parseSegmentRange(request, len(body.Offsets)-1)
 	if err != nil {
 		return err
 	}
 	writer.Header().Set(httpapi.HeaderPatchBase, base.String())
 	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(body.ContentSize))
-	writer.Header().Set("Content-Length", strconv.Itoa(body.GetSize()-body.Offsets[firstIndex]))
+	writer.Header().Set("Content-Length", strconv.Itoa(body.Offsets[endIndex]-body.Offsets[firstIndex]))
 	// Thousands of responses may wait for their turn, so one from memory takes no buffer.
 	var buffer *recordBuffer
 	if body.Memory == nil {
@@ -28,8 +28,8 @@ func ServePatch(
 		defer recordBuffers.Put(buffer)
 	}
 	// After an error, the client sees a body below Content-Length, or has received the error.
-	for offset := body.Offsets[firstIndex]; offset < body.GetSize() && err == nil; {
-		end := min(body.GetSize(), (offset/protocol.SegmentSize+1)*protocol.SegmentSize)
+	for offset := body.Offsets[firstIndex]; offset < body.Offsets[endIndex] && err == nil; {
+		end := min(body.Offsets[endIndex], (offset/protocol.SegmentSize+1)*protocol.SegmentSize)
 		if body.Memory != nil {
 			err = writeBodyPart(writer, request, body.Memory[offset:end])
 		} else if _, err = body.File.ReadAt(buffer[:end-offset], int64(offset)); err != nil {

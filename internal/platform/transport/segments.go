@@ -77,25 +77,25 @@ func WriteProgress(writer http.ResponseWriter, progress *httpapi.UploadProgress)
 	maps.Copy(header, finalHeader)
 }
 
-func parseSegmentIndex(request *http.Request, segmentCount int) (int, error) {
+// parseSegmentRange returns the segments that request selects among segmentCount.
+func parseSegmentRange(request *http.Request, segmentCount int) (firstIndex, endIndex int, err error) {
 	index, err := ParseQueryUint(request, httpapi.QuerySegment, 0)
-	if err == nil && index >= uint64(segmentCount) {
-		err = protocol.Errorf(protocol.CodeInvalidValue, "%s is %d, expected below %d", httpapi.QuerySegment, index, segmentCount)
+	if err != nil {
+		return 0, 0, err
+	} else if index >= uint64(segmentCount) {
+		return 0, 0, protocol.Errorf(protocol.CodeInvalidValue, "%s is %d, expected below %d",
+			httpapi.QuerySegment, index, segmentCount)
 	}
-	return int(index), err
+	count, err := ParseQueryUint(request, httpapi.QuerySegmentCount, uint64(segmentCount))
+	return int(index), int(index + min(count, uint64(segmentCount)-index)), err
 }
 
 // ServeSegments answers a request with httpapi.QuerySegment for content, whose chain is complete.
 func ServeSegments(writer http.ResponseWriter, request *http.Request, chain protocol.SegmentChain, content io.ReaderAt) error {
-	firstIndex, err := parseSegmentIndex(request, chain.CountVerified())
+	firstIndex, endIndex, err := parseSegmentRange(request, chain.CountVerified())
 	if err != nil {
 		return err
 	}
-	segmentCount, err := ParseQueryUint(request, httpapi.QuerySegmentCount, uint64(chain.CountVerified()))
-	if err != nil {
-		return err
-	}
-	endIndex := firstIndex + int(min(segmentCount, uint64(chain.CountVerified()-firstIndex)))
 	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(chain.GetSize()))
 	writer.Header().Set("Content-Length", strconv.Itoa(protocol.SumFrameRange(chain.GetSize(), firstIndex, endIndex)))
 	buffer := recordBuffers.Get().(*recordBuffer)

@@ -66,11 +66,17 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 	current := &snapshot.State.Round.BaseModel
 	_, isCopy := current.FindCopyVariant(hash)
 	isSampled := isCopy && h.SampledUnits.AcceptDownload(snapshot, writer, request)
+	var isPrefetch bool
 	if hash == current.Model {
 		setTrafficClass(writer, flow.ClassPublication)
+	} else if isCopy && !isSampled {
+		var err error
+		if isPrefetch, err = h.SampledUnits.AdmitPrefetch(snapshot, writer, request); err != nil {
+			return err
+		}
 	}
 	if request.URL.Query().Has(httpapi.QueryBase) {
-		return h.servePatch(writer, request, snapshot, hash, isSampled)
+		return h.servePatch(writer, request, snapshot, hash, isSampled, isPrefetch)
 	}
 	return h.serveFile(writer, request, hash, transport.CacheImmutable)
 }

@@ -74,6 +74,8 @@ type pacedWriter struct {
 	// unitSize, unless nil, counts the bytes of a unit's downloads. unsentSize of them are returned at the end.
 	unitSize   *atomic.Int64
 	unsentSize int
+	// A prefetch of a unit that has maxEarlierSize bytes already gets flow.ClassBackground.
+	maxEarlierSize int
 }
 
 func (w *pacedWriter) WriteHeader(status int) {
@@ -110,6 +112,12 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 	if depotIndex, isDepot := peers.FindCallerDepot(ctx); isDepot {
 		spec.DepotIndex = depotIndex
 	}
+	if w.unitSize != nil && class != flow.ClassControl {
+		spec.UnitSize, w.unsentSize = int(w.unitSize.Add(int64(totalSize))), w.unsentSize+totalSize
+	}
+	if class == flow.ClassPrefetch && spec.UnitSize-totalSize >= w.maxEarlierSize {
+		spec.Class = flow.ClassBackground
+	}
 	// A sampled unit waits at several depots, and the others at only one.
 	if class == flow.ClassDownload {
 		work := flow.WorkDownload
@@ -117,9 +125,6 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 			work = flow.WorkResumedDownload
 		}
 		spec.IsPatch = w.Header().Get(httpapi.HeaderPatchBase) != ""
-		if w.unitSize != nil {
-			spec.UnitSize, w.unsentSize = int(w.unitSize.Add(int64(totalSize))), w.unsentSize+totalSize
-		}
 		download := flow.AdmissionRequest{Work: work, Link: w.mux.pacer, Spec: spec}
 		if err := w.mux.admission.Wait(ctx, download); err != nil {
 			return err

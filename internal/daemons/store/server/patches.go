@@ -39,7 +39,9 @@ func selectCacheControl(request *http.Request, cacheControl string) string {
 
 // servePatch answers a request with httpapi.QueryBase. It sends the whole file unless that is a copy
 // that units use now, this store has the base, and the patch is within the budget of h.patches.
-func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Request, snapshot *chain.Snapshot, target protocol.Hash, isSampled bool) error {
+func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Request, snapshot *chain.Snapshot,
+	target protocol.Hash, isSampled, isPrefetch bool,
+) error {
 	base, err := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase))
 	if err != nil {
 		return protocol.Errorf(protocol.CodeMalformed, "query parameter %s: %v", httpapi.QueryBase, err)
@@ -47,7 +49,7 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	var encoded *encodedPatch
 	used, isUsed := findUsedCopy(&snapshot.State, target)
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
-		demand := h.assessDemand(snapshot, key, isSampled)
+		demand := h.assessDemand(snapshot, key, isSampled || isPrefetch)
 		demand.address = transport.ParseAddressPrefix(request.RemoteAddr)
 		encoded = h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
 			return h.encodePatch(key, h.Models.OpenFile)

@@ -17,6 +17,11 @@ type SampledUnits struct {
 	// StoreKey is the key to which an authorization must be bound.
 	StoreKey protocol.PublicKey
 
+	downloads, prefetches downloadCounter
+}
+
+// downloadCounter holds the requests of one kind in the latest round.
+type downloadCounter struct {
 	mutex sync.Mutex
 	// downloads holds those of each unit in round.
 	round     uint64
@@ -40,17 +45,25 @@ func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, writer http.Resp
 	if snapshot.CheckEnvelope(&expected) != nil || !authorization.IsValid(snapshot.NetworkID, s.StoreKey) {
 		return false
 	}
-	transport.ProtectConnection(request, authorization.Unit)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.round < authorization.Round {
-		s.round, s.downloads = authorization.Round, map[protocol.PublicKey]*unitDownloads{}
-	}
-	downloads := cmp.Or(s.downloads[authorization.Unit], &unitDownloads{})
-	s.downloads[authorization.Unit] = downloads
-	if downloads.count++; downloads.count > maxDownloadsPerUnit {
+	unitSize, requestCount := s.downloads.countRequest(request, authorization.Round, authorization.Unit)
+	if requestCount > maxDownloadsPerUnit {
 		return false
 	}
-	setUnitDownload(writer, &downloads.size)
+	setUnitDownload(writer, unitSize)
 	return true
+}
+
+// countRequest protects the connection of request, and returns the bytes and the requests of unit in round.
+func (c *downloadCounter) countRequest(request *http.Request, round uint64, unit protocol.PublicKey,
+) (size *atomic.Int64, requestCount int) {
+	transport.ProtectConnection(request, unit)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.round < round {
+		c.round, c.downloads = round, map[protocol.PublicKey]*unitDownloads{}
+	}
+	downloads := cmp.Or(c.downloads[unit], &unitDownloads{})
+	c.downloads[unit] = downloads
+	downloads.count++
+	return &downloads.size, downloads.count
 }

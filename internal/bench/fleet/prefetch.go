@@ -1,0 +1,67 @@
+package fleet
+
+import (
+	"context"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+)
+
+// Prefetch describes the prefetch of a unit in the round before that of its Event.
+type Prefetch struct {
+	// EndTime is when the unit held the copy of that round. It is zero if the prefetch was unfinished at the opening.
+	EndTime time.Time `json:"end_time,omitzero"`
+	// These fields are parts of the figures of the Event.
+	ReceivedBytes   uint64 `json:"received_bytes"`
+	ConnectionCount uint64 `json:"connection_count"`
+	FailoverCount   int    `json:"failover_count"`
+
+	// round is the round of the Event.
+	round uint64
+}
+
+// prefetchCopy prefetches as a real unit does, unless the fleet keeps no copies.
+//
+// With Config.PastCopies, a copy with an age of n rounds at the opening has n-1 now. The prefetched copy then counts
+// as the past copy of age 1, because random updates change a model less than training does.
+func (u *simulatedUnit) prefetchCopy(ctx context.Context) {
+	config, pastCopies := &u.simulator.config, u.simulator.copies.pastCopies
+	file, isDue := u.client.SelectPrefetchFile()
+	if !isDue || len(pastCopies) == 0 && !config.KeepsCopies {
+		return
+	}
+	u.prefetch = Prefetch{round: file.Round + 1}
+	copyFile := u.client.GetView().GetTrainingFile()
+	last, hasCopy := u.findLastCopy(file.Round), u.lastCopy.Hash == copyFile.Hash
+	var next *sharedCopy
+	if len(pastCopies) > 0 {
+		index := config.DrawPastCopyIndex(u.index, u.prefetch.round, len(pastCopies))
+		last, next, hasCopy = pastCopies[max(0, index-1)], pastCopies[0], index == 0
+	} else {
+		next, _ = u.simulator.getSharedCopy(ctx, copyFile) // Without it, an unfinished prefetch is lost.
+	}
+	if !hasCopy {
+		u.partial.DiscardedCopy = next.selectBase(u, file.Variant)
+		file.Base, file.Partial = last.selectBase(u, file.Variant), &u.partial
+		if u.measurePrefetch(ctx, file) != nil {
+			return
+		}
+	}
+	if u.prefetch.EndTime = time.Now(); config.KeepsCopies {
+		u.lastCopy = copyFile
+	}
+}
+
+func (u *simulatedUnit) measurePrefetch(ctx context.Context, file client.ModelFile) error {
+	readCounters := func() (receivedBytes, connectionCount uint64, failoverCount int) {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		return u.client.GetTraffic().ReceivedBytes, u.link.dialCount.Load(), u.failoverCount
+	}
+	startBytes, startConnectionCount, startFailoverCount := readCounters()
+	_, err := u.client.DownloadModel(ctx, file, nil)
+	receivedBytes, connectionCount, failoverCount := readCounters()
+	u.prefetch.ReceivedBytes, u.prefetch.FailoverCount = receivedBytes-startBytes, failoverCount-startFailoverCount
+	u.prefetch.ConnectionCount = connectionCount - startConnectionCount
+	return err
+}

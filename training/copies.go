@@ -1,0 +1,130 @@
+package training
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"io/fs"
+	"strings"
+	"unique"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// CopyStorage keeps one copy. It may lose or damage it, which costs one download of a whole copy.
+type CopyStorage interface {
+	// OpenCopy returns the data of the last WriteCopy, until the caller closes closer.
+	OpenCopy() (content *io.SectionReader, closer io.Closer, err error)
+	WriteCopy(data []byte) error
+}
+
+// CopyCache downloads each copy of a model as a patch from the previous one. It is not safe for concurrent use.
+type CopyCache struct {
+	Client *client.Client
+	// Storage is by default memory, which the caches of one process share for equal copies.
+	Storage CopyStorage
+	// Partial holds an unfinished download. It is the default of client.ModelFile.Partial.
+	Partial client.PartialDownload
+
+	// writtenHash is that of the last WriteCopy. After its writeErr, a prefetch would only add traffic.
+	writtenHash protocol.Hash
+	writeErr    error
+}
+
+// Prefetch updates the copy to that of the open round if the next round samples the unit, and otherwise does
+// nothing. Call it once per round, within Client.RunUntilSampled. After a failure the unit still takes part.
+func (c *CopyCache) Prefetch(ctx context.Context) error {
+	file, isDue := c.SelectPrefetchFile()
+	if !isDue {
+		return nil
+	}
+	config, err := c.Client.GetConfig(ctx, file.Config)
+	if err == nil {
+		_, err = c.GetCopy(ctx, file, &config.Schema)
+	}
+	return err
+}
+
+// SelectPrefetchFile is Client.SelectPrefetchFile for a copy that the cache lacks.
+func (c *CopyCache) SelectPrefetchFile() (file client.ModelFile, isDue bool) {
+	if file, isDue = c.Client.SelectPrefetchFile(); !isDue || c.writeErr != nil || c.writtenHash == file.Hash {
+		return file, false
+	}
+	content, closer, err := c.getStorage().OpenCopy()
+	if err != nil {
+		return file, true
+	}
+	defer closer.Close()
+	return file, hashCopy(content) != file.Hash
+}
+
+// LoadCopy is GetCopy and DecodeModel. It suits Scorer.LoadCopy.
+func (c *CopyCache) LoadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*Model, error) {
+	data, err := c.GetCopy(ctx, file, schema)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeModel(schema, data)
+}
+
+// GetCopy returns the verified copy under schema that file names. It keeps that, unless it holds a prefetched one.
+func (c *CopyCache) GetCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) ([]byte, error) {
+	var hash protocol.Hash
+	if content, closer, err := c.getStorage().OpenCopy(); err == nil {
+		defer closer.Close()
+		if hash = hashCopy(content); hash == file.Hash {
+			data := make([]byte, content.Size())
+			if _, _ = content.ReadAt(data, 0); protocol.HashBytes(data) == file.Hash { // The hash detects an error.
+				return data, nil
+			}
+		}
+		// No store knows the hash of a damaged copy, so like a missing one it causes a full download.
+		if base, err := patch.OpenBase(schema, hash, content); err == nil {
+			file.Base = base
+		}
+	}
+	if file.Partial == nil {
+		file.Partial = &c.Partial
+	}
+	data, err := c.Client.GetModel(ctx, file)
+	if prefetched, isDue := c.Client.SelectPrefetchFile(); err == nil && (!isDue || prefetched.Hash != hash) {
+		c.writtenHash, c.writeErr = file.Hash, c.Storage.WriteCopy(data)
+	}
+	return data, err
+}
+
+func (c *CopyCache) getStorage() CopyStorage {
+	if c.Storage == nil {
+		c.Storage = &memoryCopy{}
+	}
+	return c.Storage
+}
+
+// hashCopy returns zero if content is unreadable or exceeds the size of any copy.
+func hashCopy(content *io.SectionReader) protocol.Hash {
+	hasher := sha256.New()
+	if content.Size() > protocol.MaxModelFileSize {
+		return protocol.Hash{}
+	} else if _, err := io.Copy(hasher, io.NewSectionReader(content, 0, content.Size())); err != nil {
+		return protocol.Hash{}
+	}
+	return protocol.Hash(hasher.Sum(nil))
+}
+
+// memoryCopy implements CopyStorage.
+type memoryCopy struct{ data unique.Handle[string] }
+
+func (m *memoryCopy) OpenCopy() (*io.SectionReader, io.Closer, error) {
+	if m.data == (unique.Handle[string]{}) {
+		return nil, nil, fs.ErrNotExist
+	}
+	reader := strings.NewReader(m.data.Value())
+	return io.NewSectionReader(reader, 0, reader.Size()), io.NopCloser(reader), nil
+}
+
+func (m *memoryCopy) WriteCopy(data []byte) error {
+	m.data = unique.Make(string(data))
+	return nil
+}
