@@ -20,18 +20,18 @@ import (
 // GetBlob fills buffer with the blob of an update from the manifest of round. The length of
 // buffer is the blob size of the round's schema. Concurrent calls share one queue, which limits the
 // requests to each depot, so a caller should make as many as it has buffers for.
-func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.CommittedUpdate, buffer []byte) error {
+func (t *Task) GetBlob(ctx context.Context, round uint64, update *protocol.CommittedUpdate, buffer []byte) error {
 	path := httpapi.FormatBlobPath(round, update.Unit)
-	sources, holderCount := c.sources.listBlobSources(round, update)
+	sources, holderCount := t.sources.listBlobSources(round, update)
 	var isBufferUsed, isExpiryClaimed atomic.Bool
-	siblings := siblingLimit{retryable: map[source]bool{}, maxDuration: 2 * slowBodyFactor * c.getFailoverTimeout()}
+	siblings := siblingLimit{retryable: map[source]bool{}, maxDuration: 2 * slowBodyFactor * t.getFailoverTimeout()}
 	// One of three depots is honest, so their claims of expiry end the wait for a silent one.
 	jobContext, stopJob := context.WithCancel(ctx)
 	defer stopJob()
 	var claimingDepots protocol.DepotSet
-	err := c.runWithRetries(ctx, sources, "GET "+path, func(policy *retryPolicy) error {
-		blob, _, err := c.blobQueue.AddJob(jobContext, hedge.Job[source]{
-			Sources: sources, HolderCount: holderCount, InitialDuration: c.getFailoverTimeout() / hedgesPerFailoverTimeout,
+	err := t.runWithRetries(ctx, sources, "GET "+path, func(policy *retryPolicy) error {
+		blob, _, err := t.blobQueue.AddJob(jobContext, hedge.Job[source]{
+			Sources: sources, HolderCount: holderCount, InitialDuration: t.getFailoverTimeout() / hedgesPerFailoverTimeout,
 			OnFailure: func(store source, failureIndex int, err error) (time.Duration, bool) {
 				if errors.Is(err, errSiblingOmitted) {
 					return hedge.NoRetry, false
@@ -39,7 +39,7 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 				delay, isRetryable := policy.recordFailure(store, failureIndex, err)
 				siblings.setRetryable(store, isRetryable)
 				if getResponseCode(err) == protocol.CodeExpired && store.depotIndex >= 0 {
-					if claimingDepots = claimingDepots.Add(store.depotIndex); claimingDepots.Len() >= c.GetCommittee().GetWeakQuorum() {
+					if claimingDepots = claimingDepots.Add(store.depotIndex); claimingDepots.Len() >= t.GetCommittee().GetWeakQuorum() {
 						stopJob()
 					}
 				}
@@ -54,7 +54,7 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 				if isBufferUsed.Swap(true) {
 					destination = make([]byte, len(buffer))
 				}
-				responseDelay, err := c.readBlob(ctx, store, policy.startRequest(), path, update.Blob, destination)
+				responseDelay, err := t.readBlob(ctx, store, policy.startRequest(), path, update.Blob, destination)
 				if getResponseCode(err) == "" {
 					siblings.addDuration(store, time.Since(startTime))
 				}
@@ -65,11 +65,11 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 		copy(buffer, blob)
 		return err
 	})
-	return c.convertExpiry(ctx, path, err, isExpiryClaimed.Load(), func(state *protocol.State) bool {
+	return t.convertExpiry(ctx, path, err, isExpiryClaimed.Load(), func(state *protocol.State) bool {
 		if round < state.BlobsRetainedFrom || round >= state.VoidBlobsRetainedFrom {
 			return round < state.BlobsRetainedFrom
 		}
-		summary, err := c.GetSummary(ctx, round)
+		summary, err := t.GetSummary(ctx, round)
 		return err == nil && state.HasExpiredBlobs(summary)
 	})
 }
@@ -142,19 +142,24 @@ func (c *Client) readBlob(ctx context.Context, store source, limits *timeouts, p
 // convertExpiry replaces err, the result of a read of path, with ErrExpired if isExpired accepts a
 // verified state. isClaimed tells whether a source said so, which is not enough. Invalid data is no sign of
 // expiry, so its error stands unless faulty depots explain it.
-func (c *Client) convertExpiry(ctx context.Context, path string, err error, isClaimed bool, isExpired func(*protocol.State) bool) error {
+func (t *Task) convertExpiry(ctx context.Context, path string, err error, isClaimed bool, isExpired func(*protocol.State) bool) error {
 	if err == nil || isFatal(err) || ctx.Err() != nil || errors.Is(err, ErrVerification) && !isOutage(err) {
 		return err
 	}
-	view := c.GetView()
-	if isClaimed && (view == nil || !isExpired(view.GetState())) {
+	hasExpired := func() bool {
+		if t.Client.GetView() == nil {
+			return false
+		}
+		view, err := t.requireView(ctx)
+		return err == nil && isExpired(view.GetState())
+	}
+	if isClaimed && !hasExpired() {
 		// The content may have expired after the view. If this Sync fails, err stands.
-		if _, syncErr := c.Sync(ctx); isFatal(syncErr) {
+		if _, syncErr := t.Client.Sync(ctx); isFatal(syncErr) {
 			return syncErr
 		}
-		view = c.GetView()
 	}
-	if view != nil && isExpired(view.GetState()) {
+	if hasExpired() {
 		return fmt.Errorf("GET %s: %w", path, ErrExpired)
 	}
 	return err

@@ -19,13 +19,13 @@ type modelChange struct {
 
 // findDiscardingChange returns the rollback or return that has discarded the training of the round of
 // summary, or nil. It reads every later summary.
-func (c *Client) findDiscardingChange(ctx context.Context, summary *protocol.Summary) (*modelChange, error) {
-	view := c.GetView()
-	changes, skipped, err := c.listReturns(ctx, view.GetState(), summary.Index)
+func (t *Task) findDiscardingChange(ctx context.Context, summary *protocol.Summary) (*modelChange, error) {
+	view := t.GetView()
+	changes, skipped, err := t.listReturns(ctx, view.GetState(), summary.Index)
 	if err != nil {
 		return nil, err
 	}
-	records, err := c.ListProposals(ctx, summary.OpenHeight, view.GetHeight())
+	records, err := t.listOwnProposals(ctx, summary.OpenHeight, view.GetHeight())
 	for _, record := range records {
 		change := modelChange{release.ModelChange{Round: record.Round, BaseRound: record.Round}, record.Height, ""}
 		if record.Action == "roll_back_model" {

@@ -38,8 +38,8 @@ type Explanation struct {
 }
 
 // ExplainUpdate explains the outcome for unit in a round that is closed in the view.
-func (c *Client) ExplainUpdate(ctx context.Context, round uint64, unit protocol.PublicKey) (*Explanation, error) {
-	manifest, err := c.GetManifest(ctx, round)
+func (t *Task) ExplainUpdate(ctx context.Context, round uint64, unit protocol.PublicKey) (*Explanation, error) {
+	manifest, err := t.GetManifest(ctx, round)
 	if err != nil {
 		return nil, err
 	}
@@ -49,15 +49,15 @@ func (c *Client) ExplainUpdate(ctx context.Context, round uint64, unit protocol.
 		return e, nil
 	}
 	var summary *protocol.Summary
-	if round < c.GetView().GetRound().Number {
-		if summary, err = c.GetSummary(ctx, round); err != nil {
+	if round < t.GetView().GetRound().Number {
+		if summary, err = t.GetSummary(ctx, round); err != nil {
 			return nil, err
 		}
 	}
 	e.Update, e.Exclusion = manifest.FindUpdate(unit), manifest.FindExclusion(unit)
 	cutoffTime := manifest.CutoffTime
-	if e.Update == nil && c.GetView().GetState().TimeOffset != 0 {
-		cutoff, err := c.GetHeader(ctx, manifest.CutoffHeight)
+	if e.Update == nil && t.GetView().GetState().TimeOffset != 0 {
+		cutoff, err := t.GetHeader(ctx, manifest.CutoffHeight)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +67,7 @@ func (c *Client) ExplainUpdate(ctx context.Context, round uint64, unit protocol.
 	if e.Status != StatusCounted {
 		return e, nil
 	}
-	change, err := c.findDiscardingChange(ctx, summary)
+	change, err := t.findDiscardingChange(ctx, summary)
 	if err != nil {
 		return nil, fmt.Errorf("%s, but the search for a later rollback failed: %w", e.Reason, err)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
@@ -90,8 +91,8 @@ func (c *Client) GetHeader(ctx context.Context, height uint64) (*protocol.Header
 
 // GetSummary returns the summary that covers round. It fails with ErrUnavailable if the round
 // has no outcome in the view.
-func (c *Client) GetSummary(ctx context.Context, round uint64) (*protocol.Summary, error) {
-	view, err := c.requireView(ctx)
+func (t *Task) GetSummary(ctx context.Context, round uint64) (*protocol.Summary, error) {
+	view, err := t.requireView(ctx)
 	switch {
 	case err != nil:
 		return nil, err
@@ -100,52 +101,58 @@ func (c *Client) GetSummary(ctx context.Context, round uint64) (*protocol.Summar
 	case round >= view.LastSummary.FirstRound:
 		return view.LastSummary, nil
 	}
-	return fetchProvenValue(ctx, c, c.sources.listForRead(), httpapi.FormatRoundPath(round),
+	return fetchProvenValue(ctx, t.Client, t.sources.listForRead(), httpapi.FormatTaskPath(t.name, httpapi.FormatRoundPath(round)),
 		func(ctx context.Context, source source, limits *timeouts, summary *protocol.Summary) error {
 			if round < summary.FirstRound || round > summary.Round || summary.Height > view.GetHeight() {
 				return markInvalid(fmt.Errorf("summary of rounds %d to %d at height %d does not cover round %d up to height %d",
 					summary.FirstRound, summary.Round, summary.Height, round, view.GetHeight()))
 			}
-			return c.verifySummary(ctx, source, limits, summary)
+			return t.verifySummary(ctx, source, limits, summary)
 		})
 }
 
 // verifySummary checks summary against the state at its height. That state names it directly, or
 // names the skipped range that the same block recorded after it.
-func (c *Client) verifySummary(ctx context.Context, source source, limits *timeouts, summary *protocol.Summary) error {
-	log := c.GetView().Head.Checkpoint.Checkpoint
-	proof, err := requestProof[protocol.HeaderProof](ctx, c, source, limits, transport.Request{Path: httpapi.FormatHeaderProofPath(summary.Height, log.Size)})
+func (t *Task) verifySummary(ctx context.Context, source source, limits *timeouts, summary *protocol.Summary) error {
+	log := t.GetView().Head.Checkpoint.Checkpoint
+	proof, err := requestProof[protocol.HeaderProof](ctx, t.Client, source, limits, transport.Request{Path: httpapi.FormatHeaderProofPath(summary.Height, log.Size)})
 	if err != nil {
 		return err
 	}
 	if err := checkpoint.VerifyHeaderAt(proof, summary.Height, log); err != nil {
 		return markInvalid(err)
 	}
+	state, err := proof.State.LoadTask(t.name, t.NewObjectSource(ctx))
+	if protocol.GetErrorCode(err) == protocol.CodeNotFound && !errors.Is(err, ErrUnavailable) {
+		return markInvalid(err) // The summary names a height before the task.
+	} else if err != nil {
+		return err
+	}
 	chain := []protocol.Summary{*summary}
-	if proof.State.SummaryCount == summary.Index+2 {
-		next, err := requestProof[protocol.Summary](ctx, c, source, limits, transport.Request{Path: httpapi.FormatObjectPath(proof.State.LastSummary)})
+	if state.SummaryCount == summary.Index+2 {
+		next, err := requestProof[protocol.Summary](ctx, t.Client, source, limits, transport.Request{Path: httpapi.FormatObjectPath(state.LastSummary)})
 		if err != nil {
 			return err
 		}
 		chain = append(chain, *next)
 	}
-	return markInvalid(checkpoint.VerifySummaryChain(chain, len(chain), proof.State.LastSummary))
+	return markInvalid(checkpoint.VerifySummaryChain(chain, len(chain), state.LastSummary))
 }
 
 // GetManifest returns the manifest of a round that is closed in the view, or nil for a skipped
 // round, which has none.
-func (c *Client) GetManifest(ctx context.Context, round uint64) (*protocol.Manifest, error) {
-	view, err := c.requireView(ctx)
+func (t *Task) GetManifest(ctx context.Context, round uint64) (*protocol.Manifest, error) {
+	view, err := t.requireView(ctx)
 	if err != nil {
 		return nil, err
 	}
 	hash, sampledCount := view.GetRound().Manifest, view.GetRound().SampledCount
-	if round != view.GetRound().Number || view.GetRound().Phase != protocol.PhaseAggregating {
-		summary, err := c.GetSummary(ctx, round)
+	if round != view.GetRound().Number || hash == (protocol.Hash{}) {
+		summary, err := t.GetSummary(ctx, round)
 		if err != nil || summary.Reason == protocol.ReasonSkipped {
 			return nil, err
 		}
 		hash, sampledCount = summary.Manifest, summary.SampledCount
 	}
-	return decodeObject[protocol.Manifest](c.downloadObject(ctx, hash, httpapi.MaxProofSize+int64(sampledCount)*maxManifestSizePerUnit))
+	return decodeObject[protocol.Manifest](t.downloadObject(ctx, hash, httpapi.MaxProofSize+int64(sampledCount)*maxManifestSizePerUnit))
 }

@@ -10,7 +10,7 @@ import (
 // FindModelRound returns the round by which users select model, a result of view.GetTrainingModel
 // or view.GetReleasedModel. That is model.Round, except in the round after a rollback or return,
 // where it is the restored round. The model of a replacement has no round until one ends.
-func (c *Client) FindModelRound(ctx context.Context, view *View, model protocol.RoundModel) (round uint64, hasRound bool, err error) {
+func (t *Task) FindModelRound(ctx context.Context, view *View, model protocol.RoundModel) (round uint64, hasRound bool, err error) {
 	last, released := view.LastSummary, view.GetState().Release.Released
 	switch {
 	case last == nil || last.Model == model.Model:
@@ -19,16 +19,16 @@ func (c *Client) FindModelRound(ctx context.Context, view *View, model protocol.
 		return released.Round, true, nil
 	}
 	for last.Reason == protocol.ReasonSkipped && last.FirstRound > 1 {
-		if last, err = c.GetSummary(ctx, last.FirstRound-1); err != nil {
+		if last, err = t.GetSummary(ctx, last.FirstRound-1); err != nil {
 			return 0, false, err
 		}
 	}
-	proposals, err := c.ListProposals(ctx, last.OpenHeight-1, view.GetRound().OpenHeight)
+	proposals, err := t.listOwnProposals(ctx, last.OpenHeight-1, view.GetRound().OpenHeight)
 	for _, proposal := range slices.Backward(proposals) {
 		if proposal.TargetRound == nil {
 			continue
 		}
-		if target, err := c.GetRoundModel(ctx, *proposal.TargetRound); err != nil || target.Model.Model == model.Model.Model {
+		if target, err := t.GetRoundModel(ctx, *proposal.TargetRound); err != nil || target.Model.Model == model.Model.Model {
 			return target.Round, err == nil, err
 		}
 	}

@@ -30,16 +30,32 @@ func (v *View) SelectTrainingFile(unit protocol.PublicKey) ModelFile {
 	return file
 }
 
-// GetRoundModel returns the model after a finished round. Round 0 is the genesis.
-func (c *Client) GetRoundModel(ctx context.Context, round uint64) (protocol.RoundModel, error) {
-	if genesis := &c.network.Genesis; round == 0 {
-		return protocol.RoundModel{Model: genesis.Model, Config: protocol.HashValue(&genesis.Config)}, nil
+// GetRoundModel returns the model after a finished round. Round 0 is the genesis, or the proposal that added the task.
+func (t *Task) GetRoundModel(ctx context.Context, round uint64) (protocol.RoundModel, error) {
+	if round == 0 {
+		return t.getInitialModel(ctx)
 	}
-	summary, err := c.GetSummary(ctx, round)
+	summary, err := t.GetSummary(ctx, round)
 	if err != nil {
 		return protocol.RoundModel{}, err
 	}
 	return protocol.RoundModel{Round: round, Model: summary.Model, Config: summary.Config}, nil
+}
+
+func (t *Task) getInitialModel(ctx context.Context) (protocol.RoundModel, error) {
+	if genesis := &t.network.Genesis; t.name == protocol.DefaultTask {
+		return protocol.RoundModel{Model: genesis.Model, Config: protocol.HashValue(&genesis.Config)}, nil
+	}
+	view, err := t.requireView(ctx)
+	if err != nil {
+		return protocol.RoundModel{}, err
+	}
+	directory, err := t.ListTasks(ctx, view)
+	if err != nil {
+		return protocol.RoundModel{}, err
+	}
+	index, _ := directory.FindTask(t.name) // requireView has found it.
+	return directory.Tasks[index].Initial, nil
 }
 
 // GetExactFile returns the safetensors file of model.

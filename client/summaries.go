@@ -60,10 +60,11 @@ func (c *Client) visitSummaries(ctx context.Context, sources []source, state *pr
 			return checkpoint.VerifySummaryChain(*page, int(count), lastHash)
 		}
 		page, err := &knownSummaries, verify(&knownSummaries)
-		if err != nil && sources[0].depotIndex >= 0 {
+		if err != nil && sources[0].depotIndex >= 0 && state.Task == protocol.DefaultTask {
 			page, err = c.fetchSummaries(ctx, sources, end-count, end, lastHash)
 		} else if err != nil {
-			page, err = fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, verify)
+			path := httpapi.FormatTaskPath(state.Task, httpapi.FormatSummariesPath(end-count, end))
+			page, err = fetchValue(ctx, c, sources, path, int64(count+1)*httpapi.MaxSummarySize, verify)
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,18 +20,27 @@ type View struct {
 	Roster protocol.Roster `json:"roster"`
 	// LastSummary is nil until a round has an outcome.
 	LastSummary *protocol.Summary `json:"last_summary"`
+
+	// network and taskState are nil unless Task.LoadView has derived this view from network.
+	network   *View
+	taskState *protocol.State
 }
+
+func (v *View) getNetworkView() *View { return cmp.Or(v.network, v) }
 
 // GetWallTime returns the time of the validators' clocks at the last block.
 func (v *View) GetWallTime() protocol.Timestamp {
 	return v.GetState().ToWallTime(v.Head.Last.Header.Time)
 }
 
-// GetState returns the state at the head.
-func (v *View) GetState() *protocol.State { return &v.Head.Last.State }
+// GetState returns the state at the head. In the view of a Task, it has the round, the model and the release of that task.
+func (v *View) GetState() *protocol.State { return cmp.Or(v.taskState, &v.Head.Last.State) }
 
-// GetRound returns the current round at the head.
-func (v *View) GetRound() *protocol.Round { return &v.Head.Last.State.Round }
+// GetRound returns the current round of GetState.
+func (v *View) GetRound() *protocol.Round { return &v.GetState().Round }
+
+// GetNetworkRound returns the current round of the network. That of a task is earlier while it is overdue.
+func (v *View) GetNetworkRound() *protocol.Round { return &v.Head.Last.State.Round }
 
 // GetHeight returns the height of the head.
 func (v *View) GetHeight() uint64 { return v.Head.Last.Header.Height }
