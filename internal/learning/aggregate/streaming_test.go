@@ -95,6 +95,23 @@ func TestTilesGiveTheBitsOfWholeFiles(t *testing.T) {
 	}
 }
 
+// The vector has several tasks, whose lanes overflow into the totals at the same time.
+func TestParallelAdditionsOfALargeVectorMatchTheReference(t *testing.T) {
+	random, schema := rand.New(rand.NewPCG(3, 3)), aggregate.NewVectorSchema(4_300_000)
+	schema.Groups[0].Encoding = protocol.EncodingSliced8
+	sum, steps := aggregate.NewSum(schema), make([]int32, update.ComputeLayout(schema).GetLength())
+	sum.Scheduler = tiles.NewScheduler(t.Context())
+	for index := range 18 {
+		blob := newRandomBlob(random, schema, 30_000)
+		aggregate.AddBlobElementwise(schema, steps, index%2, blob)
+		testutil.RequireNoError(t, sum.AddBlobs(index%2, blob))
+		clear(blob) // A caller reuses its buffer.
+	}
+	if !bytes.Equal(testutil.RequireValue(sum.Encode()), aggregate.EncodeWholeSum(steps)) {
+		t.Error("sum differs from the reference")
+	}
+}
+
 func TestAnyRangeOfAConvertedCopyIsThatOfTheWholeFile(t *testing.T) {
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 2))

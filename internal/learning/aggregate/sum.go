@@ -9,26 +9,28 @@
 // parameters that are read, computed and written independently. The caller supplies the files, and the
 // Scheduler that runs the tiles. See journal/streaming.md.
 //
-// Functions are safe for concurrent use. A Sum is safe for concurrent reads; AddBlobs,
-// AddValues, MergeEncoded and Negate need exclusive access to their receiver.
+// Functions are safe for concurrent use. A Sum is not.
 package aggregate
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// A batch of blobs has at least this size in bytes, and this number of blobs.
-const minBatchSize, minBatchLength = 16 << 20, 4
+// tilesPerTask makes the addition of a batch to them take far longer than the start of a goroutine.
+const tilesPerTask = 64
 
 // Sum is the element-wise int32 sum of update vectors, in steps. It does not overflow
 // for up to protocol.MaxSampleSize in-bound updates, and wraps otherwise. Rotated groups stay
 // rotated, so that WriteNextModel inverts the rotation once per round.
 //
-// Its value is that of totals, batch and parts together, which loadRange adds up on demand. A sum of
-// encoded sums and less than a batch of blobs therefore needs no memory per parameter.
+// Its value is that of totals, lanes, batches and parts together, which loadRange adds up on demand. A sum
+// of encoded sums therefore needs no memory per parameter, and one of blobs usually three bytes.
 type Sum struct {
 	// Scheduler runs the work of the methods. After it has failed, the sum must be discarded.
 	Scheduler Scheduler
@@ -36,50 +38,113 @@ type Sum struct {
 	layout update.Layout
 	// groupBlobOffsets holds the offset of each group in a blob, followed by the blob size.
 	groupBlobOffsets []int
-	// totals is nil until a batch is full.
-	totals []int32
-	// batch holds copies of the latest blobs by slice index, and spareBlobs the memory of earlier ones.
-	batch       [][][]byte
-	batchLength int
-	spareBlobs  [][]byte
-	parts       []encodedSum
+	// totals is nil until a lane would overflow. totalsMutex guards its allocation during an addition.
+	totals      []int32
+	totalsMutex *sync.Mutex
+	// lanes holds, by group and slice, nil or the sum of the latest batches.
+	lanes [][]*laneSum
+	// batches holds copies of the latest blobs by slice, and spareBlobs the memory of earlier ones.
+	batches    [][][]byte
+	spareBlobs [][]byte
+	parts      []encodedSum
 }
 
 // NewSum returns the sum of no updates under schema.
 func NewSum(schema *protocol.Schema) *Sum {
-	return &Sum{
+	s := &Sum{
 		layout: update.ComputeLayout(schema), groupBlobOffsets: update.ListGroupBlobOffsets(schema),
-		batch: make([][][]byte, schema.CountSlices()),
+		totalsMutex: &sync.Mutex{}, batches: make([][][]byte, schema.CountSlices()),
 	}
+	for _, encoding := range s.layout.Encodings {
+		s.lanes = append(s.lanes, make([]*laneSum, encoding.GetSliceCount()))
+	}
+	return s
 }
 
 // AddBlobs adds blobs, or nothing if one has the wrong size. sliceIndex is Schema.SelectSlice of
 // each of their units.
 //
-// Blobs wait until they have a byte per parameter together. Their number is then independent of the
-// size of the model, and so is the share of each in the cost of one pass over the totals.
+// The batches of all slices have up to a byte per parameter. A pass over the lanes then moves about two bytes
+// of them per byte of blobs, whatever the encoding and the size of the model. An int8 blob is a batch by itself.
 func (s *Sum) AddBlobs(sliceIndex int, blobs ...[]byte) error {
-	blobSize := s.groupBlobOffsets[len(s.layout.Encodings)]
+	blobSize := s.groupBlobOffsets[len(s.lanes)]
 	for _, blob := range blobs {
 		if err := update.CheckBlobSize(len(blob), blobSize); err != nil {
 			return err
 		}
 	}
-	sliceIndex %= len(s.batch)
+	sliceIndex %= len(s.batches)
 	for _, blob := range blobs {
-		if s.batchLength >= max(minBatchLength, max(minBatchSize, s.layout.GetLength())/blobSize) {
-			if err := s.flushBatch(); err != nil {
+		if (len(s.batches[sliceIndex])+2)*len(s.batches)*blobSize > s.layout.GetLength() {
+			if err := s.flushBatch(sliceIndex, blob); err != nil {
 				return err
 			}
+			continue
 		}
 		var buffer []byte
 		if last := len(s.spareBlobs) - 1; last >= 0 {
 			buffer, s.spareBlobs = s.spareBlobs[last], s.spareBlobs[:last]
 		}
-		s.batch[sliceIndex] = append(s.batch[sliceIndex], append(buffer[:0], blob...))
-		s.batchLength++
+		s.batches[sliceIndex] = append(s.batches[sliceIndex], append(buffer[:0], blob...))
 	}
 	return nil
+}
+
+// flushBatch moves the batch of a slice, and further blobs of that slice, into the lanes.
+func (s *Sum) flushBatch(sliceIndex int, further ...[]byte) error {
+	blobs := slices.Concat(s.batches[sliceIndex], further)
+	if len(blobs) == 0 {
+		return nil
+	}
+	s.spareBlobs, s.batches[sliceIndex] = append(s.spareBlobs, s.batches[sliceIndex]...), nil
+	for groupIndex, encoding := range s.layout.Encodings {
+		if lanes := &s.lanes[groupIndex][sliceIndex%encoding.GetSliceCount()]; *lanes == nil {
+			groupLength := s.layout.GroupOffsets[groupIndex+1] - s.layout.GroupOffsets[groupIndex]
+			*lanes = newLaneSum(encoding, groupLength/encoding.GetChunkLength())
+		}
+	}
+	tasks := slices.Collect(slices.Chunk(s.listTiles(), tilesPerTask))
+	return s.Scheduler.processTiles(len(tasks), func() []Stage {
+		return []Stage{func(taskIndex int) error {
+			for _, tile := range tasks[taskIndex] {
+				s.addToTile(tile, sliceIndex, blobs)
+			}
+			return nil
+		}}
+	})
+}
+
+// flushBatches precedes loadRange. Without waiting blobs it modifies nothing.
+func (s *Sum) flushBatches() (err error) {
+	for sliceIndex := range s.batches {
+		err = cmp.Or(err, s.flushBatch(sliceIndex))
+	}
+	return err
+}
+
+func (s *Sum) addToTile(tile sumTile, sliceIndex int, blobs [][]byte) {
+	encoding, groupStart := s.layout.Encodings[tile.groupIndex], s.layout.GroupOffsets[tile.groupIndex]
+	lanes, chunkLength := s.lanes[tile.groupIndex][sliceIndex%encoding.GetSliceCount()], encoding.GetChunkLength()
+	for _, blob := range blobs {
+		lanes.addChunks(blob[s.groupBlobOffsets[tile.groupIndex]:], (tile.start-groupStart)/chunkLength,
+			(tile.end-groupStart)/chunkLength, func(chunkIndex int) []int32 {
+				return getSlice(s.getTotals()[groupStart:], encoding, chunkIndex, sliceIndex)
+			})
+	}
+}
+
+// getSlice returns the elements of a slice of the chunk with chunkIndex in steps.
+func getSlice(steps []int32, encoding protocol.Encoding, chunkIndex, sliceIndex int) []int32 {
+	return steps[chunkIndex*encoding.GetChunkLength()+encoding.GetSliceOffset(sliceIndex):][:encoding.GetSliceLength()]
+}
+
+func (s *Sum) getTotals() []int32 {
+	s.totalsMutex.Lock()
+	defer s.totalsMutex.Unlock()
+	if s.totals == nil {
+		s.totals = make([]int32, s.layout.GetLength())
+	}
+	return s.totals
 }
 
 // sumTile is a range of the vector that consists of whole chunks of one group.
@@ -94,27 +159,7 @@ func (s *Sum) listTiles() (tiles []sumTile) {
 	return tiles
 }
 
-// flushBatch moves the batch into the totals.
-func (s *Sum) flushBatch() error {
-	tiles, totals := s.listTiles(), s.totals
-	if totals == nil {
-		totals = make([]int32, s.layout.GetLength())
-	}
-	err := s.Scheduler.processTiles(len(tiles), func() []Stage {
-		var buffer []int32 // The kernels visit a tile once per slice, which defeats the prefetcher outside a cache.
-		return []Stage{func(tileIndex int) error {
-			copy(totals[tiles[tileIndex].start:], s.loadBlobRange(tiles[tileIndex], &buffer))
-			return nil
-		}}
-	})
-	for sliceIndex, blobs := range s.batch {
-		s.spareBlobs, s.batch[sliceIndex] = append(s.spareBlobs, blobs...), blobs[:0]
-	}
-	s.totals, s.batchLength = totals, 0
-	return err
-}
-
-// loadBlobRange returns the elements in tile of the totals and the batch, in buffer.
+// loadBlobRange returns the elements in tile of the totals and the lanes, in buffer.
 func (s *Sum) loadBlobRange(tile sumTile, buffer *[]int32) []int32 {
 	steps := resizeBuffer(buffer, tile.end-tile.start)
 	if s.totals == nil {
@@ -123,10 +168,11 @@ func (s *Sum) loadBlobRange(tile sumTile, buffer *[]int32) []int32 {
 		copy(steps, s.totals[tile.start:tile.end])
 	}
 	encoding := s.layout.Encodings[tile.groupIndex]
-	chunkIndex := (tile.start - s.layout.GroupOffsets[tile.groupIndex]) / encoding.GetChunkLength()
-	offset := s.groupBlobOffsets[tile.groupIndex] + chunkIndex*encoding.GetChunkSize()
-	for sliceIndex, blobs := range s.batch {
-		addChunks(steps, encoding, sliceIndex, blobs, offset)
+	firstChunk := (tile.start - s.layout.GroupOffsets[tile.groupIndex]) / encoding.GetChunkLength()
+	for sliceIndex, lanes := range s.lanes[tile.groupIndex] {
+		for index := 0; lanes != nil && index < len(steps)/encoding.GetChunkLength(); index++ {
+			lanes.readChunk(getSlice(steps, encoding, index, sliceIndex), firstChunk+index)
+		}
 	}
 	return steps
 }
@@ -161,9 +207,21 @@ func (s *Sum) loadUnrotatedRange(roundNumber uint64, groupIndex, start, count in
 
 // Negate changes the sign of the blobs that s has so far. It leaves encoded sums as they are.
 func (s *Sum) Negate() error {
-	err := s.flushBatch()
-	for index, total := range s.totals {
-		s.totals[index] = -total
+	if err := s.flushBatches(); err != nil {
+		return err
+	}
+	tiles, totals := s.listTiles(), s.getTotals()
+	err := s.Scheduler.processTiles(len(tiles), func() []Stage {
+		var buffer []int32
+		return []Stage{func(tileIndex int) error {
+			for index, step := range s.loadBlobRange(tiles[tileIndex], &buffer) {
+				totals[tiles[tileIndex].start+index] = -step
+			}
+			return nil
+		}}
+	})
+	for _, lanes := range s.lanes {
+		clear(lanes)
 	}
 	return err
 }
@@ -171,17 +229,16 @@ func (s *Sum) Negate() error {
 // AddValues adds values*scale, rounded to whole steps, to the elements from offset of a group
 // with the encoding int8. A simulation measures the cost of the encodings against such a sum.
 func (s *Sum) AddValues(offset int, values []float32, scale float64) {
-	if s.totals == nil {
-		s.totals = make([]int32, s.layout.GetLength())
-	}
+	totals := s.getTotals()
 	for index, value := range values {
-		s.totals[offset+index] += int32(math.Round(float64(value) * scale))
+		totals[offset+index] += int32(math.Round(float64(value) * scale))
 	}
 }
 
-func (s *Sum) checkSchema(schema *protocol.Schema) error {
+// prepareReads checks that s belongs to schema, and makes loadRange complete.
+func (s *Sum) prepareReads(schema *protocol.Schema) error {
 	if actual, expected := s.layout.GetLength(), update.ComputeLayout(schema).GetLength(); actual != expected {
 		return protocol.Errorf(protocol.CodeSizeMismatch, "sum has %d elements, expected %d", actual, expected)
 	}
-	return nil
+	return s.flushBatches()
 }

@@ -34,6 +34,9 @@ func GetMaxEncodedSumSize(schema *protocol.Schema) int {
 
 // Encode returns the canonical encoding of s.
 func (s *Sum) Encode() ([]byte, error) {
+	if err := s.flushBatches(); err != nil {
+		return nil, err
+	}
 	tiles := s.listTiles()
 	encoded := slices.Grow(sumFormat.newPrefix(), s.estimateEncodedSize(tiles))
 	err := s.Scheduler.processTiles(len(tiles), func() []Stage {

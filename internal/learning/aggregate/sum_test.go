@@ -3,6 +3,7 @@ package aggregate
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/big"
 	"math/rand/v2"
@@ -109,7 +110,7 @@ func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {
 		testutil.RequireNoError(t, batched.AddBlobs(0, blobs[100:200]...))
 		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[200:250]...))
 		testutil.RequireNoError(t, merged.MergeEncoded(encodeSum(streamed)))
-		testutil.RequireNoError(t, merged.flushBatch())
+		testutil.RequireNoError(t, errors.Join(merged.Negate(), merged.Negate())) // This moves the lanes into the totals.
 		testutil.RequireNoError(t, merged.MergeEncoded(encodeSum(batched)))
 		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[250:]...))
 		checkSum(t, merged, blobs)
@@ -141,7 +142,7 @@ func TestWrongSizesLeaveSumUnchanged(t *testing.T) {
 	schema := newVectorSchema(300)
 	blob, sum := newRandomBlob(rand.New(rand.NewPCG(2, 2)), schema, 9), NewSum(schema)
 	for index, err := range []error{
-		sum.AddBlobs(0, blob, blob[1:]), sum.checkSchema(newVectorSchema(1)),
+		sum.AddBlobs(0, blob, blob[1:]), sum.prepareReads(newVectorSchema(1)),
 	} {
 		if protocol.GetErrorCode(err) != protocol.CodeSizeMismatch {
 			t.Errorf("call %d gives %v, expected a size mismatch", index, err)

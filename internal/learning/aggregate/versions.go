@@ -146,7 +146,7 @@ func WriteNextModel(config *protocol.Config, roundNumber uint64, base *Version, 
 	if err != nil {
 		return hashes, err
 	}
-	if err := sum.checkSchema(schema); err != nil {
+	if err := sum.prepareReads(schema); err != nil {
 		return hashes, err
 	}
 	if len(included) == 0 {
