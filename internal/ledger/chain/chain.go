@@ -23,12 +23,16 @@ type Result struct {
 	Block *protocol.Block
 	// Snapshot is the chain after the block.
 	Snapshot *Snapshot
-	// Updates holds the updates of the block.
+	// Updates holds the updates of the block, of all tasks.
 	Updates []Update
-	// Manifest is set if the block closed a round.
+	// Manifest is set if the block closed a round of the task of Snapshot.
 	Manifest *protocol.Manifest
-	// Summaries holds the outcome of a finished round, and then any skipped range.
-	Summaries            []protocol.Summary
+	// Summaries holds the outcome of a finished round of that task, and then any skipped range.
+	Summaries []protocol.Summary
+	// Manifests and AllSummaries hold those of all tasks.
+	Manifests            []*protocol.Manifest
+	AllSummaries         []protocol.Summary
+	HasClosedRound       bool
 	HasOpenedRound       bool
 	HasChangedValidators bool
 	// Objects holds the new ledger objects. They must be persisted with the block.
@@ -41,15 +45,31 @@ type Result struct {
 // Chain is the state after the last committed block.
 type Chain struct {
 	snapshot *Snapshot
-	// updates and hasUpdate cover the current round.
-	updates   []Update
-	hasUpdate map[protocol.PublicKey]bool
-	// replays covers the closed rounds from State.Round.ReplayStart.
-	replays *round.ReplayIndex
+	// updates, updateCounts and hasUpdate cover the current round.
+	updateCounts map[protocol.TaskName]uint32
+	updates      []Update
+	hasUpdate    map[protocol.PublicKey]bool
+	// replays covers, for each task, the closed rounds from its Round.ReplayStart. It is nil for an ended task.
+	replays []*round.ReplayIndex
 }
 
 func newChain(snapshot *Snapshot) *Chain {
-	return &Chain{snapshot: snapshot, hasUpdate: map[protocol.PublicKey]bool{}, replays: &round.ReplayIndex{}}
+	c := &Chain{snapshot: snapshot, updateCounts: map[protocol.TaskName]uint32{}, hasUpdate: map[protocol.PublicKey]bool{}}
+	c.advanceReplayWindows()
+	return c
+}
+
+func (c *Chain) advanceReplayWindows() {
+	for index, task := range c.snapshot.tasks {
+		if index == len(c.replays) {
+			c.replays = append(c.replays, &round.ReplayIndex{})
+		}
+		if c.snapshot.hasEnded(index) {
+			c.replays[index] = nil
+		} else {
+			c.replays[index].RemoveBefore(task.state.Round.ReplayStart)
+		}
+	}
 }
 
 // GetSnapshot returns the state after the last committed block.
@@ -189,13 +209,15 @@ func (c *Chain) Commit(result *Result) {
 	c.updates = append(c.updates, result.Updates...)
 	for _, update := range result.Updates {
 		c.hasUpdate[update.Certificate.Envelope.Envelope.Unit] = true
+		c.updateCounts[update.GetTask()]++
 	}
-	if result.Manifest != nil {
-		c.replays.AddManifest(result.Manifest)
+	for _, manifest := range result.Manifests {
+		c.replays[c.snapshot.findTask(manifest.Task)].AddManifest(manifest)
 	}
 	if result.HasOpenedRound {
 		c.updates = nil
 		clear(c.hasUpdate)
-		c.replays.RemoveBefore(c.snapshot.State.Round.ReplayStart)
+		clear(c.updateCounts)
+		c.advanceReplayWindows()
 	}
 }

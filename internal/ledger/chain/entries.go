@@ -1,8 +1,9 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
-	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -41,10 +42,11 @@ type blockBuilder struct {
 	entriesSize int
 	hasUpdate   map[protocol.PublicKey]bool
 	// isCutoff is true if the block's time closes the open round.
-	isCutoff    bool
+	isCutoff bool
+	// isAbandoned is true if the block abandons the last open round of a task, which also closes the network's.
 	isAbandoned bool
-	// model is the certified model, if the block finishes the round with one.
-	model *protocol.ModelHashes
+	// hasTaskProposal is true if a proposal of the block may change the samples.
+	hasTaskProposal bool
 }
 
 func (c *Chain) isCutoff(time protocol.Timestamp) bool {
@@ -59,6 +61,7 @@ func (c *Chain) startBlock(time protocol.Timestamp) *blockBuilder {
 		hasUpdate: map[protocol.PublicKey]bool{},
 		isCutoff:  c.isCutoff(time),
 	}
+	builder.next.tasks = slices.Clone(parent.tasks)
 	header := &builder.next.Header
 	header.Height, header.Time, header.Parent = parent.Header.Height+1, time, parent.BlockHash
 	return builder
@@ -100,10 +103,11 @@ func (b *blockBuilder) addEntry(entry *protocol.Entry) error {
 // checkUpdate checks certificate in a block that has led to next so far. The numbers of holders and
 // norms keep a valid certificate far below the size limit of a block.
 func checkUpdate(next *Snapshot, certificate *protocol.AvailabilityCertificate, isClosing, isDuplicate bool) error {
-	envelope, config := &certificate.Envelope.Envelope, next.Config
+	envelope := &certificate.Envelope.Envelope
 	if err := next.CheckEnvelope(envelope); err != nil {
 		return err
 	}
+	config := next.governed.GetTask(next.findTask(envelope.Task)).Config
 	writeQuorum := int(config.Parameters.WriteQuorum)
 	if err := certificate.Attestations.CheckSigners(next.GetCommittee(), writeQuorum); err != nil {
 		return err
@@ -132,17 +136,21 @@ func (b *blockBuilder) addUpdate(certificate *protocol.AvailabilityCertificate) 
 	b.result.Updates = append(b.result.Updates, Update{
 		EntryIndex:  len(b.entries),
 		Certificate: certificate,
-		Exclusion:   round.ApplyBoundRules(certificate, b.chain.replays),
+		Exclusion:   round.ApplyBoundRules(certificate, b.chain.replays...),
 	})
 	return nil
 }
 
 func (b *blockBuilder) addModel(certificate *protocol.ModelCertificate) error {
-	statement, current := &certificate.Statement, &b.next.State.Round
-	switch {
+	statement := &certificate.Statement
+	index, err := b.next.governed.Current.Tasks.FindTask(statement.Task)
+	if err != nil {
+		return err
+	}
+	switch current := &b.next.tasks[index].state.Round; {
 	case !current.IsClosed(statement.Round):
 		return protocol.Errorf(protocol.CodeRoundNotOpen, "round %d has not reached its cutoff", statement.Round)
-	case statement.Round != current.Number || current.Phase != protocol.PhaseAggregating || b.model != nil || b.isAbandoned:
+	case statement.Round != current.Number || current.Phase != protocol.PhaseAggregating:
 		return protocol.Errorf(protocol.CodeRoundClosed, "round %d already has an outcome", statement.Round)
 	case statement.Manifest != current.Manifest:
 		return protocol.Errorf(protocol.CodeHashMismatch, "model certificate names manifest %s, expected %s", statement.Manifest, current.Manifest)
@@ -151,22 +159,53 @@ func (b *blockBuilder) addModel(certificate *protocol.ModelCertificate) error {
 	if err := certificate.Attestations.CheckSigners(committee, committee.GetWeakQuorum()); err != nil {
 		return err
 	}
-	b.model = &statement.Model
+	task := b.editTask(index)
+	task.model, task.state.Round.Phase = &statement.Model, protocol.PhaseFinished
 	return nil
 }
 
-func (b *blockBuilder) addProposal(proposal *protocol.SignedProposal) error {
-	governed, err := b.next.governed.ApplyProposal(governance.NewContext(b.next.NetworkID, &b.next.State, b.next.Header.Time), proposal)
+func (b *blockBuilder) addProposal(signed *protocol.SignedProposal) error {
+	proposal := &signed.Proposal
+	governed, err := b.next.governed.ApplyProposal(b.next.newContext(proposal, b.next.Header.Time), signed)
 	if err != nil {
 		return err
 	}
-	if proposal.Proposal.Action.AbandonRound != nil {
-		if b.isAbandoned || b.model != nil || len(b.result.Updates) > 0 {
-			return protocol.Errorf(protocol.CodeInvalidBlock, "abandonment follows an update, a model certificate or an abandonment in the same block")
+	action, index := &proposal.Action, b.next.findTask(proposal.Task)
+	if action.AbandonRound != nil {
+		if err := b.abandonRound(index); err != nil {
+			return err
 		}
-		b.isAbandoned = true
 	}
 	b.next.setGovernance(governed)
-	b.applyStateAction(&proposal.Proposal.Action)
+	b.hasTaskProposal = b.hasTaskProposal || action.IsPerTask()
+	if action.SetTimeOffset != nil {
+		b.next.State.TimeOffset = action.SetTimeOffset.Offset
+	} else if action.AddTask == nil {
+		// sealTask records the other changes.
+		if task := b.editTask(index); action.SetRetention != nil && b.next.State.Version != protocol.Version1 {
+			task.state.RetentionPeriod = governed.GetTask(index).NextConfig.Parameters.RoundPeriod
+		}
+	}
+	return nil
+}
+
+// abandonRound voids the round of the task with index. While another task is open, that round still runs to the
+// cutoff, because one block closes the round of all tasks.
+func (b *blockBuilder) abandonRound(index int) error {
+	if task := b.next.tasks[index]; b.next.hasEnded(index) {
+		return protocol.Errorf(protocol.CodeInvalidValue, "task %s is removed", task.state.Task)
+	} else if task.isAbandoned || task.model != nil || len(b.result.Updates) > 0 {
+		return protocol.Errorf(protocol.CodeInvalidBlock,
+			"abandonment follows an update in the same block, or a model certificate or an abandonment of its round")
+	}
+	abandoned := b.editTask(index)
+	abandoned.isAbandoned = true
+	if abandoned.state.Round.Phase == protocol.PhaseAggregating {
+		abandoned.state.Round.Phase = protocol.PhaseFinished
+	}
+	b.isAbandoned = b.isAbandoned || abandoned.state.Round.Number == b.next.State.Round.Number &&
+		!slices.ContainsFunc(b.next.tasks, func(other *task) bool {
+			return other.state.Round.Phase == protocol.PhaseOpen && !other.isAbandoned
+		})
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -32,11 +33,9 @@ func (b *blockBuilder) addObject(value any) protocol.Hash {
 // sealBlock hashes the objects that differ from those of parent, then the state, and then
 // the header.
 func (b *blockBuilder) sealBlock(parent *Snapshot) *Result {
+	b.sealTasks(parent)
 	next := b.next
 	state, header := &next.State, &next.Header
-	if next.Config != parent.Config {
-		state.Config = b.addObject(next.Config)
-	}
 	if next.Roster != parent.Roster {
 		state.Roster = b.addObject(next.Roster)
 	}
@@ -45,9 +44,6 @@ func (b *blockBuilder) sealBlock(parent *Snapshot) *Result {
 	}
 	if next.Governance != parent.Governance {
 		state.Governance = b.addObject(next.Governance)
-		if parent.Governance != nil && next.Governance.NextConfig != parent.Governance.NextConfig {
-			b.addObject(next.governed.Next.Config)
-		}
 	}
 	if next.Validators != parent.Validators {
 		header.Epoch, header.Validators = next.Validators.Epoch, b.addObject(&next.Validators)
@@ -59,6 +55,7 @@ func (b *blockBuilder) sealBlock(parent *Snapshot) *Result {
 	next.BlockHash = header.ComputeHash()
 	result := b.result
 	result.Block, result.Snapshot = &protocol.Block{Header: *header, Entries: b.entries}, &next
+	result.selectLists()
 	return &result
 }
 
@@ -78,9 +75,11 @@ func New(network *protocol.Network) (*Chain, *Result) {
 	}}
 	settings := governance.Settings{Config: &genesis.Config, Roster: &genesis.Depots, Units: &protocol.UnitRegistry{Active: genesis.Units}}
 	record := &protocol.Governance{NextConfig: protocol.HashValue(&genesis.Config)}
+	initial := &task{state: protocol.State{Round: builder.next.State.Round}}
 	if genesis.Version > protocol.Version1 {
-		builder.next.State.Release.Released = protocol.RoundModel{Model: genesis.Model, Config: record.NextConfig}
+		initial.state.Release.Released = protocol.RoundModel{Model: genesis.Model, Config: record.NextConfig}
 	}
+	builder.next.tasks = []*task{initial}
 	builder.next.setGovernance(governance.NewState(settings, record, genesis.Retention))
 	result := builder.sealBlock(&Snapshot{})
 	return newChain(result.Snapshot), result
@@ -102,42 +101,71 @@ func Restore(network *protocol.Network, header *protocol.Header, source ObjectSo
 		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "round %d has phase %q at its opening block, expected %q",
 			state.Round.Number, state.Round.Phase, protocol.PhaseOpen)
 	}
-	config, configErr := LoadObject[protocol.Config](source, state.Config)
 	roster, rosterErr := LoadObject[protocol.Roster](source, state.Roster)
 	units, unitPages, unitsErr := loadUnits(source, state.Units, nil)
-	record, recordErr := LoadObject[protocol.Governance](source, state.Governance)
 	validators, validatorsErr := LoadObject[protocol.ValidatorSet](source, header.Validators)
-	if err := errors.Join(configErr, rosterErr, unitsErr, recordErr, validatorsErr); err != nil {
+	if err := errors.Join(rosterErr, unitsErr, validatorsErr); err != nil {
 		return nil, err
 	}
 	// Colluding validators can sign any object, and an auditor must fail without panicking.
-	if err := errors.Join(config.Validate(roster.GetCommittee()), roster.Validate()); err != nil {
+	if err := roster.Validate(); err != nil {
+		return nil, err
+	}
+	governed, views, err := governance.LoadState(state, roster, units, source)
+	if err != nil {
 		return nil, err
 	}
 	snapshot := &Snapshot{
 		NetworkID: network.ID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators,
 		initialModel: network.Genesis.Model.Model, unitPages: unitPages,
 	}
-	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
-	if err := snapshot.restoreSample(source); err != nil {
+	snapshot.setGovernance(governed)
+	for _, view := range views {
+		restored, err := restoreTask(view, state.Round.Number, source)
+		if err != nil {
+			return nil, err
+		}
+		snapshot.tasks = append(snapshot.tasks, restored)
+	}
+	if err := snapshot.restoreSamples(source); err != nil {
 		return nil, err
 	}
-	if err := snapshot.restoreVoidPages(source); err != nil {
-		return nil, err
-	}
+	snapshot.exposeDefaultTask()
 	chain := newChain(snapshot)
-	if err := chain.restoreReplayIndex(source); err != nil {
-		return nil, err
+	for index, restored := range snapshot.tasks {
+		if err := restored.restoreReplayIndex(chain.replays[index], source); err != nil {
+			return nil, err
+		}
 	}
 	return chain, nil
 }
 
-// restoreReplayIndex follows the summary chain back through the replay window.
-func (c *Chain) restoreReplayIndex(source ObjectSource) error {
-	state := &c.snapshot.State
-	for hash := state.LastSummary; hash != (protocol.Hash{}); {
+// restoreTask returns the task that has view when the network's round roundNumber opens, without an open sample.
+func restoreTask(view *protocol.State, roundNumber uint64, source ObjectSource) (_ *task, err error) {
+	restored, current := &task{}, &view.Round
+	restored.state.SetTaskFields(view)
+	restored.hash = protocol.HashValue(&restored.state)
+	switch {
+	case current.Phase == protocol.PhaseAggregating && current.Number < roundNumber:
+		if restored.manifest, err = LoadObject[protocol.Manifest](source, current.Manifest); err != nil {
+			return nil, err
+		}
+		restored.sample = restored.manifest.Sample
+	case current.Phase != protocol.PhaseOpen && current.Phase != protocol.PhaseIdle && roundNumber > 0:
+		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "task %s has phase %q when round %d opens",
+			view.Task, current.Phase, roundNumber)
+	}
+	return restored, restored.restoreVoidPages(source)
+}
+
+// restoreReplayIndex follows the summary chain back through the replay window, unless replays is nil.
+func (t *task) restoreReplayIndex(replays *round.ReplayIndex, source ObjectSource) error {
+	if replays != nil && t.manifest != nil {
+		replays.AddManifest(t.manifest)
+	}
+	for hash := t.state.LastSummary; replays != nil && hash != (protocol.Hash{}); {
 		summary, err := LoadObject[protocol.Summary](source, hash)
-		if err != nil || summary.Round < state.Round.ReplayStart {
+		if err != nil || summary.Round < t.state.Round.ReplayStart {
 			return err
 		}
 		if summary.CommittedCount > 0 {
@@ -145,7 +173,7 @@ func (c *Chain) restoreReplayIndex(source ObjectSource) error {
 			if err != nil {
 				return fmt.Errorf("round %d: %w", summary.Round, err)
 			}
-			c.replays.AddManifest(manifest)
+			replays.AddManifest(manifest)
 		}
 		hash = summary.Previous
 	}

@@ -1,16 +1,34 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // GetReleaseInterval returns the number of aggregated rounds between two candidates.
 func (s *Snapshot) GetReleaseInterval() uint32 {
-	return release.ComputeInterval(s.Config.Parameters.ReleaseInterval, len(s.Units.Active), s.State.Round.SampledCount)
+	return s.computeReleaseInterval(s.taskIndex)
+}
+
+func (s *Snapshot) computeReleaseInterval(index int) uint32 {
+	configured := s.governed.GetTask(index).Config.Parameters.ReleaseInterval
+	return release.ComputeInterval(configured, s.countEligibleUnits(index), s.countNominalSample(index))
+}
+
+func (s *Snapshot) countEligibleUnits(index int) int {
+	return round.CountEligibleUnits(&s.governed.Current.Tasks.Tasks[index], s.Units.Active)
+}
+
+// countNominalSample returns the sampled count of the round of a task, or its sample_size if that round is idle.
+func (s *Snapshot) countNominalSample(index int) uint32 {
+	if current := &s.tasks[index].state.Round; current.Phase != protocol.PhaseIdle {
+		return current.SampledCount
+	}
+	return s.governed.GetTask(index).Config.Parameters.SampleSize
 }
 
 // ListReleaseModels returns the models that stores keep regardless of the retention: the released
@@ -26,30 +44,32 @@ func (s *Snapshot) ListReleaseModels() []protocol.RoundModel {
 }
 
 // advanceRelease applies the release rule to the round of summary, and records the result in it.
-func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
-	next := &b.next
+func (b *blockBuilder) advanceRelease(index int, summary *protocol.Summary) {
+	next, task, governed := &b.next, b.editTask(index), b.next.governed.GetTask(index)
 	if next.State.Version == protocol.Version1 {
 		return
 	}
-	state, actions, interval := &next.State.Release, &next.governed.ReleaseActions, next.GetReleaseInterval()
+	state, actions, interval := &task.state.Release, &governed.ReleaseActions, next.computeReleaseInterval(index)
 	previous, wasHeld := state.Released, state.IsHeld
 	if actions.Hold != nil {
 		state.IsHeld = actions.Hold.IsHeld
 	}
 	// Each of these proposals drops the candidate, so it takes precedence over a verdict.
-	if actions.RollBack == nil && actions.Forced == nil && !actions.IsReplaced {
+	if task.manifest == nil {
+		state.DownloadRounds -= min(1, state.DownloadRounds) // Units still download the release of an idle task.
+	} else if actions.RollBack == nil && actions.Forced == nil && !actions.IsReplaced {
 		finished := release.Round{
-			Model:        protocol.RoundModel{Round: summary.Round, Model: summary.Model, Config: next.State.Config},
+			Model:        protocol.RoundModel{Round: summary.Round, Model: summary.Model, Config: task.state.Config},
 			IsAggregated: summary.Outcome == protocol.OutcomeAggregated,
-			ActiveCount:  len(next.Units.Active),
+			ActiveCount:  next.countEligibleUnits(index),
 			SampledCount: summary.SampledCount,
-			Scores:       make([]protocol.Score, len(next.Manifest.Updates)),
-			IsPretrained: next.Config.Parameters.IsPretrained,
-			InitialModel: next.initialModel,
+			Scores:       make([]protocol.Score, len(task.manifest.Updates)),
+			IsPretrained: governed.Config.Parameters.IsPretrained,
+			InitialModel: cmp.Or(next.governed.Current.Tasks.Tasks[index].Initial.Model.Model, next.initialModel),
 			IsVersion2:   next.State.Version == protocol.Version2,
 		}
-		for index := range finished.Scores {
-			finished.Scores[index] = next.Manifest.Updates[index].Score
+		for position := range finished.Scores {
+			finished.Scores[position] = task.manifest.Updates[position].Score
 		}
 		summary.Decision = release.FinishRound(state, interval, &finished)
 	}
@@ -67,33 +87,32 @@ func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
 	}
 }
 
-// openRelease completes advanceRelease once the next round has its number and version.
-func (b *blockBuilder) openRelease(actions governance.ReleaseActions) {
-	state := &b.next.State
-	if state.Version == protocol.Version1 {
+// openRelease completes advanceRelease once the next round of task has its number and version. finished is the
+// summary of its previous round.
+func (b *blockBuilder) openRelease(task *task, finished *protocol.Summary, actions protocol.ReleaseActions) {
+	state, version := &task.state, b.next.State.Version
+	if version == protocol.Version1 {
 		return
 	}
 	if previousVersion := b.chain.snapshot.State.Version; previousVersion == protocol.Version1 {
-		b.startRelease(actions.RollBack)
-	} else if previousVersion == protocol.Version2 && state.Version == protocol.Version3 {
+		b.startRelease(&state.Release, finished.Model, actions.RollBack)
+	} else if previousVersion == protocol.Version2 && version == protocol.Version3 {
 		release.StartRecovery(&state.Release)
 	}
 	if actions.IsReplaced {
 		release.Replace(&state.Release, state.Round.Number)
 	}
-	if summaries := b.result.Summaries; len(summaries) > 0 && summaries[0].Decision.Effect == protocol.EffectReturned {
+	if finished.Decision.Effect == protocol.EffectReturned {
 		state.Round.BaseModel = state.Release.Released.Model
 	}
 }
 
-// startRelease releases the last model of version 1, or the target of a rollback in its last round.
-func (b *blockBuilder) startRelease(target *protocol.RollBack) {
-	parent, state := b.chain.snapshot, &b.next.State.Release
-	model := protocol.RoundModel{Round: parent.State.Round.Number, Model: parent.State.Round.BaseModel, Config: parent.State.Config}
+// startRelease releases lastModel, the last of version 1, or the target of a rollback in its last round.
+func (b *blockBuilder) startRelease(state *protocol.Release, lastModel protocol.ModelHashes, target *protocol.RollBack) {
+	parent := b.chain.snapshot
+	model := protocol.RoundModel{Round: parent.State.Round.Number, Model: lastModel, Config: parent.State.Config}
 	if target != nil {
 		model = protocol.RoundModel{Round: target.Round, Model: target.Model, Config: b.next.Governance.NextConfig}
-	} else if b.model != nil {
-		model.Model = *b.model
 	}
 	release.Force(state, parent.GetReleaseInterval(), model)
 	// A state of version 1 does not record replacements or rollbacks, so any earlier model may precede one.

@@ -4,80 +4,123 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-type sampleInput struct {
-	seed  protocol.Hash
-	units *protocol.UnitRegistry
-	size  uint32
-}
-
-// drawnSample is an immutable result of round.SelectSample, which the first call of getResult computes.
+// drawnSample is an immutable result of round.DrawSamples, which the first call of getResult computes.
 type drawnSample struct {
-	input     sampleInput
-	getResult func() (keys []protocol.PublicKey, threshold protocol.Hash)
+	seed      protocol.Hash
+	units     *protocol.UnitRegistry
+	draws     []round.Draw
+	getResult func() *round.Samples
 }
 
-// redraw returns the sample of input, which is d if that is not nil and has the same input.
-func (d *drawnSample) redraw(input sampleInput) *drawnSample {
-	if d == nil || d.input != input {
-		d = &drawnSample{input, sync.OnceValues(func() ([]protocol.PublicKey, protocol.Hash) {
-			return round.SelectSample(input.seed, input.units.Active, input.size)
-		})}
+// redraw returns the samples of its arguments, which are d if that is not nil and has the same ones. The index of a
+// task determines its eligible units.
+func (d *drawnSample) redraw(seed protocol.Hash, units *protocol.UnitRegistry, draws []round.Draw) *drawnSample {
+	if d != nil && d.seed == seed && d.units == units && slices.EqualFunc(d.draws, draws, func(a, b round.Draw) bool {
+		return a.TaskIndex == b.TaskIndex && a.SampleSize == b.SampleSize
+	}) {
+		return d
 	}
-	return d
+	return &drawnSample{seed, units, draws, sync.OnceValue(func() *round.Samples { return round.DrawSamples(seed, units.Active, draws) })}
 }
 
-// drawSamples sets the sample of the round that the block opens, and announces that of the next
+// planDraws returns the draws of the round that opens next and of the one after it, and the State.IdleRounds of each
+// task between them. An overdue task has a draw too, so that its delay changes no announced sample.
+func (s *Snapshot) planDraws(getConfig func(*governance.Task) *protocol.Config) (current, announced []round.Draw, idleRounds []uint32) {
+	idleRounds = make([]uint32, len(s.governed.Next.Tasks.Tasks))
+	current = s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
+		parameters, remaining := &getConfig(task).Parameters, uint32(0)
+		idleRounds[index] = max(1, parameters.RoundInterval) - 1
+		if index < len(s.tasks) {
+			remaining = min(s.tasks[index].state.IdleRounds, idleRounds[index])
+		}
+		if remaining == 0 {
+			return parameters.SampleSize
+		}
+		idleRounds[index] = remaining - 1
+		return 0
+	})
+	announced = s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
+		if idleRounds[index] > 0 {
+			return 0
+		}
+		return getConfig(task).Parameters.SampleSize
+	})
+	return current, announced, idleRounds
+}
+
+// drawSamples returns the samples of the round that the block opens, and announces those of the next
 // round with revealedSeed.
 //
 // A sample is drawn from the units that were active at its announcement. A key that is enrolled
 // later could otherwise be chosen for its score, and would displace a unit that has prepared.
-func (b *blockBuilder) drawSamples(opened *protocol.Round, revealedSeed protocol.Hash) {
+func (b *blockBuilder) drawSamples(revealedSeed protocol.Hash) *round.Samples {
 	next, parent := &b.next, b.chain.snapshot
-	state, sampleSize := &next.State, next.Config.Parameters.SampleSize
-	sampleUnits := next.Units
-	opened.Seed = revealedSeed
+	state, sampleUnits := &next.State, next.Units
+	state.Round.Seed = revealedSeed
 	if state.HasNextSample() {
-		opened.Seed, state.NextSeed, sampleUnits = state.NextSeed, revealedSeed, parent.Units
+		state.Round.Seed, state.NextSeed, sampleUnits = state.NextSeed, revealedSeed, parent.Units
 	} else if state.Version > protocol.Version1 {
 		state.NextSeed = protocol.HashBytes(revealedSeed[:])
 	}
-	current := next.announcedSample.redraw(sampleInput{opened.Seed, sampleUnits, sampleSize})
-	next.Sample, opened.SampleThreshold = current.getResult()
-	state.SampleUnits = protocol.Hash{}
+	draws, nextDraws, idleRounds := next.planDraws(func(task *governance.Task) *protocol.Config { return task.Config })
+	for index, count := range idleRounds {
+		b.editTask(index).state.IdleRounds = count
+	}
+	current := next.announcedSample.redraw(state.Round.Seed, sampleUnits, draws).getResult()
+	state.SampleUnits, state.Tasks.Sample = protocol.Hash{}, current.Tasks
 	if !haveSameUnits(sampleUnits, next.Units) {
 		state.SampleUnits = parent.State.Units
-		next.Sample = keepActiveUnits(slices.Clone(next.Sample), next.Units)
 	}
-	opened.SampledCount = uint32(len(next.Sample))
 	if state.HasNextSample() {
-		next.announcedSample = next.revealedSample.redraw(sampleInput{state.NextSeed, next.Units, sampleSize})
-		_, state.NextSampleThreshold = next.announcedSample.getResult()
+		next.announcedSample = next.revealedSample.redraw(state.NextSeed, next.Units, nextDraws)
+		announced := next.announcedSample.getResult()
+		state.NextSampleThreshold, state.Tasks.NextSample = announced.Threshold, announced.Tasks
+	}
+	return current
+}
+
+// deferSamples records the inputs of the draws of the next opening, and returns Result.PrepareSample.
+func (s *Snapshot) deferSamples() func() {
+	draws, nextDraws, _ := s.planDraws(func(task *governance.Task) *protocol.Config { return task.NextConfig })
+	s.announcedSample = s.announcedSample.redraw(s.State.NextSeed, s.Units, draws)
+	s.revealedSample = s.revealedSample.redraw(s.State.RevealedSeed, s.governed.Next.Units, nextDraws)
+	announced, revealed := s.announcedSample, s.revealedSample
+	return func() {
+		announced.getResult()
+		if revealed.seed != (protocol.Hash{}) {
+			revealed.getResult()
+		}
 	}
 }
 
-// deferSample records the input of the sample of the revealed seed, and returns Result.PrepareSample.
-func (s *Snapshot) deferSample() func() {
-	settings := s.GetNextSettings()
-	s.revealedSample = s.revealedSample.redraw(sampleInput{s.State.RevealedSeed, settings.Units, settings.Config.Parameters.SampleSize})
-	getResult := s.revealedSample.getResult
-	return func() { getResult() }
-}
-
-// restoreSample sets Sample from the state of a block that opens a round.
-func (s *Snapshot) restoreSample(source ObjectSource) error {
-	s.Sample = round.ListSample(&s.State.Round, s.Units.Active)
+// restoreSamples sets the sample of each open task from the state of a block that opens a round.
+func (s *Snapshot) restoreSamples(source ObjectSource) (err error) {
+	sampleUnits := s.Units
 	if s.State.SampleUnits != (protocol.Hash{}) {
-		sampleUnits, _, err := loadUnits(source, s.State.SampleUnits, s)
-		if err != nil {
+		if sampleUnits, _, err = loadUnits(source, s.State.SampleUnits, s); err != nil {
 			return err
 		}
-		s.Sample = keepActiveUnits(s.Sample, sampleUnits)
 	}
-	return compareField("sampled count", s.State.Round.SampledCount, uint32(len(s.Sample)))
+	samples := round.DrawSamples(s.State.Round.Seed, sampleUnits.Active, s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
+		if s.tasks[index].state.Round.Phase == protocol.PhaseOpen || slices.Contains(s.State.Tasks.Sample.Indexes, uint16(index)) {
+			return task.Config.Parameters.SampleSize
+		}
+		return 0
+	}))
+	for index, task := range s.tasks {
+		if current := &task.state.Round; current.Phase == protocol.PhaseOpen {
+			task.sample = keepActiveUnits(samples.Keys[uint16(index)], s.Units)
+			if err := compareField("sampled count", current.SampledCount, uint32(len(task.sample))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // keepActiveUnits deletes the elements of keys that are not active in units.
@@ -88,8 +131,39 @@ func keepActiveUnits(keys []protocol.PublicKey, units *protocol.UnitRegistry) []
 	})
 }
 
-// IsSampled reports whether unit is in the sample of the current round.
-func (s *Snapshot) IsSampled(unit protocol.PublicKey) bool {
-	_, isFound := slices.BinarySearchFunc(s.Sample, unit, protocol.PublicKey.Compare)
-	return isFound
+// findSampledTask returns the task whose sample in the network's round holds unit, or nil.
+func (s *Snapshot) findSampledTask(unit protocol.PublicKey) *task {
+	for _, task := range s.tasks {
+		_, isFound := slices.BinarySearchFunc(task.sample, unit, protocol.PublicKey.Compare)
+		if isFound && task.state.Round.Number == s.GetRoot().State.Round.Number {
+			return task
+		}
+	}
+	return nil
+}
+
+// IsSampled reports whether unit is in the sample of any task in the network's round.
+func (s *Snapshot) IsSampled(unit protocol.PublicKey) bool { return s.findSampledTask(unit) != nil }
+
+// FindSampledTask returns the task for which IsSampled holds.
+func (s *Snapshot) FindSampledTask(unit protocol.PublicKey) (name protocol.TaskName, isSampled bool) {
+	if task := s.findSampledTask(unit); task != nil {
+		return task.state.Task, true
+	}
+	return protocol.DefaultTask, false
+}
+
+// FindNextSampledTask returns the task whose announced sample holds unit, provided that unit is active.
+func (s *Snapshot) FindNextSampledTask(unit protocol.PublicKey) (name protocol.TaskName, isSampled bool) {
+	index, _ := s.State.Tasks.NextSample.FindTask(s.State.NextSeed, unit, func(index int) (bool, error) { // Fails only with this.
+		return index < len(s.tasks) && s.isEligible(index, unit), nil
+	})
+	return s.tasks[index].state.Task, index > 0 || s.State.IsSampledNext(unit)
+}
+
+// IsEligible reports whether the task of s may sample unit.
+func (s *Snapshot) IsEligible(unit protocol.PublicKey) bool { return s.isEligible(s.taskIndex, unit) }
+
+func (s *Snapshot) isEligible(index int, unit protocol.PublicKey) bool {
+	return s.governed.Current.Tasks.Tasks[index].ContainsUnit(unit, s.governed.GetTask(index).Keys)
 }

@@ -44,6 +44,7 @@ func (b *blockBuilder) isSeedProofDue(proposer uint8) bool {
 
 // ListDueSeedProposers returns the depots whose next block would replace the revealed seed.
 func (s *Snapshot) ListDueSeedProposers() (proposers protocol.DepotSet) {
+	s = s.GetRoot()
 	committee := s.GetCommittee()
 	for index, depotIndex := range listSeedOrder(committee, &s.State) {
 		if s.State.Version > protocol.Version1 && committee.Len()-index > int(s.State.RevealedSeedPriority) {

@@ -6,7 +6,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Snapshot is the immutable state after one block.
+// Snapshot is the immutable state after one block. The root, which a Chain holds, has the state that the header
+// commits to. In the view that SelectTask returns, State, Config, PendingModel, CertifiedModel, Sample and Manifest
+// are those of one task.
 type Snapshot struct {
 	NetworkID protocol.Hash
 	BlockHash protocol.Hash
@@ -22,13 +24,19 @@ type Snapshot struct {
 	Validators protocol.ValidatorSet
 	// PendingModel is a rollback target or replacement that awaits the next round.
 	PendingModel *protocol.ModelHashes
+	// CertifiedModel is the result of a round in PhaseFinished. No summary names it yet.
+	CertifiedModel *protocol.ModelHashes
 	// Sample holds the sampled units of the current round in key order.
 	Sample []protocol.PublicKey
-	// Manifest is the manifest of the current round in PhaseAggregating, else nil.
+	// Manifest is the manifest of the current round once it is closed, else nil.
 	Manifest *protocol.Manifest
 
-	governed  *governance.State
-	voidPages *voidPage
+	governed *governance.State
+	// tasks has the order of the TaskDirectory.
+	tasks []*task
+	// root is nil in the root, whose taskIndex is 0.
+	root      *Snapshot
+	taskIndex int
 	// unitPages is the object that State.Units names if Units is paged, else nil.
 	unitPages *protocol.UnitPageIndex
 	// initialModel is the hash of the model file of the genesis.
@@ -48,7 +56,6 @@ func (s *Snapshot) setGovernance(governed *governance.State) {
 	s.governed = governed
 	s.Config, s.Roster, s.Units = governed.Current.Config, governed.Current.Roster, governed.Current.Units
 	s.Governance, s.PendingModel = governed.Record, governed.PendingModel
-	s.State.Retention = governed.Retention
 }
 
 // GetNextSettings returns the objects that the next round will use.
@@ -70,7 +77,16 @@ func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
 	if err := protocol.CheckFieldVersions("envelope", envelope, s.State.Version); err != nil {
 		return err
 	}
-	if err := round.CheckEnvelope(&s.State.Round, s.Units, s.IsSampled(envelope.Unit), envelope); err != nil || s.State.Version == protocol.Version1 {
+	current := &s.GetRoot().State.Round
+	task := s.findSampledTask(envelope.Unit)
+	if task != nil {
+		current = &task.state.Round
+		if envelope.Round == current.Number && envelope.Task != task.state.Task {
+			return protocol.Errorf(protocol.CodeNotSampled, "unit %s is sampled for task %s in round %d, not for task %.64q",
+				envelope.Unit, task.state.Task, current.Number, envelope.Task)
+		}
+	}
+	if err := round.CheckEnvelope(current, s.Units, task != nil, envelope); err != nil || s.State.Version == protocol.Version1 {
 		return err
 	}
 	return envelope.Unit.CheckSignerStrength() // Version 1 enrolled any key.
@@ -82,6 +98,11 @@ func (s *Snapshot) CheckProposal(proposal *protocol.SignedProposal, now protocol
 	if expiryTime := proposal.Proposal.ExpiryTime; expiryTime != 0 {
 		now = max(s.Header.Time, min(now, expiryTime))
 	}
-	_, err := s.governed.ApplyProposal(governance.NewContext(s.NetworkID, &s.State, now), proposal)
+	_, err := s.governed.ApplyProposal(s.newContext(&proposal.Proposal, now), proposal)
 	return err
+}
+
+func (s *Snapshot) newContext(proposal *protocol.Proposal, time protocol.Timestamp) governance.Context {
+	task := s.tasks[max(0, s.findTask(proposal.Task))] // Package governance refuses an unknown task.
+	return governance.NewContext(s.NetworkID, &s.GetRoot().State, time).WithTask(&task.state)
 }

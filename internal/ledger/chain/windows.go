@@ -17,22 +17,21 @@ type voidPage struct {
 }
 
 // recordVoidRange adds the round numbers of a void summary to the pages.
-func (b *blockBuilder) recordVoidRange(summary *protocol.Summary) {
-	next := &b.next
+func (b *blockBuilder) recordVoidRange(task *task, summary *protocol.Summary) {
 	if summary.Outcome != protocol.OutcomeVoid || b.chain.snapshot.State.Version == protocol.Version1 {
 		return
 	}
 	added := protocol.VoidRange{FirstRound: summary.FirstRound, LastRound: summary.Round, IsSkipped: summary.Reason == protocol.ReasonSkipped}
 	added.HasUpdates = summary.Version >= protocol.Version3 && summary.IsCountedVoidRound()
-	page := *cmp.Or(next.voidPages, &voidPage{})
+	page := *cmp.Or(task.voidPages, &voidPage{})
 	switch count := len(page.Ranges); {
 	case count > 0 && canMergeRanges(page.Ranges[count-1], added):
 		added.FirstRound, page.Ranges = page.Ranges[count-1].FirstRound, page.Ranges[:count-1]
 	case count >= protocol.MaxVoidRangesPerPage:
-		page = voidPage{protocol.VoidRangePage{Previous: next.State.VoidRanges}, next.voidPages}
+		page = voidPage{protocol.VoidRangePage{Previous: task.state.VoidRanges}, task.voidPages}
 	}
 	page.Ranges = append(slices.Clip(page.Ranges), added)
-	next.voidPages, next.State.VoidRanges = &page, b.addObject(&page.VoidRangePage)
+	task.voidPages, task.state.VoidRanges = &page, b.addObject(&page.VoidRangePage)
 }
 
 func canMergeRanges(first, second protocol.VoidRange) bool {
@@ -40,9 +39,9 @@ func canMergeRanges(first, second protocol.VoidRange) bool {
 }
 
 // restoreVoidPages loads the pages that reach into a window.
-func (s *Snapshot) restoreVoidPages(source ObjectSource) error {
-	firstRound := min(s.State.BlobsRetainedFrom, s.State.ModelsRetainedFrom, s.State.Round.ReplayStart)
-	for hash, link := s.State.VoidRanges, &s.voidPages; hash != (protocol.Hash{}); {
+func (t *task) restoreVoidPages(source ObjectSource) error {
+	firstRound := min(t.state.BlobsRetainedFrom, t.state.ModelsRetainedFrom, t.state.Round.ReplayStart)
+	for hash, link := t.state.VoidRanges, &t.voidPages; hash != (protocol.Hash{}); {
 		page, err := LoadObject[protocol.VoidRangePage](source, hash)
 		if err != nil {
 			return err
@@ -59,9 +58,9 @@ func (s *Snapshot) restoreVoidPages(source ObjectSource) error {
 // advanceWindow returns the start of a window that covers length rounds before roundNumber and
 // never moves back from previousStart. Skipped numbers never count, and other void rounds only
 // if countsVoidRounds.
-func (s *Snapshot) advanceWindow(previousStart, roundNumber, length uint64, countsVoidRounds bool) uint64 {
+func (t *task) advanceWindow(previousStart, roundNumber, length uint64, countsVoidRounds bool) uint64 {
 	start := roundNumber - min(roundNumber, length)
-	for page := s.voidPages; page != nil && start > previousStart; page = page.previous {
+	for page := t.voidPages; page != nil && start > previousStart; page = page.previous {
 		for _, void := range slices.Backward(page.Ranges) {
 			if void.LastRound < start {
 				return max(previousStart, start)
@@ -77,15 +76,15 @@ func (s *Snapshot) advanceWindow(previousStart, roundNumber, length uint64, coun
 // findVoidStart returns the length-th latest void round that has updates, or 0 unless that is greater
 // than State.BlobsRetainedFrom. An outage therefore adds at most one round. Version 2 also counts
 // the rounds that opened and have no updates.
-func (s *Snapshot) findVoidStart(length uint64) uint64 {
-	for page := s.voidPages; page != nil; page = page.previous {
+func (t *task) findVoidStart(length, version uint64) uint64 {
+	for page := t.voidPages; page != nil; page = page.previous {
 		for _, void := range slices.Backward(page.Ranges) {
-			if void.LastRound <= s.State.BlobsRetainedFrom {
+			if void.LastRound <= t.state.BlobsRetainedFrom {
 				return 0
-			} else if void.IsSkipped || s.State.Version >= protocol.Version3 && !void.HasUpdates {
+			} else if void.IsSkipped || version >= protocol.Version3 && !void.HasUpdates {
 				continue
 			}
-			count := void.LastRound - max(void.FirstRound-1, s.State.BlobsRetainedFrom)
+			count := void.LastRound - max(void.FirstRound-1, t.state.BlobsRetainedFrom)
 			if length <= count {
 				return void.LastRound + 1 - length
 			}
@@ -95,45 +94,43 @@ func (s *Snapshot) findVoidStart(length uint64) uint64 {
 	return 0
 }
 
-// advanceRetention expires the rounds that the retention in force no longer covers.
-func (b *blockBuilder) advanceRetention() {
-	state := &b.next.State
-	if length := state.Retention.BlobRounds; length != protocol.RetainForever {
-		state.BlobsRetainedFrom = b.next.advanceWindow(state.BlobsRetainedFrom, state.Round.Number, length, false)
-		state.VoidBlobsRetainedFrom = max(state.VoidBlobsRetainedFrom, b.next.findVoidStart(length))
+// advanceRetention expires the rounds of the task with index that its retention no longer covers. An ended task
+// has no further rounds, so the numbers of the network count instead.
+func (b *blockBuilder) advanceRetention(index int) {
+	task, retention := b.editTask(index), b.next.governed.GetTask(index).Retention
+	state, roundNumber := &task.state, task.state.Round.Number
+	if b.next.hasEnded(index) {
+		roundNumber = b.next.State.Round.Number
 	}
-	if length := state.Retention.ModelRounds; length != protocol.RetainForever {
-		state.ModelsRetainedFrom = b.next.advanceWindow(state.ModelsRetainedFrom, state.Round.Number, length, false)
+	advance := func(start, length uint64) uint64 {
+		return min(state.Round.Number, task.advanceWindow(start, roundNumber, length, false))
+	}
+	if length := retention.BlobRounds; length != protocol.RetainForever {
+		state.BlobsRetainedFrom = advance(state.BlobsRetainedFrom, length)
+		state.VoidBlobsRetainedFrom = max(state.VoidBlobsRetainedFrom, task.findVoidStart(length, b.next.State.Version))
+	}
+	if length := retention.ModelRounds; length != protocol.RetainForever {
+		state.ModelsRetainedFrom = advance(state.ModelsRetainedFrom, length)
 	}
 }
 
-// scaleRetention keeps the duration of the retention when a round opens with another period.
-// b.next.governed must be the builder's own copy.
-func (b *blockBuilder) scaleRetention(previousPeriod protocol.Milliseconds) {
-	state, period := &b.next.State, b.next.Config.Parameters.RoundPeriod
-	referencePeriod := cmp.Or(state.RetentionPeriod, previousPeriod)
-	if period == referencePeriod || state.Version == protocol.Version1 {
+// scaleRetention keeps the duration of the retention when the task with index opens a round with another period.
+func (b *blockBuilder) scaleRetention(index int, previousPeriod protocol.Milliseconds) {
+	state, governed := &b.editTask(index).state, b.next.governed.GetTask(index)
+	referencePeriod, period := cmp.Or(state.RetentionPeriod, previousPeriod), governed.Config.Parameters.RoundPeriod
+	if period == referencePeriod || b.next.State.Version == protocol.Version1 {
 		return
 	}
-	state.Retention = round.ScaleRetention(state.Retention, referencePeriod, period)
-	state.RetentionPeriod, b.next.governed.Retention = min(referencePeriod, period), state.Retention
-}
-
-// applyStateAction applies the effect that a valid action has on fields of the State that
-// package governance does not hold.
-func (b *blockBuilder) applyStateAction(action *protocol.Action) {
-	if state := &b.next.State; action.SetRetention != nil && state.Version != protocol.Version1 {
-		state.RetentionPeriod = b.next.governed.Next.Config.Parameters.RoundPeriod
-	} else if action.SetTimeOffset != nil {
-		state.TimeOffset = action.SetTimeOffset.Offset
-	}
+	state.RetentionPeriod = min(referencePeriod, period)
+	b.next.setGovernance(b.next.governed.WithRetention(index, round.ScaleRetention(governed.Retention, referencePeriod, period)))
 }
 
 // CountAggregatedRounds returns how many finished rounds from firstRound, which is retained,
 // count toward the retention.
 func (s *Snapshot) CountAggregatedRounds(firstRound uint64) uint64 {
-	count := s.State.Round.Number - firstRound
-	for page := s.voidPages; page != nil; page = page.previous {
+	task := s.tasks[s.taskIndex]
+	count := task.state.Round.Number - firstRound
+	for page := task.voidPages; page != nil; page = page.previous {
 		for _, void := range slices.Backward(page.Ranges) {
 			if void.LastRound < firstRound {
 				return count

@@ -6,17 +6,23 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// GapTree is the Merkle tree of the gaps between the units with updates in a manifest. It is immutable.
+// GapTree is the Merkle tree of the gaps between the units with updates in a round. It is immutable.
 type GapTree struct {
 	units []protocol.PublicKey
 	log   MemoryLog
 }
 
-// NewGapTree returns the tree whose checkpoint is State.UnitGaps.
-func NewGapTree(manifest *protocol.Manifest) *GapTree {
-	tree := &GapTree{units: make([]protocol.PublicKey, len(manifest.Updates))}
-	for index := range manifest.Updates {
-		tree.units[index] = manifest.Updates[index].Unit
+// NewGapTree returns the tree whose checkpoint is State.UnitGaps, from the manifests of all tasks.
+func NewGapTree(manifests ...*protocol.Manifest) *GapTree {
+	tree := &GapTree{}
+	for _, manifest := range manifests {
+		tree.units = slices.Grow(tree.units, len(manifest.Updates))
+		for index := range manifest.Updates {
+			tree.units = append(tree.units, manifest.Updates[index].Unit)
+		}
+	}
+	if len(manifests) > 1 {
+		slices.SortFunc(tree.units, protocol.PublicKey.Compare)
 	}
 	for index := range len(tree.units) + 1 {
 		tree.log.Append(hashGap(tree.getGap(index)))

@@ -49,13 +49,15 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 	case action.SetRetention != nil:
 		s.Retention = *action.SetRetention
 		return nil
-	case action.AddTask != nil, action.SetTaskStatus != nil, proposal.Task != protocol.DefaultTask:
-		return protocol.Errorf(protocol.CodeInvalidValue, "tasks are not supported")
+	case action.AddTask != nil:
+		return s.addTask(proposal.Task, action.AddTask)
+	case action.SetTaskStatus != nil:
+		return s.setTaskStatus(action.SetTaskStatus.Status)
 	case action.Upgrade != nil:
 		return s.requestUpgrade(context, action.Upgrade.Version)
 	default:
-		if roundNumber := action.AbandonRound.Round; roundNumber != context.RoundNumber || roundNumber == 0 {
-			return protocol.Errorf(protocol.CodeInvalidValue, "round %d cannot be abandoned; the current round is %d", roundNumber, context.RoundNumber)
+		if roundNumber := action.AbandonRound.Round; roundNumber != context.TaskRoundNumber || roundNumber == 0 {
+			return protocol.Errorf(protocol.CodeInvalidValue, "round %d cannot be abandoned; the current round is %d", roundNumber, context.TaskRoundNumber)
 		}
 		return nil
 	}
@@ -66,8 +68,13 @@ func (s *State) changeConfig(proposal *protocol.Proposal) error {
 	if err != nil {
 		return err
 	}
+	if s.taskIndex == 0 {
+		s.Record.NextConfig = protocol.HashValue(&config)
+	} else if config.WithNetworkParameters(&s.Next.Config.Parameters) != &config {
+		return protocol.Errorf(protocol.CodeInvalidValue,
+			"proposal of task %s changes a parameter that all tasks share; propose that for the default task", proposal.Task)
+	}
 	s.Next.Config = &config
-	s.Record.NextConfig = protocol.HashValue(&config)
 	return config.Validate(s.Next.Roster.GetCommittee())
 }
 
@@ -88,7 +95,7 @@ func (s *State) rollBackModel(context Context, action *protocol.RollBack) error 
 		releasedRound = forced.Round
 	}
 	if action.Round < releasedRound {
-		s.ReleaseActions.Forced = &protocol.RoundModel{Round: action.Round, Model: action.Model, Config: s.Record.NextConfig}
+		s.ReleaseActions.Forced = &protocol.RoundModel{Round: action.Round, Model: action.Model, Config: protocol.HashValue(s.Next.Config)}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@
 package governance
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -14,9 +15,11 @@ type Settings struct {
 	Config *protocol.Config
 	Roster *protocol.Roster
 	Units  *protocol.UnitRegistry
+	Tasks  *protocol.TaskDirectory
 }
 
-// State is the governed part of the chain.
+// State is the governed part of the chain. Its configs, Retention, PendingModel and ReleaseActions are those of the
+// selected task, which is the default task unless SelectTask has returned it.
 type State struct {
 	// Current is in force, and Next replaces it when the next round opens.
 	Current, Next Settings
@@ -24,8 +27,11 @@ type State struct {
 	Retention     protocol.Retention
 	// PendingModel, unless nil, is the base model of the next round.
 	PendingModel   *protocol.ModelHashes
-	ReleaseActions ReleaseActions
+	ReleaseActions protocol.ReleaseActions
 
+	// tasks has the order of Next.Tasks, and also holds the fields of the selected task.
+	tasks     []Task
+	taskIndex int
 	// replacedDepots and endpointChangeCounts cover the current round.
 	replacedDepots       protocol.DepotSet
 	endpointChangeCounts [protocol.MaxDepotCount]int
@@ -34,14 +40,16 @@ type State struct {
 // GetCommittee returns the committee of the current round.
 func (s *State) GetCommittee() protocol.Committee { return s.Current.Roster.GetCommittee() }
 
-// NewState returns a state without pending changes, as it is when a round opens.
+// NewState returns a state that has only the default task, and no pending changes.
 func NewState(settings Settings, record *protocol.Governance, retention protocol.Retention) *State {
-	return &State{Current: settings, Next: settings, Record: record, Retention: retention}
+	settings.Tasks = protocol.NewTaskDirectory()
+	tasks := []Task{{Config: settings.Config, NextConfig: settings.Config, Retention: retention}}
+	return &State{Current: settings, Next: settings, Record: record, Retention: retention, tasks: tasks}
 }
 
 // OpenRound returns the state in which the pending changes are in force, and the protocol version
 // that takes effect, or 0.
-func (s *State) OpenRound() (opened *State, newVersion uint64) {
+func (s *State) OpenRound(keepsRound func(taskIndex int) bool) (opened *State, newVersion uint64) {
 	record := s.Record
 	if slices.ContainsFunc(record.Delegates, func(d protocol.Delegate) bool { return d.SwapsPerDay != d.NextSwapsPerDay }) {
 		record = cloneRecord(record)
@@ -49,7 +57,9 @@ func (s *State) OpenRound() (opened *State, newVersion uint64) {
 			record.Delegates[index].SwapsPerDay = record.Delegates[index].NextSwapsPerDay
 		}
 	}
-	opened = NewState(s.Next, record, s.Retention)
+	opened = &State{Current: s.Next, Next: s.Next, Record: record, tasks: s.tasks}
+	opened.openTasks(keepsRound)
+	opened = opened.SelectTask(0)
 	if len(record.WaitingUnits) > 0 {
 		opened.activateWaitingUnits()
 	}
@@ -70,21 +80,30 @@ func cloneRecord(record *protocol.Governance) *protocol.Governance {
 
 // Context is the position on the chain at which a proposal commits.
 type Context struct {
-	NetworkID          protocol.Hash
-	Version            uint64
-	Time               protocol.Timestamp
-	RoundNumber        uint64
+	NetworkID   protocol.Hash
+	Version     uint64
+	Time        protocol.Timestamp
+	RoundNumber uint64
+	TimeOffset  protocol.Milliseconds
+	// The other fields belong to the task of the proposal.
+	TaskRoundNumber    uint64
 	ModelsRetainedFrom uint64
 	ReleasedRound      uint64
-	TimeOffset         protocol.Milliseconds
 }
 
-// NewContext returns the context of a block with time whose parent has state.
+// NewContext returns the context of a block with time whose parent has state, for a proposal of the default task.
 func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Timestamp) Context {
 	return Context{
 		NetworkID: networkID, Version: state.Version, Time: time, RoundNumber: state.Round.Number,
-		ModelsRetainedFrom: state.ModelsRetainedFrom, ReleasedRound: state.Release.Released.Round, TimeOffset: state.TimeOffset,
-	}
+		TimeOffset: state.TimeOffset,
+	}.WithTask(state)
+}
+
+// WithTask returns c for a proposal of the task that has view.
+func (c Context) WithTask(view *protocol.State) Context {
+	c.TaskRoundNumber = cmp.Or(view.DefaultRound, view.Round).Number
+	c.ModelsRetainedFrom, c.ReleasedRound = view.ModelsRetainedFrom, view.Release.Released.Round
+	return c
 }
 
 // ApplyProposal verifies signed and returns the state after it. For AbandonRound it only
@@ -111,10 +130,18 @@ func (s *State) PreviewProposal(context Context, proposal *protocol.Proposal) (*
 	if err := s.checkBaseEndpoints(context, proposal); err != nil {
 		return nil, err
 	}
-	next := *s
+	taskIndex, err := s.findProposalTask(proposal)
+	if err != nil {
+		return nil, err
+	}
+	next := s.SelectTask(taskIndex)
 	next.Record = cloneRecord(s.Record)
 	if err := next.applyAction(context, proposal); err != nil {
 		return nil, err
 	}
-	return &next, nil
+	next.storeTask()
+	if err := next.checkCapacity(s); err != nil {
+		return nil, err
+	}
+	return next.SelectTask(s.taskIndex), nil
 }

@@ -30,6 +30,7 @@ func (s *State) activateUpgrade(previousRoster *protocol.Roster) uint64 {
 	}
 	config := protocol.UpgradeConfig(*s.Next.Config, version)
 	s.Current.Config, s.Next.Config = &config, &config
+	s.storeTask()
 	s.Record.Upgrade, s.Record.NextConfig = protocol.PendingUpgrade{}, protocol.HashValue(&config)
 	return version
 }

@@ -113,27 +113,49 @@ func (b *Batch) readLogHashes(indexes []int64) ([]tlog.Hash, error) {
 }
 
 func (b *Batch) indexRounds(result *chain.Result) {
-	for index := range result.Summaries {
-		summary := &result.Summaries[index]
-		b.setValue(tableSummary.buildKey(nil, summary.Index), summary)
-		b.setValue(tableRound.buildKey(nil, summary.Round), summary.Index)
-		b.indexModel(summary.Model, summary.Round)
+	for index := range result.AllSummaries {
+		summary := &result.AllSummaries[index]
+		b.setValue(tableSummary.buildTaskKey(summary.Task, nil, summary.Index), summary)
+		b.setValue(tableRound.buildTaskKey(summary.Task, nil, summary.Round), summary.Index)
+		b.indexModel(summary.Task, summary.Model, summary.Round)
 	}
-	if round := &result.Snapshot.State.Round; round.OpenHeight == result.Block.Header.Height {
-		b.indexModel(round.BaseModel, round.Number)
+	if result.Snapshot.State.Round.OpenHeight == result.Block.Header.Height {
+		for _, task := range result.Snapshot.ListTasks() {
+			b.indexModel(task.State.Task, task.State.Round.BaseModel, task.State.Round.Number)
+		}
+	}
+	b.indexClosing(result)
+}
+
+// indexClosing records the closed and skipped rounds that the summaries of the default task may not describe.
+func (b *Batch) indexClosing(result *chain.Result) {
+	state, height := &result.Snapshot.State, result.Block.Header.Height
+	if state.ClosedRound == 0 || !state.HasTasks() && (result.Manifest != nil || !result.HasClosedRound) {
+		return
+	}
+	if result.HasClosedRound {
+		record := closingRecord{Height: height, FirstRound: state.ClosedRound}
+		for _, manifest := range result.Manifests {
+			record.Manifests = append(record.Manifests, protocol.HashValue(manifest))
+		}
+		b.setValue(tableClosing.buildKey(nil, state.ClosedRound), &record)
+	}
+	if lastRound := state.Round.Number - 1; lastRound > state.ClosedRound {
+		record := closingRecord{Height: height, FirstRound: state.ClosedRound + 1, IsSkipped: true}
+		b.setValue(tableClosing.buildKey(nil, lastRound), &record)
 	}
 }
 
-func (b *Batch) indexModel(model protocol.ModelHashes, round uint64) {
+func (b *Batch) indexModel(task protocol.TaskName, model protocol.ModelHashes, round uint64) {
 	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
 		if gap := b.index.gap; gap != nil && round <= gap.EndRound {
-			laterRound, _, err := b.db.loadModelRound(hash)
+			laterRound, _, err := b.db.SelectTask(task).loadModelRound(hash)
 			b.recordError(err)
 			if laterRound > round {
 				continue
 			}
 		}
-		b.setValue(tableModel.buildKey(hash[:]), round)
+		b.setValue(tableModel.buildTaskKey(task, hash[:]), round)
 	}
 }
 

@@ -19,6 +19,8 @@
 //	s index              protocol.Summary
 //	r round              index of the summary whose last round number this is
 //	m hash               greatest round number that refers to the model file
+//	S, R, M task 0 ...   the three tables above for another task than the default one
+//	n round              height and manifests of the block that closed or skipped it, if a task exists or is idle
 //	u unit round         height and entry index of the committed update
 //	v epoch              protocol.ValidatorSet
 //	c                    latest protocol.SignedCheckpoint
@@ -60,6 +62,7 @@ const (
 
 // DB is an open ledger database.
 type DB struct {
+	TaskDB
 	fs        vfs.FS
 	directory string
 	network   *protocol.Network
@@ -112,6 +115,7 @@ func Open(fs vfs.FS, directory string, network *protocol.Network, logger *slog.L
 
 func newDB(fs vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) *DB {
 	db := &DB{fs: fs, directory: fs.PathJoin(directory), network: network, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
+	db.TaskDB = db.SelectTask(protocol.DefaultTask)
 	// lru.New fails only for a length below 1.
 	db.entryTrees, _ = lru.New[uint64, func() (*entryTree, error)](entryTreeCacheLength)
 	db.largeObjects, _ = lru.New[protocol.Hash, []byte](largeObjectCacheLength)

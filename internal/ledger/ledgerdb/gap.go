@@ -22,7 +22,7 @@ type Gap struct {
 	Start, End uint64
 	// EndRound is the round that opens at height End.
 	EndRound uint64
-	// SummariesFrom is the round from which all summaries are stored, with manifest and config.
+	// SummariesFrom is the round from which all summaries of the default task are stored, with manifest and config.
 	SummariesFrom uint64
 }
 

@@ -2,6 +2,7 @@ package ledgerdb
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -29,6 +30,7 @@ const (
 	tableTransitionProof table = 'e'
 	tableGap             table = 'g'
 	tableFormerStores    table = 'x'
+	tableClosing         table = 'n'
 )
 
 // buildKey returns the key with name, which may be nil, followed by numbers.
@@ -38,6 +40,15 @@ func (t table) buildKey(name []byte, numbers ...uint64) []byte {
 		key = binary.BigEndian.AppendUint64(key, number)
 	}
 	return key
+}
+
+// buildTaskKey is buildKey in the table of task. The default task has t itself, and the others share the upper-case
+// table, in which a zero byte ends the name of the task.
+func (t table) buildTaskKey(task protocol.TaskName, name []byte, numbers ...uint64) []byte {
+	if task == protocol.DefaultTask {
+		return t.buildKey(name, numbers...)
+	}
+	return (t - 'a' + 'A').buildKey(slices.Concat([]byte(task), []byte{0}, name), numbers...)
 }
 
 // logLevelsPerTier is the number of tree levels that are stored together. The 62 hashes of
@@ -69,6 +80,16 @@ type entryPosition struct {
 	_          struct{} `cbor:",toarray"`
 	Height     uint64
 	EntryIndex uint32
+}
+
+// closingRecord is the value of tableClosing. The block at Height closed or skipped the rounds from FirstRound to that
+// of the key.
+type closingRecord struct {
+	_          struct{} `cbor:",toarray"`
+	Height     uint64
+	FirstRound uint64
+	IsSkipped  bool
+	Manifests  []protocol.Hash
 }
 
 // committedBlockPrefix precedes the header in the encoding of a protocol.CommittedBlock: it

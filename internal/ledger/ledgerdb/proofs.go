@@ -77,26 +77,66 @@ func (db *DB) FindClosing(round uint64, state *protocol.State) (closing Closing,
 	if round == 0 {
 		return closing, nil
 	}
-	manifestHash := state.Round.Manifest
-	if round != state.Round.Number {
-		summary, err := db.FindSummary(round)
-		if err != nil {
-			return closing, err
-		} else if summary.Reason == protocol.ReasonSkipped {
-			return Closing{Height: summary.Height}, nil
-		}
-		manifestHash = summary.Manifest
-	}
-	manifest, err := LoadObject[protocol.Manifest](db, manifestHash)
+	record, manifests, err := db.loadClosing(round, state)
 	if err != nil {
 		return closing, err
 	}
-	closing.Height = manifest.CutoffHeight
+	closing.Height = record.Height
+	if record.IsSkipped {
+		return closing, nil
+	}
 	header, err := db.GetHeader(closing.Height)
 	if err == nil && header.Version >= protocol.Version4 {
-		closing.Gaps = checkpoint.NewGapTree(manifest)
+		closing.Gaps = checkpoint.NewGapTree(manifests...)
 	}
 	return closing, err
+}
+
+// ListManifests returns the manifests of all tasks in a closed round. It fails instead of omitting one, because
+// stores delete the blobs that no manifest lists.
+func (db *DB) ListManifests(round uint64) ([]*protocol.Manifest, error) {
+	_, state, err := db.GetHeaderAndState(db.GetSize() - 1)
+	if err != nil {
+		return nil, err
+	} else if !state.Round.IsClosed(round) {
+		return nil, describeNotFound(pebble.ErrNotFound, "manifests of round %d", round)
+	}
+	_, manifests, err := db.loadClosing(round, state)
+	return manifests, err
+}
+
+func (db *DB) loadClosing(round uint64, state *protocol.State) (record *closingRecord, manifests []*protocol.Manifest, err error) {
+	isInGap := db.watchRoundInGap(round)
+	_, upper := tableClosing.getBounds()
+	err = db.scanForward(tableClosing.buildKey(nil, round), upper, 1, func(_, data []byte) (err error) {
+		record, err = decodeStored[closingRecord](data)
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case record != nil && record.FirstRound <= round:
+	case state.HasTasks() && isInGap():
+		return nil, nil, fmt.Errorf("manifests of round %d: %w", round, ErrIncomplete)
+	case round == state.Round.Number:
+		record = &closingRecord{Manifests: []protocol.Hash{state.Round.Manifest}}
+	default:
+		summary, err := db.FindSummary(round)
+		if err != nil {
+			return nil, nil, err
+		} else if summary.Reason == protocol.ReasonSkipped {
+			return &closingRecord{Height: summary.Height, IsSkipped: true}, nil, nil
+		}
+		record = &closingRecord{Manifests: []protocol.Hash{summary.Manifest}}
+	}
+	for _, hash := range record.Manifests {
+		manifest, err := LoadObject[protocol.Manifest](db, hash)
+		if err != nil {
+			return nil, nil, err
+		}
+		manifests, record.Height = append(manifests, manifest), manifest.CutoffHeight
+	}
+	return record, manifests, nil
 }
 
 // entryTree is a block with the Merkle tree of its entries.

@@ -13,14 +13,23 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// TaskDB reads the summaries and the models of one task. A DB embeds that of the default task.
+type TaskDB struct {
+	db   *DB
+	task protocol.TaskName
+}
+
+// SelectTask returns the reader of the task with name. An unknown task has no summaries.
+func (db *DB) SelectTask(name protocol.TaskName) TaskDB { return TaskDB{db, name} }
+
 // ListSummaries returns the summaries with indexes start to end-1, all of which must exist.
-func (db *DB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
+func (t TaskDB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 	if start >= end {
 		return nil, nil
 	}
-	size, hadGap := db.GetSize(), db.GetGap() != nil
+	size, hadGap := t.db.GetSize(), t.db.GetGap() != nil
 	var summaries []protocol.Summary
-	err := db.scanForward(tableSummary.buildKey(nil, start), tableSummary.buildKey(nil, end), math.MaxInt, func(_, data []byte) error {
+	err := t.db.scanForward(tableSummary.buildTaskKey(t.task, nil, start), tableSummary.buildTaskKey(t.task, nil, end), math.MaxInt, func(_, data []byte) error {
 		summary, err := decodeStored[protocol.Summary](data)
 		if err == nil && summary.Height < size && summary.Index == start+uint64(len(summaries)) {
 			summaries = append(summaries, *summary)
@@ -31,33 +40,33 @@ func (db *DB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 		return nil, err
 	}
 	if missingIndex := start + uint64(len(summaries)); missingIndex < end {
-		return nil, describeMissing(pebble.ErrNotFound, hadGap || db.GetGap() != nil, "summary with index %d", missingIndex)
+		return nil, describeMissing(pebble.ErrNotFound, hadGap || t.db.GetGap() != nil, "summary with index %d", missingIndex)
 	}
 	return summaries, nil
 }
 
 // ListEncodedSummaries is ListSummaries without decoding, for summaries that a checkpoint covers.
-func (db *DB) ListEncodedSummaries(start, end uint64) ([]cbor.RawMessage, error) {
-	summaries, hadGap := []cbor.RawMessage{}, db.GetGap() != nil
-	err := db.scanForward(tableSummary.buildKey(nil, start), tableSummary.buildKey(nil, end), math.MaxInt, func(_, data []byte) error {
+func (t TaskDB) ListEncodedSummaries(start, end uint64) ([]cbor.RawMessage, error) {
+	summaries, hadGap := []cbor.RawMessage{}, t.db.GetGap() != nil
+	err := t.db.scanForward(tableSummary.buildTaskKey(t.task, nil, start), tableSummary.buildTaskKey(t.task, nil, end), math.MaxInt, func(_, data []byte) error {
 		summaries = append(summaries, bytes.Clone(data))
 		return nil
 	})
 	if err == nil && start+uint64(len(summaries)) < end {
-		return nil, describeMissing(pebble.ErrNotFound, hadGap || db.GetGap() != nil, "complete range of summaries from %d to %d", start, end)
+		return nil, describeMissing(pebble.ErrNotFound, hadGap || t.db.GetGap() != nil, "complete range of summaries from %d to %d", start, end)
 	}
 	return summaries, err
 }
 
 // FindSummary returns the summary that covers round.
-func (db *DB) FindSummary(round uint64) (*protocol.Summary, error) {
+func (t TaskDB) FindSummary(round uint64) (*protocol.Summary, error) {
 	var summaries []protocol.Summary
-	isInGap := db.watchRoundInGap(round)
-	_, upper := tableRound.getBounds()
-	err := db.scanForward(tableRound.buildKey(nil, round), upper, 1, func(_, data []byte) error {
+	isInGap := t.db.watchRoundInGap(round)
+	upper := tableRound.buildTaskKey(t.task, nil, math.MaxUint64)
+	err := t.db.scanForward(tableRound.buildTaskKey(t.task, nil, round), upper, 1, func(_, data []byte) error {
 		summaryIndex, err := decodeStored[uint64](data)
 		if err == nil {
-			summaries, err = db.ListSummaries(*summaryIndex, *summaryIndex+1)
+			summaries, err = t.ListSummaries(*summaryIndex, *summaryIndex+1)
 		}
 		return err
 	})
@@ -72,17 +81,17 @@ func (db *DB) FindSummary(round uint64) (*protocol.Summary, error) {
 
 // GetModelRound returns the greatest round number whose base model or result includes the
 // model, 8-bit copy or optimizer state with fileHash. The initial model counts as round 0.
-func (db *DB) GetModelRound(fileHash protocol.Hash) (round uint64, isFound bool, err error) {
-	earlierGap := db.GetGap()
-	round, isFound, err = db.loadModelRound(fileHash)
-	if gap := cmp.Or(db.GetGap(), earlierGap); err == nil && gap != nil && round < gap.EndRound {
+func (t TaskDB) GetModelRound(fileHash protocol.Hash) (round uint64, isFound bool, err error) {
+	earlierGap := t.db.GetGap()
+	round, isFound, err = t.loadModelRound(fileHash)
+	if gap := cmp.Or(t.db.GetGap(), earlierGap); err == nil && gap != nil && round < gap.EndRound {
 		return 0, false, fmt.Errorf("last round of model file %s: %w", fileHash, ErrIncomplete)
 	}
 	return round, isFound, err
 }
 
-func (db *DB) loadModelRound(fileHash protocol.Hash) (round uint64, isFound bool, err error) {
-	stored, err := loadValue[uint64](db, tableModel.buildKey(fileHash[:]))
+func (t TaskDB) loadModelRound(fileHash protocol.Hash) (round uint64, isFound bool, err error) {
+	stored, err := loadValue[uint64](t.db, tableModel.buildTaskKey(t.task, fileHash[:]))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return 0, false, nil
 	}

@@ -48,7 +48,7 @@ func (db *DB) PutObject(object chain.Object) error {
 }
 
 // AppendSnapshot skips to the block of snapshot, after which the chain is restored. The database
-// must have its objects. summaries holds its last summaries in ascending order, with their objects
+// must have its objects. summaries holds the last summaries of each task in ascending order, with their objects
 // also stored. The skipped blocks join the gap.
 func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, summaries []protocol.Summary) {
 	height := restored.Header.Height
@@ -60,7 +60,7 @@ func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, sum
 	if b.index.gap != nil {
 		gap.Start = b.index.gap.Start
 	}
-	if len(summaries) > 0 {
+	if len(summaries) > 0 && summaries[0].Task == protocol.DefaultTask {
 		gap.SummariesFrom = summaries[0].FirstRound
 	}
 	b.setGap(&gap)
@@ -77,5 +77,5 @@ func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, sum
 		b.setValue(tableTransitionProof.buildKey(nil, transition.Validators.Epoch), transition)
 	}
 	b.index.size = height
-	b.AppendBlock(&chain.Result{Block: &snapshot.Block.Block, Snapshot: restored, Summaries: summaries}, &snapshot.Block.Certificate)
+	b.AppendBlock(&chain.Result{Block: &snapshot.Block.Block, Snapshot: restored, AllSummaries: summaries}, &snapshot.Block.Certificate)
 }

@@ -102,13 +102,25 @@ func (l *snapshotLoader) copyObjects(ctx context.Context, snapshot *ledgerdb.Sna
 	if err != nil {
 		return nil, err
 	}
-	summaries, err := l.copyReplayWindow(ctx, state)
+	directory, err := state.LoadTaskDirectory(copyObject)
 	if err != nil {
 		return nil, err
 	}
-	for _, model := range state.Release.ListModels() {
-		// A store needs the config to fetch the model. After a failure, it arrives with the older blocks.
-		_, _ = copyObject(model.Config)
+	var summaries []protocol.Summary
+	for _, spec := range directory.Tasks {
+		view, err := state.LoadTask(spec.Name, copyObject)
+		if err != nil {
+			return nil, err
+		}
+		window, err := l.copyReplayWindow(ctx, view)
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, window...)
+		for _, model := range view.Release.ListModels() {
+			// A store needs the config to fetch the model. After a failure, it arrives with the older blocks.
+			_, _ = copyObject(model.Config)
+		}
 	}
 	restored, err := chain.Restore(l.sources.options.Network, header, copyObject)
 	return func() error {
@@ -126,7 +138,7 @@ func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.S
 		summary, err := chain.LoadObject[protocol.Summary](func(hash protocol.Hash) ([]byte, error) {
 			if _, err := l.destination.GetObject(hash); err != nil && l.sources.readLocalObject(hash) == nil {
 				// A store that has a gap itself may lack the range, but has the object.
-				_ = l.copySummaries(ctx, hash, end-min(end, summariesPerRequest), end)
+				_ = l.copySummaries(ctx, state.Task, hash, end-min(end, summariesPerRequest), end)
 			}
 			return l.copyObject(ctx, hash)
 		}, hash)
@@ -153,8 +165,9 @@ func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.S
 }
 
 // copySummaries stores the summaries with indexes start to end-1 as objects. The last has lastHash.
-func (l *snapshotLoader) copySummaries(ctx context.Context, lastHash protocol.Hash, start, end uint64) error {
-	return l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatSummariesPath(start, end), func(body []byte) error {
+func (l *snapshotLoader) copySummaries(ctx context.Context, task protocol.TaskName, lastHash protocol.Hash, start, end uint64) error {
+	path := httpapi.FormatTaskPath(task, httpapi.FormatSummariesPath(start, end))
+	return l.sources.fetchSmallBody(ctx, l.stores, path, func(body []byte) error {
 		summaries, err := protocol.Decode[[]protocol.Summary](body)
 		if err != nil || uint64(len(*summaries)) != end-start {
 			return protocol.Errorf(protocol.CodeMalformed, "response does not hold the summaries %d to %d", start, end-1)

@@ -49,21 +49,28 @@ func (r *ReplayIndex) Clone() *ReplayIndex {
 }
 
 func (r *ReplayIndex) findRound(blob protocol.Hash) (roundNumber uint64, isFound bool) {
+	if r == nil {
+		return 0, false
+	}
 	roundNumber, isFound = r.shards[blob[0]%replayShardCount][blob]
 	return roundNumber, isFound && roundNumber >= r.firstRound
 }
 
 // ApplyBoundRules returns the first rule that certificate violates, or nil. The result
-// does not depend on the other updates of the round, so it is final at commit.
-func ApplyBoundRules(certificate *protocol.AvailabilityCertificate, replays *ReplayIndex) *protocol.Exclusion {
+// does not depend on the other updates of the round, so it is final at commit. replays holds the index of each task,
+// or nil for a removed one, so a blob cannot move to another task either.
+func ApplyBoundRules(certificate *protocol.AvailabilityCertificate, replays ...*ReplayIndex) *protocol.Exclusion {
 	envelope := &certificate.Envelope.Envelope
 	for groupIndex, squaredNorm := range certificate.SquaredNorms {
 		if squaredNorm > protocol.MaxSquaredNorm {
 			return &protocol.Exclusion{Unit: envelope.Unit, Rule: protocol.RuleL2Bound, Group: uint8(groupIndex), Value: squaredNorm}
 		}
 	}
-	if earlierRound, isReplayed := replays.findRound(envelope.Blob); isReplayed {
-		return &protocol.Exclusion{Unit: envelope.Unit, Rule: protocol.RuleReplayedContent, Value: earlierRound}
+	var exclusion *protocol.Exclusion
+	for _, index := range replays {
+		if earlierRound, isReplayed := index.findRound(envelope.Blob); isReplayed && (exclusion == nil || earlierRound > exclusion.Value) {
+			exclusion = &protocol.Exclusion{Unit: envelope.Unit, Rule: protocol.RuleReplayedContent, Value: earlierRound}
+		}
 	}
-	return nil
+	return exclusion
 }

@@ -17,7 +17,23 @@ type Update struct {
 	Exclusion *protocol.Exclusion
 }
 
-// BuildManifest returns the manifest of the round in state, which cutoff closes.
+// GetTask returns the task of u.
+func (u *Update) GetTask() protocol.TaskName { return u.Certificate.Envelope.Envelope.Task }
+
+// SelectUpdates returns the elements of updates that belong to task. It returns updates itself if all do.
+func SelectUpdates(updates []Update, task protocol.TaskName) (selected []Update) {
+	if !slices.ContainsFunc(updates, func(update Update) bool { return update.GetTask() != task }) {
+		return updates
+	}
+	for index := range updates {
+		if updates[index].GetTask() == task {
+			selected = append(selected, updates[index])
+		}
+	}
+	return selected
+}
+
+// BuildManifest returns the manifest of the round in state, which is the view of a task and which cutoff closes.
 func BuildManifest(state *protocol.State, cutoff *protocol.Header, sample []protocol.PublicKey, groupCount int, updates []Update) *protocol.Manifest {
 	manifest := &protocol.Manifest{
 		Version:      state.Version,
@@ -29,6 +45,7 @@ func BuildManifest(state *protocol.State, cutoff *protocol.Header, sample []prot
 		Sample:       sample,
 		Updates:      slices.Grow([]protocol.CommittedUpdate(nil), len(updates)),
 	}
+	manifest.Task = state.Task
 	for _, key := range sortByUnit(updates) {
 		update := key.update
 		certificate := update.Certificate

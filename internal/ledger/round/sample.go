@@ -41,17 +41,6 @@ func SelectSample(seed protocol.Hash, activeUnits []protocol.Unit, sampleSize ui
 	return sample, threshold
 }
 
-// ListSample returns the sampled units of round in key order. round.SampledCount need not be trusted.
-func ListSample(round *protocol.Round, activeUnits []protocol.Unit) []protocol.PublicKey {
-	sample := make([]protocol.PublicKey, 0, min(round.SampledCount, uint32(len(activeUnits))))
-	for _, unit := range activeUnits {
-		if round.IsSampled(unit.Key) {
-			sample = append(sample, unit.Key)
-		}
-	}
-	return sample
-}
-
 // CheckEnvelope checks that envelope can be committed in round. It does not verify the
 // signature.
 func CheckEnvelope(round *protocol.Round, units *protocol.UnitRegistry, isSampled bool, envelope *protocol.Envelope) error {

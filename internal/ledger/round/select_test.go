@@ -27,7 +27,12 @@ func TestSelectedSampleMatchesItsThreshold(t *testing.T) {
 	}
 	for _, sampleSize := range []int{1, 37, 100, 101} {
 		sample, threshold := SelectSample(protocol.Hash{}, units, uint32(sampleSize))
-		expected := ListSample(&protocol.Round{SampledCount: 1, SampleThreshold: threshold}, units)
+		var expected []protocol.PublicKey
+		for _, unit := range units {
+			if (&protocol.Round{SampledCount: 1, SampleThreshold: threshold}).IsSampled(unit.Key) {
+				expected = append(expected, unit.Key)
+			}
+		}
 		if len(sample) != min(sampleSize, len(units)) || !slices.Equal(sample, expected) {
 			t.Errorf("sample of size %d is %v, expected %v", sampleSize, sample, expected)
 		}

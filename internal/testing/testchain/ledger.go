@@ -1,6 +1,7 @@
 package testchain
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -21,6 +22,13 @@ const StartTime protocol.Timestamp = 1_800_000_000_000
 
 // Ledger is a chain whose blocks the test appends. Blocks and Results are indexed by height.
 type Ledger struct {
+	*SharedChain
+	// Task is the one for which the ledger signs entries.
+	Task protocol.TaskName
+}
+
+// SharedChain is the part of a Ledger that its tasks share.
+type SharedChain struct {
 	*Fixture
 	Chain   *chain.Chain
 	Log     checkpoint.MemoryLog
@@ -33,7 +41,9 @@ type Ledger struct {
 
 // NewLedger returns a ledger at height 0.
 func NewLedger(fixture *Fixture) *Ledger {
-	ledger := &Ledger{Fixture: fixture, Objects: map[protocol.Hash][]byte{}, privateKeys: map[protocol.PublicKey]*protocol.PrivateKey{}}
+	ledger := &Ledger{SharedChain: &SharedChain{
+		Fixture: fixture, Objects: map[protocol.Hash][]byte{}, privateKeys: map[protocol.PublicKey]*protocol.PrivateKey{},
+	}}
 	ledger.AddKeys(slices.Concat(fixture.OperatorKeys[:], fixture.ValidatorKeys[:], fixture.StoreKeys[:], fixture.UnitKeys)...)
 	var result *chain.Result
 	ledger.Chain, result = chain.New(fixture.Network)
@@ -102,7 +112,7 @@ func (l *Ledger) AppendCutoff() *chain.Result {
 
 // ListSampledKeys returns the private keys of the sampled units of the current round.
 func (l *Ledger) ListSampledKeys() (keys []*protocol.PrivateKey) {
-	for _, key := range l.Chain.GetSnapshot().Sample {
+	for _, key := range l.GetView().Sample {
 		keys = append(keys, l.privateKeys[key])
 	}
 	return keys
@@ -110,9 +120,10 @@ func (l *Ledger) ListSampledKeys() (keys []*protocol.PrivateKey) {
 
 // CertifyUpdate returns an update entry of the current round with loss 1.
 func (l *Ledger) CertifyUpdate(unitKey *protocol.PrivateKey, blob protocol.Hash, squaredNorms []uint64, holders protocol.DepotSet) protocol.Entry {
-	current := l.Chain.GetSnapshot().State.Round
+	current := l.GetView().State.Round
 	return l.CertifyEnvelope(protocol.SignEnvelope(l.Network.ID, unitKey, protocol.Envelope{
 		Round: current.Number, Unit: unitKey.GetPublicKey(), BaseModel: current.BaseModel.Model, Blob: blob, Loss: protocol.NewFloat32(1),
+		EnvelopeExtension: protocol.EnvelopeExtension{Task: l.Task},
 	}), squaredNorms, holders)
 }
 
@@ -126,8 +137,9 @@ func (l *Ledger) CertifyEnvelope(envelope protocol.SignedEnvelope, squaredNorms 
 
 // CertifyModel returns the entry that finishes the aggregating round with model.
 func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
-	snapshot := l.Chain.GetSnapshot()
+	snapshot := l.GetView()
 	statement := protocol.ModelStatement{Round: snapshot.State.Round.Number, Manifest: snapshot.State.Round.Manifest, Model: model}
+	statement.Task = l.Task
 	return protocol.Entry{Model: &protocol.ModelCertificate{
 		Statement:    statement,
 		Attestations: l.signMessage(snapshot.StoreKeys, 1<<testcommittee.WeakQuorum-1, statement.BuildMessage(l.Network.ID)),
@@ -141,7 +153,10 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 		Version: snapshot.State.Version, Sequence: testutil.RequireValue(snapshot.Governance.GetNextSequence(&action)),
 		ExpiryRound: math.MaxUint32, Action: action,
 	}}
-	signed.Proposal.SetBase(snapshot.GetNextSettings().Config)
+	signed.Proposal.SetBase(cmp.Or(l.GetView(), snapshot).GetNextSettings().Config)
+	if action.IsPerTask() {
+		signed.Proposal.Task = l.Task
+	}
 	signers := snapshot.Roster.GetOperatorKeys()[:testcommittee.Quorum]
 	if action.SupportUpgrade != nil {
 		signers = []protocol.PublicKey{snapshot.Roster[action.SupportUpgrade.DepotIndex].ValidatorKey}
@@ -236,8 +251,8 @@ func (l *Ledger) GetReceipt(height uint64, entryIndex int, size uint64) *protoco
 func (l *Ledger) GetAbsenceProof(round uint64, unit protocol.PublicKey, size uint64) *protocol.AbsenceProof {
 	height := slices.IndexFunc(l.Results, func(result *chain.Result) bool { return result.Snapshot.State.Round.IsClosed(round) })
 	var gaps *checkpoint.GapTree
-	if result := l.Results[height]; result.Manifest != nil && result.Snapshot.State.ClosedRound == round {
-		gaps = checkpoint.NewGapTree(result.Manifest)
+	if result := l.Results[height]; result.HasClosedRound && result.Snapshot.State.ClosedRound == round {
+		gaps = checkpoint.NewGapTree(result.Manifests...)
 	}
 	return testutil.RequireValue(checkpoint.ProveAbsence(l.GetHeaderProof(uint64(height), size), gaps, unit))
 }
@@ -252,7 +267,7 @@ func (l *Ledger) GetObject(hash protocol.Hash) ([]byte, error) {
 
 // CertifyUpdates returns distinct in-bound updates of the first count sampled units.
 func (l *Ledger) CertifyUpdates(count int) (entries []protocol.Entry) {
-	snapshot := l.Chain.GetSnapshot()
+	snapshot := l.GetView()
 	for _, key := range l.ListSampledKeys()[:count] {
 		blob := protocol.HashValue([]any{snapshot.State.Round.Number, key.GetPublicKey()})
 		entries = append(entries, l.CertifyUpdate(key, blob, make([]uint64, len(snapshot.Config.Schema.Groups)), FirstQuorum))

@@ -11,12 +11,20 @@ func DeriveModel(round uint64) protocol.ModelHashes {
 	return protocol.ModelHashes{Model: deriveHash("model"), Quantized: deriveHash("quantized"), Optimizer: deriveHash("optimizer")}
 }
 
-// AppendRound finishes the open round with updateCount updates and the model of DeriveModel,
+// AppendRound finishes the round of each open task with updateCount updates and the model of DeriveTaskModel,
 // in three blocks. updateCount is at least min_updates.
 func (l *Ledger) AppendRound(updateCount int) {
-	round := l.AppendNext(l.CertifyUpdates(updateCount)...).Snapshot.State.Round.Number
+	var updates, models []protocol.Entry
+	tasks := l.ListTasks(protocol.PhaseOpen)
+	for _, task := range tasks {
+		updates = append(updates, task.CertifyUpdates(updateCount)...)
+	}
+	round := l.AppendNext(updates...).Snapshot.State.Round.Number
 	l.AppendCutoff()
-	l.AppendNext(l.CertifyModel(DeriveModel(round)))
+	for _, task := range tasks {
+		models = append(models, task.CertifyModel(DeriveTaskModel(task.Task, round)))
+	}
+	l.AppendNext(models...)
 }
 
 // AppendUpgrade commits an upgrade to the next protocol version and the support of five validators.

@@ -12,6 +12,7 @@ import (
 type entryKey struct {
 	round    uint64
 	unit     protocol.PublicKey
+	task     protocol.TaskName
 	proposal protocol.Hash
 }
 
@@ -21,7 +22,7 @@ func computeEntryKey(entry *protocol.Entry) entryKey {
 		envelope := &entry.Update.Envelope.Envelope
 		return entryKey{round: envelope.Round, unit: envelope.Unit}
 	case entry.Model != nil:
-		return entryKey{round: entry.Model.Statement.Round}
+		return entryKey{round: entry.Model.Statement.Round, task: entry.Model.Statement.Task}
 	default:
 		return entryKey{proposal: protocol.HashValue(&entry.Proposal.Proposal)}
 	}

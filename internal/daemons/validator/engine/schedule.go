@@ -33,6 +33,10 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 		dueTime = min(dueTime, deadline)
 		// The closing block holds no updates, so batching must not delay one past the deadline.
 		latestBatchEnd = deadline - batchInterval
+	default:
+		if timeout, hasTimeout := e.snapshot.GetAggregationDeadline(); hasTimeout {
+			dueTime = min(dueTime, max(e.heightStart, e.now.ToMonotonic(timeout)))
+		}
 	}
 	proposeTime = dueTime
 	if len(e.pool.urgent) > 0 || len(e.pool.overdueKeys) > 0 {

@@ -1,0 +1,102 @@
+package testchain
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// SelectTask returns a ledger on the same chain that signs entries for the task with name.
+func (l *Ledger) SelectTask(name protocol.TaskName) *Ledger { return &Ledger{l.SharedChain, name} }
+
+// GetView returns the last snapshot of l.Task, or nil before that task has started.
+func (l *Ledger) GetView() *chain.Snapshot { return l.Chain.GetSnapshot().SelectTask(l.Task) }
+
+// ListTasks returns the ledger of each task whose round has phase.
+func (l *Ledger) ListTasks(phase protocol.Phase) (tasks []*Ledger) {
+	for _, view := range l.Chain.GetSnapshot().ListTasks() {
+		if view.State.Round.Phase == phase {
+			tasks = append(tasks, l.SelectTask(view.State.Task))
+		}
+	}
+	return tasks
+}
+
+// SignAddTask returns the proposal that adds the task with name.
+func (l *Ledger) SignAddTask(name protocol.TaskName, action protocol.AddTask) protocol.Entry {
+	return l.SelectTask(name).SignProposal(protocol.Action{AddTask: &action})
+}
+
+// SignTaskStatus returns the proposal that sets the status of l.Task.
+func (l *Ledger) SignTaskStatus(status protocol.TaskStatus) protocol.Entry {
+	return l.SignProposal(protocol.Action{SetTaskStatus: &protocol.SetTaskStatus{Status: status}})
+}
+
+// DeriveTaskModel is DeriveModel with distinct hashes for each task.
+func DeriveTaskModel(task protocol.TaskName, round uint64) protocol.ModelHashes {
+	model := DeriveModel(round)
+	for _, hash := range []*protocol.Hash{&model.Model, &model.Quantized, &model.Optimizer} {
+		if task != protocol.DefaultTask {
+			*hash = protocol.HashValue([]any{task, hash})
+		}
+	}
+	return model
+}
+
+// DrawTaskProposal returns a random proposal, which may be invalid, about a random task or unit. newModel returns a
+// model for a config.
+func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Config) protocol.ModelHashes) protocol.Entry {
+	root := l.Chain.GetSnapshot()
+	names := root.ListTaskNames()
+	task := l.SelectTask(names[random.IntN(len(names))])
+	view := task.GetView()
+	config, target := *view.GetNextSettings().Config, view.State.Release.Released
+	parameters, units := &config.Parameters, l.Network.Genesis.Units
+	if summary, err := protocol.LoadObject[protocol.Summary](l.GetObject, view.State.LastSummary); err == nil && random.IntN(3) > 0 {
+		target = protocol.RoundModel{Round: summary.Round, Model: summary.Model, Config: summary.Config}
+	}
+	var action protocol.Action
+	switch random.IntN(13) {
+	case 0, 1:
+		added := protocol.AddTask{Config: config, Model: newModel(&config), BucketCount: random.Uint32N(3) * protocol.BucketCount / 5}
+		if random.IntN(2) == 0 {
+			added.Source = &task.Task
+		}
+		for index := random.IntN(2 * len(units)); added.BucketCount == 0 && index < len(units); index += 1 + random.IntN(3) {
+			added.Units = append(added.Units, units[index].Key)
+		}
+		return l.SignAddTask(protocol.TaskName(fmt.Sprint("task-", root.Header.Height)), added)
+	case 2, 3:
+		statuses := []protocol.TaskStatus{protocol.TaskActive, protocol.TaskActive, protocol.TaskPaused, protocol.TaskRemoved}
+		return task.SignTaskStatus(statuses[random.IntN(len(statuses))])
+	case 4, 5:
+		parameters.SampleSize, parameters.RoundInterval = 2+random.Uint32N(6), random.Uint32N(4)
+		parameters.ReleaseInterval, parameters.ReplayWindow = random.Uint32N(3), random.Uint32N(6)
+		if random.IntN(3) == 0 {
+			parameters.RoundPeriod = protocol.Milliseconds(10_000 * (1 + random.IntN(2)))
+			parameters.AggregationTimeout = protocol.Milliseconds(random.IntN(3) * 1000)
+		}
+		action.ChangeParameters = parameters
+	case 6:
+		action.RollBackModel = &protocol.RollBack{Round: target.Round, Model: target.Model, Schema: config.Schema.HashWithoutEncodings()}
+	case 7:
+		action.ForceRelease = &target
+	case 8:
+		action.HoldRelease = &protocol.HoldRelease{IsHeld: random.IntN(3) == 0}
+	case 9:
+		action.ReplaceModel = &protocol.ReplaceModel{Config: config, Model: newModel(&config)}
+	case 10:
+		action.SetRetention = &protocol.Retention{BlobRounds: random.Uint64N(3) * 4, ModelRounds: random.Uint64N(6)}
+	case 11:
+		action.AbandonRound = &protocol.AbandonRound{Round: view.State.Round.Number}
+	default:
+		if unit := units[random.IntN(4)]; random.IntN(2) == 0 {
+			action.RevokeUnits = &protocol.RevokeUnits{Keys: []protocol.PublicKey{unit.Key}}
+		} else {
+			action.EnrollUnits = &protocol.EnrollUnits{Units: []protocol.Unit{unit}}
+		}
+	}
+	return task.SignProposal(action)
+}
