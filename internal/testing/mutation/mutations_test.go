@@ -137,7 +137,7 @@ var mutations = []mutation{
 	},
 	{
 		name:         "replay_rule_dropped",
-		replacements: []replacement{{"internal/ledger/round/exclusion.go", "replays.findRound(envelope.Blob); isReplayed {", "replays.findRound(envelope.Blob); isReplayed && false {"}},
+		replacements: []replacement{{"internal/ledger/round/exclusion.go", "index.findRound(envelope.Blob); isReplayed &&", "index.findRound(envelope.Blob); isReplayed && false &&"}},
 		scenario:     "hostile.toml",
 		rules:        []history.Rule{history.RuleExclusion},
 	},
@@ -149,7 +149,7 @@ var mutations = []mutation{
 	},
 	{
 		name:         "min_updates_ignored",
-		replacements: []replacement{{"internal/ledger/chain/rounds.go", "UpdateCount < b.next.Config.Parameters.MinUpdates", "UpdateCount == 0"}},
+		replacements: []replacement{{"internal/ledger/chain/rounds.go", ">= b.next.governed.GetTask(index).Config.Parameters.MinUpdates", "> 0"}},
 		scenario:     "too-few-updates.toml",
 		rules:        []history.Rule{history.RuleOutcome},
 	},
