@@ -12,13 +12,21 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// PieceSize is the content of one request, which a new connection moves in four round trips.
+// A piece is the content of one request. journal/publication.md has the measurements.
 const (
+	// PieceSize is the smallest piece, which a new connection moves in four round trips.
 	PieceSize        = segmentsPerPiece * protocol.SegmentSize
 	segmentsPerPiece = 4
-	// initialPieceDuration is Job.InitialDuration of a piece.
+	// The pieces in flight limit the rate to their size per round trip, and a busy store lengthens that. A file of
+	// more than maxPieceCount pieces therefore has larger ones, up to maxPieceScale times PieceSize.
+	maxPieceCount = 64
+	maxPieceScale = 16
+	// initialPieceDuration is Job.InitialDuration of a piece of PieceSize.
 	initialPieceDuration = 75 * time.Millisecond
 )
+
+// GetPieceScale returns the size of the pieces of a file of size bytes, in multiples of PieceSize.
+func GetPieceScale(size int) int { return min(max(1, size/(maxPieceCount*PieceSize)), maxPieceScale) }
 
 // StripedFile describes a file that several sources serve in segments. It is read from all of them at
 // once, because one connection is slow on a link with loss or a long round trip.
@@ -53,7 +61,7 @@ func (f *StripedFile[Source]) Download(ctx context.Context, storeSegment func(se
 	var lastErr error
 	queue := &Queue[*stripeSource[Source]]{MaxWindow: f.RequestsPerSource}
 	template := Job[*stripeSource[Source]]{
-		HolderCount: len(f.Sources), InitialDuration: initialPieceDuration,
+		HolderCount: len(f.Sources), InitialDuration: initialPieceDuration * time.Duration(GetPieceScale(f.Size)),
 		OnFailure: func(_ *stripeSource[Source], failureIndex int, err error) (time.Duration, bool) {
 			lastErr = err
 			return RetryBackoff.GetDelay(failureIndex), false
@@ -67,10 +75,11 @@ func (f *StripedFile[Source]) Download(ctx context.Context, storeSegment func(se
 	// Each piece is authenticated by the one before, whose goroutine passes the chain on.
 	lastChain := make(chan protocol.SegmentChain, 1)
 	lastChain <- protocol.NewSegmentChain(f.Hash, f.Size)
-	for firstIndex := 0; firstIndex < protocol.CountSegments(f.Size); firstIndex += segmentsPerPiece {
+	segmentCount := segmentsPerPiece * GetPieceScale(f.Size)
+	for firstIndex := 0; firstIndex < protocol.CountSegments(f.Size); firstIndex += segmentCount {
 		job, input, output := template, lastChain, make(chan protocol.SegmentChain, 1)
 		job.Fetch = func(ctx context.Context, source *stripeSource[Source]) ([]byte, time.Duration, error) {
-			frames, err := f.readPiece(ctx, source, firstIndex)
+			frames, err := f.readPiece(ctx, source, firstIndex, segmentCount)
 			return frames, 0, err
 		}
 		lastChain = output
@@ -84,12 +93,13 @@ func (f *StripedFile[Source]) Download(ctx context.Context, storeSegment func(se
 	return err
 }
 
-func (f *StripedFile[Source]) readPiece(ctx context.Context, source *stripeSource[Source], firstIndex int) ([]byte, error) {
+func (f *StripedFile[Source]) readPiece(ctx context.Context, source *stripeSource[Source], firstIndex, segmentCount int,
+) ([]byte, error) {
 	if source.validity.Err() != nil {
 		return nil, context.Cause(source.validity)
 	}
-	frames := make([]byte, protocol.SumFrameRange(f.Size, firstIndex, firstIndex+segmentsPerPiece))
-	query := fmt.Sprintf("?%s=%d&%s=%d", httpapi.QuerySegment, firstIndex, httpapi.QuerySegmentCount, segmentsPerPiece)
+	frames := make([]byte, protocol.SumFrameRange(f.Size, firstIndex, firstIndex+segmentCount))
+	query := fmt.Sprintf("?%s=%d&%s=%d", httpapi.QuerySegment, firstIndex, httpapi.QuerySegmentCount, segmentCount)
 	return frames, f.ReadFrames(ctx, source.source, query, frames)
 }
 

@@ -127,3 +127,39 @@ func TestFailedSourceIsAskedAgainUntilAllHaveFailed(t *testing.T) {
 		}
 	})
 }
+
+// The reader's link needs 1.53 s for the float32 model of 47.7 million parameters.
+func TestLargeFileFillsTheLinkOfItsReader(t *testing.T) {
+	const size, bytesPerSecond, linkDuration = 190_800_000, 125e6, 1530 * time.Millisecond
+	content := bytes.NewReader(make([]byte, size))
+	chain := testutil.RequireValue(protocol.ComputeSegmentChain(content, size))
+	for _, test := range []struct {
+		responseDelay time.Duration
+		silentCount   int
+	}{{20 * time.Millisecond, 0}, {100 * time.Millisecond, 0}, {100 * time.Millisecond, 2}, {300 * time.Millisecond, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			link := make(chan struct{}, 1)
+			file := StripedFile[int]{
+				Hash: chain.GetHash(), Size: size, Sources: []int{0, 1, 2, 3, 4, 5, 6}[:5+test.silentCount], RequestsPerSource: 6,
+				ReadFrames: func(ctx context.Context, sourceIndex int, query string, frames []byte) error {
+					var segmentIndex int
+					testutil.RequireValue(fmt.Sscanf(query, "?segment=%d", &segmentIndex))
+					err := notify.WaitForDuration(ctx, test.responseDelay+time.Duration(sourceIndex/5)*time.Hour)
+					for buffer := new([protocol.MaxSegmentFrameSize]byte); len(frames) > 0 && err == nil; segmentIndex++ {
+						frame := testutil.RequireValue(chain.BuildFrame(buffer, content, segmentIndex))
+						link <- struct{}{}
+						err = notify.WaitForDuration(ctx, time.Duration(float64(len(frame))/bytesPerSecond*1e9))
+						<-link
+						frames = frames[copy(frames, frame):]
+					}
+					return err
+				},
+			}
+			startTime := time.Now()
+			testutil.RequireNoError(t, file.Download(t.Context(), func([]byte, int64) error { return nil }))
+			if actual, limit := time.Since(startTime), linkDuration*11/10+3*test.responseDelay; actual > limit {
+				t.Errorf("download with %+v took %v, expected at most %v", test, actual, limit)
+			}
+		})
+	}
+}

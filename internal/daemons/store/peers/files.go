@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -35,7 +36,7 @@ func (p *Pool) DownloadFile(ctx context.Context, file *File, observer Observer, 
 		Hash: file.Hash, Size: file.Size, Sources: p.groupByDepot(file.Stores, file.PreferredDepots),
 		RequestsPerSource: (stripesPerDepot + file.OtherCount) / (1 + file.OtherCount),
 		ReadFrames: func(ctx context.Context, stores []Peer, query string, frames []byte) (err error) {
-			ctx, cancel := context.WithTimeout(ctx, stripeTimeout)
+			ctx, cancel := context.WithTimeout(ctx, stripeTimeout*time.Duration(hedge.GetPieceScale(file.Size)))
 			defer cancel()
 			for _, store := range stores {
 				if err = p.readFrames(ctx, store, file.Path+query, frames, observer); err == nil {

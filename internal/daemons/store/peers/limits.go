@@ -51,7 +51,7 @@ const (
 const (
 	// stripesPerDepot requests to each of four depots fill 200 Mbit/s at 40 ms and 0.1% loss.
 	stripesPerDepot = 8
-	// stripeTimeout limits one request.
+	// stripeTimeout limits one request for a piece of hedge.PieceSize.
 	stripeTimeout = 15 * time.Second
 )
 
