@@ -69,14 +69,14 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *protocol.SignedPr
 	return err
 }
 
-// StageModel sends the model file of a ReplaceModel proposal to all stores, and returns the number
+// StageModel sends the model file of a ReplaceModel or AddTask proposal to all stores, and returns the number
 // of depots that accepted it. It fails like SubmitProposal, which follows it.
 func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedProposal, modelFile []byte) (depotCount int, err error) {
-	action := proposal.Proposal.Action.ReplaceModel
-	if action == nil {
-		return 0, protocol.Errorf(protocol.CodeInvalidValue, "proposal does not replace the model")
+	model := proposal.Proposal.Action.GetInstalledModel()
+	if model == nil {
+		return 0, protocol.Errorf(protocol.CodeInvalidValue, "proposal installs no model")
 	}
-	if err := protocol.CheckHash("model file", protocol.HashBytes(modelFile), action.Model.Model); err != nil {
+	if err := protocol.CheckHash("model file", protocol.HashBytes(modelFile), model.Model); err != nil {
 		return 0, err
 	}
 	return c.submitToAll(ctx, stagingTimeout, func() transport.Request { return c.newStagingRequest(proposal, modelFile) })

@@ -30,6 +30,8 @@ type ModelFile struct {
 
 	// isPrefetch is set by SelectPrefetchFile.
 	isPrefetch bool
+	// task is set by the methods of a Task and of its views.
+	task protocol.TaskName
 }
 
 // GetModel returns the verified content of file.
@@ -98,7 +100,8 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 	}
 	partial.resumeTransfer(transfer)
 	isExpired := func(state *protocol.State) bool {
-		return file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
+		state, err := state.LoadTask(file.task, c.NewObjectSource(ctx))
+		return err == nil && file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
 	}
 	if file.isPrefetch {
 		err = transfer.runPrefetch(ctx, file.Variant, isExpired)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 
@@ -137,6 +138,27 @@ func (t *Task) convertSync(ctx context.Context, advanceView func(context.Context
 	t.syncedView.Store(view)
 	converted.SummaryCount, converted.Summaries = verified.endCount-verified.startCount, verified.newest
 	return converted, nil
+}
+
+// ListLastSummaries returns the last count summaries of view, but at most 1,024, oldest first.
+func (c *Client) ListLastSummaries(ctx context.Context, view *View, count int) ([]protocol.Summary, error) {
+	var verified summaryRange
+	state := view.GetState()
+	start := state.SummaryCount - min(state.SummaryCount, uint64(min(count, maxResultSummaries)))
+	err := c.visitSummaries(ctx, c.sources.listForRead(), state, start, nil, &verified, func([]protocol.Summary) {})
+	return verified.newest, err
+}
+
+// GetModel is Client.GetModel for a file that expires under the retention of t.
+func (t *Task) GetModel(ctx context.Context, file ModelFile) ([]byte, error) {
+	file.task = t.name
+	return t.Client.GetModel(ctx, file)
+}
+
+// DownloadModel is Client.DownloadModel for a file that expires under the retention of t.
+func (t *Task) DownloadModel(ctx context.Context, file ModelFile, destination io.WriterAt) (int64, error) {
+	file.task = t.name
+	return t.Client.DownloadModel(ctx, file, destination)
 }
 
 // GetSummary is Task.GetSummary for the task "default".

@@ -47,7 +47,8 @@ func (v *View) GetHeight() uint64 { return v.Head.Last.Header.Height }
 
 // GetQuantizedFile returns the 8-bit copy of the base model of the current round.
 func (v *View) GetQuantizedFile() ModelFile {
-	return ModelFile{Hash: v.GetRound().BaseModel.Quantized, Round: v.GetRound().Number, Config: v.GetState().Config}
+	state := v.GetState()
+	return ModelFile{Hash: state.Round.BaseModel.Quantized, Round: state.Round.Number, Config: state.Config, task: state.Task}
 }
 
 // GetTrainingFile is GetQuantizedFile for a sampled unit, which has a deadline.

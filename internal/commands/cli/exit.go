@@ -43,6 +43,8 @@ func getExitCode(err error) int {
 		return exitExpired
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return exitUnavailable
+	case code == protocol.CodeNotFound: // A flag names a task that the verified ledger lacks.
+		return exitUsage
 	case code == protocol.CodeExpired:
 		return exitExpired
 	case code.IsRetryable():

@@ -39,6 +39,7 @@ type namedModel struct {
 
 func (f *inferenceFlags) register(command *cobra.Command) {
 	f.readerFlags.register(command)
+	f.registerTask(command)
 	f.sensor.register(command)
 	flags := command.Flags()
 	flags.UintSliceVar(&f.rounds, "round", nil, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
@@ -48,7 +49,7 @@ func (f *inferenceFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.trainerCommand, "trainer", "", "shell `COMMAND` that runs the model (default: the built-in network)")
 	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` to pass to that command (default: the trainer_config that stops use, or that of --round)")
 	registerTrainingFlag(command)
-	for _, name := range []string{"genesis", "store", "round", "training"} {
+	for _, name := range []string{"genesis", "store", "task", "round", "training"} {
 		command.MarkFlagsMutuallyExclusive("model", name)
 	}
 }
@@ -75,7 +76,7 @@ func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (
 }
 
 func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, error) {
-	lightClient, err := f.openClient(command, "")
+	lightClient, err := f.openTask(command)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +121,7 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 }
 
 // downloadReleasedCopy returns the weights with which stops run the released model exact.
-func downloadReleasedCopy(command *cobra.Command, lightClient *client.Client, schema *protocol.Schema, exact *tensor.Model) (*tensor.Model, error) {
+func downloadReleasedCopy(command *cobra.Command, lightClient *client.Task, schema *protocol.Schema, exact *tensor.Model) (*tensor.Model, error) {
 	data, err := lightClient.GetModel(command.Context(), client.GetCopyFile(lightClient.GetView().GetReleasedModel()))
 	if errors.Is(err, client.ErrUnavailable) && command.Flags().Changed("store") {
 		printLine(command.ErrOrStderr(), "warning: the sources lack the quantized copy that stops run, so the exact model is used")

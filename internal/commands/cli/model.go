@@ -45,7 +45,7 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 			if err := checkModelOutputPath(outputPath); err != nil {
 				return err
 			}
-			lightClient, err := flags.openClient(command, "")
+			lightClient, err := flags.openTask(command)
 			if err != nil {
 				return err
 			}
@@ -76,6 +76,7 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 		},
 	}
 	flags.register(command)
+	flags.registerTask(command)
 	command.Flags().Uint64Var(&roundNumber, "round", 0, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
 	registerTrainingFlag(command)
 	command.Flags().StringVar(&outputPath, "output", "", "safetensors `FILE` to write (required)")
@@ -117,7 +118,7 @@ func formatModelName(round *uint64) string {
 // downloadModel passes the model after round to download. If round is nil, it selects the released
 // model, or the training model with --training.
 func downloadModel(
-	command *cobra.Command, lightClient *client.Client, round *uint64, download func(client.ModelFile) error,
+	command *cobra.Command, lightClient *client.Task, round *uint64, download func(client.ModelFile) error,
 ) (*downloadedModel, error) {
 	ctx := command.Context()
 	result, err := lightClient.Sync(ctx)
@@ -137,7 +138,7 @@ func downloadModel(
 	case round != nil:
 		model, err = lightClient.GetRoundModel(ctx, *round)
 		if errors.Is(err, client.ErrUnavailable) && *round < result.View.GetRound().Number && command.Flags().Changed("store") {
-			if summary, _, findErr := audit.FindArchivedSummary(ctx, lightClient, *round); findErr == nil {
+			if summary, _, findErr := audit.FindArchivedSummary(ctx, lightClient.Client, *round); findErr == nil {
 				model, err = protocol.RoundModel{Round: *round, Model: summary.Model, Config: summary.Config}, nil
 			}
 		}
@@ -159,7 +160,7 @@ func downloadModel(
 	err = download(downloaded.file)
 	// An archive keeps its models after the retention.
 	if errors.Is(err, client.ErrExpired) && command.Flags().Changed("store") && model.Round > 0 {
-		if _, hasExpired, findErr := audit.FindArchivedSummary(ctx, lightClient, model.Round); findErr == nil && !hasExpired {
+		if _, hasExpired, findErr := audit.FindArchivedSummary(ctx, lightClient.Client, model.Round); findErr == nil && !hasExpired {
 			err = fmt.Errorf("%w: the archive has round %d, but lacks its model file %s", client.ErrUnavailable, model.Round, downloaded.file.Hash)
 		}
 	}

@@ -117,6 +117,11 @@ func runOnProposalCopies(reader *readerFlags, run func(*cobra.Command, *governed
 		if err != nil {
 			return err
 		}
+		if file.Proposal.Action.AddTask == nil {
+			if err := ledger.selectTask(command.Context(), file.Proposal.Task); err != nil {
+				return err
+			}
+		}
 		return run(command, ledger, file)
 	}
 }
@@ -179,13 +184,14 @@ func newProposalSubmitCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	reader.register(command)
-	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model proposal installs")
+	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model or add-task proposal installs")
 	command.Flags().Uint64Var(&maxOutdatedUnitCount, "max-outdated-units", 0, "`COUNT` of units that an upgrade may stop, because they have not reported support for its version")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the commit")
 	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change but a swap or an upgrade is in force")
 	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governedLedger, file *proposalFile) error {
-		if (modelPath != "") != (file.Proposal.Action.ReplaceModel != nil) {
-			return newUsageError("--model is required for a replace-model proposal, and only for one")
+		action := &file.Proposal.Action
+		if (modelPath != "") != (action.ReplaceModel != nil || action.AddTask != nil && action.AddTask.Source == nil) {
+			return newUsageError("--model is required for a proposal that was created from a model file, and only for one")
 		}
 		ledger.printSideEffects(command.Context(), command.ErrOrStderr(), &file.Proposal)
 		if err := ledger.printDeletions(command.Context(), command.ErrOrStderr(), file.Proposal.Action.SetRetention); err != nil {

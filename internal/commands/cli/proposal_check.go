@@ -47,7 +47,9 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 		return l.checkRetention(ctx, file)
 	}
 	if action.IsChangingConfig() {
-		return checkTrainable(next.Next.Config, l.state.Next.Config, len(next.Next.Units.Active))
+		return checkTrainable(next.Next.Config, l.state.Next.Config, l.countEligibleUnits(l.proposalTask))
+	} else if action.AddTask != nil {
+		return checkTrainable(&action.AddTask.Config, &protocol.Config{}, len(next.Next.Units.Active))
 	}
 	if action.ForceRelease != nil {
 		return l.checkForcedRelease(ctx, *action.ForceRelease)

@@ -203,7 +203,7 @@ func TestRoundsThatFullStoresDoNotServeCountTowardTheStartOfALifetime(t *testing
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		const interval = 100 * time.Hour
 		proposal := &protocol.Proposal{}
@@ -229,7 +229,7 @@ func TestClockThatIsAheadOfTheDepotsDoesNotExtendALifetime(t *testing.T) {
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		proposal := protocol.Proposal{Version: protocol.Version4}
 		ledger.setExpiry(&proposal, time.Minute)

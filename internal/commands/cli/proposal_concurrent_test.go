@@ -93,7 +93,7 @@ func TestPreparedEndpointsChangeDoesNotUndoOneThatFullStoresDoNotServe(t *testin
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		first, second := ledger.getLatestEndpoints(0), ledger.getLatestEndpoints(0)
 		first.Stores = []protocol.Store{first.Stores[0], {Name: "first", Address: "first.invalid:1"}}
@@ -115,7 +115,7 @@ func TestPreparedRetentionIsNotSubmittedFromAViewWithoutItsPredecessor(t *testin
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		var entry protocol.Entry
 		network.Modify(func(ledger *testchain.Ledger) {
@@ -139,7 +139,7 @@ func TestEndpointsChangeFollowsAReplacementThatFullStoresDoNotServe(t *testing.T
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		moved := ledger.getLatestEndpoints(0)
 		moved.ValidatorAddress = "moved.invalid:1"
@@ -208,7 +208,7 @@ func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testin
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 			defer reader.Close()
-			ledger := &governedLedger{network: network.Network, client: reader}
+			ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 			testutil.RequireNoError(t, ledger.loadState(t.Context()))
 			endpoints, file, depot := ledger.getLatestEndpoints(0), &proposalFile{}, ledger.view.Roster[0]
 			endpoints.ValidatorAddress = "changed.invalid:1"
@@ -269,7 +269,7 @@ func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 			defer reader.Close()
-			ledger, file := &governedLedger{network: network.Network, client: reader}, &proposalFile{}
+			ledger, file := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}, &proposalFile{}
 			testutil.RequireNoError(t, ledger.loadState(t.Context()))
 			file.Proposal = testCase.proposal
 			if file.Proposal.Version, file.Proposal.Sequence = protocol.LatestVersion, 1; file.Proposal.ExpiryTime != 0 {

@@ -18,25 +18,34 @@ const unlimitedExpiryRound = 1<<53 - 1
 type actionBuilder func(command *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error)
 
 func newProposalCreateCommand() *cobra.Command {
-	return newGroupCommand("create", "Write an unsigned proposal, checked against the ledger",
-		newActionCommand("enroll UNITS.csv", "Enroll the units of a CSV file with the columns key and name", 1, buildEnrollment),
-		newActionCommand("revoke UNITS.csv", "Revoke the units of a CSV file with the column key", 1, buildRevocation),
-		newParametersActionCommand(),
-		newActionCommand("replace-depot DEPOT DESCRIPTOR.json", "Replace a depot, or rotate its keys", 2, buildDepotReplacement),
+	perTaskCommands := []*cobra.Command{
+		newParametersActionCommand(), newModelActionCommand(), newRetentionActionCommand(),
 		newActionCommand("rollback ROUND", "Restore the model of an earlier round; 0 is the initial model", 1, buildRollback),
-		newModelActionCommand(),
 		newActionCommand("encoding GROUP ENCODING", "Encode a tensor group's updates as "+protocol.EncodingNames, 2, buildEncodingChange),
 		newActionCommand("hold-release", "Keep the released model at the stops, and suspend automatic returns", 0, newHoldBuilder(true)),
 		newActionCommand("resume-release", "End a hold", 0, newHoldBuilder(false)),
 		newActionCommand("force-release ROUND", "Release the model of a round, whatever its scores", 1, buildForcedRelease),
+		newActionCommand("abandon ROUND", "Record the current round as void", 1, buildAbandonment),
+	}
+	for _, command := range perTaskCommands {
+		command.Flags().TextVar(new(protocol.TaskName), "task", protocol.DefaultTask, "`NAME` of the task")
+	}
+	group := newGroupCommand("create", "Write an unsigned proposal, checked against the ledger",
+		newActionCommand("enroll UNITS.csv", "Enroll the units of a CSV file with the columns key and name", 1, buildEnrollment),
+		newActionCommand("revoke UNITS.csv", "Revoke the units of a CSV file with the column key", 1, buildRevocation),
+		newActionCommand("replace-depot DEPOT DESCRIPTOR.json", "Replace a depot, or rotate its keys", 2, buildDepotReplacement),
 		newActionCommand("delegate KEY SWAPS_PER_DAY", "Let a key swap units; 0 swaps withdraws it", 2, buildDelegation),
 		newActionCommand("swap DELEGATE_KEY OLD_KEY NEW_KEY", "Replace a stop's unit; the delegate alone signs", 3, buildSwap),
-		newRetentionActionCommand(),
 		newActionCommand("time-offset", "Resume rounds after wrong clocks committed a future time", 0, buildTimeOffset),
-		newActionCommand("abandon ROUND", "Record the current round as void", 1, buildAbandonment),
 		newEndpointsActionCommand(),
 		newActionCommand("upgrade VERSION", "Move to the next protocol version; the current one cancels that", 1, buildUpgrade),
+		newAddTaskCommand(),
+		newTaskStatusCommand("pause-task", "Sample no units for a task", protocol.TaskPaused),
+		newTaskStatusCommand("resume-task", "Continue a paused task", protocol.TaskActive),
+		newTaskStatusCommand("remove-task", "End a task for good; its history stays on the ledger", protocol.TaskRemoved),
 	)
+	group.AddCommand(perTaskCommands...)
+	return group
 }
 
 func newActionCommand(use, short string, argumentCount int, buildAction actionBuilder) *cobra.Command {
@@ -58,6 +67,13 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 			return err
 		}
 		defer ledger.client.Close()
+		if command.Flags().Changed("task") {
+			if err := command.Flags().GetText("task", &reader.task); err != nil {
+				return err
+			} else if err := ledger.selectTask(command.Context(), reader.task); err != nil {
+				return err
+			}
+		}
 		file := &proposalFile{NetworkID: ledger.network.ID}
 		proposal := &file.Proposal
 		proposal.Version, proposal.Sequence = ledger.view.GetState().Version, sequence
@@ -68,6 +84,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err
 		}
+		proposal.Task = ledger.proposalTask
 		proposal.SetBase(ledger.state.Next.Config)
 		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
 		if proposal.Version >= protocol.Version4 { // It has a Base for every other value.
@@ -112,7 +129,7 @@ func (l *governedLedger) checkLifetimeStart(proposal *protocol.Proposal, lifetim
 	if proposal.ExpiryTime == 0 {
 		return nil
 	}
-	unstoredDuration := time.Duration(l.getLatestRoundNumber()-l.view.GetRound().Number) * l.state.Next.Config.Parameters.RoundPeriod.ToDuration()
+	unstoredDuration := time.Duration(l.getLatestRoundNumber()-l.view.GetNetworkRound().Number) * l.state.Next.Config.Parameters.RoundPeriod.ToDuration()
 	interval := proposal.ExpiryTime.ToTime().Sub(l.view.Head.Last.Header.Time.ToTime()) - lifetime - unstoredDuration
 	if interval <= max(lifetime, toleratedInterval) {
 		return nil
@@ -123,7 +140,7 @@ func (l *governedLedger) checkLifetimeStart(proposal *protocol.Proposal, lifetim
 
 // getLatestRoundNumber includes the rounds that full stores do not serve.
 func (l *governedLedger) getLatestRoundNumber() uint64 {
-	return max(l.view.GetRound().Number, l.unstored.Round)
+	return max(l.view.GetNetworkRound().Number, l.unstored.Round)
 }
 
 // getExpiryTime returns the wall time at which lifetime ends. If proposal counts rounds, it adds the rest of the
@@ -188,7 +205,8 @@ func newModelActionCommand() *cobra.Command {
 	command := newActionCommand("replace-model MODEL.safetensors", "Replace the model and its schema", 1,
 		func(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
 			next := &ledger.state.Next
-			config, files, err := flags.buildConfig(arguments[0], next.Config.Parameters, ledger.view.GetState().Version, len(next.Units.Active))
+			config, files, err := flags.buildConfig(arguments[0], next.Config.Parameters, ledger.view.GetState().Version,
+				ledger.countEligibleUnits(ledger.proposalTask))
 			if err != nil {
 				return protocol.Action{}, err
 			}

@@ -15,7 +15,14 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	proposal := &file.Proposal
 	printLine(writer, "proposal %s for network %s", protocol.HashValue(proposal), file.NetworkID)
 	printLine(writer, "sequence %d, expires %s, signatures: %d", proposal.Sequence, formatExpiry(proposal), len(file.Signatures))
+	if proposal.Task != protocol.DefaultTask || proposal.Action.SetTaskStatus != nil {
+		printLine(writer, "for the task %q", proposal.Task)
+	}
 	switch action := &proposal.Action; {
+	case action.AddTask != nil:
+		printTaskAddition(writer, action.AddTask)
+	case action.SetTaskStatus != nil:
+		printLine(writer, "at the next round: the task is %q", action.SetTaskStatus.Status)
 	case action.EnrollUnits != nil:
 		printLine(writer, "at the next round: enroll %s", formatCount(len(action.EnrollUnits.Units), "unit"))
 		for _, unit := range action.EnrollUnits.Units {

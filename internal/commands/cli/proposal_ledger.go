@@ -22,8 +22,11 @@ import (
 // governedLedger is a client with the verified governance objects of its head.
 type governedLedger struct {
 	network *protocol.Network
-	client  *client.Client
-	view    *client.View
+	// client, view and state are those of the task of selectTask.
+	client *client.Task
+	view   *client.View
+	// proposalTask is that task, or the one that an actionBuilder adds.
+	proposalTask protocol.TaskName
 	// state includes the changes that take effect when the next round opens.
 	state *governance.State
 	// unstored is what full stores know beyond view.
@@ -42,7 +45,7 @@ func openGovernedLedger(command *cobra.Command, reader *readerFlags) (*governedL
 	if err != nil {
 		return nil, err
 	}
-	ledger := &governedLedger{network: lightClient.GetNetwork(), client: lightClient}
+	ledger := &governedLedger{network: lightClient.GetNetwork(), client: lightClient.SelectTask(protocol.DefaultTask)}
 	if err := ledger.loadState(command.Context()); err != nil {
 		_ = lightClient.Close() // The client has no stored state.
 		return nil, err
@@ -57,33 +60,29 @@ func (l *governedLedger) loadState(ctx context.Context) error {
 	}
 	l.view, l.roundPeriods = result.View, map[protocol.Hash]protocol.Milliseconds{}
 	l.loadStoreReports(ctx)
-	opening, err := l.client.GetHeader(ctx, l.view.GetRound().OpenHeight)
+	opening, err := l.client.GetHeader(ctx, l.view.GetNetworkRound().OpenHeight)
 	if err != nil {
 		return err
 	}
 	state := &opening.State
-	record, err := client.GetTypedObject[protocol.Governance](ctx, l.client, state.Governance)
+	roster, err := client.GetTypedObject[protocol.Roster](ctx, l.client.Client, state.Roster)
 	if err != nil {
 		return err
 	}
-	var settings governance.Settings
-	if settings.Roster, err = client.GetTypedObject[protocol.Roster](ctx, l.client, state.Roster); err != nil {
+	units, err := l.client.GetUnits(ctx, state.Units)
+	if err != nil {
 		return err
 	}
-	if settings.Config, err = l.client.GetConfig(ctx, record.NextConfig); err != nil {
+	if l.state, _, err = governance.LoadState(state, roster, units, l.client.NewObjectSource(ctx)); err != nil {
 		return err
 	}
-	if settings.Units, err = l.client.GetUnits(ctx, state.Units); err != nil {
-		return err
-	}
-	l.state = governance.NewState(settings, record, state.Retention)
 	return l.applyRoundProposals(ctx)
 }
 
 // applyRoundProposals advances l.state from the opening of the current round. Only its blocks reveal the
 // pending changes of units and depots.
 func (l *governedLedger) applyRoundProposals(ctx context.Context) error {
-	records, err := l.client.ListProposals(ctx, l.view.GetRound().OpenHeight, l.view.GetHeight())
+	records, err := l.client.ListProposals(ctx, l.view.GetNetworkRound().OpenHeight, l.view.GetHeight())
 	if err != nil {
 		return err
 	}
@@ -101,7 +100,15 @@ func (l *governedLedger) applyRoundProposals(ctx context.Context) error {
 			if entry.Proposal == nil {
 				continue
 			}
-			if l.state, err = l.state.PreviewProposal(governance.NewContext(l.network.ID, &parent.State, block.Header.Time), &entry.Proposal.Proposal); err != nil {
+			proposal, position := &entry.Proposal.Proposal, governance.NewContext(l.network.ID, &parent.State, block.Header.Time)
+			if proposal.Action.AddTask == nil {
+				task, err := parent.State.LoadTask(proposal.Task, l.client.NewObjectSource(ctx))
+				if err != nil {
+					return err
+				}
+				position = position.WithTask(task)
+			}
+			if l.state, err = l.state.PreviewProposal(position, proposal); err != nil {
 				return fmt.Errorf("proposal at height %d: %w", record.Height, err)
 			}
 		}
@@ -110,7 +117,7 @@ func (l *governedLedger) applyRoundProposals(ctx context.Context) error {
 }
 
 func (l *governedLedger) getContext() governance.Context {
-	return governance.NewContext(l.network.ID, l.view.GetState(), l.view.Head.Last.Header.Time)
+	return governance.NewContext(l.network.ID, &l.view.Head.Last.State, l.view.Head.Last.Header.Time).WithTask(l.view.GetState())
 }
 
 func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (*protocol.RollBack, error) {
@@ -189,17 +196,17 @@ func (l *governedLedger) restageModel(ctx context.Context, signed *protocol.Sign
 
 // stageModel uploads the model to a quorum, so that it survives as a saved update does.
 func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelPath string) error {
-	action := signed.Proposal.Action.ReplaceModel
+	config, expected := signed.Proposal.Action.GetInstalledConfig(), signed.Proposal.Action.GetInstalledModel()
 	model, err := readModel(modelPath)
 	if err != nil {
 		return err
 	}
-	files, err := aggregate.NewInitialFiles(&action.Config.Schema, model.Encode())
+	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())
 	if err != nil {
 		return err
 	}
-	if files.Hashes != action.Model {
-		return fmt.Errorf("%s has model hash %s, but the proposal installs %s", modelPath, files.Hashes.Model, action.Model.Model)
+	if files.Hashes != *expected {
+		return fmt.Errorf("%s has model hash %s, but the proposal installs %s", modelPath, files.Hashes.Model, expected.Model)
 	}
 	depotCount, err := l.client.StageModel(ctx, signed, files.Model)
 	if err == nil && depotCount < l.state.GetCommittee().GetQuorum() {
@@ -286,8 +293,8 @@ func haveSameSequence(first, second *protocol.Proposal) bool {
 
 // checkStillValid returns an error if the round, the time or the roster of view rules out a commit of signed.
 func checkStillValid(signed *protocol.SignedProposal, view *client.View) error {
-	proposal, roundNumber := &signed.Proposal, view.GetRound().Number
-	if action := proposal.Action.AbandonRound; action != nil && action.Round < roundNumber {
+	proposal, roundNumber := &signed.Proposal, view.GetNetworkRound().Number
+	if action := proposal.Action.AbandonRound; action != nil && action.Round < view.GetRound().Number {
 		return protocol.Errorf(protocol.CodeProposalExpired, "round %d ended before the proposal could abandon it", action.Round)
 	}
 	if proposal.ExpiryRound < roundNumber || proposal.ExpiryTime != 0 && proposal.ExpiryTime <= view.Head.Last.Header.Time {
@@ -304,7 +311,7 @@ func checkStillValid(signed *protocol.SignedProposal, view *client.View) error {
 
 // waitForOpening returns once a round has opened at or after height.
 func (l *governedLedger) waitForOpening(ctx context.Context, progress io.Writer, height uint64) error {
-	round := l.client.GetView().GetRound()
+	round := l.client.GetView().GetNetworkRound()
 	if round.OpenHeight >= height {
 		return nil
 	}

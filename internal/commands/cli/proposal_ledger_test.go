@@ -50,7 +50,7 @@ func checkEarlyCommit(t *testing.T, respond mockstore.Fault) {
 			t.Fatal(err)
 		}
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		if err := ledger.loadState(t.Context()); err != nil {
 			t.Fatal(err)
 		}
@@ -112,7 +112,7 @@ func TestRollbackThroughTooFewNamedStoresNamesTheRemedy(t *testing.T) {
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext, Mirrors: mirrors}))
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.findRollbackTarget(t.Context(), 0))}
 		var entry protocol.Entry
@@ -129,7 +129,7 @@ func TestFailedSubmissionStatesWhetherTheProposalCanCommit(t *testing.T) {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 			defer reader.Close()
-			ledger := &governedLedger{network: network.Network, client: reader}
+			ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 			testutil.RequireNoError(t, ledger.loadState(t.Context()))
 			action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.findRollbackTarget(t.Context(), 0))}
 			if isSubmitted {

@@ -29,6 +29,7 @@ type readerFlags struct {
 	genesisPath string
 	storeURLs   []string
 	isJSON      bool
+	task        protocol.TaskName
 	// failoverTimeout applies if it exceeds readerFailoverTimeout.
 	failoverTimeout time.Duration
 	// acceptsSingleHead is client.Options.AcceptSingleHead.
@@ -48,6 +49,20 @@ type readerFlags struct {
 func (f *readerFlags) register(command *cobra.Command) {
 	f.registerOffline(command)
 	command.Flags().StringArrayVar(&f.storeURLs, "store", nil, "read only from the store, mirror or directory at `URL` (repeatable; default: all depots)")
+}
+
+// registerTask adds the flag of a command that concerns one model.
+func (f *readerFlags) registerTask(command *cobra.Command) {
+	command.Flags().TextVar(&f.task, "task", protocol.DefaultTask, "`NAME` of the task")
+}
+
+// openTask is openClient without stored state, for the task of registerTask.
+func (f *readerFlags) openTask(command *cobra.Command) (*client.Task, error) {
+	lightClient, err := f.openClient(command, "")
+	if err != nil {
+		return nil, err
+	}
+	return lightClient.SelectTask(f.task), nil
 }
 
 // registerOffline adds the flags of a command that reads no store.

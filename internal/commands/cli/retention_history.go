@@ -85,7 +85,8 @@ func (l *governedLedger) loadOlderSummaries(ctx context.Context) error {
 		lastHash = l.newestSummaries[len(l.newestSummaries)-1].Previous
 	}
 	count := min(end, httpapi.MaxSummariesPerRequest)
-	body, err := l.client.Fetch(ctx, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, func(body []byte) error {
+	path := httpapi.FormatTaskPath(state.Task, httpapi.FormatSummariesPath(end-count, end))
+	body, err := l.client.Fetch(ctx, path, int64(count+1)*httpapi.MaxSummarySize, func(body []byte) error {
 		page, err := protocol.Decode[[]protocol.Summary](body)
 		if err != nil {
 			return err

@@ -134,7 +134,7 @@ func TestRetentionCountsAShorterPeriodThatFullStoresDoNotServe(t *testing.T) {
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &governedLedger{network: network.Network, client: reader}
+		ledger := &governedLedger{network: network.Network, client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.loadState(t.Context()))
 		testutil.RequireEqual(t, "rounds of two minutes", testutil.RequireValue(ledger.countRetentionRounds(t.Context(), contentBlobs, 120_000)), 60)
 	})

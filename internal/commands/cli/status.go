@@ -35,6 +35,10 @@ type statusOutput struct {
 	QuantizedFrozenTensors []string `json:"quantized_frozen_tensors,omitzero"`
 	// Handovers is derived from Stores.
 	Handovers []handoverOutput `json:"handovers"`
+	// Tasks is absent unless a proposal has added or paused a task. The round, Release and Bounds are those of --task.
+	Tasks []taskOutput `json:"tasks,omitzero"`
+	// awaitedTasks are those whose last round must be aggregated, and comparedTasks is empty or a pair.
+	awaitedTasks, comparedTasks []*taskOutput
 	// rosterHash is that of the head.
 	rosterHash protocol.Hash
 	// lastOpenedSummary is LastSummary, or the one before if that covers skipped round numbers.
@@ -54,6 +58,7 @@ type storeOutput struct {
 
 func newStatusCommand() *cobra.Command {
 	flags := readerFlags{acceptsSingleHead: true}
+	var comparedTask protocol.TaskName
 	var waitTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "status",
@@ -67,11 +72,22 @@ The command succeeds if it verifies a head, also if depots are down.`,
 			if output == nil {
 				return statusErr
 			}
+			if statusErr == nil && command.Flags().Changed("compare") {
+				first, firstErr := findTask(output.Tasks, flags.task)
+				second, err := findTask(output.Tasks, comparedTask)
+				if err := cmp.Or(err, firstErr); err != nil {
+					return err
+				}
+				output.comparedTasks = []*taskOutput{first, second}
+			}
 			return cmp.Or(statusErr, printResult(command, output, printStatus))
 		},
 	}
 	flags.register(command)
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every handover is complete, the network is not stalled and the last round is aggregated, else exit with code 3; --store then only serves to find the depots")
+	flags.registerTask(command)
+	command.Flags().TextVar(&comparedTask, "compare", protocol.DefaultTask, "print the recent rounds of --task beside those of the task `NAME`")
+	command.Flags().Lookup("compare").DefValue = ""
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every handover is complete, the network is not stalled and the last round of --task, or else of each active task, is aggregated, else exit with code 3; --store then only serves to find the depots")
 	return command
 }
 
@@ -87,7 +103,16 @@ func waitUntilHealthy(command *cobra.Command, flags *readerFlags, timeout time.D
 	ctx, lastReason := command.Context(), ""
 	var roster rosterObservation
 	for deadline := time.Now().Add(timeout); ; {
-		output, err := collectStatus(ctx, lightClient)
+		output, err := collectStatus(ctx, lightClient.SelectTask(flags.task))
+		if err != nil && getExitCode(err) == exitUsage {
+			return nil, err
+		}
+		for index := range output.Tasks {
+			task := &output.Tasks[index]
+			if task.Status == protocol.TaskActive && (task.Name == flags.task || !command.Flags().Changed("task")) {
+				output.awaitedTasks = append(output.awaitedTasks, task)
+			}
+		}
 		if err == nil && timeout > 0 && len(flags.storeURLs) > 0 { // Only the stores of the roster can report every handover.
 			flags.storeURLs, flags.initialRoster = nil, &lightClient.GetView().Roster
 			return waitUntilHealthy(command, flags, max(time.Until(deadline), time.Nanosecond))
@@ -126,17 +151,24 @@ func (s *statusOutput) checkHealth() error {
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
 	case s.NetworkHealth.State == diagnosis.NetworkStalled:
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
-	case s.lastOpenedSummary.Outcome != protocol.OutcomeAggregated:
+	case s.Tasks == nil && s.lastOpenedSummary.Outcome != protocol.OutcomeAggregated:
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.lastOpenedSummary))
-	default:
-		return nil
 	}
+	for _, task := range s.awaitedTasks {
+		if last := task.getLastRound(); last == nil {
+			return fmt.Errorf("%w: task %s has no recent round", client.ErrUnavailable, task.Name)
+		} else if last.Outcome != protocol.OutcomeAggregated {
+			return fmt.Errorf("%w: task %s: %s", client.ErrUnavailable, task.Name, describeSummary(last))
+		}
+	}
+	return nil
 }
 
 // collectStatus returns the stores even with an error, because they explain an outage.
-func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutput, error) {
+func collectStatus(ctx context.Context, task *client.Task) (*statusOutput, error) {
+	lightClient := task.Client
 	output := &statusOutput{NetworkID: lightClient.GetNetwork().ID, Bounds: []round.BoundReport{}}
-	result, err := lightClient.Sync(ctx)
+	result, err := task.Sync(ctx)
 	syncTime := time.Now()
 	output.Stores = fetchStoreOutputs(ctx, lightClient, lightClient.GetStatuses)
 	output.NetworkHealth = diagnosis.DescribeUnreachableNetwork(lightClient.GetCommittee(), listStoreReports(output.Stores))
@@ -148,7 +180,9 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	if err != nil {
 		return output, err
 	}
-	if output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output.Stores); err != nil {
+	lastSummaryErr := output.loadLastRounds(ctx, task, result.View)
+	output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output)
+	if err = cmp.Or(lastSummaryErr, err); err != nil {
 		return output, err
 	}
 	if output.Protocol, err = fetchProtocolOutput(ctx, lightClient, result.View); err != nil {
@@ -157,8 +191,8 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	output.QuantizedFrozenTensors = config.Schema.ListQuantizedFrozenTensors()
 	output.rosterHash = result.View.GetState().Roster
 	output.Handovers = listHandovers(output.Stores, output.rosterHash)
-	if output.lastOpenedSummary, err = getLastOpenedSummary(ctx, lightClient, result.View); err == nil && output.lastOpenedSummary != nil {
-		output.Bounds, err = assessBounds(ctx, lightClient, output.lastOpenedSummary.Round)
+	if output.lastOpenedSummary != nil {
+		output.Bounds, err = assessBounds(ctx, task, output.lastOpenedSummary.Round)
 	}
 	return output, err
 }
@@ -201,7 +235,7 @@ func findListedName(view *client.View, response client.StoreStatus) string {
 	return ""
 }
 
-func assessBounds(ctx context.Context, lightClient *client.Client, roundNumber uint64) ([]round.BoundReport, error) {
+func assessBounds(ctx context.Context, lightClient *client.Task, roundNumber uint64) ([]round.BoundReport, error) {
 	manifest, err := lightClient.GetManifest(ctx, roundNumber)
 	if err != nil || manifest == nil {
 		return []round.BoundReport{}, err
@@ -229,6 +263,12 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",
 			bound.L2Bound, bound.Group, bound.Assessment, bound.Round, 100*bound.MedianNormRatio, bound.ClippedCount, bound.IncludedCount)
 	}
+	var tasksErr error
+	if output.comparedTasks != nil {
+		tasksErr = errors.Join(printTasks(writer, output.Tasks), printComparison(writer, output.comparedTasks[0], output.comparedTasks[1]))
+	} else if output.Tasks != nil {
+		tasksErr = printTasks(writer, output.Tasks)
+	}
 	printStoreWarnings(writer, output.Stores)
 	printHandovers(writer, output.Handovers)
 	printLine(writer, "")
@@ -250,7 +290,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		rows.addRow(depot, store.URL, condition, status.Height, status.Round.Number, status.MissingBlobCount,
 			formatBytes(status.DiskFreeBytes), daysLeft)
 	}
-	return errors.Join(rows.flush(), printReleases(writer, output.Stores))
+	return errors.Join(tasksErr, rows.flush(), printReleases(writer, output.Stores))
 }
 
 func (s *storeOutput) formatDepot() string {

@@ -58,7 +58,7 @@ func checkPendingReplacements(ctx context.Context, lightClient *client.Client, r
 	if err != nil || opening.State.Governance == view.GetState().Governance {
 		return err
 	}
-	ledger := &governedLedger{network: lightClient.GetNetwork(), client: lightClient}
+	ledger := &governedLedger{network: lightClient.GetNetwork(), client: lightClient.SelectTask(protocol.DefaultTask)}
 	if err := ledger.loadState(ctx); err != nil {
 		return err
 	} else if ledger.view.GetState().Roster != rosterHash {

@@ -30,26 +30,30 @@ func fetchStoreOutputs(ctx context.Context, lightClient *client.Client, getStatu
 	return stores
 }
 
-// getLastOpenedSummary passes over skipped round numbers. It returns nil if no round has ended.
-func getLastOpenedSummary(ctx context.Context, lightClient *client.Client, view *client.View) (*protocol.Summary, error) {
-	if last := view.LastSummary; last != nil && last.Reason == protocol.ReasonSkipped {
-		return lightClient.GetSummary(ctx, last.FirstRound-1)
+// loadLastRounds sets s.Tasks, and s.lastOpenedSummary unless task, which has view, has not had a round recently.
+func (s *statusOutput) loadLastRounds(ctx context.Context, task *client.Task, view *client.View) (err error) {
+	if view.GetState().HasTasks() {
+		if s.Tasks, err = collectTasks(ctx, task.Client, view, task.GetName()); err == nil {
+			selected, _ := findTask(s.Tasks, task.GetName()) // collectTasks includes it.
+			s.lastOpenedSummary = selected.getLastRound()
+		}
+	} else if s.lastOpenedSummary = view.LastSummary; view.LastSummary != nil && view.LastSummary.Reason == protocol.ReasonSkipped {
+		s.lastOpenedSummary, err = task.GetSummary(ctx, view.LastSummary.FirstRound-1)
 	}
-	return view.LastSummary, nil
+	return err
 }
 
 // assessNetwork returns the verdict on the view of lightClient, which was current at syncTime.
-func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime time.Time, parameters *protocol.Parameters, stores []storeOutput,
+func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime time.Time, parameters *protocol.Parameters, output *statusOutput,
 ) (health diagnosis.NetworkHealth, err error) {
 	view := lightClient.GetView()
 	observation := &diagnosis.Observation{
 		Header: &view.Head.Last.Header, State: view.GetState(), Parameters: parameters, Roster: &view.Roster,
-		Reports: listStoreReports(stores), LocalTime: protocol.NewTimestamp(syncTime),
+		Reports: listStoreReports(output.Stores), LocalTime: protocol.NewTimestamp(syncTime), LastSummary: output.lastOpenedSummary,
 	}
-	observation.LastSummary, err = getLastOpenedSummary(ctx, lightClient, view)
 	health = diagnosis.AssessNetwork(observation)
-	if err != nil || health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {
-		return health, err
+	if health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {
+		return health, nil
 	}
 	parent, err := lightClient.GetHeader(ctx, view.GetHeight()-1)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 
 // fetchStoreOutputs includes the stores of the roster also with --store, because proposals count depots.
 func (l *governedLedger) fetchStoreOutputs(ctx context.Context) []storeOutput {
-	return fetchStoreOutputs(ctx, l.client, l.client.GetDepotStatuses)
+	return fetchStoreOutputs(ctx, l.client.Client, l.client.GetDepotStatuses)
 }
 
 // loadStoreReports sets l.unstored and l.clockLead. Stores that are full serve no new block, and a clock that
@@ -45,7 +45,7 @@ func (l *governedLedger) getLatestEndpoints(depotIndex uint8) protocol.Endpoints
 // changes the endpoints without their sequence number.
 func (l *governedLedger) findUnstoredDepot(depotIndex uint8) *httpapi.UnstoredDepot {
 	depot, sequence := l.unstored.Depots[depotIndex], l.state.Record.DepotSequences[depotIndex]
-	if depot != nil && (depot.Sequence > sequence || depot.Sequence == sequence && l.unstored.Round >= l.view.GetRound().Number) {
+	if depot != nil && (depot.Sequence > sequence || depot.Sequence == sequence && l.unstored.Round >= l.view.GetNetworkRound().Number) {
 		return depot
 	}
 	return nil
@@ -59,7 +59,7 @@ func (l *governedLedger) hasPendingReplacement(depotIndex uint8) bool {
 
 // hasServedReplacement is hasPendingReplacement for a replacement that l.state includes.
 func (l *governedLedger) hasServedReplacement(depotIndex uint8) bool {
-	return l.state.IsDepotReplaced(int(depotIndex)) && l.getLatestRoundNumber() == l.view.GetRound().Number
+	return l.state.IsDepotReplaced(int(depotIndex)) && l.getLatestRoundNumber() == l.view.GetNetworkRound().Number
 }
 
 // getUnstoredSequence returns the next sequence number for an action that can free a disk, and zero for

@@ -23,6 +23,8 @@ type headOutput struct {
 	LastSummary *protocol.Summary   `json:"last_summary"`
 	// TimeOffset is the difference between ledger time and wall time.
 	TimeOffset protocol.Milliseconds `json:"time_offset_ms,omitzero"`
+	// hasTasks tells that UpdateCount covers more than Round.
+	hasTasks bool
 }
 
 func newHeadOutput(view *client.View) *headOutput {
@@ -35,6 +37,7 @@ func newHeadOutput(view *client.View) *headOutput {
 		UpdateCount: header.UpdateCount,
 		LastSummary: view.LastSummary,
 		TimeOffset:  view.GetState().TimeOffset,
+		hasTasks:    view.GetState().HasTasks(),
 	}
 }
 
@@ -43,7 +46,10 @@ func (h *headOutput) printHead(writer io.Writer) {
 	if h.LastSummary != nil {
 		printLine(writer, "%s", describeSummary(h.LastSummary))
 	}
-	if round := &h.Round; round.Phase != protocol.PhaseGenesis {
+	if round := &h.Round; h.hasTasks {
+		printLine(writer, "round %d: %s, %d sampled units, deadline %s; %s saved in all tasks", round.Number, round.Phase,
+			round.SampledCount, formatTime(round.Deadline.Add(-h.TimeOffset)), formatCount(int(h.UpdateCount), "update"))
+	} else if round.Phase != protocol.PhaseGenesis {
 		printLine(writer, "round %d: %s, %d of %d sampled units saved, deadline %s",
 			round.Number, round.Phase, h.UpdateCount, round.SampledCount, formatTime(round.Deadline.Add(-h.TimeOffset)))
 	}

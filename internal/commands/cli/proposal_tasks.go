@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const addTaskDescription = `Add a task, which trains a model of its own from the next round on. Its sample is disjoint from those of the
+other tasks, and only units with a trainer for it take part.
+
+The model is a file, or the released model of another task. In the second case the task also starts with that
+task's parameters, and units run it with that task's trainer and data. Two such tasks with --fraction get
+disjoint sets of units, and form an A/B experiment.
+
+By default the task samples its eligible units as often as the task "default", or that of --from-task, does.`
+
+// addTaskFlags holds the flags of "proposal create add-task".
+type addTaskFlags struct {
+	modelFlags
+	modelPath, unitsPath string
+	source               protocol.TaskName
+	sourceRound          uint64
+	fraction             float64
+}
+
+func newAddTaskCommand() *cobra.Command {
+	var f addTaskFlags
+	command := newActionCommand("add-task NAME", "Train another model, or an experiment, on the same fleet", 1, f.buildAction)
+	command.Long = addTaskDescription
+	flags := command.Flags()
+	flags.StringVar(&f.modelPath, "model", "", "initial model, a safetensors `FILE`")
+	flags.TextVar(&f.source, "from-task", protocol.DefaultTask, "start from the model, parameters and trainer of the task `NAME`")
+	flags.Lookup("from-task").DefValue = ""
+	flags.Uint64Var(&f.sourceRound, "round", 0, "with --from-task, start from its model after round `R` (default: its released model)")
+	flags.Float64Var(&f.fraction, "fraction", 0, "reserve this `FRACTION` of the units, which no other fraction shares (default: all units are eligible)")
+	flags.StringVar(&f.unitsPath, "units", "", "sample only the units of a CSV `FILE` with the column key")
+	f.register(flags)
+	command.MarkFlagsOneRequired("model", "from-task")
+	command.MarkFlagsMutuallyExclusive("fraction", "units")
+	for _, name := range []string{"model", "freeze", "lookup-table"} {
+		command.MarkFlagsMutuallyExclusive("from-task", name)
+	}
+	command.MarkFlagsMutuallyExclusive("model", "round")
+	return command
+}
+
+func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+	action := &protocol.AddTask{}
+	name, err := protocol.ParseTaskName(arguments[0])
+	if err != nil {
+		return protocol.Action{}, newUsageError("%w", err)
+	}
+	eligibleCount, err := f.selectUnits(command, action, ledger.state.Next.Units)
+	if err != nil {
+		return protocol.Action{}, err
+	}
+	if err := ledger.selectTask(command.Context(), f.source); err != nil {
+		return protocol.Action{}, err
+	}
+	base := ledger.state.Next.Config.Parameters
+	sampleSize, minUpdates := f.scaleSample(&base, eligibleCount, ledger.countEligibleUnits(f.source))
+	if f.modelPath != "" {
+		config := protocol.Config{Parameters: protocol.NewParameters(base.RoundPeriod.ToDuration(), nil)}
+		base = config.WithNetworkParameters(&base).Parameters
+	}
+	base.SampleSize, base.MinUpdates, base.IsPretrained = sampleSize, minUpdates, true
+	if f.modelPath != "" {
+		err = f.loadModel(action, base, ledger.view.GetState().Version, eligibleCount)
+	} else {
+		err = f.copySource(command, action, base, ledger, eligibleCount)
+	}
+	if err == nil && action.Config.WithNetworkParameters(&ledger.state.Next.Config.Parameters) != &action.Config {
+		err = newUsageError("a flag changes a parameter that all tasks share; use `proposal create parameters` for it")
+	}
+	ledger.proposalTask = name
+	return protocol.Action{AddTask: action}, err
+}
+
+// selectUnits sets the eligible units of action, and returns their expected number.
+func (f *addTaskFlags) selectUnits(command *cobra.Command, action *protocol.AddTask, units *protocol.UnitRegistry) (int, error) {
+	switch {
+	case command.Flags().Changed("fraction"):
+		if !(f.fraction >= 1.0/protocol.BucketCount && f.fraction <= 1) {
+			return 0, newUsageError("--fraction is %v, expected %.2g to 1", f.fraction, 1.0/protocol.BucketCount)
+		}
+		// Rounding down lets any fractions with a sum of 1 fit.
+		action.BucketCount = uint32(f.fraction * protocol.BucketCount)
+		return int(math.Round(f.fraction * float64(len(units.Active)))), nil
+	case command.Flags().Changed("units"):
+		listed, err := readUnitList(f.unitsPath, false)
+		if err == nil && len(listed) == 0 {
+			err = newUsageError("%s lists no unit", f.unitsPath)
+		}
+		for _, unit := range listed {
+			action.Units = append(action.Units, unit.Key)
+		}
+		slices.SortFunc(action.Units, protocol.PublicKey.Compare)
+		return len(listed), err
+	default:
+		return len(units.Active), nil
+	}
+}
+
+// scaleSample returns the defaults of sample_size and min_updates that keep the ratios of a task with the parameters
+// base and baseEligibleCount units.
+func (f *addTaskFlags) scaleSample(base *protocol.Parameters, eligibleCount, baseEligibleCount int) (sampleSize, minUpdates uint32) {
+	baseSize := max(1, min(uint64(base.SampleSize), uint64(baseEligibleCount)))
+	sampleSize = uint32(min(max(1, baseSize*uint64(eligibleCount)/uint64(max(1, baseEligibleCount))), protocol.MaxSampleSize))
+	if f.parameters.flags.Changed("sample-size") {
+		sampleSize = f.parameters.values.SampleSize
+	}
+	return sampleSize, uint32(max(1, uint64(sampleSize)*min(uint64(base.MinUpdates), baseSize)/baseSize))
+}
+
+func (f *addTaskFlags) loadModel(action *protocol.AddTask, base protocol.Parameters, version uint64, eligibleCount int) error {
+	config, files, err := f.buildConfig(f.modelPath, base, version, eligibleCount)
+	if err == nil {
+		f.parameters.selectCopies(config)
+		action.Config, action.Model = *config, files.Hashes
+	}
+	return err
+}
+
+// copySource starts action from the selected task of ledger. The encoding follows the new sample size.
+func (f *addTaskFlags) copySource(command *cobra.Command, action *protocol.AddTask, base protocol.Parameters,
+	ledger *governedLedger, eligibleCount int,
+) (err error) {
+	model, source := ledger.view.GetReleasedModel(), ledger.state.Next.Config
+	if command.Flags().Changed("round") {
+		if model, err = ledger.client.GetRoundModel(command.Context(), f.sourceRound); err != nil {
+			return err
+		}
+	}
+	modelConfig, err := ledger.client.GetConfig(command.Context(), model.Config)
+	if err != nil {
+		return err
+	} else if modelConfig.Schema.HashWithoutEncodings() != source.Schema.HashWithoutEncodings() {
+		return newUsageError("task %s has replaced the architecture of its model of round %d; select a later one with --round", f.source, model.Round)
+	}
+	printLine(command.ErrOrStderr(), "starts from the model of task %s after round %d", f.source, model.Round)
+	base.IsPretrained = model.Round > 0 || source.Parameters.IsPretrained
+	action.Source, action.Model, action.Config.Schema = &f.source, model.Model, source.Schema
+	if action.Config.Parameters, err = f.parameters.overrideParameters(base); err != nil {
+		return err
+	}
+	if f.encodingName != "" || action.Config.Parameters.SampleSize != source.Parameters.SampleSize {
+		if err := action.Config.Schema.SelectEncodings(f.encodingName, action.Config.SelectDefaultEncoding(eligibleCount)); err != nil {
+			return newUsageError("%w", err)
+		}
+		f.parameters.selectCopies(&action.Config)
+	}
+	return nil
+}
+
+func newTaskStatusCommand(name, short string, status protocol.TaskStatus) *cobra.Command {
+	return newActionCommand(name+" NAME", short, 1, func(command *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+		task, err := protocol.ParseTaskName(arguments[0])
+		if err != nil {
+			return protocol.Action{}, newUsageError("%w", err)
+		}
+		return protocol.Action{SetTaskStatus: &protocol.SetTaskStatus{Status: status}}, ledger.selectTask(command.Context(), task)
+	})
+}
+
+// selectTask makes the client, the view and the state of l those of the task with name.
+func (l *governedLedger) selectTask(ctx context.Context, name protocol.TaskName) error {
+	index, err := l.state.Next.Tasks.FindTask(name)
+	if err != nil {
+		return newUsageError("%w", err)
+	} else if index >= len(l.state.Current.Tasks.Tasks) {
+		return protocol.Errorf(protocol.CodeRoundNotOpen, "task %s starts when the next round opens; try again then", name)
+	}
+	l.client, l.state, l.proposalTask, l.newestSummaries = l.client.SelectTask(name), l.state.SelectTask(index), name, nil
+	l.view, err = l.client.LoadView(ctx, l.view)
+	return err
+}
+
+// countEligibleUnits returns the number of active units that the task with name can sample in the next round.
+func (l *governedLedger) countEligibleUnits(name protocol.TaskName) (count int) {
+	index, _ := l.state.Next.Tasks.FindTask(name) // selectTask has found it.
+	for _, unit := range l.state.Next.Units.Active {
+		if l.state.Next.Tasks.Tasks[index].ContainsUnit(unit.Key, l.state.GetTask(index).Keys) {
+			count++
+		}
+	}
+	return count
+}
+
+// printTaskAddition writes everything of action that a signature covers.
+func printTaskAddition(writer io.Writer, action *protocol.AddTask) {
+	printLine(writer, "at the next round: start the task on %s", formatEligibleUnits(action.BucketCount, len(action.Units)))
+	for _, key := range action.Units {
+		printLine(writer, "  %s", key)
+	}
+	if action.Source != nil {
+		printLine(writer, "  units without a trainer for it use the trainer and data of task %s", *action.Source)
+	}
+	printConfig(writer, &action.Config, action.Model)
+}
