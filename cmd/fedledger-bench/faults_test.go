@@ -65,7 +65,7 @@ rounds = { count = 3, period_seconds = 8, sample_size = 150, min_updates = 100 }
 model = { parameters = 100_000 }
 fleet = { units = 200 }
 `
-	for _, behavior := range slices.Concat(byzantine.DepotBehaviors, byzantine.UnitBehaviors) {
+	for _, behavior := range slices.Concat(byzantine.DepotBehaviors, byzantine.TunedBehaviors, byzantine.UnitBehaviors) {
 		format := `faults = [{ action = "byzantine", round = 1, depots = [2, 3], behaviors = [%q] }]`
 		if slices.Contains(byzantine.UnitBehaviors, behavior) {
 			format = `compromised = { units = 4, behaviors = [%q] }`

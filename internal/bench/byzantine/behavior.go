@@ -58,6 +58,10 @@ const (
 	Throttle Behavior = "throttle"
 	// StallLate moves 70% of each model download, upload and replica at full speed, and then stalls.
 	StallLate Behavior = "stall_late"
+	// ThrottleBarely serves model downloads and uploads a tenth above the rate at which a unit would ask another
+	// depot. StallLast withholds only their last segment.
+	ThrottleBarely Behavior = "throttle_barely"
+	StallLast      Behavior = "stall_last"
 	// EndlessQueue never starts a model download, an upload or a replica.
 	EndlessQueue Behavior = "endless_queue"
 	// NeverCertify replicates an upload, and submits no certificate.
@@ -114,7 +118,11 @@ var (
 		Discard, NeverForward, NeverAttest, WrongBytes, SlowSend, SlowRead, Throttle, WrongNorms, WrongSums, WorstHolders,
 		StallLate, EndlessQueue, NeverCertify, StallPublication, StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
 	}
-	UnitBehaviors = []Behavior{CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood}
+	// TunedBehaviors would only weaken a mix of DepotBehaviors, with which they take turns, so a fault must name them.
+	TunedBehaviors = []Behavior{ThrottleBarely, StallLast}
+	UnitBehaviors  = []Behavior{
+		CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood,
+	}
 )
 
 // filterBehaviors returns the candidates that enabled holds.

@@ -17,6 +17,9 @@ const (
 	throttleDivisor = 4
 	// lateStallFraction of a transfer precedes a late stall. The simulation of transfers found it costliest.
 	lateStallFraction = 0.7
+	// ThrottleBarely exceeds the rates that a unit accepts by barelyFactor. It accepts any download of acceptedDuration.
+	barelyFactor     = 1.1
+	acceptedDuration = 1500 * time.Millisecond
 	// endlessChunkSize is the size of one write of an endless response.
 	endlessChunkSize = 32 << 10
 )

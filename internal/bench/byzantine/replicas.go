@@ -61,7 +61,10 @@ type holderWriter struct {
 
 func (w holderWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	connection, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
-	return &holderStream{Conn: connection, store: w.store, ctx: w.ctx, buffer: make([]byte, replication.MaxMessageSize)}, buffers, err
+	return &holderStream{
+		Conn: connection, store: w.store, ctx: w.ctx, buffer: make([]byte, replication.MaxMessageSize),
+		writeLock: make(chan struct{}, 1),
+	}, buffers, err
 }
 
 // holderStream is an inbound stream. Each offer on it gets the behavior of the time at which it arrives.
@@ -70,6 +73,8 @@ type holderStream struct {
 	offerTable
 	store *store
 	ctx   context.Context
+	// writeLock keeps delayed reports from waiting for the mutex of the TLS connection, which would stop virtual time.
+	writeLock chan struct{}
 	// unread is the rest of the message that the real store is reading.
 	buffer     []byte
 	unread     bytes.Buffer
@@ -147,6 +152,8 @@ func (s *holderStream) answerWithoutStoring(offer *hostileOffer, message *replic
 }
 
 func (s *holderStream) sendReport(report *replication.Report) {
+	s.writeLock <- struct{}{}
+	defer func() { <-s.writeLock }()
 	_, _ = s.Conn.Write(replication.AppendReport(nil, report)) // The next read fails as well.
 }
 

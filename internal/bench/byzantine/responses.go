@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -30,6 +32,8 @@ func (s *store) selectReadBehavior(path string) Behavior {
 		return Discard
 	case strings.HasSuffix(path, "/attestations"):
 		return s.selectBehavior(s.streamCount.Add(1), append(candidates, WrongSums)...)
+	case strings.HasPrefix(path, "/v1/models/") && slices.ContainsFunc(TunedBehaviors, s.isEnabled):
+		return s.selectBehavior(s.readCount.Add(1), TunedBehaviors...) // No unit avoids a depot that seems timely.
 	case strings.HasPrefix(path, "/v1/models/"):
 		candidates = append(candidates, StallLate, EndlessQueue)
 	case path == datagramPath || path == httpapi.PathHead || strings.HasPrefix(path, "/v1/receipts/"):
@@ -66,7 +70,7 @@ func (s *store) serveRead(inner http.Handler, writer http.ResponseWriter, reques
 		return nil
 	case EndlessQueue:
 		return s.holdRequest(request, behavior)
-	case SlowSend, Throttle, CorruptResponses, WrongSums, StallLate:
+	case SlowSend, Throttle, CorruptResponses, WrongSums, StallLate, ThrottleBarely, StallLast:
 		writer = &tamperingWriter{ResponseWriter: writer, store: s, ctx: request.Context(), behavior: behavior}
 	default:
 	}
@@ -132,9 +136,16 @@ func (w *tamperingWriter) Write(data []byte) (_ int, err error) {
 	w.store.record(w.behavior)
 	switch w.behavior {
 	case SlowSend, Throttle:
-		err = w.writeSlowly(data)
-	case StallLate:
-		if w.size += len(data); w.size > w.store.getStallSize() {
+		err = w.writeSlowly(data, w.store.getChunkSize(w.behavior))
+	case ThrottleBarely:
+		rate := min(flow.NewRaceConfig(0).SufficientRate, float64(w.getContentLength())/acceptedDuration.Seconds())
+		err = w.writeSlowly(data, computeBarelyChunkSize(rate))
+	case StallLate, StallLast:
+		stallSize := w.store.getStallSize()
+		if w.behavior == StallLast {
+			stallSize = w.getContentLength() - 1
+		}
+		if w.size += len(data); w.size > stallSize {
 			return 0, cmp.Or(http.NewResponseController(w.ResponseWriter).Flush(), notify.WaitForChannel[any](w.ctx, nil))
 		}
 		_, err = w.ResponseWriter.Write(data)
@@ -148,8 +159,19 @@ func (w *tamperingWriter) Write(data []byte) (_ int, err error) {
 	return len(data), err
 }
 
-func (w *tamperingWriter) writeSlowly(data []byte) error {
-	chunkSize := w.store.getChunkSize(w.behavior)
+// getContentLength returns the size of a blob if the response has no length.
+func (w *tamperingWriter) getContentLength() int {
+	if size, err := strconv.Atoi(w.Header().Get("Content-Length")); err == nil {
+		return size
+	}
+	return w.store.config.Config.Schema.GetBlobSize()
+}
+
+func computeBarelyChunkSize(acceptedRate float64) int {
+	return 1 + int(barelyFactor*acceptedRate*slowInterval.Seconds())
+}
+
+func (w *tamperingWriter) writeSlowly(data []byte, chunkSize int) error {
 	for chunk := range slices.Chunk(data, chunkSize) {
 		if _, err := w.ResponseWriter.Write(chunk); err != nil {
 			return err
@@ -216,8 +238,14 @@ type slowBody struct {
 
 func (s *store) newSlowBody(request *http.Request, behavior Behavior) *slowBody {
 	body := &slowBody{ReadCloser: request.Body, ctx: request.Context(), chunkSize: s.getChunkSize(behavior)}
-	if behavior == StallLate {
+	switch behavior {
+	case StallLate:
 		body.fastSize = s.getStallSize()
+	case StallLast:
+		body.fastSize = s.config.Config.Schema.GetBlobSize() - 1
+	case ThrottleBarely:
+		body.chunkSize = computeBarelyChunkSize(flow.SufficientUploadRate)
+	default:
 	}
 	return body
 }

@@ -17,7 +17,10 @@ import (
 )
 
 // uploadBehaviors are the behaviors of an entry store.
-var uploadBehaviors = []Behavior{NeverForward, SlowRead, Throttle, WrongBytes, WorstHolders, StallLate, EndlessQueue, NeverCertify}
+var uploadBehaviors = []Behavior{
+	NeverForward, SlowRead, Throttle, WrongBytes, WorstHolders, StallLate, EndlessQueue, NeverCertify,
+	ThrottleBarely, StallLast,
+}
 
 // store wraps the handlers and the requests of a real store. It always answers liveness
 // probes, so that its peers keep using it.
@@ -59,7 +62,7 @@ func (s *store) serveUpload(inner http.Handler, writer http.ResponseWriter, requ
 	switch behavior := s.selectUploadBehavior(&authorization.Envelope.Envelope); behavior {
 	case EndlessQueue:
 		return s.holdRequest(request, behavior)
-	case SlowRead, Throttle, StallLate:
+	case SlowRead, Throttle, StallLate, ThrottleBarely, StallLast:
 		s.record(behavior)
 		request.Body = s.newSlowBody(request, behavior)
 		fallthrough

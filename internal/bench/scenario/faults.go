@@ -205,7 +205,7 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 		checkRange("free_mib", fault.FreeMiB, 0, maxFreeMiB),
 		checkMembers("depots", fault.Depots, allDepots),
 		checkMembers("process", []string{fault.Process}, processNames),
-		checkMembers("behaviors", fault.Behaviors, byzantine.DepotBehaviors),
+		checkMembers("behaviors", fault.Behaviors, slices.Concat(byzantine.DepotBehaviors, byzantine.TunedBehaviors)),
 	}
 	if fault.Duration != nil {
 		errs = append(errs, checkRange("duration_seconds", *fault.Duration, 0, maxSeconds))
