@@ -82,8 +82,8 @@ const (
 	maxCachedSignatures = 4096
 	// maxConnectionsPerStore limits the connections to one store.
 	maxConnectionsPerStore = 64
-	// minMeasuredSize is the smallest transfer whose rate is not dominated by latency.
-	minMeasuredSize = 64 << 10
+	// minMeasuredSize is the smallest transfer whose rate is kept. Without one, a slow link compares depots each time.
+	minMeasuredSize = protocol.SegmentSize
 	// maxUploadCopiesPerDepot limits the bytes that one depot can make a unit send, in blobs.
 	maxUploadCopiesPerDepot = 2
 	// maxFailuresAfterOverload limits the other failures of a depot that count as its overload.

@@ -152,6 +152,16 @@ const (
 	maxAskDelayDoublings = 6
 	// maxLeadFactor target durations limit the time for which the active source may be silent.
 	maxLeadFactor = 6
+	// A probe wastes about two segments, which are 3% of probeSpacing. One that confirms a slow link is not
+	// repeated by later transfers, and needs only a rest of minProbedSize.
+	probeSpacing  = 64 * protocol.SegmentSize
+	minProbedSize = 4 * protocol.SegmentSize
+	// Probes are minProbeLeadCount leads apart. With fewer, full honest links cause them.
+	minProbeLeadCount = 4
+	// A known slow rate doubles with rateDoublingSize bytes that were moved without a comparison. A transfer below
+	// minRecomparedSize would end before the comparison that lowers the rate again.
+	rateDoublingSize  = 16 << 20
+	minRecomparedSize = 32 * protocol.SegmentSize
 	// maxBackoffDoublings keeps a delay from overflowing.
 	maxBackoffDoublings = 20
 	// minUploadWindow and maxUploadWindow bound the unproven segments of an upload.

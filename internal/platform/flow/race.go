@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,12 +14,11 @@ import (
 type RaceConfig struct {
 	// HedgeDelay is how long a source may be silent before another is asked.
 	HedgeDelay time.Duration
-	// ExtraAskCount sources beyond three are asked at intervals of HedgeDelay, before the intervals grow.
-	ExtraAskCount int
 	// ResultDelay is how long a source that has all bytes may take for its result.
 	ResultDelay time.Duration
 	// No faster source is sought for a transfer at SufficientRate, nor for one within targetDurationFactor
 	// hedge delays. If SufficientRate is zero, TargetDuration replaces both. It also limits the silence of a source.
+	// Only a race with SufficientRate probes.
 	TargetDuration time.Duration
 	SufficientRate float64
 	// IsResumableDownload is set for a download that another source continues at the same byte. Each of its
@@ -51,21 +51,26 @@ func (c *RaceConfig) LimitTargetDuration(size int64) {
 // is ready becomes active, and only that one moves bytes. It stays active while it keeps up
 // with the faster of the two sources before it: if it is hostile, one of those was honest. An honest
 // source is slow too while it is overloaded, so a link that is known to be fast is trusted for longer.
+//
+// Only the delays of honest sources lower these demands, and no conclusion is final: a long transfer probes a
+// further source, which takes over at the same byte. journal/stragglers.md has the gain and the cost of each rule.
 type Race struct {
 	config RaceConfig
 	// faultyCount is the number of sources that may be hostile.
 	faultyCount int
 	// measurements holds the latest rate of each source that was active, newest last.
 	measurements []measurement
-	// priorRate is the known rate, or else burstRate. Each late source after the first lowers it.
+	// priorRate is the known rate, or else burstRate. Each surely honest activation lowers it.
 	priorRate, burstRate float64
 	// totalSize is the largest remaining size so far.
 	totalSize int
 	// waitingCount sources have been asked and have not answered, the last at askTime.
 	waitingCount int
 	askTime      time.Time
-	// activationCount sources have become active, and completionCount of them got all bytes.
-	activationCount, completionCount int
+	// activationCounts holds how often each source became active while no other one was timely.
+	activationCounts map[int]int
+	// completionCount active sources got all bytes, and probeCount were replaced by a probe.
+	completionCount, probeCount int
 	// alternationCount counts the takeovers since a source other than the last two was active.
 	alternationCount int
 	// active is nil while no source moves bytes.
@@ -93,6 +98,11 @@ type activePeriod struct {
 	// burstSize bytes have moved since burstTime.
 	burstSize int
 	burstTime time.Time
+	// isRelaxed tells that minRate is below the target rate, because the link is thought to be slow.
+	isRelaxed bool
+	// probeInterval is zero until a probe is due. Further sources are then asked at that interval, next at probeTime.
+	probeInterval time.Duration
+	probeTime     time.Time
 	// isHedged is set from a request to a further source until this one is far ahead again.
 	isHedged bool
 	// isMeasured is set when the rate of the period has been recorded.
@@ -101,26 +111,39 @@ type activePeriod struct {
 
 // NewRace returns a race that has asked no source.
 func NewRace(committee protocol.Committee, config RaceConfig) *Race {
-	return &Race{config: config, faultyCount: committee.GetMaxFaultyCount(), priorRate: cmp.Or(config.KnownRate, config.MinRate)}
+	return &Race{
+		config: config, faultyCount: committee.GetMaxFaultyCount(),
+		priorRate: cmp.Or(config.KnownRate, config.MinRate), activationCounts: map[int]int{},
+	}
 }
 
 // GetAskTime returns when to ask a further source. The delay grows once an honest one must be
 // among those asked, and from then on only spreads the load.
 func (r *Race) GetAskTime() (askTime time.Time) {
-	if r.waitingCount > 0 {
-		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-r.faultyCount-r.config.ExtraAskCount), maxAskDelayDoublings))
+	active, silentCount := r.active, r.waitingCount
+	// On a very slow link, the first bytes of each further source only delay those of the others.
+	if active != nil && active.size == 0 && active.expectedSize > 0 && r.priorRate == 0 && r.countMeasured(-1) == 0 {
+		silentCount += len(r.activationCounts)
 	}
-	if r.active != nil {
-		return slices.MaxFunc([]time.Time{askTime, r.active.dueTime, r.active.comparisonEndTime}, time.Time.Compare)
+	if silentCount > 0 {
+		doublingCount := min(2*max(0, silentCount-r.faultyCount), maxAskDelayDoublings)
+		askTime = r.askTime.Add(r.config.HedgeDelay << doublingCount)
 	}
-	return askTime
+	switch {
+	case active == nil:
+		return askTime
+	case active.probeInterval > 0 && active.probeTime.Before(active.dueTime):
+		return slices.MaxFunc([]time.Time{askTime, active.probeTime}, time.Time.Compare)
+	default:
+		return slices.MaxFunc([]time.Time{askTime, active.dueTime, active.comparisonEndTime}, time.Time.Compare)
+	}
 }
 
 // RecordAsk records a request to a source, which ends with RecordGrant or RecordRefusal.
 func (r *Race) RecordAsk(now time.Time) {
 	r.waitingCount, r.askTime = r.waitingCount+1, now
 	if r.active != nil {
-		r.active.isHedged = true
+		r.active.isHedged, r.active.probeTime = true, now.Add(r.active.probeInterval)
 	}
 }
 
@@ -134,15 +157,21 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	if now.Before(r.GetTakeoverTime()) && !r.config.IsResumableDownload {
 		return false
 	}
-	isTakeover := r.active != nil
+	replaced := r.active
 	r.RecordEnd(now)
 	if !slices.ContainsFunc(r.listRecentMeasurements(r.faultyCount), func(recent measurement) bool { return recent.sourceID == sourceID }) {
 		r.alternationCount = 0
-	} else if isTakeover {
+	} else if replaced != nil {
 		r.alternationCount++
 	}
-	r.activationCount++
-	if r.activationCount > r.faultyCount && remainingSize > 0 {
+	previousHonestCount := r.countHonestActivations()
+	if replaced != nil && replaced.probeInterval > 0 {
+		r.probeCount++
+	} else if replaced == nil || !now.Before(replaced.dueTime) {
+		r.activationCounts[sourceID]++
+	}
+	honestCount := r.countHonestActivations()
+	if honestCount > previousHonestCount && remainingSize > 0 {
 		r.priorRate /= priorRateDivisor
 	}
 	r.totalSize = max(r.totalSize, remainingSize, protocol.SegmentSize)
@@ -153,13 +182,36 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	}
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
-	// become rarer once an honest source must have been among them.
+	// become rarer once an honest source must have been late.
 	maxLead := max(r.config.HedgeDelay, r.config.HedgeDelay*3/4+computeDuration(min(remainingSize, protocol.SegmentSize), minRate))
-	maxLead <<= min(max(0, r.activationCount-r.faultyCount-1), maxAskDelayDoublings)
+	maxLead <<= min(max(0, honestCount-1), maxAskDelayDoublings)
 	// Two sources could otherwise replace each other forever, without a result or a timeout.
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
-	r.active = &activePeriod{sourceID: sourceID, expectedSize: remainingSize, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
+	r.active = &activePeriod{
+		sourceID: sourceID, expectedSize: remainingSize, startTime: now, burstTime: now, dueTime: now.Add(maxLead),
+		minRate: minRate, maxLead: maxLead, isRelaxed: minRate < targetRate,
+	}
 	return true
+}
+
+// countHonestActivations leaves out the faultyCount sources with the most activations. Hostile sources grant
+// at once, so while honest ones have queues, they could otherwise lower the demands on each other without limit.
+func (r *Race) countHonestActivations() (honestCount int) {
+	counts := slices.Sorted(maps.Values(r.activationCounts))
+	for _, count := range counts[:max(0, len(counts)-r.faultyCount)] {
+		honestCount += count
+	}
+	return honestCount
+}
+
+// countMeasured returns the number of sources other than sourceID that moved bytes in their last period.
+func (r *Race) countMeasured(sourceID int) (measuredCount int) {
+	for _, other := range r.measurements {
+		if other.sourceID != sourceID && other.provenRate > 0 {
+			measuredCount++
+		}
+	}
+	return measuredCount
 }
 
 // GetTakeoverTime returns from when the active source yields to one that is ready. A download wastes
@@ -180,12 +232,14 @@ func (r *Race) GetTakeoverTime() time.Time {
 // pause of a short period may be a lost packet, so such a period needs a further source.
 func (r *Race) getReferenceRate(sourceID int) float64 {
 	rate, comparedCount, requiredCount := r.priorRate, 0, r.faultyCount
+	// A silent period understates the link if it has shared that with the ones before, so those still count.
+	isUnconfirmed := r.isUnconfirmed(sourceID)
 	for _, other := range slices.Backward(r.measurements) {
 		if other.sourceID == sourceID {
 			continue
 		}
 		rate = max(rate, other.provenRate)
-		if comparedCount < r.faultyCount {
+		if comparedCount < r.faultyCount || isUnconfirmed {
 			rate = max(rate, other.rate)
 		}
 		comparedCount++
@@ -199,6 +253,31 @@ func (r *Race) getReferenceRate(sourceID int) float64 {
 	return rate
 }
 
+// isUnconfirmed reports whether no honest source need have shown the rate of the link, if sourceID is hostile.
+func (r *Race) isUnconfirmed(sourceID int) bool {
+	return r.config.KnownRate == 0 && r.countMeasured(sourceID) < r.faultyCount
+}
+
+// scheduleProbe makes a probe due although the active source is timely, if the rest of the transfer can repay it.
+// The probes of a confirmed link are at least probeSpacing bytes of that link apart, and become rarer.
+func (r *Race) scheduleProbe(now time.Time) {
+	active := r.active
+	elapsed, remainingSize := now.Sub(active.startTime), active.expectedSize-active.size
+	isMeasurable := active.size >= minComparedSegments*protocol.SegmentSize
+	if active.probeInterval > 0 || r.config.SufficientRate == 0 || !isMeasurable {
+		return
+	}
+	rate := float64(active.size) / max(elapsed, minBurstDuration).Seconds()
+	linkRate := max(rate, r.burstRate, r.priorRate)
+	interval := max(minProbeLeadCount*active.maxLead, computeDuration(probeSpacing, linkRate))
+	interval <<= min(r.probeCount/(r.faultyCount+1), maxAskDelayDoublings)
+	if min(elapsed, computeDuration(remainingSize, rate)) > interval {
+		active.probeInterval, active.probeTime = interval, now
+	} else if active.isRelaxed && r.isUnconfirmed(active.sourceID) && remainingSize > minProbedSize {
+		active.probeInterval, active.probeTime = max(elapsed, r.config.HedgeDelay), now
+	}
+}
+
 // RecordProgress records that the active source has moved size more bytes, and reports whether it is so
 // far ahead that the waiting requests should end. Their grants would be wasted, and stores serve a
 // resumed transfer first anyway.
@@ -209,14 +288,17 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 		active.comparisonEndTime = active.startTime.Add(min(now.Sub(active.startTime)+active.maxLead*3/4, minComparedSegments*active.maxLead))
 	}
 	active.burstSize += size
-	if active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 && r.activationCount <= 2*r.faultyCount+1 {
+	if active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 &&
+		r.countHonestActivations() <= r.faultyCount+1 {
 		// Buffers let a burst exceed the rate of the link.
 		rate := float64(active.burstSize) / max(now.Sub(active.burstTime), minBurstDuration).Seconds() / priorRateDivisor
 		r.priorRate, r.burstRate = max(r.priorRate, rate), max(r.burstRate, rate)
 		active.burstSize, active.burstTime = 0, now
 	}
 	active.dueTime = now.Add(min(max(0, active.dueTime.Sub(now))+computeDuration(size, active.minRate), active.maxLead))
-	isSettled = active.size > protocol.MaxSegmentFrameSize && active.dueTime.Sub(now) > active.maxLead-r.config.HedgeDelay/2
+	r.scheduleProbe(now)
+	isSettled = active.probeInterval == 0 && active.size > protocol.MaxSegmentFrameSize &&
+		active.dueTime.Sub(now) > active.maxLead-r.config.HedgeDelay/2
 	active.isHedged = active.isHedged && !isSettled
 	return isSettled
 }
@@ -231,7 +313,7 @@ func (r *Race) RecordCompletion(now time.Time) {
 	if r.completionCount == r.faultyCount {
 		delay = min(delay, r.config.HedgeDelay)
 	}
-	r.active.dueTime, r.active.isHedged = now.Add(delay), false
+	r.active.dueTime, r.active.isHedged, r.active.probeInterval = now.Add(delay), false, 0
 }
 
 // RecordEnd records that the active source, if any, has ended.
@@ -273,11 +355,19 @@ func (r *Race) GetMinRate() float64 {
 }
 
 // GetRate returns the rate of the link. One source can raise it, but only three can lower it. So an
-// unknown rate stays zero, unless a source has shown that the link is no limit.
+// unknown rate stays zero, unless a source has shown that the link is no limit. A slow rate that was not compared
+// grows with the bytes moved, so that a later transfer compares sources again.
 func (r *Race) GetRate() float64 {
 	rate := r.GetMinRate()
-	if r.config.KnownRate == 0 && len(r.measurements) <= r.faultyCount && minRateFraction*rate < min(r.config.SufficientRate, SufficientUploadRate) {
+	isSufficient := minRateFraction*rate >= min(r.config.SufficientRate, SufficientUploadRate)
+	switch {
+	case len(r.measurements) > r.faultyCount || isSufficient:
+		return rate
+	case r.config.KnownRate == 0:
 		return 0
+	case r.totalSize < minRecomparedSize:
+		return rate
+	default:
+		return rate * (1 + min(1, float64(r.totalSize)/rateDoublingSize))
 	}
-	return rate
 }

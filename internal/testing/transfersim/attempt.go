@@ -104,6 +104,12 @@ func (a *attempt) recordProgress(size int) {
 	}
 }
 
+func (a *attempt) receiveRecord() {
+	if a.unit.active == a {
+		a.recordProgress(protocol.SegmentSize / 2)
+	}
+}
+
 // receiveSegment activates a response whose header arrived beside a timely source.
 func (a *attempt) receiveSegment(segmentIndex int) {
 	u := a.unit
@@ -111,7 +117,7 @@ func (a *attempt) receiveSegment(segmentIndex int) {
 	case a.hasEnded:
 		return
 	case u.active == a:
-		a.recordProgress(protocol.SegmentSize)
+		a.receiveRecord()
 	default:
 		a.acceptGrant(segmentIndex)
 	}
@@ -131,7 +137,7 @@ func (a *attempt) sendBlob(heldCount int) {
 		u.scheduleEvent(min(delay, timerResolution), func() { a.sendBlob(heldCount) })
 		return
 	}
-	if heldCount+flow.MaxRepeatedSegments < u.witnesses.CountProven(protocol.DefaultCommittee, a.store.depotIndex) {
+	if heldCount+flow.MaxRepeatedSegments < u.safeCount {
 		u.race.RecordRefusal()
 		a.disconnect()
 		u.askDepots()
@@ -144,6 +150,7 @@ func (a *attempt) sendBlob(heldCount int) {
 	a.body = &connection{
 		simulation: u.simulation, sender: &u.host, receiver: &a.store.host, nextIndex: heldCount, endIndex: u.countSegments(),
 		getLimit: func() int { return flow.GetSendLimit(a.firstIndex, a.provenCount) },
+		victim:   u,
 		tactic:   func() *Tactic { return a.store.getTactic(u, RoleEntry) },
 		onSend:   func() { u.segmentCount++ },
 		onArrival: func(segmentIndex int) {
@@ -173,7 +180,7 @@ func (a *attempt) receiveProof(depotIndex, segmentCount int) {
 	u.witnesses[depotIndex] = max(u.witnesses[depotIndex], segmentCount)
 	if provenCount := u.witnesses.CountProven(protocol.DefaultCommittee, a.store.depotIndex); provenCount > a.provenCount {
 		a.recordProgress((provenCount - a.provenCount) * protocol.SegmentSize)
-		a.provenCount = provenCount
+		a.provenCount, u.safeCount = provenCount, max(u.safeCount, provenCount)
 		a.body.sendSegments()
 	}
 }

@@ -1,6 +1,7 @@
 package transfersim
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -12,6 +13,10 @@ const (
 	maxWindow = 10
 	// queueDuration is the queueing delay of a path above which TCP reduces its window.
 	queueDuration = 80 * time.Millisecond
+	// A held segment, and the proof of an uploaded one, take up to adaptiveRoundTrips.
+	adaptiveRoundTrips = 4
+	// minStallDuration and maxStallDuration bound a stall of Config.StallFraction.
+	minStallDuration, maxStallDuration = 100 * time.Millisecond, 2 * time.Second
 )
 
 // host has a link whose two directions are first-in, first-out queues.
@@ -26,6 +31,16 @@ func (s *simulation) enqueueBytes(idleTime *time.Time, bytesPerSecond float64, s
 	delay := s.getQueueingDelay(*idleTime) + computeDuration(size, bytesPerSecond)
 	*idleTime = s.now.Add(delay)
 	return delay
+}
+
+// scheduleStall repeatedly blocks both directions of the link of stalled.
+func (s *simulation) scheduleStall(random *rand.Rand, stalled *host) {
+	duration := drawLogUniform(random, float64(minStallDuration), float64(maxStallDuration))
+	s.scheduleEvent(time.Duration(random.ExpFloat64()*duration/s.StallFraction), func() {
+		s.enqueueBytes(&stalled.outgoingIdleTime, float64(time.Second), int(duration))
+		s.enqueueBytes(&stalled.incomingIdleTime, float64(time.Second), int(duration))
+		s.scheduleStall(random, stalled)
+	})
 }
 
 func (s *simulation) getQueueingDelay(idleTime time.Time) time.Duration {
@@ -59,9 +74,12 @@ type connection struct {
 	transfer *flow.Transfer
 	// getLimit returns the number of segments that the sender may have sent.
 	getLimit func() int
-	// tactic delays segments, and may be nil.
-	tactic    func() *Tactic
-	onSend    func()
+	// tactic delays the segments of victim, and may be nil.
+	victim *unit
+	tactic func() *Tactic
+	onSend func()
+	// onRecord, unless nil, follows the first of the two TLS records of a segment.
+	onRecord  func()
 	onArrival func(segmentIndex int)
 
 	// It carries the segments from nextIndex to before endIndex.
@@ -80,7 +98,18 @@ func (c *connection) sendSegments() {
 	}
 	c.isWaiting = true
 	if delay := c.tactic().getSegmentDelay(c.nextIndex, c.countSegments()); delay > 0 {
-		c.scheduleEvent(delay, c.requestLink)
+		c.scheduleEvent(delay, c.holdSegment)
+	} else {
+		c.requestLink()
+	}
+}
+
+// holdSegment lets an adaptive store stay just inside the limits of its victim.
+func (c *connection) holdSegment() {
+	if c.isClosed || !c.tactic().IsAdaptive || c.victim.race == nil {
+		c.requestLink()
+	} else if delay := c.victim.race.GetAskTime().Sub(c.now.Add(adaptiveRoundTrips * c.RoundTrip)); delay > 0 {
+		c.scheduleEvent(delay, c.holdSegment)
 	} else {
 		c.requestLink()
 	}
@@ -103,7 +132,12 @@ func (c *connection) sendSegment() {
 	c.nextIndex, c.inFlightCount, c.isWaiting = c.nextIndex+1, c.inFlightCount+1, false
 	c.onSend()
 	lossTime := c.now.Add(c.RoundTrip + queueDuration + computeDuration(protocol.SegmentSize, min(c.sender.bytesPerSecond, c.receiver.bytesPerSecond)))
-	c.sendBytes(c.sender, c.receiver, protocol.SegmentSize, func() {
+	size := protocol.SegmentSize
+	if c.onRecord != nil {
+		size /= 2
+		c.sendBytes(c.sender, c.receiver, size, c.onRecord)
+	}
+	c.sendBytes(c.sender, c.receiver, size, func() {
 		isDropped := c.now.Add(c.RoundTrip / 2).After(lossTime)
 		c.onArrival(segmentIndex)
 		c.sendMessage(c.receiver, c.sender, func() {

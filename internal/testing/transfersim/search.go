@@ -29,13 +29,17 @@ type Tactic struct {
 	GrantDelay time.Duration
 	// FastFraction of the segments move at full speed, and the others at BytesPerSecond.
 	FastFraction, BytesPerSecond float64
+	// IsAdaptive holds each of the slow segments until just before the unit would ask another depot, if that is later.
+	// No real store knows that time as exactly.
+	IsAdaptive bool
 }
 
 func (t *Tactic) String() string {
 	if t == nil {
 		return "honest"
 	}
-	return fmt.Sprintf("(after %s, %.0f%% fast, then %.0f B/s)", t.GrantDelay.Round(time.Millisecond), 100*t.FastFraction, t.BytesPerSecond)
+	return fmt.Sprintf("(after %s, %.0f%% fast, then %.0f B/s, adaptive: %t)",
+		t.GrantDelay.Round(time.Millisecond), 100*t.FastFraction, t.BytesPerSecond, t.IsAdaptive)
 }
 
 func (t *Tactic) getGrantDelay() time.Duration {

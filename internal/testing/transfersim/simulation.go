@@ -27,6 +27,9 @@ type Config struct {
 	MinUnitRate, MaxUnitRate float64
 	// A unit waits up to MaxArrivalDelay before its download, and up to MaxTrainingTime after it.
 	MaxArrivalDelay, MaxTrainingTime time.Duration
+	// In the mean, each store stops for StallFraction of the time, as under a busy hypervisor or after
+	// lost packets. The durations are log-uniform from minStallDuration to maxStallDuration.
+	StallFraction float64
 	// FaultyDepots follow Strategy, or are down if it is nil. Half of the units ask one of them first.
 	FaultyDepots protocol.DepotSet
 	Strategy     *Strategy
@@ -37,6 +40,8 @@ type Result struct {
 	SavedCount int
 	// TransferTime ends with the last receipt.
 	TransferTime time.Duration
+	// Tail is the time from the 99th percentile of the receipts to the last.
+	Tail time.Duration
 	// DelayP99 is from the end of training to the receipt, less one upload at the unit's rate.
 	DelayP99 time.Duration
 	// MeanExtraSize and MaxExtraSize are the bytes of a unit beyond its download and upload.
@@ -54,8 +59,9 @@ type simulation struct {
 	events         eventQueue
 	eventCount     int
 	stores         [testcommittee.DepotCount]*store
-	// delays has an element for each receipt.
-	delays []time.Duration
+	// delays and receiptTimes have an element for each receipt.
+	delays       []time.Duration
+	receiptTimes []time.Time
 	// replicaCount is the number of segments that honest stores have sent to holders.
 	replicaCount int
 }
@@ -70,6 +76,11 @@ func Run(config Config) Result {
 	for index := range units {
 		units[index] = startUnit(s, random, index < config.UploadCount)
 	}
+	if config.StallFraction > 0 {
+		for _, stalled := range s.stores {
+			s.scheduleStall(random, &stalled.host)
+		}
+	}
 	for len(s.delays) < config.UploadCount && s.now.Sub(s.startTime) < config.Period {
 		next := heap.Pop(&s.events).(event)
 		s.now = s.startTime.Add(next.time)
@@ -79,6 +90,7 @@ func Run(config Config) Result {
 	result.ReplicaFactor = float64(s.replicaCount) / float64(holderCount*config.UploadCount*s.countSegments())
 	if slices.Sort(s.delays); config.UploadCount*99/100 < len(s.delays) {
 		result.DelayP99 = s.delays[config.UploadCount*99/100]
+		result.Tail = s.now.Sub(s.receiptTimes[config.UploadCount*99/100])
 	}
 	for _, unit := range units[:config.UploadCount] {
 		extraSize := max(0, unit.segmentCount-2*s.countSegments()) * protocol.SegmentSize

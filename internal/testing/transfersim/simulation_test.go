@@ -101,3 +101,30 @@ func BenchmarkWorstStrategy(b *testing.B) {
 		})
 	}
 }
+
+// While honest stores have queues or stall, hostile ones get several turns of one transfer.
+func TestNoUnitIsStrandedAtAHostileDepot(t *testing.T) {
+	for name, tactic := range map[string]*Tactic{
+		"last bytes": {FastFraction: 0.9, BytesPerSecond: 1e3},
+		"adaptive":   {BytesPerSecond: 1e8, IsAdaptive: true},
+	} {
+		config := scaleRound(newBurst(2e6, 300*time.Second, 1000), 2)
+		config.StallFraction = 0.15
+		config.Strategy = &Strategy{VictimFraction: 1, Tactics: [...]*Tactic{tactic, tactic, tactic}}
+		for config.Seed = 1; config.Seed <= 2; config.Seed++ {
+			// One stall lasts up to 2 s.
+			if result := Run(config); result.SavedCount != config.UploadCount || result.Tail > 4*time.Second {
+				t.Errorf("%s with seed %d gives %+v, expected all updates and a tail of at most 4s", name, config.Seed, result)
+			}
+		}
+	}
+}
+
+func TestSlowestLinksSaveTheirUpdatesBesideThrottlingDepots(t *testing.T) {
+	config, throttle := scaleRound(newCellularRound(1e6, 2000), 10), &Tactic{BytesPerSecond: 5e3}
+	config.MinUnitRate, config.MaxUnitRate, config.MaxTrainingTime = 0.1e6/8, 0.15e6/8, 10*time.Second
+	config.Strategy = &Strategy{VictimFraction: 1, Tactics: [...]*Tactic{throttle, throttle, throttle}}
+	if result := Run(config); result.SavedCount != config.UploadCount || result.MeanExtraSize > 300_000 {
+		t.Errorf("result is %+v, expected all updates and at most 300000 extra bytes", result)
+	}
+}

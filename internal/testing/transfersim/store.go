@@ -103,7 +103,8 @@ func (d *store) serveDownload(download *attempt, segmentIndex int) {
 	receiver, size := download.unit, d.ContentSize-segmentIndex*protocol.SegmentSize
 	response := &connection{
 		simulation: d.simulation, sender: &d.host, receiver: &receiver.host, link: d, nextIndex: segmentIndex, endIndex: d.countSegments(),
-		getLimit: d.countSegments, tactic: func() *Tactic { return d.getTactic(receiver, RoleSource) }, onArrival: download.receiveSegment,
+		victim: receiver, getLimit: d.countSegments, tactic: func() *Tactic { return d.getTactic(receiver, RoleSource) },
+		onRecord: download.receiveRecord, onArrival: download.receiveSegment,
 	}
 	sendHeader := func() { d.sendMessage(&d.host, &receiver.host, func() { download.receiveHeader(segmentIndex) }) }
 	response.onSend = func() {

@@ -41,6 +41,8 @@ type unit struct {
 	// submitTime is zero until the upload begins.
 	submitTime time.Time
 	witnesses  flow.Witnesses
+	// safeCount segments are proven, so an honest depot holds them.
+	safeCount int
 	// heldCounts and jobs hold the state of the unit's blob at each depot.
 	heldCounts     [testcommittee.DepotCount]int
 	jobs           [testcommittee.DepotCount]*job
@@ -140,6 +142,7 @@ func (u *unit) finishDownload(depotIndex int) {
 func (u *unit) receiveReceipt() {
 	if u.race != nil {
 		u.endRace()
+		u.receiptTimes = append(u.receiptTimes, u.now)
 		u.delays = append(u.delays, u.now.Sub(u.submitTime)-computeDuration(u.ContentSize, u.bytesPerSecond))
 	}
 }
