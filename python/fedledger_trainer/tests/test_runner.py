@@ -65,8 +65,8 @@ def test_missing_request_is_a_usage_error(
 
 
 def test_unknown_version_is_refused(request_path: Path) -> None:
-    request_path.write_text('{"version": 3}')
-    with pytest.raises(ValueError, match="format version 3"):
+    request_path.write_text('{"version": 4}')
+    with pytest.raises(ValueError, match="format version 4"):
         read_request(request_path)
 
 

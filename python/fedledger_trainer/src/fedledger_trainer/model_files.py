@@ -4,32 +4,52 @@ from collections.abc import Collection, Hashable, Mapping
 from pathlib import Path
 
 import torch
+from safetensors import safe_open
 from safetensors.torch import load_file, save_file
+
+from fedledger_trainer.declarations import build_metadata, find_frozen_names
 
 
 def save_model(model: torch.nn.Module, path: Path, names: Collection[str] | None = None) -> None:
     """Write the parameters and buffers of model to a safetensors file at path.
 
-    names selects the tensors. By default, tied weights are written once.
+    names selects the tensors. By default, tied weights are written once,
+    and the file tells fedledger which tensors are frozen and which are embeddings.
     A sparse tensor is written as a dense one.
     State that is no tensor, such as a dictionary from get_extra_state, is not written.
     """
-    state = select_tensors(model.state_dict())
+    state, metadata = select_tensors(model.state_dict()), None
     if names is None:
         names = set(find_owners(state, ()).values())
+        metadata = build_metadata(model, names)
     # safetensors requires contiguous tensors that share no memory.
     save_file(
         {name: state[name].cpu().clone(memory_format=torch.contiguous_format) for name in names},
         path,
+        metadata,
     )
 
 
-def load_model(model: torch.nn.Module, path: Path) -> list[str]:
+def load_model(
+    model: torch.nn.Module,
+    path: Path,
+    frozen_base_path: Path | None = None,
+    *,
+    accepts_adapter: bool = True,
+) -> list[str]:
     """Load the safetensors file at path into model, and return the names in the file.
 
+    It also loads the frozen base that the file names, by default from the directory of path.
+    With accepts_adapter, a file without a base may lack all frozen parameters of model.
     Unlike load_state_dict, it accepts one name for tied weights, and complex numbers as pairs.
     """
     tensors, whole_state = load_file(path), model.state_dict(keep_vars=True)
+    file_names, optional_names = list(tensors), set()
+    frozen_parameters = {name for name, p in model.named_parameters() if not p.requires_grad}
+    if frozen_base_path := frozen_base_path or _find_frozen_base(Path(path)):
+        tensors |= load_file(frozen_base_path)
+    elif accepts_adapter and frozen_parameters.isdisjoint(tensors):
+        optional_names = find_frozen_names(model)
     state = select_tensors(whole_state)
     for name in tensors.keys() & state.keys():
         if state[name].is_complex() and not tensors[name].is_complex():
@@ -39,14 +59,24 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
     owners = find_owners(state, tensors)
     other_state = {name: value for name, value in whole_state.items() if name not in state}
     result = model.load_state_dict(tensors | other_state, strict=False)
-    missing_names = [name for name in result.missing_keys if owners.get(name) not in tensors]
+    missing_names = [
+        name
+        for name in result.missing_keys
+        if owners.get(name) not in tensors and name not in optional_names
+    ]
     unexpected_names = [name for name in result.unexpected_keys if name in tensors]
     if missing_names or unexpected_names:
         raise RuntimeError(
             f"{path} does not match the model: missing tensors {missing_names}, "
             f"unexpected tensors {unexpected_names}"
         )
-    return list(tensors)
+    return file_names
+
+
+def _find_frozen_base(path: Path) -> Path | None:
+    with safe_open(path, "pt") as file:
+        digest = (file.metadata() or {}).get("fedledger_frozen_base")
+    return path.with_name(f"frozen-base-{digest}.safetensors") if digest else None
 
 
 def _convert_layout(dense: torch.Tensor, target: torch.Tensor) -> torch.Tensor:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 
 @dataclass(frozen=True)
@@ -33,6 +33,8 @@ class Request:
     """Makes a simulation repeatable. A unit passes none."""
     may_stay_running: bool = False
     """Whether the caller accepts an offer to stay running between requests."""
+    frozen_base_path: Path | None = None
+    """The safetensors file with the frozen tensors that base_model_path lacks, if any."""
 
     def get_seconds_left(self) -> float:
         """Return the time within which the command must finish."""
@@ -69,4 +71,5 @@ def read_request(path: Path) -> Request:
         log_counts_path=Path(fields["log_counts_path"]) if "log_counts_path" in fields else None,
         seed=fields.get("seed"),
         may_stay_running=fields.get("may_stay_running", False),
+        frozen_base_path=Path(fields["frozen_base_path"]) if "frozen_base_path" in fields else None,
     )

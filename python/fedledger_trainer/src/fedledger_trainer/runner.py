@@ -39,6 +39,7 @@ def run_trainer(
     Each returns None if there is no data. The last two run in evaluation mode, without gradients.
     arguments defaults to the command line; a script with its own options passes [].
     With `--initial-model FILE`, this function only writes the first model to FILE.
+    A network that starts from FILE trains only the parameters with requires_grad.
     stay_running=False makes a simulation start the whole command again for each request.
     """
     parser = argparse.ArgumentParser(description="A trainer command for fedledger units.")
@@ -62,7 +63,9 @@ def run_trainer(
     def handle_request() -> None:
         request = read_request(Path(os.environ[REQUEST_VARIABLE]))
         random_state.restore_generators(request.seed)
-        model, tensor_names = load_matching_model(models, request.base_model_path)
+        model, tensor_names = load_matching_model(
+            models, request.base_model_path, request.frozen_base_path
+        )
         result: dict[str, object] = {"no_data": True}
         if request.task == "train":
             if (loss := train_model(model, request)) is not None:
