@@ -129,8 +129,11 @@ func (c *contentAuditor) archiveSkippedModel(ctx context.Context, summary *proto
 		summary.Round < c.source.view.GetState().ModelsRetainedFrom {
 		return nil
 	}
-	_, err := c.source.fetchModelFile(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round,
-		Config: summary.Config}, false)
+	file := client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config}
+	_, err := c.source.fetchModelFile(ctx, file, false)
+	if err == nil {
+		err = c.source.fetchFrozenBase(ctx, location{summary.Round, summary.Height}, file)
+	}
 	if errors.Is(err, client.ErrExpired) {
 		return nil
 	}
@@ -151,6 +154,9 @@ func (c *contentAuditor) loadBaseModel(ctx context.Context, round *replayedStep)
 		return c.latest, nil
 	}
 	c.replaceLatest(nil)
+	if err := c.source.fetchFrozenBase(ctx, at, c.source.describeBaseModel(round.summary)); err != nil {
+		return nil, err
+	}
 	served, err := c.source.fetchModel(ctx, at, hashes, c.source.describeBaseModel(round.summary), true)
 	if err != nil {
 		return nil, err
@@ -173,6 +179,9 @@ func compareModels(at location, committed, recomputed protocol.ModelHashes) erro
 	}
 	if committed.Dithered != recomputed.Dithered {
 		return at.newFailure("dithered copies have the hashes %s on the ledger, but %s when recomputed", committed.Dithered, recomputed.Dithered)
+	}
+	if committed.FrozenBase != recomputed.FrozenBase {
+		return at.newFailure("model has the frozen base %s, but its schema has %s", committed.FrozenBase, recomputed.FrozenBase)
 	}
 	if committed.BoundReduction != recomputed.BoundReduction {
 		return at.newFailure("bound_reduction is %d on the ledger, but %d when recomputed", committed.BoundReduction, recomputed.BoundReduction)

@@ -79,7 +79,7 @@ const (
 
 func (a *auditor) estimatePlan(ctx context.Context, steps []step) (Plan, error) {
 	var plan Plan
-	var modelHash protocol.Hash
+	var modelHash, baseHash protocol.Hash
 	for _, step := range steps {
 		plan.DownloadBytes += (step.lastHeight - step.openHeight) * estimatedBlockSize
 		summary := step.summary
@@ -110,7 +110,10 @@ func (a *auditor) estimatePlan(ctx context.Context, steps []step) (Plan, error) 
 		if summary.Model.Model != modelHash && a.content.downloadsResults() {
 			plan.DownloadBytes += versionSize
 		}
-		modelHash = summary.Model.Model
+		if base := schema.FrozenBase; base != nil && base.Hash != baseHash {
+			plan.DownloadBytes += uint64(base.Size)
+		}
+		modelHash, baseHash = summary.Model.Model, summary.Model.FrozenBase
 		plan.BlobCount += uint64(summary.CommittedCount)
 		plan.DownloadBytes += uint64(summary.CommittedCount) * uint64(schema.GetBlobSize())
 	}

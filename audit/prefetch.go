@@ -93,6 +93,7 @@ func (a *auditor) prefetchRound(ctx context.Context, summary *protocol.Summary) 
 		}
 		return nil
 	})
+	group.Go(func() error { return a.source.fetchFrozenBase(ctx, at, a.source.describeBaseModel(summary)) })
 	var nextIndex atomic.Int64
 	for range countBlobWorkers(&config.Schema, manifest) {
 		group.Go(func() error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
@@ -34,6 +35,8 @@ type source struct {
 	isContinuous bool
 	// archivedIndexes holds the summaries of the continuous archive that client reads.
 	archivedIndexes indexSet
+	// verifiedBases has the hash of each protocol.FrozenBase that fetchFrozenBase has verified as a key.
+	verifiedBases sync.Map
 }
 
 // recordFile handles a file of an archive that the audit has derived instead of reading it. An

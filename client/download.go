@@ -57,6 +57,9 @@ type download struct {
 	// lastSource completed the download, which has size bytes.
 	lastSource source
 	size       int64
+
+	// pieceOffset, unless nil, makes the content the maxSize bytes at that offset of the file at path.
+	pieceOffset *int64
 }
 
 // run downloads from sources. isExpired tells whether a state shows the content as expired; the
@@ -124,6 +127,9 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		}
 	} else if position > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", position))
+	}
+	if offset := d.pieceOffset; offset != nil {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", *offset+position, *offset+d.maxSize-1))
 	}
 	err := d.streamFrom(ctx, current, limits, request, int(position), func(response *http.Response, body io.Reader) error {
 		// What other sources have delivered since the request arrives a second time.

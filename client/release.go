@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -72,7 +73,7 @@ func GetCopyFile(model protocol.RoundModel) ModelFile {
 // with hash, or nil. These models do not expire.
 func findModelInUse(state *protocol.State, hash protocol.Hash) *protocol.ModelHashes {
 	for _, model := range []*protocol.ModelHashes{&state.Round.BaseModel, &state.Release.Released.Model, &state.Release.Candidate.Model.Model} {
-		if hash == model.Model || hash == model.Quantized || hash == model.Optimizer {
+		if slices.Contains(model.ListFiles(), hash) {
 			return model
 		}
 	}

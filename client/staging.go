@@ -16,16 +16,24 @@ import (
 // ErrNotSubmitted is matched by an error of SubmitProposal after which no depot has received enough signatures to commit the proposal.
 var ErrNotSubmitted = errors.New("the proposal was not submitted")
 
-// newStagingRequest returns the request that stages the installed model of proposal, from modelFile
+// newFileStagingRequest returns the request that stages the file with hash of the model that proposal installs,
 // unless the store has it. It holds too few signatures for a store to commit the proposal.
-func (c *Client) newStagingRequest(proposal *protocol.SignedProposal, modelFile []byte) transport.Request {
+func (c *Client) newFileStagingRequest(
+	proposal *protocol.SignedProposal, hash protocol.Hash, file *io.SectionReader,
+) transport.Request {
 	frame := protocol.AppendFrame(nil, protocol.Encode(&protocol.SignedProposal{
 		Proposal: proposal.Proposal, Signatures: proposal.Signatures[:min(len(proposal.Signatures), c.GetCommittee().GetWeakQuorum())],
 	}))
 	return transport.Request{
-		Method: http.MethodPut, Path: httpapi.FormatModelPath(proposal.Proposal.Action.GetInstalledModel().Model),
-		Body: io.MultiReader(bytes.NewReader(frame), bytes.NewReader(modelFile)), ContentLength: int64(len(frame) + len(modelFile)),
+		Method: http.MethodPut, Path: httpapi.FormatModelPath(hash),
+		Body: io.MultiReader(bytes.NewReader(frame), file), ContentLength: int64(len(frame)) + file.Size(),
 	}
+}
+
+// newStagingRequest is newFileStagingRequest for the model file.
+func (c *Client) newStagingRequest(proposal *protocol.SignedProposal, modelFile []byte) transport.Request {
+	file := io.NewSectionReader(bytes.NewReader(modelFile), 0, int64(len(modelFile)))
+	return c.newFileStagingRequest(proposal, proposal.Proposal.Action.GetInstalledModel().Model, file)
 }
 
 // attestProposal fails unless five depots attest the model that proposal installs. From protocol

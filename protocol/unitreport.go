@@ -15,7 +15,7 @@ const (
 	// MaxReleaseLength limits Software.Release in a report.
 	MaxReleaseLength = 64
 	// MaxUnitReportSize limits an encoded SignedUnitReport.
-	MaxUnitReportSize = 362 + 4 + maxReportedTasksLength
+	MaxUnitReportSize = 372 + 4 + maxReportedTasksLength
 	// maxReportedTasksLength holds MaxTaskCount of the longest names.
 	maxReportedTasksLength = 33 * MaxTaskCount
 	// MaxSensorKeyLength limits MissingSensorKey in a report.
@@ -74,6 +74,8 @@ type UnitReportExtension struct {
 	// Tasks holds the names of the tasks other than DefaultTask for which the unit has a trainer, separated by
 	// spaces. Stores of release 0.4 refuse it.
 	Tasks string `cbor:"3,keyasint,omitempty" json:"tasks,omitempty"`
+	// MonthlyByteLimit is the unit's limit on its traffic, or zero. It is set only from protocol version 5.
+	MonthlyByteLimit uint64 `cbor:"4,keyasint,omitempty" json:"monthly_byte_limit,omitempty"`
 }
 
 // HasTask reports whether the unit has a trainer for the task with name itself.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -94,4 +95,12 @@ func (u *Unit) Validate() error {
 
 func (u *Unit) resolvePaths(directory string) {
 	ResolvePaths(directory, &u.GenesisFile, &u.DataDirectory, &u.DataFile, &u.TrainerDirectory, &u.ModelFile, &u.ForecastFile)
+}
+
+// GetModelDirectory returns the directory of the model file and of its frozen base.
+func (u *Unit) GetModelDirectory() string {
+	if u.ModelFile == "" {
+		return u.DataDirectory
+	}
+	return filepath.Dir(u.ModelFile)
 }

@@ -158,6 +158,7 @@ func NewTrainer(settings *config.Unit, source *privacy.LogSource, output io.Writ
 	commandConfig := command.Config{
 		Arguments: settings.TrainerCommand, ProgramDirectory: settings.TrainerDirectory,
 		WorkDirectory: command.SelectWorkDirectory(getTrainerDirectory(settings)), Stderr: output,
+		FrozenBaseDirectory: settings.GetModelDirectory(),
 	}
 	if source != nil {
 		commandConfig.Source = source

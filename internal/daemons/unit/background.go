@@ -39,6 +39,9 @@ func (d *Daemon) runBackgroundTasks(stepContext context.Context, round uint64) {
 		if err := d.scrubNextReceipt(preemptible); err != nil && preemptible.Err() == nil {
 			d.logger.Warn("receipt repair failed", "error", err)
 		}
+		if err := d.maintainFrozenBases(preemptible); err != nil && preemptible.Err() == nil {
+			d.logger.Warn("frozen base is incomplete", "error", err)
+		}
 		// It is last, because it may last until the deadline.
 		if err := d.prefetchCopy(preemptible); err != nil && stepContext.Err() == nil {
 			d.logger.Info("prefetch unfinished; the download continues in the sampled round", "cause", err)

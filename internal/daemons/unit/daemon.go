@@ -12,6 +12,7 @@
 //	copies/HASH         the 8-bit copies of the released model and of the candidate
 //	last-copy.bin       the last downloaded or prefetched copy, from which the next one is a patch
 //	model.safetensors   the model, unless Config.ModelPath names another path
+//	frozen-base-*       the frozen bases of the models in use, in the directory of the model
 //	forecast.json       the next 24 hours, unless Config.ForecastPath names another path
 //
 // A name with ".backup" is a copy. Every damaged file but the key is restored from its copy or
@@ -104,6 +105,8 @@ type Daemon struct {
 	scorer  training.Scorer
 	copies  training.CopyCache
 	state   state
+	// frozenBases has an element for each base that the unit has needed since its start, and has not deleted.
+	frozenBases map[protocol.Hash]*baseProgress
 
 	// lastState is the copy of state that other goroutines save.
 	lastState      state
@@ -197,6 +200,7 @@ func (d *Daemon) loadState() (err error) {
 	})
 	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
 	d.copies = training.CopyCache{Client: d.client, Storage: copyFile{d, lastCopyFileName}}
+	d.frozenBases = map[protocol.Hash]*baseProgress{}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.state)
 	d.lastState = d.state
 	return err

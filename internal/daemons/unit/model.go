@@ -21,6 +21,8 @@ type InstalledModel struct {
 	FileHash protocol.Hash `json:"file_hash"`
 	// Config is the hash of the model's configuration. It is zero in a record of release 0.1.0.
 	Config protocol.Hash `json:"config,omitzero"`
+	// FrozenBase is the hash of the base that the file names, or zero.
+	FrozenBase protocol.Hash `json:"frozen_base,omitzero"`
 	// Round is the round after which this was the model, as in "model get" and Config.PinnedRound.
 	Round    uint64 `json:"round"`
 	IsPinned bool   `json:"pinned"`
@@ -106,8 +108,11 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		}
 		isSelected = len(config.Schema.ListQuantizedFrozenTensors()) == 0
 	}
-	if isSelected && file.Hash == installed.Source {
+	// The hash of a copy does not cover the frozen base.
+	hasSameBase := d.isModelExact() || view.GetReleasedModel().Model.FrozenBase == installed.FrozenBase
+	if isSelected && file.Hash == installed.Source && hasSameBase {
 		d.recordModel(d.describeModel(ctx, view, file, fileHash, installed.LossRatio))
+		d.state.Model.FrozenBase = installed.FrozenBase
 		return nil
 	}
 	canDecline := isSelected && isComparable
@@ -178,6 +183,9 @@ func (d *Daemon) selectFileOf(model protocol.RoundModel) client.ModelFile {
 // downloadModel returns the model in file, which the caller closes.
 func (d *Daemon) downloadModel(ctx context.Context, view *client.View, file client.ModelFile) (*tensor.Model, error) {
 	config, err := d.client.GetConfig(ctx, file.Config)
+	if err == nil {
+		err = d.fetchFrozenBaseInBackground(config.Schema.FrozenBase)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -230,6 +238,7 @@ func (d *Daemon) installModel(
 		return err
 	}
 	d.state.NextModel = d.describeModel(ctx, view, file, fileHash, lossRatio)
+	d.state.NextModel.FrozenBase = model.FrozenBase
 	d.modelFileMutex.Lock()
 	defer d.modelFileMutex.Unlock()
 	if err := d.writeState(); err != nil {

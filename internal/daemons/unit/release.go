@@ -34,6 +34,9 @@ func (d *Daemon) getCopyName(hash protocol.Hash) string {
 // a candidate costs no second download when it is released.
 func (d *Daemon) loadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
 	view := d.client.GetView()
+	if err := d.fetchFrozenBaseInBackground(schema.FrozenBase); err != nil {
+		return nil, err
+	}
 	data, err := d.readOrDownloadCopy(file, schema)
 	if err != nil {
 		return nil, err

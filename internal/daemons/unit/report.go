@@ -80,6 +80,9 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 	d.recordDeclaredTasks()
 	copy(extension.Architectures[:], d.state.Architectures)
 	extension.MissingSensorKey, _ = d.reporter.missingSensorKey.Load().(string)
+	if d.client.GetView().GetState().Version >= protocol.Version5 {
+		extension.MonthlyByteLimit = d.config.MonthlyByteLimit
+	}
 	if extension != d.reporter.extension {
 		d.reporter.extension, d.reporter.dueRound, d.installRetry = extension, 0, installRetry{}
 	}

@@ -68,6 +68,11 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	if err := d.checkFeasibility(view, config); err != nil {
 		return err
 	}
+	if err := client.RetryWhileUnavailable(untilDeadline, func() error {
+		return d.fetchFrozenBase(untilDeadline, config.Schema.FrozenBase)
+	}); err != nil {
+		return err
+	}
 	base, err := d.downloadBaseModel(untilDeadline, view, &config.Schema)
 	if err != nil {
 		return err

@@ -41,10 +41,14 @@ func (d *Daemon) checkInstallable(
 		return nil
 	}
 	architecture, declared := trainer.GetArchitecture(model), trainer.ListArchitectures(d.config.Trainer)
+	if progress := d.frozenBases[model.FrozenBase]; progress != nil {
+		architecture = progress.Architecture
+	}
 	isDeclared := slices.Contains(declared, architecture)
 	installed, err := d.openModelFile(d.config.ModelPath) // A missing or damaged file is no model.
 	installed.Close()                                     // Its shapes remain.
-	if err == nil && trainer.GetArchitecture(installed) == architecture ||
+	if err == nil && trainer.GetArchitecture(installed) == trainer.GetArchitecture(model) &&
+		installed.FrozenBase == model.FrozenBase ||
 		err != nil && (isDeclared || len(declared) == 0) && !d.hasOtherArchitecture(ctx, file.Config) {
 		return nil
 	}

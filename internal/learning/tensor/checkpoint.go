@@ -22,8 +22,14 @@ type Checkpoint struct {
 }
 
 // FormatFrozenBaseName returns the name that a frozen base has in the directory of a model file that names it.
-func FormatFrozenBaseName(hash protocol.Hash) string {
-	return "frozen-base-" + hash.String() + ".safetensors"
+func FormatFrozenBaseName(hash protocol.Hash) string { return basePrefix + hash.String() + baseSuffix }
+
+const basePrefix, baseSuffix = "frozen-base-", ".safetensors"
+
+// ParseFrozenBaseName is the inverse of FormatFrozenBaseName.
+func ParseFrozenBaseName(name string) (_ protocol.Hash, isBase bool) {
+	hash, err := protocol.ParseHash(strings.TrimSuffix(strings.TrimPrefix(name, basePrefix), baseSuffix))
+	return hash, err == nil && name == FormatFrozenBaseName(hash)
 }
 
 // AddFile adds the tensors of a file or shard. It reads only the header.

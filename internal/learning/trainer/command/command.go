@@ -9,6 +9,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,14 +28,17 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// A request to train has format version 1, which every trainer supports. The other tasks need version 2.
+// A request to train has format version 1, which every trainer supports. The other tasks need version 2, and
+// a model with a frozen base version 3.
 const (
-	trainingVersion = 1
-	contractVersion = 2
+	trainingVersion   = 1
+	contractVersion   = 2
+	frozenBaseVersion = 3
 )
 
 // Tasks. A request to train names none.
@@ -60,6 +64,8 @@ type Config struct {
 	DataPath string
 	// WorkDirectory holds the files of a round while the program runs. It is created if needed.
 	WorkDirectory string
+	// FrozenBaseDirectory holds the frozen bases that models name.
+	FrozenBaseDirectory string
 	// Stderr receives the standard output and standard error of the program. Nil discards them.
 	Stderr io.Writer
 	// MayStayRunning accepts a program's offer to stay running between requests, and asks it to use
@@ -78,6 +84,7 @@ type requestFile struct {
 	DataPath         string  `json:"data_path,omitempty"`
 	LogCountsPath    string  `json:"log_counts_path,omitempty"`
 	BaseModelPath    string  `json:"base_model_path"`
+	FrozenBasePath   string  `json:"frozen_base_path,omitempty"`
 	TrainedModelPath string  `json:"trained_model_path"`
 	ResultPath       string  `json:"result_path"`
 	Seed             uint32  `json:"seed,omitempty"`
@@ -242,6 +249,13 @@ func (t *Trainer) removeFiles() error {
 
 func (t *Trainer) writeRequest(request *trainer.Request, content requestFile, timeLeft time.Duration) error {
 	content.Round, content.SecondsLeft, content.Config, content.Seed = request.Round, timeLeft.Seconds(), request.Config, request.Seed
+	if hash := request.Model.FrozenBase; hash != (protocol.Hash{}) {
+		path, err := filepath.Abs(filepath.Join(t.config.FrozenBaseDirectory, tensor.FormatFrozenBaseName(hash)))
+		if _, statErr := os.Stat(path); err != nil || statErr != nil {
+			return cmp.Or(err, statErr)
+		}
+		content.Version, content.FrozenBasePath = frozenBaseVersion, path
+	}
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err

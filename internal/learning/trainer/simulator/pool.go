@@ -40,6 +40,8 @@ type Pool struct {
 type PoolConfig struct {
 	// Command is the shell command of the trainer. If it is empty, each Stop.Trainer runs.
 	Command string
+	// FrozenBaseDirectory holds the frozen base of the model. The pool owns it, unless it is empty.
+	FrozenBaseDirectory string
 	// JobCount is the number of trainers that run at a time.
 	JobCount int
 	// Output receives what the command prints in a call that fails, and in the first two calls of
@@ -68,7 +70,7 @@ func (p *Pool) Close() (err error) {
 		idle.Close()
 		err = errors.Join(err, idle.log.Close(), os.RemoveAll(idle.directory))
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(p.config.FrozenBaseDirectory))
 }
 
 func (p *Pool) hasCommand() bool { return p.config.Command != "" }
@@ -89,7 +91,10 @@ func (p *Pool) acquireWorker() (_ *worker, err error) {
 	if w.log, err = os.OpenFile(filepath.Join(w.directory, "output.log"), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(w.directory))
 	}
-	w.Trainer, err = command.New(command.Config{Arguments: []string{"/bin/sh", "-c", p.config.Command}, WorkDirectory: w.directory, Stderr: w.log, MayStayRunning: true})
+	w.Trainer, err = command.New(command.Config{
+		Arguments: []string{"/bin/sh", "-c", p.config.Command}, WorkDirectory: w.directory, Stderr: w.log,
+		FrozenBaseDirectory: p.config.FrozenBaseDirectory, MayStayRunning: true,
+	})
 	return w, err
 }
 

@@ -1,0 +1,45 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// fetchFrozenBase verifies the frozen base, if any, of the model of file, and writes it to the archive. It reads
+// each base once per audit.
+func (s *source) fetchFrozenBase(ctx context.Context, at location, file client.ModelFile) error {
+	config, err := s.client.GetConfig(ctx, file.Config)
+	if err != nil || config.Schema.FrozenBase == nil {
+		return at.wrapFetchError("config", err)
+	}
+	base := config.Schema.FrozenBase
+	if _, isVerified := s.verifiedBases.Load(protocol.HashValue(base)); isVerified {
+		return nil
+	}
+	if path := httpapi.FormatModelPath(base.Hash); s.archive == nil {
+		err = s.client.CopyFrozenBase(ctx, base, file.Round, io.Discard)
+	} else if !isFrozenBaseAt(s.archive.directory.GetFilePath(path), base) {
+		err = s.archive.directory.WriteParts(path, func(output io.WriterAt) error {
+			return s.client.CopyFrozenBase(ctx, base, file.Round, io.NewOffsetWriter(output, 0))
+		})
+	}
+	if err == nil {
+		s.verifiedBases.Store(protocol.HashValue(base), true)
+	}
+	return at.wrapFetchError(fmt.Sprint("frozen base ", base.Hash), err)
+}
+
+func isFrozenBaseAt(path string, base *protocol.FrozenBase) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return base.CheckContent(file) == nil
+}

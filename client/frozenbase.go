@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// GetFrozenPiece returns a verified piece of base, which belongs to the model after round. partial lets the next call
+// for that piece continue an interrupted one. The sources must support range requests.
+func (c *Client) GetFrozenPiece(
+	ctx context.Context, base *protocol.FrozenBase, round uint64, pieceIndex int, partial *PartialDownload,
+) ([]byte, error) {
+	offset, size := base.LocatePiece(pieceIndex)
+	if !partial.HasContentOf(base.Pieces[pieceIndex]) {
+		*partial = PartialDownload{content: make(memoryFile, 0, size)}
+	}
+	transfer := &download{
+		client: c, path: httpapi.FormatModelPath(base.Hash), expectedHash: base.Pieces[pieceIndex], maxSize: size,
+		destination: &partial.content, pieceOffset: &offset,
+	}
+	partial.resumeTransfer(transfer)
+	err := transfer.run(ctx, c.listSourcesForRound(round), func(state *protocol.State) bool {
+		return round < state.ModelsRetainedFrom && findModelInUse(state, base.Hash) == nil
+	})
+	if partial.recordTransfer(transfer, err); err != nil {
+		return nil, err
+	}
+	return partial.content[:transfer.size], nil
+}
+
+// CopyFrozenBase writes base, which belongs to the model after round, to writer. Only a success verifies the bytes.
+func (c *Client) CopyFrozenBase(ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer) error {
+	reader, pipe := io.Pipe()
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer reader.Close()
+	sender.Go(func() { pipe.CloseWithError(c.streamFrozenBase(ctx, base, round, pipe)) })
+	err := base.CheckContent(io.TeeReader(reader, writer))
+	if protocol.GetErrorCode(err) == protocol.CodeHashMismatch {
+		return markInvalid(err)
+	}
+	return err
+}
+
+func (c *Client) streamFrozenBase(ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer) error {
+	if len(c.sources.mirrors) == 1 { // It needs no failover, and may be a web server that ignores Range.
+		stream, err := c.OpenStream(ctx, httpapi.FormatModelPath(base.Hash))
+		if err == nil {
+			defer stream.Close()
+			_, err = io.Copy(writer, stream)
+		}
+		return err
+	}
+	for pieceIndex := range base.Pieces {
+		piece, err := c.GetFrozenPiece(ctx, base, round, pieceIndex, &PartialDownload{})
+		if err == nil {
+			_, err = writer.Write(piece)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StageFrozenBase sends file, the frozen base of the model that proposal installs, to the stores that lack it. It
+// fails unless a quorum of depots has the file. StageModel follows it.
+func (c *Client) StageFrozenBase(ctx context.Context, proposal *protocol.SignedProposal, file *io.SectionReader) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hash, sources := proposal.Proposal.Action.GetInstalledModel().FrozenBase, c.sources.listForRead()
+	sendFile := func(store source, size int64) error {
+		request := c.newFileStagingRequest(proposal, hash, io.NewSectionReader(file, 0, size))
+		_, err := c.requestBody(ctx, store, &timeouts{stall: stagingTimeout}, request, httpapi.MaxProofSize)
+		return err
+	}
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	var holders []source
+	var failures []error
+	startTime, quorum := time.Now(), c.GetCommittee().GetQuorum()
+	for _, store := range sources {
+		group.Go(func() {
+			err := sendFile(store, 0)
+			if getResponseCode(err) == protocol.CodeNotYetAvailable {
+				err = sendFile(store, file.Size())
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failures = append(failures, &SourceError{URL: store.target.URL, DepotIndex: store.depotIndex, Err: err})
+			} else if holders = append(holders, store); countGroups(holders) >= quorum {
+				// Some holders may have lied, so the other stores get as much time again.
+				time.AfterFunc(max(time.Since(startTime), stagingTimeout), cancel)
+			}
+		})
+	}
+	if group.Wait(); countGroups(holders) < quorum {
+		description := fmt.Sprintf("%d of the required %d depots stored the frozen base", countGroups(holders), quorum)
+		return c.summarizeFailures(description, failures)
+	}
+	return nil
+}
