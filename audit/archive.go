@@ -29,7 +29,9 @@ const timedArchiveIndexVersion = 4
 // and an audit reports exactly the rounds that it covered.
 type archiveIndex struct {
 	fileHeader
-	Summaries indexSet `json:"summaries"`
+	// Summaries holds indexes among those of Task.
+	Task      protocol.TaskName `json:"task,omitzero"`
+	Summaries indexSet          `json:"summaries"`
 	// HasTail is true if the archive also holds the blocks of the unfinished round.
 	HasTail bool `json:"has_unfinished_round,omitzero"`
 	// IsContinuous is true for an archive of FollowExport, which has no expired round.
@@ -54,6 +56,9 @@ func (i *archiveIndex) computeChecksum() protocol.Hash {
 	}
 	if i.WriterTime != 0 {
 		values = append(values, i.WriterTime)
+	}
+	if i.Task != protocol.DefaultTask {
+		values = append(values, i.Task)
 	}
 	return protocol.HashValue(values)
 }
@@ -84,8 +89,9 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 		defer a.source.archive.close()
 		selected, err := a.auditSelection(ctx, &a.options)
 		for attemptCount := 1; errors.Is(err, errOutdatedHead) && attemptCount < maxExportAttemptCount; attemptCount++ {
-			a.setView(lightClient.GetView())
-			selected, err = a.auditSelection(ctx, &a.options)
+			if err = a.setView(ctx, lightClient.GetView()); err == nil {
+				selected, err = a.auditSelection(ctx, &a.options)
+			}
 		}
 		if err != nil {
 			return err
@@ -99,7 +105,7 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 
 // recordHeadFiles records the files that a new client needs for its first sync.
 func (s *source) recordHeadFiles(ctx context.Context) error {
-	view := s.view
+	view := s.networkView
 	state := view.GetState()
 	// The sync has verified the head of an archive. That of the view may have other signers.
 	errs := []error{s.archive.writeFile(httpapi.PathHead, protocol.Encode(&view.Head))}
@@ -110,7 +116,12 @@ func (s *source) recordHeadFiles(ctx context.Context) error {
 		errs = append(errs, s.recordValue(ctx, httpapi.FormatSummariesPath(count-1, count), []*protocol.Summary{view.LastSummary}))
 	}
 	// The current config sizes the download of the current model.
-	for _, hash := range []protocol.Hash{state.Roster, state.Config} {
+	hashes := []protocol.Hash{state.Roster, s.view.GetState().Config}
+	if state.HasTasks() {
+		_, err := state.LoadTask(s.task.GetName(), s.newObjectSource(ctx))
+		errs, hashes = append(errs, err), append(hashes, state.Tasks.Directory, cmp.Or(s.view.GetState().LastSummary, state.Config))
+	}
+	for _, hash := range hashes {
 		_, err := s.fetchObject(ctx, hash)
 		errs = append(errs, err)
 	}
@@ -166,7 +177,7 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 		}
 	}
 	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID), HasTail: hasTail, WriterTime: source.getWriterTime()}
-	index.Version = index.getVersion()
+	index.Version, index.Task = index.getVersion(), source.task.GetName()
 	for _, summary := range selected {
 		index.Summaries = index.Summaries.addIndex(summary.Index)
 	}
@@ -200,7 +211,14 @@ func fetchArchiveIndex(ctx context.Context, source *source, summaryCount uint64)
 	if err != nil {
 		return nil, fmt.Errorf("index of the archive: %w", err)
 	}
-	return index, nil
+	return index, checkArchivedTask(index.Task, source.task.GetName())
+}
+
+func checkArchivedTask(archived, selected protocol.TaskName) error {
+	if archived != selected {
+		return fmt.Errorf("%w: the archive holds task %s, but task %s is selected", ErrInvalidOptions, archived, selected)
+	}
+	return nil
 }
 
 // archiveWriter writes responses to an archive. It is safe for concurrent use, and the
@@ -325,7 +343,12 @@ func (w *archiveWriter) readExisting(urlPath string, hash protocol.Hash, buffer 
 // content had expired for that archive. An export has no file for each number of a skipped range, which
 // client.Client.GetSummary would request.
 func FindArchivedSummary(ctx context.Context, lightClient *client.Client, round uint64) (summary *protocol.Summary, hasExpired bool, err error) {
-	a := newAuditor(lightClient, Options{IsArchive: true, IsLedgerOnly: true, FirstRound: round, LastRound: round})
+	return FindArchivedTaskSummary(ctx, lightClient.SelectTask(protocol.DefaultTask), round)
+}
+
+// FindArchivedTaskSummary is FindArchivedSummary for the archive of task.
+func FindArchivedTaskSummary(ctx context.Context, task *client.Task, round uint64) (summary *protocol.Summary, hasExpired bool, err error) {
+	a := newAuditor(task.Client, Options{Task: task.GetName(), IsArchive: true, IsLedgerOnly: true, FirstRound: round, LastRound: round})
 	_, err = a.execute(ctx, func(ctx context.Context) error {
 		selected, err := a.selectRounds(ctx, a.source.summaries, &a.options)
 		if err == nil {

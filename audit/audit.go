@@ -21,6 +21,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,7 +96,7 @@ func newAuditor(lightClient *client.Client, options Options) *auditor {
 	if options.getLocalTime == nil {
 		options.getLocalTime = time.Now
 	}
-	a := &auditor{options: options, source: &source{client: lightClient, isArchive: options.IsArchive}}
+	a := &auditor{options: options, source: &source{client: lightClient, task: lightClient.SelectTask(options.Task), isArchive: options.IsArchive}}
 	a.replayer = &replayer{source: a.source}
 	a.content = &contentAuditor{source: a.source, onBlob: a.countBlob, skipsModelDownloads: options.SkipsModelDownloads}
 	if options.FindsSuspects {
@@ -144,8 +146,15 @@ func (a *auditor) syncFirstView(ctx context.Context) error {
 		return fmt.Errorf("verify the head: %w", err)
 	}
 	a.report.ComparedCount = result.ComparedCount
-	a.progress.setFirstView(result.View)
-	a.setView(result.View)
+	if a.options.IsArchive && result.View.GetState().HasTasks() { // An archive lacks the objects of other tasks.
+		if _, err := fetchArchiveIndex(ctx, a.source, math.MaxUint64); err != nil {
+			return err
+		}
+	}
+	if err := a.setView(ctx, result.View); err != nil {
+		return err
+	}
+	a.progress.setFirstView(a.source.view)
 	if !a.options.IsArchive && (a.isExporting || !a.options.EndTime.IsZero()) {
 		return a.source.loadMirrorIndex(ctx)
 	}
@@ -166,10 +175,25 @@ func (a *auditor) checkExpiry() error {
 	return nil
 }
 
-func (a *auditor) setView(view *client.View) {
+// setView makes the head of networkView the one that the audit covers.
+func (a *auditor) setView(ctx context.Context, networkView *client.View) error {
+	directory, err := a.source.client.ListTasks(ctx, networkView)
+	if err != nil {
+		return fmt.Errorf("list the tasks: %w", err)
+	} else if _, err := directory.FindTask(a.options.Task); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	view, err := a.source.task.LoadView(ctx, networkView)
+	if err != nil {
+		return fmt.Errorf("state of task %s: %w", a.options.Task, err)
+	}
 	a.source.view, a.source.viewTime, a.source.writerTime = view, a.options.getLocalTime(), 0
-	a.source.summaries = newSummaryLog(a.source)
-	a.report.Checkpoint = view.Head.Checkpoint.Checkpoint
+	a.source.networkView, a.source.directory, a.source.summaries = networkView, directory, newSummaryLog(a.source, view.GetState())
+	a.report.Checkpoint, a.report.Task = view.Head.Checkpoint.Checkpoint, a.options.Task
+	if networkView.GetState().HasTasks() {
+		a.report.OtherTasks = slices.DeleteFunc(directory.ListLiveTasks(), func(name protocol.TaskName) bool { return name == a.options.Task })
+	}
+	return nil
 }
 
 func (a *auditor) auditToHead(ctx context.Context) error {

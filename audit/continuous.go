@@ -41,7 +41,7 @@ func followExport(ctx context.Context, lightClient *client.Client, directory *ar
 			return err
 		}
 		defer a.source.archive.close()
-		writer, err := archive.OpenWriter(directory, lightClient.GetNetwork().ID, options.IsLedgerOnly)
+		writer, err := archive.OpenWriter(directory, lightClient.GetNetwork().ID, options.Task, options.IsLedgerOnly)
 		if err != nil {
 			return err
 		}
@@ -58,6 +58,9 @@ func (a *auditor) findArchiveStart(ctx context.Context) error {
 	index, firstRound := a.appender.writer.GetIndex(), a.options.FirstRound
 	if index.IsLedgerOnly != a.options.IsLedgerOnly {
 		return fmt.Errorf("%w: ledger-only is %t, but the archive was created with %t", ErrInvalidOptions, a.options.IsLedgerOnly, index.IsLedgerOnly)
+	}
+	if err := checkArchivedTask(index.Task, a.options.Task); err != nil {
+		return err
 	}
 	if err := a.appender.linkHeads(ctx); err != nil {
 		return err
@@ -211,7 +214,7 @@ func (p *appender) linkHeads(ctx context.Context) error {
 		}
 		archived.Transitions = append(archived.Transitions, *transition)
 	}
-	err := p.source.client.CompareViews(ctx, archived, p.source.view)
+	err := p.source.client.CompareViews(ctx, archived, p.source.networkView)
 	if p.isLinked = err == nil; err == nil || errors.Is(err, client.ErrUnavailable) && p.source.view.GetHeight() < archived.GetHeight() {
 		return nil
 	}
@@ -235,14 +238,14 @@ func (p *appender) omitExpiredRound(replayed *replayedStep) error {
 func (p *appender) appendRound(ctx context.Context, replayed *replayedStep) error {
 	index := p.writer.GetIndex()
 	addition := &archive.Addition{Summary: replayed.summary, Head: &index.Head}
-	if index.LastRound == 0 {
+	if index.LastRound == 0 && p.leading != nil {
 		addition.Blocks = append(addition.Blocks, p.leading)
 	}
 	if replayed.lastHeight > replayed.openHeight {
 		addition.Blocks = append(addition.Blocks, replayed.blocks)
 	}
 	if replayed.lastHeight >= index.Head.Checkpoint.Checkpoint.Size {
-		if err := p.writeHeadFiles(ctx, index.Head.Last.State.SummaryCount); err != nil {
+		if err := p.writeHeadFiles(ctx, index); err != nil {
 			return err
 		}
 		addition.Head, addition.WriterTime = &p.source.view.Head, p.source.getWriterTime()
@@ -262,16 +265,28 @@ func (p *appender) appendRound(ctx context.Context, replayed *replayedStep) erro
 	return p.writer.Commit(addition)
 }
 
-// writeHeadFiles writes what a client needs to sync with the view, given the first writtenCount summaries.
-func (p *appender) writeHeadFiles(ctx context.Context, writtenCount uint64) error {
+// writeHeadFiles writes what a client needs to sync with the view, beyond the files of index. Every sync follows the
+// summaries of the default task.
+func (p *appender) writeHeadFiles(ctx context.Context, index *archive.Index) error {
 	summaries := p.source.summaries
+	if index.Task != protocol.DefaultTask {
+		if err := p.writePages(ctx, summaries, index.EndIndex); err != nil {
+			return err
+		}
+		summaries = newSummaryLog(&source{client: p.source.client, view: p.source.view}, p.source.networkView.GetState())
+	}
+	if err := p.writePages(ctx, summaries, index.Head.Last.State.SummaryCount); err != nil {
+		return err
+	}
+	return p.source.recordHeadFiles(ctx)
+}
+
+// writePages writes the pages of summaries, of which the first writtenCount are in the archive.
+func (p *appender) writePages(ctx context.Context, summaries *summaryLog, writtenCount uint64) error {
 	indexes := indexSet{{Start: writtenCount - writtenCount%archive.PageLength, End: summaries.count}}
 	pending, err := summaries.listSummaries(ctx, indexes.listIndexes(0, indexes.countIndexes()))
 	for start := 0; err == nil && start < len(pending); start += archive.PageLength {
 		err = p.writer.WritePage(pending[start:min(start+archive.PageLength, len(pending))])
 	}
-	if err != nil {
-		return err
-	}
-	return p.source.recordHeadFiles(ctx)
+	return err
 }

@@ -15,17 +15,16 @@ func (a *auditor) followHead(ctx context.Context) error {
 	return a.followRounds(ctx)
 }
 
-// waitForRound advances the view until round has finished.
+// waitForRound advances the view until round has finished, or by one round of the network while the task is overdue.
 func (a *auditor) waitForRound(ctx context.Context, round uint64) error {
 	if a.source.view.GetRound().Number > round {
 		return nil
 	}
-	result, err := a.source.client.WaitForRound(ctx, round)
+	result, err := a.source.client.WaitForRound(ctx, max(round, a.source.view.GetNetworkRound().Number))
 	if err != nil {
 		return fmt.Errorf("wait for the end of round %d: %w", round, err)
 	}
-	a.setView(result.View)
-	return nil
+	return a.setView(ctx, result.View)
 }
 
 // followRounds audits the rounds from a.nextRound as they finish.
@@ -59,7 +58,7 @@ func (a *auditor) auditNextRounds(ctx context.Context) (isDone bool, err error) 
 		}
 	}
 	switch {
-	case a.nextRound > lastRound:
+	case a.nextRound > lastRound, a.nextRound >= openRound && hasEnded(a.source.getTaskSpec(), a.source.view.GetState()):
 		return true, nil
 	case openRound <= a.nextRound || a.appender != nil && !a.appender.isLinked:
 		return false, a.waitForRound(ctx, max(a.nextRound, openRound))

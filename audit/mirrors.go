@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/ciderlane/fedledger/client"
 )
@@ -30,7 +31,10 @@ func (s *source) fetchMirrorIndex(ctx context.Context, mirrorURL string) (*archi
 	if err != nil || data == nil {
 		return nil, err
 	}
-	index, err := decodeArchiveIndex(data, s.client.GetNetwork().ID, s.view.GetState().SummaryCount)
+	index, err := decodeArchiveIndex(data, s.client.GetNetwork().ID, math.MaxUint64)
+	if err == nil && index.Task == s.task.GetName() {
+		err = index.Summaries.validate(s.view.GetState().SummaryCount)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: index of the archive at %s: %w", client.ErrVerification, mirrorURL, err)
 	}

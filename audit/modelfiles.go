@@ -107,7 +107,7 @@ func (s *source) checkModelIsServed(
 // fetchModelFile verifies file and writes it to the archive. It returns its content if isKept.
 func (s *source) fetchModelFile(ctx context.Context, file client.ModelFile, isKept bool) (result modelFile, err error) {
 	if !isKept && s.archive == nil {
-		_, err := s.client.DownloadModel(ctx, file, nil)
+		_, err := s.task.DownloadModel(ctx, file, nil)
 		return result, err
 	}
 	defer func() {
@@ -128,7 +128,7 @@ func (s *source) fetchModelFile(ctx context.Context, file client.ModelFile, isKe
 	if err != nil {
 		return result, err
 	}
-	size, err := s.client.DownloadModel(ctx, file, scratch)
+	size, err := s.task.DownloadModel(ctx, file, scratch)
 	if result = (modelFile{io.NewSectionReader(scratch, 0, size), scratch}); err != nil {
 		return result, err
 	}

@@ -4,13 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // ErrInvalidOptions is matched by the error for options that contradict each other.
 var ErrInvalidOptions = errors.New("invalid audit options")
 
-// Options configures an audit. The zero value audits every round in full.
+// Options configures an audit. The zero value audits every round of the default task in full.
 type Options struct {
+	// Task selects the task whose rounds are audited. The blocks of those rounds are verified in full, with the
+	// entries of all tasks, but no blob or model of another task is downloaded. An archive holds one task.
+	Task protocol.TaskName
 	// IsLedgerOnly skips blobs and model files.
 	IsLedgerOnly bool
 	// SkipsModelDownloads compares each recomputed model with the ledger, but does not check that the sources

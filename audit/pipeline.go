@@ -166,8 +166,7 @@ func (a *auditor) hasExpiredSince(ctx context.Context, round *protocol.Summary, 
 	if !isMissing || a.source.archive.holdsResponses() {
 		return false
 	}
-	result, err := a.source.client.Sync(ctx)
-	return err == nil && result.View.GetState().HasExpiredBlobs(round)
+	return a.source.hasExpiredAtLatestHead(ctx, round)
 }
 
 func (a *auditor) reportRound(round RoundReport) {

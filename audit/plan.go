@@ -12,7 +12,7 @@ import (
 // including the block that records its outcome and opens the next round.
 type step struct {
 	round uint64
-	// The step covers the heights openHeight+1 to lastHeight. A skipped range has none.
+	// The step covers the heights openHeight+1 to lastHeight. A skipped range has none, unless the task was idle.
 	openHeight, lastHeight uint64
 	// summary is the served summary, or nil for block 1 and for the unfinished round.
 	summary *protocol.Summary
@@ -27,11 +27,13 @@ func newStep(summary *protocol.Summary, isSelected bool) step {
 // planSteps returns the steps that audit selected, starting with a chain at height.
 //
 // The seed, sample and deadline of a round are set by its opening block, which is the last
-// block of the previous round. After a gap, that round is therefore replayed first.
+// block of the previous round. After a gap, that round is therefore replayed first. The first step of an added
+// task is the round that adds it, and needs no earlier one.
 func planSteps(ctx context.Context, summaries *summaryLog, selected []*protocol.Summary, height uint64, hasTail bool) ([]step, error) {
 	var steps []step
 	addStep := func(next step, summaryIndex uint64) error {
-		if next.openHeight != height {
+		isAddition := summaryIndex == 0 && next.summary != nil && next.summary.Task != protocol.DefaultTask && next.summary.Reason == protocol.ReasonSkipped
+		if next.openHeight != height && !isAddition {
 			previous, err := summaries.findPreviousRound(ctx, summaryIndex)
 			if err != nil {
 				return err

@@ -37,10 +37,8 @@ func (a *auditor) prefetchContent(ctx context.Context, selected []*protocol.Summ
 		isMissing := client.MayBeDeleted(err)
 		if isMissing && ctx.Err() == nil && view.GetState().HasExpiredBlobs(summary) {
 			continue
-		} else if isMissing {
-			if result, syncErr := a.source.client.Sync(ctx); syncErr == nil && result.View.GetState().HasExpiredBlobs(summary) {
-				return errOutdatedHead
-			}
+		} else if isMissing && a.source.hasExpiredAtLatestHead(ctx, summary) {
+			return errOutdatedHead
 		}
 		if err != nil {
 			return err

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
@@ -113,30 +115,58 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 		return p, nil
 	}
 	p.path, p.isContinuous = filepath.Join(options.StateDirectory, progressFileName), !options.IsArchive
+	if options.Task != protocol.DefaultTask {
+		p.path = filepath.Join(options.StateDirectory, fmt.Sprintf("task-%s-%s", options.Task, progressFileName))
+	}
 	if options.IsArchive {
 		p.path = filepath.Join(options.StateDirectory, fmt.Sprintf("archive-%.16s-%s", protocol.HashBytes([]byte(options.ArchiveName)).String(), progressFileName))
 	}
 	if view == nil { // Without its checkpoint, an existing record could describe another log.
 		p.record.IsAwaitingView = true
-		return p, p.save()
+		return p, p.resetDirectory(options.StateDirectory)
+	}
+	// The stored view has the state of the default task. That of another one follows with the first sync.
+	isDefault, summaryCount := options.Task == protocol.DefaultTask, uint64(math.MaxUint64)
+	if isDefault {
+		summaryCount = view.GetState().SummaryCount
 	}
 	data, err := durable.ReadFile(durable.OS, p.path, client.MaxStateSize)
 	if errors.Is(err, os.ErrNotExist) {
-		if !options.IsArchive {
-			p.record.FirstIndex = view.GetState().SummaryCount
+		if p.record.IsAwaitingView = !isDefault; isDefault && !options.IsArchive {
+			p.record.FirstIndex = summaryCount
 		}
 		return p, p.save()
 	}
 	if err == nil {
-		p.record, err = decodeProgressRecord(data, networkID, view.GetState().SummaryCount)
+		p.record, err = decodeProgressRecord(data, networkID, summaryCount)
 	}
 	if durable.IsDamage(err) {
 		return nil, fmt.Errorf("read %s: %w; delete the file, and audit again from the first round", p.path, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("read %s: %w", p.path, err)
 	}
-	p.setFirstView(view) // The first audit may have been killed after it stored this view.
+	if isDefault {
+		p.setFirstView(view) // The first audit may have been killed after it stored this view.
+	}
 	return p, nil
+}
+
+// resetDirectory makes the empty record of p that of every task, because all refer to the one stored checkpoint.
+func (p *progressFile) resetDirectory(directory string) error {
+	entries, _ := os.ReadDir(directory) // The first write reports an unusable path.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), "task-") && strings.HasSuffix(entry.Name(), progressFileName) {
+			if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	if strings.HasPrefix(filepath.Base(p.path), "task-") {
+		if err := (&progressFile{path: filepath.Join(directory, progressFileName), record: p.record}).save(); err != nil {
+			return err
+		}
+	}
+	return p.save()
 }
 
 // setFirstView records view if it is the first one of the state directory.

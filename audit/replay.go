@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -82,7 +83,9 @@ func (r *replayer) replayStep(ctx context.Context, step step, ranges <-chan *blo
 	err := r.restoreChain(ctx, location{step.round, step.openHeight})
 	if err == nil {
 		snapshot := r.chain.GetSnapshot()
-		replayed.config = snapshot.Config
+		if view := snapshot.SelectTask(r.source.task.GetName()); view != nil {
+			replayed.config = view.Config
+		}
 		if r.source.isContinuous && r.source.archive != nil {
 			replayed.blocks = &archive.Blocks{Frontier: r.frontier, Leaves: []protocol.Hash{snapshot.BlockHash}}
 			replayed.blocks.Headers = []protocol.HeaderProof{{Header: snapshot.Header, State: snapshot.State}}
@@ -123,25 +126,30 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 	if err != nil {
 		return at.newFailure("invalid block: %w", err)
 	}
-	if result.HasOpenedRound != (at.height == replayed.lastHeight) && (result.HasOpenedRound || replayed.summary != nil) {
+	own := cmp.Or(result.SelectTask(r.source.task.GetName()), &chain.Result{})
+	if own.HasOpenedRound != (at.height == replayed.lastHeight) && (own.HasOpenedRound || replayed.summary != nil) {
 		return at.newFailure("the served summaries end the round at height %d, but its blocks do not", replayed.lastHeight)
 	}
 	r.chain.Commit(result)
 	r.frontier = r.frontier.AppendLeaf(parent.BlockHash, parent.Header.Height)
-	r.lastSummaries = result.Summaries
+	r.lastSummaries = own.Summaries
 
-	replayed.proposals = append(replayed.proposals, governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State, parent.Roster)...)
-	if result.HasOpenedRound {
+	for _, record := range governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State, parent.Roster) {
+		if !record.IsPerTask || record.Task == r.source.task.GetName() {
+			replayed.proposals = append(replayed.proposals, record)
+		}
+	}
+	if own.HasOpenedRound {
 		for depotIndex := range committed.Certificate.Signatures.Signers.All() {
 			replayed.signerNames = append(replayed.signerNames, parent.Roster[depotIndex].Name)
 		}
 	}
 	replayed.signatureCount += countSignatures(committed)
-	for _, update := range result.Updates {
+	for _, update := range own.Updates {
 		replayed.commitHeights[update.Certificate.Envelope.Envelope.Unit] = at.height
 	}
-	if result.Manifest != nil {
-		replayed.manifest = result.Manifest
+	if own.Manifest != nil {
+		replayed.manifest = own.Manifest
 	}
 	if err := r.checkValidators(at); err != nil {
 		return err
@@ -196,13 +204,14 @@ func (r *replayer) startFinalChecks(ctx context.Context, replayed *replayedStep)
 	}
 	blockHash, roots := r.chain.GetSnapshot().BlockHash, r.frontier
 	replayed.checks.Go(func() { replayed.recordCheck(r.checkLog(ctx, at, blockHash, roots)) })
-	if replayed.isSelected {
+	if replayed.isSelected && replayed.manifest != nil {
 		// The summary holds the hash of the recomputed manifest.
 		manifestAt := location{replayed.round, replayed.manifest.CutoffHeight}
 		replayed.checks.Go(func() {
 			_, err := r.source.client.GetObject(ctx, summary.Manifest)
 			replayed.recordCheck(manifestAt.wrapFetchError("manifest", err))
-			replayed.recordCheck(at.wrapFetchError("summary", r.source.recordValue(ctx, httpapi.FormatRoundPath(summary.Round), summary)))
+			path := httpapi.FormatTaskPath(summary.Task, httpapi.FormatRoundPath(summary.Round))
+			replayed.recordCheck(at.wrapFetchError("summary", r.source.recordValue(ctx, path, summary)))
 		})
 	}
 	return nil

@@ -61,6 +61,9 @@ type Counts struct {
 
 // Report is the result of an audit. Options.OnRound receives the individual rounds.
 type Report struct {
+	// Task is Options.Task, and OtherTasks holds the network's other tasks that are not removed.
+	Task       protocol.TaskName   `json:"task,omitzero"`
+	OtherTasks []protocol.TaskName `json:"other_tasks,omitzero"`
 	// Checkpoint is the signed checkpoint to which the audited blocks are tied.
 	Checkpoint protocol.Checkpoint `json:"checkpoint"`
 	// ComparedCount is the number of sources whose checkpoints were compared.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -68,18 +69,14 @@ type windowPrefetch struct {
 
 func startWindowPrefetch(ctx context.Context, source *source, state *protocol.State) (*windowPrefetch, error) {
 	w := &windowPrefetch{source: source, summaries: map[protocol.Hash][]byte{}, manifests: make(chan *download[[]byte], maxPendingDownloads)}
-	for count := min(state.SummaryCount, source.summaries.count); count > 0; count-- {
-		summary, err := source.summaries.getSummary(ctx, count-1)
-		if err != nil {
-			return nil, err
-		}
-		encoded := protocol.Encode(summary)
-		w.summaries[protocol.HashBytes(encoded)] = encoded
-		if summary.Round < state.Round.ReplayStart {
-			break
-		}
-		if summary.CommittedCount > 0 {
-			w.manifestHashes = append(w.manifestHashes, summary.Manifest)
+	objects := protocol.CacheObjects(source.newObjectSource(ctx))
+	// Restore reports the objects that are missing or invalid.
+	directory, _ := state.LoadTaskDirectory(objects)
+	for _, spec := range cmp.Or(directory, &protocol.TaskDirectory{}).Tasks {
+		if view, err := state.LoadTask(spec.Name, objects); err == nil && !hasEnded(&spec, view) {
+			if err := w.addWindow(ctx, view); err != nil {
+				return nil, err
+			}
 		}
 	}
 	ctx, w.cancel = context.WithCancel(ctx)
@@ -90,6 +87,43 @@ func startWindowPrefetch(ctx context.Context, source *source, state *protocol.St
 		}
 	})
 	return w, nil
+}
+
+// hasEnded reports whether the task of spec, which has view, is removed and has recorded its last round.
+func hasEnded(spec *protocol.TaskSpec, view *protocol.State) bool {
+	return spec.Status == protocol.TaskRemoved && view.Round.Phase == protocol.PhaseIdle
+}
+
+// addWindow adds the replay window of the task that has view.
+func (w *windowPrefetch) addWindow(ctx context.Context, view *protocol.State) error {
+	log, isAudited := w.source.summaries, view.Task == w.source.task.GetName()
+	if !isAudited && w.source.isArchive {
+		return nil // It holds the summaries of other tasks only as objects.
+	} else if !isAudited {
+		log = newSummaryLog(&source{client: w.source.client, view: w.source.view}, view)
+	}
+	for count := min(view.SummaryCount, log.count); count > 0; count-- {
+		summary, err := log.getSummary(ctx, count-1)
+		if err != nil && !isAudited {
+			return nil // An export that serves as a mirror has no such page either.
+		} else if err != nil {
+			return err
+		}
+		encoded := protocol.Encode(summary)
+		hash := protocol.HashBytes(encoded)
+		if w.summaries[hash] = encoded; !isAudited {
+			if err := w.source.archive.writeFile(httpapi.FormatObjectPath(hash), encoded); err != nil {
+				return err
+			}
+		}
+		if summary.Round < view.Round.ReplayStart {
+			break
+		}
+		if summary.CommittedCount > 0 {
+			w.manifestHashes = append(w.manifestHashes, summary.Manifest)
+		}
+	}
+	return nil
 }
 
 // fetchObject returns the object with hash, which it downloads if it is not prefetched.

@@ -7,11 +7,11 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// checkRollbacks checks that each rollback or forced release in block names the model of its
+// checkRollbacks checks that each rollback or forced release of the audited task in block names the model of its
 // target round. The chain cannot, because its state holds only the last summary.
 func (r *replayer) checkRollbacks(ctx context.Context, at location, block *protocol.Block) (err error) {
 	for _, entry := range block.Entries {
-		if entry.Proposal == nil || err != nil {
+		if entry.Proposal == nil || entry.Proposal.Proposal.Task != r.source.task.GetName() || err != nil {
 			continue
 		}
 		if action := &entry.Proposal.Proposal.Action; action.RollBackModel != nil {
@@ -33,7 +33,7 @@ func (r *replayer) checkRollback(ctx context.Context, at location, rollBack *pro
 			rollBack.Round, listModelHashes(rollBack.Model), listModelHashes(expected.Model))
 	}
 	config := &r.source.client.GetNetwork().Genesis.Config
-	if rollBack.Round > 0 {
+	if rollBack.Round > 0 || r.source.task.GetName() != protocol.DefaultTask {
 		if config, err = fetchTypedObject[protocol.Config](ctx, r.source, expected.Config); err != nil {
 			return at.wrapFetchError(fmt.Sprintf("config of round %d", rollBack.Round), err)
 		}
@@ -55,7 +55,9 @@ func (r *replayer) checkForcedRelease(ctx context.Context, at location, forced p
 
 // findRoundModel returns the model after round. The initial model counts as round 0.
 func (r *replayer) findRoundModel(ctx context.Context, at location, round uint64) (model protocol.RoundModel, err error) {
-	if round == 0 {
+	if spec := r.source.getTaskSpec(); round == 0 && spec.Name != protocol.DefaultTask {
+		return spec.Initial, nil
+	} else if round == 0 {
 		genesis := &r.source.client.GetNetwork().Genesis
 		return protocol.RoundModel{Model: genesis.Model, Config: protocol.HashValue(&genesis.Config)}, nil
 	}

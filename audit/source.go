@@ -17,8 +17,12 @@ import (
 // against the client's log, and is copied to the archive of an export.
 type source struct {
 	client *client.Client
-	// view is the head that the audit covers. The client's own view may advance past it.
-	view *client.View
+	task   *client.Task
+	// directory is that of view.
+	directory *protocol.TaskDirectory
+	// view is the head that the audit covers, with the state of task, and networkView the same with that of the
+	// network. The client's own view may advance past it.
+	view, networkView *client.View
 	// viewTime is the local time at the arrival of view.
 	viewTime time.Time
 	// writerTime is zero, unless the head of the archive that client reads was ahead of this time of its writer.
@@ -109,6 +113,26 @@ func (s *source) fetchObject(ctx context.Context, hash protocol.Hash) ([]byte, e
 	return data, s.archive.writeFile(httpapi.FormatObjectPath(hash), data)
 }
 
+func (s *source) newObjectSource(ctx context.Context) protocol.ObjectSource {
+	return func(hash protocol.Hash) ([]byte, error) { return s.fetchObject(ctx, hash) }
+}
+
+// getTaskSpec returns the element of the directory for s.task.
+func (s *source) getTaskSpec() *protocol.TaskSpec {
+	index, _ := s.directory.FindTask(s.task.GetName()) // setView has loaded that task.
+	return &s.directory.Tasks[index]
+}
+
+// hasExpiredAtLatestHead reports whether a new verified head shows that the blobs of summary have expired.
+func (s *source) hasExpiredAtLatestHead(ctx context.Context, summary *protocol.Summary) bool {
+	result, err := s.client.Sync(ctx)
+	if err != nil {
+		return false
+	}
+	view, err := s.task.LoadView(ctx, result.View)
+	return err == nil && view.GetState().HasExpiredBlobs(summary)
+}
+
 func fetchTypedObject[T any](ctx context.Context, s *source, hash protocol.Hash) (*T, error) {
 	data, err := s.fetchObject(ctx, hash)
 	if err != nil {
@@ -123,7 +147,7 @@ func (s *source) fetchBlob(ctx context.Context, round uint64, update *protocol.C
 	if s.archive.readExisting(path, update.Blob, buffer) {
 		return nil
 	}
-	if err := s.client.GetBlob(ctx, round, update, buffer); err != nil {
+	if err := s.task.GetBlob(ctx, round, update, buffer); err != nil {
 		return err
 	}
 	return s.archive.writeFile(path, buffer)

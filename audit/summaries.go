@@ -2,11 +2,13 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,14 +17,16 @@ import (
 // each verified against a header, so a lookup does not grow with the ledger.
 type summaryLog struct {
 	source *source
-	count  uint64
+	// state is the view of the task of the summaries.
+	state *protocol.State
+	count uint64
 
 	mutex sync.Mutex
 	pages map[uint64][]protocol.Summary
 }
 
-func newSummaryLog(source *source) *summaryLog {
-	return &summaryLog{source: source, count: source.view.GetState().SummaryCount, pages: map[uint64][]protocol.Summary{}}
+func newSummaryLog(source *source, state *protocol.State) *summaryLog {
+	return &summaryLog{source: source, state: state, count: state.SummaryCount, pages: map[uint64][]protocol.Summary{}}
 }
 
 // getSummary returns the summary with index, which is less than l.count.
@@ -70,7 +74,7 @@ func (l *summaryLog) listSummaries(ctx context.Context, indexes []uint64) ([]*pr
 func (l *summaryLog) findPreviousRound(ctx context.Context, index uint64) (*protocol.Summary, error) {
 	for ; index > 0; index-- {
 		summary, err := l.getSummary(ctx, index-1)
-		if err != nil || summary.Reason != protocol.ReasonSkipped {
+		if err != nil || summary.OpenHeight < summary.Height {
 			return summary, err
 		}
 	}
@@ -87,7 +91,7 @@ func (l *summaryLog) fetchPage(ctx context.Context, start, end uint64) ([]protoc
 			return nil, anchorErr
 		}
 	}
-	path := httpapi.FormatSummariesPath(start, end)
+	path := httpapi.FormatTaskPath(l.state.Task, httpapi.FormatSummariesPath(start, end))
 	body, err := l.source.client.Fetch(ctx, path, summariesPerPage*httpapi.MaxSummarySize, func(body []byte) (err error) {
 		if page, err = decodePage(body, start, end, l.source.view.GetHeight()); err != nil {
 			return err
@@ -142,13 +146,19 @@ func decodePage(body []byte, start, end, maxHeight uint64) ([]protocol.Summary, 
 // height, or zero if that block does not determine it.
 func (l *summaryLog) fetchAnchor(ctx context.Context, end, height uint64) (protocol.Hash, error) {
 	if end == l.count {
-		return l.source.view.GetState().LastSummary, nil
+		return l.state.LastSummary, nil
 	}
 	proof, err := l.source.fetchHeader(ctx, height)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
-	switch state := &proof.State; state.SummaryCount {
+	state, err := proof.State.LoadTask(l.state.Task, l.source.newObjectSource(ctx))
+	if protocol.GetErrorCode(err) == protocol.CodeNotFound && !errors.Is(err, client.ErrUnavailable) {
+		return protocol.Hash{}, nil // The task did not exist at that height.
+	} else if err != nil {
+		return protocol.Hash{}, err
+	}
+	switch state.SummaryCount {
 	case end:
 		return state.LastSummary, nil
 	case end + 1: // The same block also recorded skipped round numbers.

@@ -16,3 +16,14 @@ func LoadObject[T any](source ObjectSource, hash Hash) (*T, error) {
 	}
 	return Decode[T](data)
 }
+
+// CacheObjects returns a source that keeps every result of source. It is not safe for concurrent use.
+func CacheObjects(source ObjectSource) ObjectSource {
+	objects := map[Hash][]byte{}
+	return func(hash Hash) (data []byte, err error) {
+		if objects[hash] == nil {
+			objects[hash], err = source(hash)
+		}
+		return objects[hash], err
+	}
+}

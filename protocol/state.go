@@ -190,7 +190,8 @@ type Summary struct {
 	// Model is the model after the round, and Config the Config object with its schema.
 	Model  ModelHashes `json:"model"`
 	Config Hash        `json:"config"`
-	// OpenHeight is the height that opened the round; it equals Height for ReasonSkipped.
+	// OpenHeight is the height that opened the round; it equals Height for ReasonSkipped, unless the range
+	// starts with an idle round or ends with the one that added the task.
 	OpenHeight uint64 `json:"open_height"`
 	// Height and Time belong to the block that recorded the summary.
 	Height   uint64    `json:"height"`

@@ -27,11 +27,13 @@ checks the hash and norms of every blob and recomputes every model bit for bit.
 
 Without a selection it covers the whole ledger and the content that the network still retains, and
 counts the expired rounds. With --state it covers the rounds since the stored checkpoint.
+An audit covers one task, and downloads no blob or model of another.
 A depot that fails is reported, and the audit continues with the others.`
 
 const auditExamples = `  fedledger audit --round 1200
   fedledger audit --ledger-only --state audit-state
   fedledger audit --since 2027-01-01 --until 2027-01-31 --sample 20 --state audit-state
+  fedledger audit --task experiment-a
   fedledger audit --first-round 1000 --suspects
   fedledger audit --archive january
   fedledger audit --archive https://example.org/2027 --state audit-state`

@@ -33,6 +33,7 @@ func listLaterProposals(command *cobra.Command, lightClient *client.Client, last
 		printLine(command.ErrOrStderr(), "warning: proposals after round %d are not listed: %v", last.Round, err)
 	}
 	return slices.DeleteFunc(records, func(record client.ProposalRecord) bool {
-		return record.Round < view.GetRound().Number && (record.Action != "roll_back_model" || *record.TargetRound >= last.Round)
+		return record.IsPerTask && record.Task != last.Task ||
+			record.Round < view.GetRound().Number && (record.Action != "roll_back_model" || *record.TargetRound >= last.Round)
 	})
 }

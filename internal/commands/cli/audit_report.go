@@ -106,6 +106,9 @@ func printAuditResult(writer io.Writer, output *auditOutput, isLedgerOnly bool, 
 	if !output.IsVerified {
 		return nil
 	}
+	if len(report.OtherTasks) > 0 {
+		printLine(writer, "this covers task %s; select one of %v with --task", report.Task, report.OtherTasks)
+	}
 	if report.ResumedCount > 0 {
 		printLine(writer, "an earlier audit verified %s of the selection", formatCount(report.ResumedCount, "round"))
 	}

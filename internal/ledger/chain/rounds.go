@@ -123,7 +123,10 @@ func (b *blockBuilder) recordClosing() {
 func (b *blockBuilder) finishRound(index int) *protocol.Summary {
 	task := b.next.tasks[index]
 	current, manifest := &task.state.Round, task.manifest
-	summary := &protocol.Summary{FirstRound: current.Number, Round: current.Number, Outcome: protocol.OutcomeVoid, Model: current.BaseModel}
+	summary := &protocol.Summary{
+		FirstRound: current.Number, Round: current.Number, Outcome: protocol.OutcomeVoid, Model: current.BaseModel,
+		SampledCount: current.SampledCount, Manifest: current.Manifest, OpenHeight: current.OpenHeight,
+	}
 	switch {
 	case current.Phase == protocol.PhaseGenesis:
 		return summary
@@ -139,8 +142,7 @@ func (b *blockBuilder) finishRound(index int) *protocol.Summary {
 		summary.MedianLoss = round.ComputeMedianLoss(manifest)
 	}
 	if manifest != nil {
-		summary.SampledCount, summary.CommittedCount = current.SampledCount, uint32(len(manifest.Updates))
-		summary.Manifest, summary.OpenHeight = current.Manifest, current.OpenHeight
+		summary.CommittedCount = uint32(len(manifest.Updates))
 	}
 	b.advanceRelease(index, summary)
 	return summary
@@ -171,8 +173,12 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 	}
 	for _, spec := range next.governed.Next.Tasks.Tasks[len(next.tasks):] {
 		added := &task{state: protocol.State{Config: spec.Initial.Config}}
-		added.state.Task, added.state.Release.Released, added.state.Round.Phase = spec.Name, spec.Initial, protocol.PhaseGenesis
-		next.tasks, finished = append(next.tasks, added), append(finished, &protocol.Summary{Model: spec.Initial.Model})
+		added.state.Task, added.state.Release.Released = spec.Name, spec.Initial
+		next.tasks = append(next.tasks, added)
+		finished = append(finished, &protocol.Summary{
+			FirstRound: 1, Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonSkipped, Model: spec.Initial.Model,
+			OpenHeight: previous.OpenHeight,
+		})
 	}
 	governed, newVersion := next.governed.OpenRound(func(index int) bool { return finished[index] == nil })
 	next.setGovernance(governed)
@@ -209,14 +215,17 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 // result of finishRound, and previous the governed state of that round.
 func (b *blockBuilder) openTask(index int, finished *protocol.Summary, previous *governance.Task, samples *round.Samples) {
 	task, opened := b.editTask(index), b.next.State.Round
-	skipped := protocol.Summary{FirstRound: finished.Round + 1, Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonSkipped, Model: finished.Model}
+	skipped := protocol.Summary{
+		FirstRound: finished.Round + 1, Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonSkipped, Model: finished.Model,
+		OpenHeight: opened.OpenHeight,
+	}
 	if finished.Reason == protocol.ReasonSkipped {
 		skipped = *finished
 	} else if task.manifest != nil {
 		b.appendSummary(task, *finished)
 	}
 	if skipped.FirstRound < opened.Number {
-		skipped.Round, skipped.OpenHeight = opened.Number-1, opened.OpenHeight
+		skipped.Round = opened.Number - 1
 		b.appendSummary(task, skipped)
 	}
 	b.scaleRetention(index, previous.Config.Parameters.RoundPeriod)

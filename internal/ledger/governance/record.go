@@ -20,7 +20,8 @@ type ProposalRecord struct {
 	Action      string `json:"action"`
 	Description string `json:"description"`
 	// Task is the subject of an action for which IsPerTask holds.
-	Task protocol.TaskName `json:"task,omitzero"`
+	Task      protocol.TaskName `json:"task,omitzero"`
+	IsPerTask bool              `json:"-"`
 	// TargetRound is set for a rollback and a forced release.
 	TargetRound *uint64  `json:"target_round,omitempty"`
 	Signers     []Signer `json:"signers"`
@@ -77,7 +78,8 @@ func ListProposalRecords(block *protocol.Block, parent, state *protocol.State, r
 		proposal := &entry.Proposal.Proposal
 		record := ProposalRecord{
 			Hash: protocol.HashValue(proposal), Height: block.Header.Height, Round: parent.Round.Number, WallTime: state.ToWallTime(block.Header.Time),
-			Sequence: proposal.Sequence, Task: proposal.Task, Signers: listSigners(entry.Proposal, roster),
+			Sequence: proposal.Sequence, Task: proposal.Task, IsPerTask: proposal.Action.IsPerTask(),
+			Signers: listSigners(entry.Proposal, roster),
 		}
 		record.Action, record.Description = describeAction(&proposal.Action, roster, record.Round)
 		if proposal.Task != protocol.DefaultTask || proposal.Action.SetTaskStatus != nil {

@@ -51,6 +51,7 @@ func (s *State) WithRetention(index int, retention protocol.Retention) *State {
 // are those of state. Colluding validators can sign any object, so it checks what could otherwise cause a panic.
 func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.UnitRegistry, source protocol.ObjectSource,
 ) (*State, []*protocol.State, error) {
+	source = protocol.CacheObjects(source) // Each view needs the directory and the TaskStates.
 	record, recordErr := protocol.LoadObject[protocol.Governance](source, state.Governance)
 	directory, err := state.LoadTaskDirectory(source)
 	if err = cmp.Or(recordErr, err); err != nil {

@@ -147,7 +147,7 @@ func (b *Batch) indexClosing(result *chain.Result) {
 }
 
 func (b *Batch) indexModel(task protocol.TaskName, model protocol.ModelHashes, round uint64) {
-	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
+	for _, hash := range model.ListFiles() {
 		if gap := b.index.gap; gap != nil && round <= gap.EndRound {
 			laterRound, _, err := b.db.SelectTask(task).loadModelRound(hash)
 			b.recordError(err)

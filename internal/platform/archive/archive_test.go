@@ -24,7 +24,7 @@ func commitLeaves(t testing.TB, log *checkpoint.MemoryLog, first, last uint64) *
 	for height := first; height <= last; height++ {
 		blocks.Leaves = append(blocks.Leaves, protocol.HashValue(height))
 	}
-	writer := testutil.RequireValue(OpenWriter(directory, protocol.Hash{}, false))
+	writer := testutil.RequireValue(OpenWriter(directory, protocol.Hash{}, protocol.DefaultTask, false))
 	testutil.RequireNoError(t, writer.Commit(&Addition{
 		Summary: &protocol.Summary{Round: 1}, Blocks: []*Blocks{blocks}, Head: &protocol.Head{Checkpoint: protocol.SignedCheckpoint{Checkpoint: head}},
 		Proof: testutil.RequireValue(checkpoint.ProveInclusion(last, head.Size, log)),
@@ -91,7 +91,7 @@ func TestLargeSegmentIsReadOnce(t *testing.T) {
 	index := &Index{LastHeight: 5}
 	index.Head.Checkpoint.Checkpoint.Size, index.Head.Last.State.SummaryCount = 6, 1
 	files, readCounts := map[string][]byte{
-		formatPagePath(0): encodeFile([]protocol.Summary{{Round: 1, OpenHeight: 1, Height: 5}}),
+		formatPagePath(protocol.DefaultTask, 0): encodeFile([]protocol.Summary{{Round: 1, OpenHeight: 1, Height: 5}}),
 		formatSegmentPath(1): encodeFile(&Segment{
 			Headers: []protocol.HeaderProof{{Header: protocol.Header{Height: 1}}, {Header: protocol.Header{Height: 3}}, {Header: protocol.Header{Height: 5}}},
 			Ranges:  [][]byte{make([]byte, maxCachedBytes), {1}},
@@ -104,5 +104,5 @@ func TestLargeSegmentIsReadOnce(t *testing.T) {
 	for _, path := range []string{"/v1/blocks/2/4", "/v1/blocks/4/6"} {
 		testutil.RequireValue(r.buildResponse(t.Context(), path))
 	}
-	testutil.RequireEqual(t, "read counts", readCounts, map[string]int{formatPagePath(0): 1, formatSegmentPath(1): 1})
+	testutil.RequireEqual(t, "read counts", readCounts, map[string]int{formatPagePath(protocol.DefaultTask, 0): 1, formatSegmentPath(1): 1})
 }

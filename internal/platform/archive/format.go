@@ -7,6 +7,7 @@
 //	/v1/index            Index; replacing it commits a round
 //	/v1/segments/HEIGHT  Segment of the round that opened at HEIGHT
 //	/v1/pages/N          []protocol.Summary from index N*PageLength
+//	/v1/tasks/T/pages/N  the same for task T, if the archive holds that instead of the default task
 //	/v1/tiles/N          the log's hashes from tlog.StoredHashIndex N*tileLength, as []protocol.Hash
 //	/v1/packs/ROUND      the blobs of the round's manifest, concatenated
 //
@@ -20,6 +21,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -31,10 +33,11 @@ const (
 	PathRounds = "/v1/archive"
 )
 
-// The index has the later version only while it needs Index.WriterTime, which earlier releases would ignore.
+// The index has a later version only while it needs Index.WriterTime or Task, which earlier releases would ignore.
 const (
 	formatVersion     = 1
 	timedIndexVersion = 4
+	taskIndexVersion  = 5
 )
 
 // Index describes the committed part of an archive.
@@ -56,6 +59,17 @@ type Index struct {
 	Before, After []Subtree
 	// WriterTime is zero, unless the wall time of Head was ahead of this time of the writer's clock at its arrival.
 	WriterTime protocol.Timestamp `cbor:"-"`
+	// Task is that of the summaries, segments and packs.
+	Task protocol.TaskName `cbor:"-"`
+}
+
+// taskIndex is the file of an Index with a Task.
+type taskIndex struct {
+	_          struct{} `cbor:",toarray"`
+	Version    uint64
+	Index      Index
+	WriterTime protocol.Timestamp
+	Task       protocol.TaskName
 }
 
 // timedIndex is the file of an Index with a WriterTime.
@@ -80,7 +94,9 @@ func FormatPackPath(round uint64) string { return fmt.Sprintf("/v1/packs/%d", ro
 
 func formatSegmentPath(openHeight uint64) string { return fmt.Sprintf("/v1/segments/%d", openHeight) }
 
-func formatPagePath(number uint64) string { return fmt.Sprintf("/v1/pages/%d", number) }
+func formatPagePath(task protocol.TaskName, number uint64) string {
+	return httpapi.FormatTaskPath(task, fmt.Sprintf("/v1/pages/%d", number))
+}
 
 func formatTilePath(number uint64) string { return fmt.Sprintf("/v1/tiles/%d", number) }
 
@@ -106,7 +122,7 @@ func decodeFile[T any](path string, data []byte) (*T, error) {
 		return nil, fmt.Errorf("%s does not match its checksum", path)
 	}
 	if path == PathIndex {
-		if err := protocol.CheckEncodedVersion(path, data[:size], timedIndexVersion); err != nil {
+		if err := protocol.CheckEncodedVersion(path, data[:size], taskIndexVersion); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +130,9 @@ func decodeFile[T any](path string, data []byte) (*T, error) {
 }
 
 func encodeIndex(index *Index) []byte {
-	if index.WriterTime == 0 {
+	if index.Task != protocol.DefaultTask {
+		return encodeFile(&taskIndex{Version: taskIndexVersion, Index: *index, WriterTime: index.WriterTime, Task: index.Task})
+	} else if index.WriterTime == 0 {
 		return encodeFile(index)
 	}
 	return encodeFile(&timedIndex{Version: timedIndexVersion, Index: *index, WriterTime: index.WriterTime})
@@ -123,6 +141,14 @@ func encodeIndex(index *Index) []byte {
 func decodeIndex(data []byte) (*Index, error) {
 	if protocol.CheckEncodedVersion(PathIndex, data, formatVersion) == nil {
 		return decodeFile[Index](PathIndex, data)
+	} else if protocol.CheckEncodedVersion(PathIndex, data, timedIndexVersion) != nil {
+		file, err := decodeFile[taskIndex](PathIndex, data)
+		if err != nil {
+			return nil, err
+		}
+		file.Index.WriterTime = file.WriterTime
+		file.Index.Task, err = protocol.ParseTaskName(string(file.Task))
+		return &file.Index, err
 	}
 	timed, err := decodeFile[timedIndex](PathIndex, data)
 	if err != nil {

@@ -55,25 +55,29 @@ func (r *reader) buildResponse(ctx context.Context, path string) ([]byte, error)
 	log := tree{index, func(number uint64) ([]protocol.Hash, error) {
 		return loadFile[[]protocol.Hash](ctx, r, formatTilePath(number), maxRecordSize)
 	}}
+	task := protocol.DefaultTask
+	if rest, isTaskPath := strings.CutPrefix(path, httpapi.FormatTaskPath(index.Task, "/v1/")); isTaskPath {
+		task, path = index.Task, "/v1/"+rest
+	}
 	var first, second uint64
 	isMatch := func(format string) bool {
 		_, err := fmt.Sscanf(path, format, []any{&first, &second}[:strings.Count(format, "%")]...)
 		return err == nil
 	}
 	switch {
-	case size > protocol.MaxLogSize || index.Head.Last.State.SummaryCount > maxSummaryCount:
+	case size > protocol.MaxLogSize || max(index.Head.Last.State.SummaryCount, index.EndIndex) > maxSummaryCount:
 		return nil, r.markInvalid(fmt.Errorf("%s has a log of size %d with %d summaries", PathIndex, size, index.Head.Last.State.SummaryCount))
 	case path == httpapi.PathHead:
 		return protocol.Encode(&index.Head), nil
 	case path == PathRounds:
-		return fmt.Appendf(nil, `{"version":1,"network_id":"%s","summaries":[{"start":%d,"end":%d}],"continuous":true,"writer_time_ms":%d}`,
-			index.NetworkID, index.StartIndex, index.EndIndex, index.WriterTime), nil
+		return fmt.Appendf(nil, `{"version":1,"network_id":"%s","task":"%s","summaries":[{"start":%d,"end":%d}],"continuous":true,"writer_time_ms":%d}`,
+			index.NetworkID, index.Task, index.StartIndex, index.EndIndex, index.WriterTime), nil
 	case isMatch("/v1/consistency/%d/%d") && 0 < first && first < second && second == size:
 		return encodeResult(log.proveConsistency(first, second))
 	case isMatch("/v1/summaries/%d/%d") && second-first <= httpapi.MaxSummariesPerRequest:
-		return encodeResult(r.listSummaries(ctx, first, second))
+		return encodeResult(r.listSummaries(ctx, task, first, second))
 	case isMatch("/v1/rounds/%d"):
-		return encodeResult(r.findSummary(ctx, func(summary *protocol.Summary) bool { return summary.Round >= first }))
+		return encodeResult(r.findSummary(ctx, task, func(summary *protocol.Summary) bool { return summary.Round >= first }))
 	case isMatch("/v1/headers/%d/%d") && first < second && second == size:
 		segment, position, err := r.findHeader(ctx, first)
 		if err != nil {
@@ -101,8 +105,8 @@ func encodeResult(value any, err error) ([]byte, error) {
 	return protocol.Encode(value), nil
 }
 
-func (r *reader) getSummary(ctx context.Context, index uint64) (*protocol.Summary, error) {
-	path := formatPagePath(index / PageLength)
+func (r *reader) getSummary(ctx context.Context, task protocol.TaskName, index uint64) (*protocol.Summary, error) {
+	path := formatPagePath(task, index/PageLength)
 	page, err := loadFile[[]protocol.Summary](ctx, r, path, maxRecordSize)
 	if err != nil {
 		return nil, err
@@ -113,20 +117,24 @@ func (r *reader) getSummary(ctx context.Context, index uint64) (*protocol.Summar
 	return &page[index%PageLength], nil
 }
 
-func (r *reader) listSummaries(ctx context.Context, start, end uint64) (summaries []*protocol.Summary, err error) {
+func (r *reader) listSummaries(ctx context.Context, task protocol.TaskName, start, end uint64) (summaries []*protocol.Summary, err error) {
 	summaries = make([]*protocol.Summary, end-start)
 	for position := 0; err == nil && position < len(summaries); position++ {
-		summaries[position], err = r.getSummary(ctx, start+uint64(position))
+		summaries[position], err = r.getSummary(ctx, task, start+uint64(position))
 	}
 	return summaries, err
 }
 
 // findSummary returns the first summary that matches, by binary search.
-func (r *reader) findSummary(ctx context.Context, isMatch func(*protocol.Summary) bool) (found *protocol.Summary, err error) {
-	sort.Search(int(r.index.Head.Last.State.SummaryCount), func(index int) bool {
+func (r *reader) findSummary(ctx context.Context, task protocol.TaskName, isMatch func(*protocol.Summary) bool) (found *protocol.Summary, err error) {
+	count := r.index.Head.Last.State.SummaryCount
+	if task != protocol.DefaultTask {
+		count = r.index.EndIndex
+	}
+	sort.Search(int(count), func(index int) bool {
 		var summary *protocol.Summary
 		if err == nil {
-			summary, err = r.getSummary(ctx, uint64(index))
+			summary, err = r.getSummary(ctx, task, uint64(index))
 		}
 		if err == nil && isMatch(summary) {
 			found = summary
@@ -143,7 +151,7 @@ func (r *reader) findSummary(ctx context.Context, isMatch func(*protocol.Summary
 func (r *reader) findHeader(ctx context.Context, height uint64) (segment Segment, position int, err error) {
 	summary := &protocol.Summary{} // Block 1 belongs to no round.
 	if height > 0 {
-		summary, err = r.findSummary(ctx, func(summary *protocol.Summary) bool { return summary.Height > min(height, r.index.LastHeight-1) })
+		summary, err = r.findSummary(ctx, r.index.Task, func(summary *protocol.Summary) bool { return summary.Height > min(height, r.index.LastHeight-1) })
 	}
 	if err == nil {
 		segment, err = loadFile[Segment](ctx, r, formatSegmentPath(summary.OpenHeight), maxSegmentSize)

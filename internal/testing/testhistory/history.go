@@ -5,6 +5,7 @@
 package testhistory
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -22,12 +24,16 @@ import (
 // History is a ledger with its content.
 type History struct {
 	*testchain.Ledger
-	// Summaries holds every summary by index.
+	// Summaries holds every summary of the default task by index.
 	Summaries []protocol.Summary
 
 	mutex sync.RWMutex
+	// summarizedCount is the number of Results whose summaries are in Summaries.
+	summarizedCount int
 	// content holds the blobs and model files by URL path.
 	content map[string][]byte
+	// blobTasks holds the task of each blob by URL path.
+	blobTasks map[string]protocol.TaskName
 	// versions holds every model version by the hash of its model file.
 	versions map[protocol.Hash]*aggregate.Files
 }
@@ -38,7 +44,7 @@ func New(options testchain.Options) *History {
 	if options.Config == nil {
 		options.UnitCount, options.Config = 12, testchain.NewConfig(8)
 	}
-	h := &History{content: map[string][]byte{}, versions: map[protocol.Hash]*aggregate.Files{}}
+	h := &History{content: map[string][]byte{}, blobTasks: map[string]protocol.TaskName{}, versions: map[protocol.Hash]*aggregate.Files{}}
 	options.Model = h.AddZeroModel(&options.Config.Schema)
 	h.Ledger = testchain.NewLedger(testchain.NewFixture(options))
 	h.AppendNext()
@@ -71,13 +77,17 @@ type Round struct {
 	Score protocol.Score
 	// Proposals commit before the updates.
 	Proposals []protocol.Action
+	// DelayedTasks get no model certificate, and are overdue afterwards if another task is active.
+	DelayedTasks []protocol.TaskName
+	// EditedTask is the one to which EditBlob, EditNorms and EditModel apply.
+	EditedTask protocol.TaskName
 	// EditBlob changes the blob of a unit before it is signed. position counts the updates.
 	EditBlob func(position int, unit protocol.PublicKey, blob []byte)
 	// EditNorms changes the norms that the holders attest.
 	EditNorms func(position int, squaredNorms []uint64)
 	// EditModel changes the hashes that the depots certify.
 	EditModel func(hashes *protocol.ModelHashes)
-	// IsAbandoned abandons the round after its updates.
+	// IsAbandoned abandons the round of the default task after its updates.
 	IsAbandoned bool
 	// PublicationDelay is the time from the cutoff to the model certificate. A long one skips
 	// round numbers.
@@ -91,70 +101,92 @@ func (h *History) AppendRounds(count int) {
 	}
 }
 
-// AppendRound finishes the open round, opens the next, and returns the summary.
+// AppendRound finishes the open round of every task, opens the next, and returns the first new summary of the default
+// task, which is zero while that is overdue.
 func (h *History) AppendRound(round Round) protocol.Summary {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, action := range round.Proposals {
 		h.AppendNext(h.SignProposal(action))
 	}
-	snapshot := h.Chain.GetSnapshot()
-	current := snapshot.State.Round
-	sum := h.appendUpdates(&round)
-	if round.IsAbandoned {
-		h.AppendNext(h.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: current.Number}}))
-	} else if !h.AppendCutoff().HasOpenedRound {
-		base := *h.versions[current.BaseModel.Model]
-		base.Hashes = current.BaseModel
-		files := testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, snapshot.State.Round.Number, &base, sum, h.Chain.GetSnapshot().Manifest.ListIncludedUpdates()))
-		hashes := h.addVersion(files)
-		if round.EditModel != nil {
-			round.EditModel(&hashes)
-		}
-		h.Append(current.Deadline.Add(round.PublicationDelay+1), h.CertifyModel(hashes))
+	current := h.Chain.GetSnapshot().State.Round
+	for _, task := range h.ListTasks(protocol.PhaseOpen) {
+		h.appendUpdates(task, &round)
 	}
-	summaries := h.Results[len(h.Results)-1].Summaries
-	h.Summaries = append(h.Summaries, summaries...)
-	return summaries[0]
+	if round.IsAbandoned {
+		h.AppendNext(h.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: h.GetView().State.Round.Number}}))
+	}
+	isFinished := func() bool { return h.Chain.GetSnapshot().State.Round.Number > current.Number }
+	if !isFinished() {
+		h.AppendCutoff()
+	}
+	var certificates []protocol.Entry
+	for _, task := range h.ListTasks(protocol.PhaseAggregating) {
+		if !isFinished() && !slices.Contains(round.DelayedTasks, task.Task) {
+			certificates = append(certificates, task.CertifyModel(h.computeModel(task.GetView(), &round)))
+		}
+	}
+	if !isFinished() {
+		h.Append(current.Deadline.Add(round.PublicationDelay+1), certificates...)
+	}
+	if deadline, hasDeadline := h.Chain.GetSnapshot().GetAggregationDeadline(); hasDeadline {
+		h.Append(deadline)
+	} else if !isFinished() { // No other task could use the next round, so the delayed ones cannot be overdue.
+		for !isFinished() {
+			task := h.ListTasks(protocol.PhaseAggregating)[0]
+			h.AppendNext(task.CertifyModel(h.computeModel(task.GetView(), &round)))
+		}
+	}
+	for _, result := range h.Results[h.summarizedCount:] { // An earlier abandonment may have ended a round too.
+		h.Summaries = append(h.Summaries, result.Summaries...)
+	}
+	h.summarizedCount = len(h.Results)
+	return append(slices.Clip(h.Results[len(h.Results)-1].Summaries), protocol.Summary{})[0]
 }
 
-func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum) {
-	snapshot := h.Chain.GetSnapshot()
-	schema, roundNumber, keys := &snapshot.Config.Schema, snapshot.State.Round.Number, h.ListSampledKeys()
+func (h *History) computeModel(view *chain.Snapshot, round *Round) protocol.ModelHashes {
+	manifest, schema := view.Manifest, &view.Config.Schema
+	sum, base := aggregate.NewSum(schema), *h.versions[manifest.BaseModel.Model]
+	base.Hashes = manifest.BaseModel
+	for _, included := range manifest.ListIncludedUpdates() {
+		blob := h.content[httpapi.FormatBlobPath(manifest.Round, included.Unit)]
+		if err := sum.AddBlobs(schema.SelectSlice(manifest.Round, base.Hashes.Model, included.Unit), blob); err != nil {
+			panic(err)
+		}
+	}
+	hashes := h.addVersion(testutil.RequireValue(aggregate.ComputeNextModel(view.Config, manifest.Round, &base, sum, manifest.ListIncludedUpdates())))
+	if round.EditModel != nil && manifest.Task == round.EditedTask {
+		round.EditModel(&hashes)
+	}
+	return hashes
+}
+
+func (h *History) appendUpdates(task *testchain.Ledger, round *Round) {
+	snapshot := task.GetView()
+	schema, roundNumber, keys := &snapshot.Config.Schema, snapshot.State.Round.Number, task.ListSampledKeys()
 	if round.UpdateCount > 0 || round.IsEmpty {
-		keys = keys[:round.UpdateCount]
+		keys = keys[:min(len(keys), round.UpdateCount)]
 	}
 	entries := make([]protocol.Entry, len(keys))
 	for position, key := range keys {
 		blob := generateBlob(schema, protocol.HashValue([]any{roundNumber, key.GetPublicKey()}))
-		if round.EditBlob != nil {
+		if round.EditBlob != nil && task.Task == round.EditedTask {
 			round.EditBlob(position, key.GetPublicKey(), blob)
 		}
 		squaredNorms := testutil.RequireValue(update.ComputeSquaredNorms(schema, blob))
-		if round.EditNorms != nil {
+		if round.EditNorms != nil && task.Task == round.EditedTask {
 			round.EditNorms(position, squaredNorms)
 		}
-		h.content[httpapi.FormatBlobPath(roundNumber, key.GetPublicKey())] = blob
-		entries[position] = h.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms, testchain.FirstQuorum<<(position%3))
+		path := httpapi.FormatBlobPath(roundNumber, key.GetPublicKey())
+		h.content[path], h.blobTasks[path] = blob, task.Task
+		entries[position] = task.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms, testchain.FirstQuorum<<(position%3))
 		if round.Score != protocol.ScoreAbsent {
 			entries[position] = h.AddScore(entries[position], round.Score)
 		}
 	}
-	sum = aggregate.NewSum(schema)
-	if round.UpdatesPerBlock == 0 {
-		round.UpdatesPerBlock = 3
+	for batch := range slices.Chunk(entries, cmp.Or(round.UpdatesPerBlock, 3)) {
+		h.AppendNext(batch...)
 	}
-	for batch := range slices.Chunk(entries, round.UpdatesPerBlock) {
-		for _, committed := range h.AppendNext(batch...).Updates {
-			if committed.Exclusion == nil {
-				envelope := &committed.Certificate.Envelope.Envelope
-				if err := sum.AddBlobs(schema.SelectSlice(roundNumber, envelope.BaseModel, envelope.Unit), h.content[httpapi.FormatBlobPath(roundNumber, envelope.Unit)]); err != nil {
-					panic(err)
-				}
-			}
-		}
-	}
-	return sum
 }
 
 // generateBlob returns random values of 0 to 63 steps, which are in bound for up to two million

@@ -70,6 +70,11 @@ func (h *History) GetResponse(path string) []byte {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	size, snapshot := uint64(len(h.Blocks)), h.Chain.GetSnapshot()
+	summaries := h.Summaries
+	if rest, isTaskPath := strings.CutPrefix(path, "/v1/tasks/"); isTaskPath {
+		name, rest, _ := strings.Cut(rest, "/")
+		summaries, path = h.ListTaskSummaries(protocol.TaskName(name)), "/v1/"+rest
+	}
 	var first, second uint64
 	isMatch := func(format string) bool {
 		_, err := fmt.Sscanf(path, format, []any{&first, &second}[:strings.Count(format, "%")]...)
@@ -91,17 +96,17 @@ func (h *History) GetResponse(path string) []byte {
 		return protocol.Encode(testutil.RequireValue(checkpoint.ProveConsistency(first, second, &h.Log)))
 	case isMatch("/v1/transitions/%d"):
 		return h.encodeTransition(first)
-	case isMatch("/v1/summaries/%d/%d") && second <= uint64(len(h.Summaries)):
-		return protocol.Encode(h.Summaries[first:second])
-	case isMatch("/v1/rounds/%d") && first < snapshot.State.Round.Number:
-		return protocol.Encode(h.Summaries[slices.IndexFunc(h.Summaries, func(s protocol.Summary) bool { return s.Round >= first })])
+	case isMatch("/v1/summaries/%d/%d") && second <= uint64(len(summaries)):
+		return protocol.Encode(summaries[first:second])
+	case isMatch("/v1/rounds/%d") && len(summaries) > 0 && first <= summaries[len(summaries)-1].Round:
+		return protocol.Encode(summaries[slices.IndexFunc(summaries, func(s protocol.Summary) bool { return s.Round >= first })])
 	case isMatch("/v1/blocks/%d/%d") && second <= size:
 		var frames []byte
 		for _, block := range h.Blocks[first:second] {
 			frames = protocol.AppendFrame(frames, protocol.Encode(block))
 		}
 		return frames
-	case isMatch("/v1/blobs/%d/") && first < snapshot.State.BlobsRetainedFrom:
+	case isMatch("/v1/blobs/%d/") && first < snapshot.SelectTask(h.blobTasks[path]).State.BlobsRetainedFrom:
 		return nil
 	default:
 		return h.content[path]
