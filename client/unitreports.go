@@ -68,7 +68,13 @@ func (c *Client) GetArchitectureReadiness(ctx context.Context, architecture prot
 	return c.countFleet(ctx, httpapi.PathFleetArchitectures+string(architecture), httpapi.Fleet{Architecture: architecture}, "architecture "+string(architecture))
 }
 
-// countFleet accepts the responses that have the version and the architecture of expected.
+// GetTaskReadiness is GetFleetReadiness for the units that have a trainer for task, which need not exist yet.
+func (c *Client) GetTaskReadiness(ctx context.Context, task protocol.TaskName) (*FleetReadiness, error) {
+	path := httpapi.FormatTaskPath(protocol.TaskName(task.String()), httpapi.PathFleet) // It also names the default task.
+	return c.countFleet(ctx, path, httpapi.Fleet{Task: task}, "task "+task.String())
+}
+
+// countFleet accepts the responses that have the version, the architecture and the task of expected.
 func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.Fleet, description string) (*FleetReadiness, error) {
 	var readyCounts, notReadyCounts []uint32
 	var failures []error
@@ -76,7 +82,8 @@ func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.F
 	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() transport.Request { return transport.Request{Path: path} }) {
 		var fleet httpapi.Fleet
 		err := response.Err
-		if err == nil && (json.Unmarshal(response.Body, &fleet) != nil || fleet.NextVersion != expected.NextVersion || fleet.Architecture != expected.Architecture || fleet.ReadyCount > fleet.SeenCount) {
+		if err == nil && (json.Unmarshal(response.Body, &fleet) != nil || fleet.NextVersion != expected.NextVersion || fleet.Architecture != expected.Architecture ||
+			fleet.Task != expected.Task || fleet.ReadyCount > fleet.SeenCount) {
 			err = fmt.Errorf("the response is not a count for %s", description)
 		}
 		if err != nil {

@@ -71,6 +71,12 @@ groups:
         annotations:
           summary: Blocks commit, but the round has no model one period after its deadline
 
+      - alert: TaskOverdue
+        expr: fedledger_task_overdue_rounds > 1
+        labels: {severity: warning}
+        annotations:
+          summary: 'Rounds go on without task {{ or $labels.task "default" }}, which has no model'
+
       - alert: RoundVoid
         expr: time() - fedledger_mirror_void_round_timestamp_seconds < 900
         labels: {severity: warning}

@@ -72,6 +72,18 @@ tests:
             exp_annotations: {summary: "A round of the last 15 minutes is void: skipped"}
       - {alertname: RoundVoid, eval_time: 36m, exp_alerts: []}
 
+  - name: a task is overdue for one round, and later for two
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_task_overdue_rounds{task="delays"}', values: 0 1 0 1 2}
+    alert_rule_test:
+      - {alertname: TaskOverdue, eval_time: 3m, exp_alerts: []}
+      - alertname: TaskOverdue
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, task: delays}
+            exp_annotations: {summary: "Rounds go on without task delays, which has no model"}
+
   - name: the validator falls behind, then the store, then the validator abstains
     interval: 1m
     input_series:

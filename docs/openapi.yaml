@@ -103,11 +103,33 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/CBOR"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tasks/{task}/summaries/{start}/{end}:
+    get:
+      operationId: listTaskSummaries
+      summary: The same, for the summaries of a task
+      parameters:
+        - $ref: "#/components/parameters/task"
+        - {name: newest_first, in: query, description: Reverses the array and makes the response uncacheable if present, schema: {type: string}}
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}:
     get:
       operationId: getSummary
       summary: The Summary that covers a round number
       parameters:
+        - $ref: "#/components/parameters/round"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tasks/{task}/rounds/{round}:
+    get:
+      operationId: getTaskSummary
+      summary: The Summary of a task that covers a round number
+      parameters:
+        - $ref: "#/components/parameters/task"
         - $ref: "#/components/parameters/round"
       responses:
         "200": {$ref: "#/components/responses/CBOR"}
@@ -219,6 +241,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tasks/{task}/fleet:
+    get:
+      operationId: countFleetWithTask
+      summary: The recently seen units, and those with a trainer for a task, which need not exist; unsigned and not cacheable
+      parameters:
+        - $ref: "#/components/parameters/task"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/fleet/architectures/{architecture}:
     get:
       operationId: countFleetWithArchitecture
@@ -268,7 +299,9 @@ paths:
   /v1/explorer/overview:
     get:
       operationId: getExplorerOverview
-      summary: The head and the current round
+      summary: The head, the current round and the tasks
+      parameters:
+        - $ref: "#/components/parameters/explorer_task"
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
@@ -284,6 +317,7 @@ paths:
       operationId: getExplorerSeries
       summary: Sampled loss and participation over time
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/length"
       responses:
         "200": {$ref: "#/components/responses/JSON"}
@@ -293,6 +327,7 @@ paths:
       operationId: listExplorerRounds
       summary: Round outcomes, newest first
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - {name: end, in: query, description: Counts the offset from this position instead of the newest, schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/offset"
       responses:
@@ -303,6 +338,7 @@ paths:
       operationId: getExplorerRound
       summary: A round and its units
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/filter"
         - $ref: "#/components/parameters/offset"
@@ -324,6 +360,7 @@ paths:
       operationId: getExplorerUnit
       summary: A unit and its recent rounds
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/unit"
         - $ref: "#/components/parameters/before_round"
       responses:
@@ -341,6 +378,7 @@ paths:
       operationId: listExplorerEvents
       summary: Proposals, releases, returns and rollbacks, newest first
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - {name: filter, in: query, description: Selects some kinds of events, schema: {enum: [proposals, releases, rollbacks]}}
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/page_end"
@@ -352,6 +390,7 @@ paths:
       operationId: listExplorerRoundEvents
       summary: The events of a round, and the one that discarded it
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/round"
       responses:
         "200": {$ref: "#/components/responses/JSON"}
@@ -368,6 +407,7 @@ paths:
       operationId: listExplorerUnitRounds
       summary: The condition of a unit, and its part in every round
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/unit"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/page_end"
@@ -379,6 +419,7 @@ paths:
       operationId: listFaultyUnits
       summary: Silent and failing units, by name
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/min_missed"
         - $ref: "#/components/parameters/offset"
       responses:
@@ -389,6 +430,7 @@ paths:
       operationId: exportFaultyUnits
       summary: All silent and failing units
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/min_missed"
       responses:
         "200": {$ref: "#/components/responses/CSV"}
@@ -398,6 +440,7 @@ paths:
       operationId: exportRounds
       summary: Loss, participation, held-out score and release of each round
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/length"
       responses:
         "200": {$ref: "#/components/responses/CSV"}
@@ -407,6 +450,7 @@ paths:
       operationId: searchExplorer
       summary: Rounds, blocks and units that match a text
       parameters:
+        - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/text"
         - $ref: "#/components/parameters/last_round"
         - $ref: "#/components/parameters/offset"
@@ -420,6 +464,8 @@ components:
       scheme: Fedledger
       description: Unpadded base64url of an UploadAuthorization, signed by the unit for this depot's store key.
   parameters:
+    task: {name: task, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,31}$"}, example: default, description: "Name of the task"}
+    explorer_task: {name: task, in: query, schema: {type: string, default: default}, description: "Task whose rounds and models the result describes"}
     height: {name: height, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Block height"}
     size: {name: size, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Log size, which is the last height plus 1"}
     old_size: {name: old_size, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Size of the older log"}

@@ -12,12 +12,12 @@ below 32 KiB, and is covered by the memory of its connection.
 | Routes | Checked first | Work and slots | Retained by a response |
 | --- | --- | --- | --- |
 | `GET /checkpoint`, `GET /v1/genesis`, `GET /{$}`, `GET /assets/{name...}` | - | None | One shared body |
-| `GET /v1/status`, `GET /healthz`, `GET /readyz`, `GET /v1/fleet`, `GET /v1/fleet/architectures/{architecture}` | - | Cached counts | Small |
+| `GET /v1/status`, `GET /healthz`, `GET /readyz`, `GET /v1/fleet`, `GET /v1/tasks/{task}/fleet`, `GET /v1/fleet/architectures/{architecture}` | - | Cached counts | Small |
 | `GET /v1/head` | Sample, before a signature | A cached proof; one entry in the admission per unit | Small; a poll is parked |
 | `GET /v1/notice` | At most nine sizes | One signature, or a cached notice; a new one costs logarithmic reads and one compression. 2,048 are cached. | Small |
-| `GET /v1/headers/{height}/{size}`, `GET /v1/consistency/{old_size}/{new_size}`, `GET /v1/rounds/{round}`, `GET /v1/transitions/{epoch}` | Range | Logarithmic reads; transitions are cached | Small |
+| `GET /v1/headers/{height}/{size}`, `GET /v1/consistency/{old_size}/{new_size}`, `GET /v1/rounds/{round}`, `GET /v1/tasks/{task}/rounds/{round}`, `GET /v1/transitions/{epoch}` | Range | Logarithmic reads; transitions are cached | Small |
 | `GET /v1/receipts/{round}/{unit}` | - | An old one is charged as 256 KB | Small |
-| `GET /v1/summaries/{start}/{end}`, `GET /tile/`, `GET /v1/objects/{hash}`, `GET /v1/blocks/{start}/{end}`, `GET /v1/commits/{start}` | Range | Charged by size, also for a partial read | Tracked; one block at a time |
+| `GET /v1/summaries/{start}/{end}`, `GET /v1/tasks/{task}/summaries/{start}/{end}`, `GET /tile/`, `GET /v1/objects/{hash}`, `GET /v1/blocks/{start}/{end}`, `GET /v1/commits/{start}` | Range | Charged by size, also for a partial read | Tracked; one block at a time |
 | `GET /v1/blobs/{round}/{unit}` | Manifest | Manifests load on one core, in turn for each address. The relay's memory covers only the fetch. | A file, or tracked |
 | `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent, and [last beyond its share](bug-g9-whole-downloads-on-thin-links.md); a patch budget per address | A file, or tracked from its eviction |
 | `PUT /v1/uploads/{round}/{unit}/{blob}` | Signature, sample | One request and four blobs per unit; credit for one round trip | Segments, within 96 MiB |
@@ -32,4 +32,4 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/peer/aggregations/{manifest}/attestations`, `GET /v1/peer/aggregations/{manifest}/sums/{holders}` | Store key | 64 sums per depot | Shared, and tracked from its withdrawal |
 | `GET /v1/peer/aggregations/{manifest}/running-sums/{holders}`, `GET /v1/peer/aggregations/{manifest}/subtotals/{holders}`, `GET /v1/peer/handovers/{roster}/{round}/{name}`, `GET /v1/peer/inventories/{round}` | The depot's own store key | Trusted | Not counted |
 | `GET /v1/peer/takeovers` | Store key | One number per store of the roster | One number |
-| `GET /v1/peer/stored-round`, `GET /v1/peer/unit-reports/{cursor}` | Store key | One page | Small, or tracked |
+| `GET /v1/peer/stored-round`, `GET /v1/peer/stored-round/{task}`, `GET /v1/peer/unit-reports/{cursor}` | Store key | One page | Small, or tracked |

@@ -7,11 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 func (s *Store) openSaturationMonitor() error {
@@ -23,18 +22,15 @@ func (s *Store) openSaturationMonitor() error {
 	return nil
 }
 
-// modelSize is the size of all files of a model version under config.
-type modelSize struct {
-	config *protocol.Config
-	bytes  uint64
-}
+// modelSize is the size of all files of the models that round computes.
+type modelSize struct{ round, bytes uint64 }
 
 // getNextModelSize returns the disk space that the result of the open round and the patch cache have yet to take.
 // A speculative model already holds its part, and passes that on to its successor. Every upload asks for it.
 func (s *Store) getNextModelSize() uint64 {
-	config, cached := s.mirror.GetSnapshot().Config, s.nextModelSize.Load()
-	if cached == nil || cached.config != config {
-		cached = &modelSize{config, aggregate.GetVersionSize(&config.Schema)}
+	snapshot, cached := s.mirror.GetSnapshot(), s.nextModelSize.Load()
+	if cached == nil || cached.round != snapshot.State.Round.Number {
+		cached = &modelSize{snapshot.State.Round.Number, mirror.GetNextModelSize(snapshot)}
 		s.nextModelSize.Store(cached)
 	}
 	return cached.bytes - min(cached.bytes, s.models.CountModelDraftBytes()) + s.modelHandlers.CountReservedPatchBytes()

@@ -313,7 +313,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		}),
 		s.modelHandlers,
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
-		&server.RepairHandlers{ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, Peers: s.peers},
+		&server.RepairHandlers{Mirror: s.mirror, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, Peers: s.peers},
 	}
 }
 
@@ -321,11 +321,20 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 func (s *Store) renewAllowances(ctx context.Context) error {
 	for ctx.Err() == nil {
 		snapshot := s.mirror.GetSnapshot()
-		modelSize, _, _ := aggregate.GetFileSizes(&snapshot.Config.Schema)
-		s.pacer.StartRound(modelSize)
+		var maxModelSize, sampledCount int
+		var hasExpiry bool
+		for _, task := range snapshot.ListTasks() {
+			if modelSize, _, _ := aggregate.GetFileSizes(&task.Config.Schema); task.GetTaskSpec().Status != protocol.TaskRemoved {
+				maxModelSize, hasExpiry = max(maxModelSize, modelSize), hasExpiry || task.State.Retention != protocol.Retention{}
+			}
+			if task.State.Round.Number == snapshot.State.Round.Number {
+				sampledCount += len(task.Sample)
+			}
+		}
+		s.pacer.StartRound(maxModelSize)
 		s.pacer.SetRoundParameters(flow.RoundParameters{
-			Period: snapshot.Config.Parameters.RoundPeriod.ToDuration(), SampleSize: int(snapshot.State.Round.SampledCount),
-			StoreCount: len(peers.ConvertRoster(snapshot.Roster)), HasExpiry: snapshot.State.Retention != protocol.Retention{},
+			Period: snapshot.Config.Parameters.RoundPeriod.ToDuration(), SampleSize: sampledCount,
+			StoreCount: len(peers.ConvertRoster(snapshot.Roster)), HasExpiry: hasExpiry,
 		})
 		round := snapshot.State.Round.Number
 		// The waits fail only with ctx.
@@ -370,7 +379,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		LiveDepots: s.peers.GetLiveDepots(), ActiveDepots: s.peers.GetActiveDepots(), Unstored: unstored, IgnoredClockStep: ledger.IgnoredClockStep,
 		DiskDaysLeft: content.DiskDaysLeft, Handover: content.Handover,
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes, SaturatedResources: s.saturation.ListSaturatedResources(),
-		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,
+		IsDiskFull:       s.blobs.CheckSpace(mirror.GetMaxBlobSize(snapshot)) != nil,
 		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),
 	}
 }

@@ -39,7 +39,7 @@ const (
 
 // PlainPaths holds the paths, and with a final slash the prefixes, that the TLS port of a store also serves without
 // TLS. They let a unit follow the ledger without a handshake.
-var PlainPaths = []string{PathHead, PathNotice, "/v1/summaries/"}
+var PlainPaths = []string{PathHead, PathNotice, "/v1/summaries/", "/v1/tasks/"}
 
 // Paths of a validator. They require mutual TLS with a validator or store key.
 const (

@@ -62,6 +62,9 @@ type Cluster struct {
 	// Model holds the files of the current model, computed without the stores.
 	Model *aggregate.Files
 
+	// Task signs the entries of the task that Model and the methods on rounds concern.
+	Task *testchain.Ledger
+
 	test      testing.TB
 	startTime time.Time
 	client    *transport.Client
@@ -122,6 +125,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		UnitCount: unitCount, Config: config, Model: model.Hashes, Retention: options.Retention, Version: options.Version,
 		Endpoints: func(depotIndex int) protocol.Endpoints { return NewEndpoints(depotIndex, storeIndexes...) },
 	})}
+	c.Task = c.SelectTask(protocol.DefaultTask)
 	c.client = c.Stack.NewClient(transport.ClientOptions{})
 	t.Cleanup(c.client.Close)
 	for depotIndex, depot := range c.Network.Network.Genesis.Depots.All() {

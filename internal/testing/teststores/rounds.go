@@ -32,10 +32,14 @@ func ListHolderSets(depots protocol.DepotSet, size int) (holderSets []protocol.D
 	return holderSets
 }
 
-// NewBlob returns a seeded update of the unit at unitIndex in the open round. Its code bytes are
+// NewBlob returns a seeded update of the unit at unitIndex, within the sample if that is a part of the fleet, in the open round.
+// Its code bytes are
 // from -15 to 15 times multiplier: in bound for 1 up to 19 million parameters. All groups have one encoding.
 func (c *Cluster) NewBlob(unitIndex int, holders protocol.DepotSet, multiplier uint16) Blob {
-	snapshot := c.Chain.GetSnapshot()
+	snapshot, key := c.Task.GetView(), c.UnitKeys[unitIndex]
+	if len(snapshot.Sample) < len(snapshot.Units.Active) {
+		key = c.Task.ListSampledKeys()[unitIndex]
+	}
 	random := rand.New(rand.NewPCG(snapshot.State.Round.Number, uint64(unitIndex)))
 	data := make([]byte, 0, snapshot.Config.Schema.GetBlobSize())
 	for len(data) < cap(data) {
@@ -46,7 +50,7 @@ func (c *Cluster) NewBlob(unitIndex int, holders protocol.DepotSet, multiplier u
 	}
 	squaredNorms, err := update.ComputeSquaredNorms(&snapshot.Config.Schema, data)
 	testutil.RequireNoError(c.test, err)
-	entry := c.CertifyUpdate(c.UnitKeys[unitIndex], protocol.HashBytes(data), squaredNorms, holders)
+	entry := c.Task.CertifyUpdate(key, protocol.HashBytes(data), squaredNorms, holders)
 	return Blob{Key: blobfiles.NewEnvelopeKey(&entry.Update.Envelope.Envelope), Data: data, Holders: holders, Entry: entry}
 }
 
@@ -105,7 +109,13 @@ func (c *Cluster) CommitBlobs(blobs []Blob) {
 // CloseRound commits the cutoff. Unless the round is void, it sets Model to the result.
 func (c *Cluster) CloseRound() {
 	c.AppendCutoff()
-	if snapshot := c.Chain.GetSnapshot(); snapshot.Manifest != nil {
+	c.ComputeModel()
+	c.Publish()
+}
+
+// ComputeModel sets Model to the result of the closed round, unless that is void.
+func (c *Cluster) ComputeModel() {
+	if snapshot := c.Task.GetView(); snapshot.State.Round.Phase == protocol.PhaseAggregating {
 		sum := aggregate.NewSum(&snapshot.Config.Schema)
 		for _, blob := range c.includedBlobs {
 			sliceIndex := snapshot.Config.Schema.SelectSlice(blob.Key.Round, c.Model.Hashes.Model, blob.Key.Unit)
@@ -116,17 +126,16 @@ func (c *Cluster) CloseRound() {
 		c.Model = model
 	}
 	c.includedBlobs = nil
-	c.Publish()
 }
 
 // WaitForCertificate returns the model certificate that a store submits for the closed round,
 // after checking its signatures and that it states Model.
 func (c *Cluster) WaitForCertificate() (entry protocol.Entry) {
 	c.test.Helper()
-	snapshot := c.Chain.GetSnapshot()
+	snapshot := c.Task.GetView()
 	testutil.WaitUntil(c.test, "a store submits a model certificate", func() bool {
 		for _, entry = range c.ListSubmissions(0) {
-			if entry.Model != nil && entry.Model.Statement.Round == snapshot.State.Round.Number {
+			if entry.Model != nil && entry.Model.Statement.Manifest == snapshot.State.Round.Manifest {
 				return true
 			}
 		}

@@ -16,7 +16,13 @@ export function formatQuery(parameters) {
   return query && `?${query}`;
 }
 
-export const formatUrl = (path, parameters = {}) => `v1/explorer/${path}${formatQuery(parameters)}`;
+// The task is in the query of the page, so every link to a fragment keeps it.
+export const PAGE_TASK = new URLSearchParams(location.search).get("task");
+
+export const formatUrl = (path, parameters = {}) => `v1/explorer/${path}${formatQuery({ task: PAGE_TASK, ...parameters })}`;
+
+/** Returns the address of the page at fragment for the task with name. */
+export const formatTaskHref = (name, fragment = "/") => `./${formatQuery({ task: name !== "default" && name })}#${fragment}`;
 
 export async function fetchResponse(url, timeout = REQUEST_TIMEOUT_MS) {
   // The browser's cache would return the response of the previous poll. A proxy may still cache.
@@ -48,7 +54,8 @@ export async function fetchVersioned(version, path, parameters) {
 }
 
 /** Returns the version of everything that changes only with a round or a proposal. */
-export const getHistoryVersion = (overview) => `${overview.round.number} ${overview.governance} ${overview.incomplete}`;
+export const getHistoryVersion = (overview) =>
+  `${overview.round.number} ${overview.tasks?.map(({ round }) => round.number)} ${overview.governance} ${overview.incomplete}`;
 
 /** Resolves to undefined if request needs older blocks that the store is still fetching. */
 export function allowIncomplete(overview, request) {

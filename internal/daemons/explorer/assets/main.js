@@ -14,6 +14,7 @@ import * as overviewPage from "./pages/overview.js";
 import * as roundPage from "./pages/round.js";
 import * as roundsPage from "./pages/rounds.js";
 import * as searchPage from "./pages/search.js";
+import * as tasksPage from "./pages/tasks.js";
 import * as unitPage from "./pages/unit.js";
 import { enterHistoryEntry, leaveHistoryEntry } from "./scroll.js";
 import { refreshVerdict, showPausedVerdict } from "./verdict.js";
@@ -27,6 +28,7 @@ const ROUTES = [
   [/^\/rounds\/0*(\d{1,15})$/, roundPage],
   [/^\/blocks\/0*(\d{1,15})$/, blockPage],
   [/^\/units\/([0-9a-f]{64})$/, unitPage],
+  [/^\/tasks$/, tasksPage],
   [/^\/faults$/, faultsPage],
   [/^\/governance$/, eventsPage],
   [/^\/depots$/, depotsPage],
@@ -52,6 +54,9 @@ function parseRoute() {
 async function loadRoute({ path, query }) {
   const overview = await fetchJson("overview");
   updateContent(document.getElementById("network-name"), overview.network_name);
+  const tasksLink = document.getElementById("tasks-link");
+  tasksLink.hidden = !overview.tasks;
+  updateContent(tasksLink, `Task: ${overview.task?.name}`);
   try {
     const [pattern, module] = ROUTES.find(([candidate]) => candidate.test(path)) ?? [];
     if (!module) throw new ApiError({ code: "not_found", message: "The explorer has no page at this address." });

@@ -62,18 +62,24 @@ func (i *roundIndex) recordWrite(write packWrite, isDurable bool) int64 {
 	return target.fileSize
 }
 
+type activePackKey struct{ activeIndex, blobSize int }
+
 // selectPack returns the active pack at activeIndex and its size. It replaces one that is unusable.
 func (i *roundIndex) selectPack(activeIndex, blobSize int) (target *pack, offset int64) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if active := i.activePacks[activeIndex]; active != nil && active.blobSize == blobSize {
+	key := activePackKey{activeIndex, blobSize}
+	if active := i.activePacks[key]; active != nil {
 		if info, err := i.store.fs.Stat(i.getPath(active.formatName())); err == nil && info.Size() == active.fileSize {
 			return active, active.fileSize
 		}
 	}
+	if i.activePacks == nil {
+		i.activePacks = map[activePackKey]*pack{}
+	}
 	i.lastPackNumber++
-	i.activePacks[activeIndex] = &pack{number: i.lastPackNumber, blobSize: blobSize}
-	return i.activePacks[activeIndex], 0
+	i.activePacks[key] = &pack{number: i.lastPackNumber, blobSize: blobSize}
+	return i.activePacks[key], 0
 }
 
 func (i *roundIndex) writePack(target *pack, offset int64, requests []*writeRequest) error {
@@ -149,7 +155,7 @@ func (i *roundIndex) removeUnsyncedKeys(keys []Key) []Key {
 // syncScannedPacks also ends the active packs. It fails only for a lack of resources.
 func (i *roundIndex) syncScannedPacks() error {
 	i.mutex.Lock()
-	clear(i.activePacks[:])
+	clear(i.activePacks)
 	scannedPacks := slices.DeleteFunc(slices.Clone(i.packs), func(listed *pack) bool { return !listed.isScanned })
 	i.mutex.Unlock()
 	for _, scanned := range scannedPacks {

@@ -151,7 +151,7 @@ func TestOverloadedDiskKeepsItsRateAndDropsCancelledBlobs(t *testing.T) {
 		key, data := newBlob(3999, 1) // A cancelled blob leaves no claim.
 		testutil.RequireNoError(t, store.Put(t.Context(), key, data))
 
-		testutil.RequireNoError(t, errors.Join(store.PruneRound(newManifest(key)), compactRound(store)))
+		testutil.RequireNoError(t, errors.Join(pruneRound(store, newManifest(key)), compactRound(store)))
 		testutil.RequireEqual(t, "records directly after the overload", countStoredRecords(t, store.fs), len(keys)+1)
 		time.Sleep(compactionPause)
 		testutil.RequireNoError(t, compactRound(store))
@@ -233,7 +233,7 @@ func TestCompactionAfterAHandoverIsNotPostponed(t *testing.T) {
 	store := testutil.RequireValue(Open(Options{FS: disk, Directory: "/data/blobs"}))
 	keys := putBlobs(t, store, 8)
 	store.lastOverloadTime.Store(new(time.Now()))
-	testutil.RequireNoError(t, store.PruneRound(newManifest(keys[0])))
+	testutil.RequireNoError(t, pruneRound(store, newManifest(keys[0])))
 	testutil.RequireNoError(t, store.CompactRoundDespiteOverload(t.Context(), testRound, func(int) error { return nil }))
 	testutil.RequireEqual(t, "records", countStoredRecords(t, disk), 1)
 }

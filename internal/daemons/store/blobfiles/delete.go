@@ -3,6 +3,7 @@ package blobfiles
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -22,16 +23,19 @@ func (s *Store) DeleteBlob(key Key) error {
 	})
 }
 
-// PruneRound deletes the blobs of a closed round that its manifest does not list. Afterwards, Put
+// PruneRound deletes the blobs of a closed round that none of manifests lists. Afterwards, Put
 // refuses that round and all earlier ones. It copies nothing, so a pack that keeps a blob keeps its size.
-func (s *Store) PruneRound(manifest *protocol.Manifest) error {
-	s.closeRounds(manifest.Round)
-	return s.accessIndex(manifest.Round, func(index *roundIndex) error {
-		keys, listErr := s.listReadableBlobs(manifest.Round)
-		names, err := s.listFiles(manifest.Round)
+func (s *Store) PruneRound(round uint64, manifests ...*protocol.Manifest) error {
+	s.closeRounds(round)
+	return s.accessIndex(round, func(index *roundIndex) error {
+		keys, listErr := s.listReadableBlobs(round)
+		names, err := s.listFiles(round)
 		errs := []error{listErr, err}
 		for _, key := range keys {
-			if update := manifest.FindUpdate(key.Unit); update == nil || NewUpdateKey(key.Round, update) != key {
+			if !slices.ContainsFunc(manifests, func(manifest *protocol.Manifest) bool {
+				update := manifest.FindUpdate(key.Unit)
+				return update != nil && NewUpdateKey(round, update) == key
+			}) {
 				errs = append(errs, s.DeleteBlob(key))
 			}
 		}
@@ -66,6 +70,16 @@ func (s *Store) DeleteRound(round uint64) error {
 // leaves the work to a later call. Without space for the copies, it frees the unused records in place.
 func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota func(size int) error) error {
 	return s.compactPacks(ctx, round, waitForQuota, s.wasOverloaded)
+}
+
+// FreeDeletedBlobs frees their space in the sparse packs of a closed round, and copies no other blob.
+func (s *Store) FreeDeletedBlobs(round uint64) error {
+	return s.accessIndex(round, func(index *roundIndex) (err error) {
+		for sparse := range index.findSparsePacks() {
+			err = errors.Join(err, s.punchUnusedRecords(index, sparse))
+		}
+		return err
+	})
 }
 
 // CompactRoundDespiteOverload is CompactRound, except that only waitForQuota yields to uploads.

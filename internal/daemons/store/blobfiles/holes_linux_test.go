@@ -52,7 +52,7 @@ func TestCompactionFreesAFullDisk(t *testing.T) {
 		store := testutil.RequireValue(Open(options))
 		keys := putBlobs(t, store, 40)
 		store.lastOverloadTime.Store(nil) // A slow write of the setup would postpone the compaction.
-		testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+		testutil.RequireNoError(t, pruneRound(store, newManifest(keys...)))
 		initialSize := sumAllocatedBytes(t, options.Directory)
 		disk.freeBytes.Store(freeBytes)
 		var remaining []Key
@@ -136,7 +136,7 @@ func putSmallBlobs(t *testing.T, store *Store, count int) (keys []Key) {
 		testutil.RequireNoError(t, store.Put(t.Context(), key, data[:smallBlobSize]))
 		keys = append(keys, key)
 	}
-	testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+	testutil.RequireNoError(t, pruneRound(store, newManifest(keys...)))
 	return keys
 }
 

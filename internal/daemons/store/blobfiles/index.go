@@ -42,9 +42,9 @@ type roundIndex struct {
 	// packs is ordered by number.
 	packs          []*pack
 	lastPackNumber uint64
-	// activePacks receive the next batch, and may be nil. They are sealed together, so each has a higher
+	// activePacks receive the next batch of each blob size. They are sealed together, so each has a higher
 	// number than all packs in the index file.
-	activePacks [maxActivePacks]*pack
+	activePacks map[activePackKey]*pack
 	// isChanged is true while the index file is out of date.
 	isChanged bool
 }

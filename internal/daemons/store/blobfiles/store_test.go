@@ -123,7 +123,7 @@ func runLifecycle(filesystem vfs.FS, onDurable func(Key)) (errs []error) {
 			onDurable(key)
 		}
 	}
-	errs = append(errs, store.PruneRound(newManifest(keptKeys...)), compactRound(store))
+	errs = append(errs, pruneRound(store, newManifest(keptKeys...)), compactRound(store))
 	restart()
 	return append(errs, compactRound(store))
 }
@@ -344,7 +344,7 @@ func TestDamageCostsAtMostOneBlob(t *testing.T) {
 				store := openStore(t, memory)
 				keys := putBlobs(t, store, blobCount)
 				if isSealed {
-					testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+					testutil.RequireNoError(t, pruneRound(store, newManifest(keys...)))
 				}
 				path := testDirectory + "blobs-6000-1.pack"
 				content := testutil.RequireValue(vfs.ReadFile(memory, path))
@@ -380,7 +380,7 @@ func TestIndexFileReplacesTheScanUnlessItIsDamaged(t *testing.T) {
 		memory := crashfs.New()
 		store := openStore(t, memory)
 		keys := putBlobs(t, store, 3)
-		testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+		testutil.RequireNoError(t, pruneRound(store, newManifest(keys...)))
 		withoutPacks := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".pack") {
 				t.Errorf("%s is opened for a listing", operation.Path)
@@ -420,7 +420,7 @@ func TestLayoutOfEarlierReleasesOpensWhole(t *testing.T) {
 		testchain.RequireCode(t, store.Put(t.Context(), key, data), protocol.CodeDuplicateUpdate)
 	}
 	keys = append(keys[2:], testutil.RequireValue(putBlob(store, 4)))
-	testutil.RequireNoError(t, errors.Join(store.PruneRound(newManifest(keys...)), compactRound(store)))
+	testutil.RequireNoError(t, errors.Join(pruneRound(store, newManifest(keys...)), compactRound(store)))
 	requireBlobs(t, store, keys...)
 	testutil.RequireEqual(t, "records", countStoredRecords(t, memory), 2)
 	if _, err := memory.Stat(testDirectory + "12.partial"); !errors.Is(err, fs.ErrNotExist) {
@@ -457,7 +457,7 @@ func TestPruneKeepsOnlyCommittedBlobs(t *testing.T) {
 	reader := testutil.RequireValue(store.OpenBlob(keys[0]))
 	defer reader.Close()
 
-	testutil.RequireNoError(t, store.PruneRound(newManifest(keys[0], Key{Unit: keys[1].Unit})))
+	testutil.RequireNoError(t, pruneRound(store, newManifest(keys[0], Key{Unit: keys[1].Unit})))
 	_, err := putBlob(store, 3)
 	testchain.RequireCode(t, err, protocol.CodeRoundClosed)
 	requireBlobs(t, store, keys[0])
@@ -486,7 +486,7 @@ func TestCompactionWorksInTheReserve(t *testing.T) {
 func FuzzLoadRound(f *testing.F) {
 	memory := crashfs.New()
 	store := openStore(f, memory)
-	testutil.RequireNoError(f, store.PruneRound(newManifest(putBlobs(f, store, 2)...)))
+	testutil.RequireNoError(f, pruneRound(store, newManifest(putBlobs(f, store, 2)...)))
 	content := testutil.RequireValue(vfs.ReadFile(memory, testDirectory+"blobs-6000-1.pack"))
 	f.Add("blobs-6000-1.pack", content, testutil.RequireValue(vfs.ReadFile(memory, testDirectory+indexFileName)))
 	f.Add("blobs-9223372036854775807.pack", content[:100], []byte(nil))
@@ -516,4 +516,8 @@ func FuzzParseName(f *testing.F) {
 			t.Fatalf("name %q parsed as %q", name, parsed.FormatName())
 		}
 	})
+}
+
+func pruneRound(store *Store, manifest *protocol.Manifest) error {
+	return store.PruneRound(manifest.Round, manifest)
 }

@@ -200,7 +200,7 @@ func (m *Mirror) applyBlocks(group []delivery) error {
 		return err
 	}
 	timer.ObserveDuration()
-	m.retainedRounds.Store(&retained)
+	m.retainedRounds.Store(new(m.computeRetention()))
 	m.publishView(results)
 	return nil
 }

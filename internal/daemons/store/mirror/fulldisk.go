@@ -15,7 +15,7 @@ var errSourceAhead = errors.New("source is ahead of the stored ledger")
 // UnstoredLedger is the result of the committed blocks for which the disk has no space.
 type UnstoredLedger struct {
 	Snapshot *chain.Snapshot
-	Retained RetainedRounds
+	Retained Retention
 	// ReusedModels maps each model that these blocks reinstall, as a rollback does, to the last round that
 	// starts from it. Their other rounds start from the stored base model or from a new result.
 	ReusedModels map[protocol.ModelHashes]uint64
@@ -35,12 +35,15 @@ func (m *Mirror) GetLatestSnapshot() *chain.Snapshot {
 }
 
 // recordBaseModel follows each block. It does not modify the map that l shares with its published copies.
-func (l *UnstoredLedger) recordBaseModel(result *chain.Result, _ *protocol.CommittedBlock) {
-	round := &result.Snapshot.State.Round
-	_, wasReused := l.ReusedModels[round.BaseModel]
-	if result.HasOpenedRound && (wasReused || len(result.Summaries) == 0 || result.Summaries[0].Model != round.BaseModel) {
-		l.ReusedModels = maps.Clone(l.ReusedModels)
-		l.ReusedModels[round.BaseModel] = round.Number
+func (l *UnstoredLedger) recordBaseModel(root *chain.Result, _ *protocol.CommittedBlock) {
+	for _, task := range root.Snapshot.ListTaskNames() {
+		result := root.SelectTask(task)
+		round := &result.Snapshot.State.Round
+		_, wasReused := l.ReusedModels[round.BaseModel]
+		if result.HasOpenedRound && (wasReused || len(result.Summaries) == 0 || result.Summaries[0].Model != round.BaseModel) {
+			l.ReusedModels = maps.Clone(l.ReusedModels)
+			l.ReusedModels[round.BaseModel] = root.Snapshot.State.Round.Number
+		}
 	}
 }
 
@@ -62,7 +65,7 @@ func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) err
 	unstored := UnstoredLedger{ReusedModels: map[protocol.ModelHashes]uint64{}}
 	for isDiskFull := true; isDiskFull; isDiskFull = m.options.IsDiskFull() {
 		m.advanceChain(group, unstored.recordBaseModel)
-		unstored.Snapshot, unstored.Retained = m.chain.GetSnapshot(), m.retention.RetainedRounds
+		unstored.Snapshot, unstored.Retained = m.chain.GetSnapshot(), m.computeRetention()
 		if unstored.Snapshot.Header.Height > m.GetLatestSnapshot().Header.Height {
 			m.lastUnstored.Store(unstored.Snapshot)
 		}

@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,12 +59,17 @@ func (m *Mirror) toUnixSeconds(ledgerTime protocol.Timestamp) float64 {
 // observeVoidRounds exports block times and no counter, so that a store that replays old blocks
 // raises no alert.
 func observeVoidRounds(m *Mirror, factory promauto.Factory) {
-	summaryCount := m.GetSnapshot().State.SummaryCount
-	stored, _ := m.options.DB.ListSummaries(summaryCount-min(summaryCount, startupSummaryCount), summaryCount) // A rebuild may still lack them.
+	var stored []protocol.Summary
+	for _, task := range m.GetSnapshot().ListTasks() {
+		count := task.State.SummaryCount
+		summaries, _ := m.options.DB.SelectTask(task.State.Task).ListSummaries(count-min(count, startupSummaryCount), count) // A rebuild may still lack them.
+		stored = append(stored, summaries...)
+	}
+	slices.SortStableFunc(stored, func(a, b protocol.Summary) int { return cmp.Compare(a.Height, b.Height) })
 	for _, reason := range []protocol.VoidReason{protocol.ReasonTooFewUpdates, protocol.ReasonSkipped, protocol.ReasonAbandoned} {
 		var lastSummary atomic.Pointer[protocol.Summary]
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last recent void round, by reason, or 0.",
+			Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last recent void round of any task, by reason, or 0.",
 			ConstLabels: prometheus.Labels{"reason": string(reason)},
 		}, func() float64 {
 			summary := lastSummary.Load()
@@ -72,14 +79,18 @@ func observeVoidRounds(m *Mirror, factory promauto.Factory) {
 			// A later time offset shows that the clocks were ahead when the round ended.
 			return min(float64(summary.GetWallTime())/1000, m.toUnixSeconds(summary.Time))
 		})
-		recordSummaries := func(summaries []protocol.Summary) {
+		recordSummaries := func(state *protocol.State, summaries []protocol.Summary) {
+			// A task also skips the rounds in which it is idle or overdue.
+			if reason == protocol.ReasonSkipped && state.HasTasks() && (state.ClosedRound == 0 || state.ClosedRound+1 >= state.Round.Number) {
+				return
+			}
 			for _, summary := range summaries {
 				if summary.Outcome == protocol.OutcomeVoid && summary.Reason == reason {
 					lastSummary.Store(&summary)
 				}
 			}
 		}
-		recordSummaries(stored)
-		m.Subscribe(func(result *chain.Result) { recordSummaries(result.Summaries) })
+		recordSummaries(&m.GetSnapshot().State, stored)
+		m.Subscribe(func(result *chain.Result) { recordSummaries(&result.Snapshot.State, result.AllSummaries) })
 	}
 }

@@ -84,7 +84,7 @@ type Mirror struct {
 	view atomic.Pointer[View]
 	head atomic.Pointer[Head]
 	// retainedRounds belongs to the view.
-	retainedRounds atomic.Pointer[RetainedRounds]
+	retainedRounds atomic.Pointer[Retention]
 	// unstored is nil unless the disk is full, and lastUnstored is the highest snapshot that it has held.
 	unstored     atomic.Pointer[UnstoredLedger]
 	lastUnstored atomic.Pointer[chain.Snapshot]

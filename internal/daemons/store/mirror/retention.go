@@ -29,18 +29,41 @@ func (r RetainedRounds) HasExpiredBlobs(summary *protocol.Summary) bool {
 	return summary.Round < r.BlobsFrom || summary.Outcome == protocol.OutcomeVoid && summary.Round < r.VoidBlobsFrom
 }
 
-// HasExpiredBlobs reports whether the stored ledger shows that the blobs of round have expired.
-func (m *Mirror) HasExpiredBlobs(round uint64) bool {
-	retained := m.GetRetainedRounds()
+// Retention holds the RetainedRounds of each task.
+type Retention map[protocol.TaskName]RetainedRounds
+
+// ReadRetention returns the fields of the states of all tasks of snapshot.
+func ReadRetention(snapshot *chain.Snapshot) Retention {
+	retention := Retention{}
+	for _, task := range snapshot.ListTasks() {
+		state := &task.State
+		retention[state.Task] = RetainedRounds{
+			BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom, VoidBlobsFrom: state.VoidBlobsRetainedFrom,
+		}
+	}
+	return retention
+}
+
+// computeRetention returns that of the last verified block. Only the default task has rounds of the protocol
+// versions whose states expire too much.
+func (m *Mirror) computeRetention() Retention {
+	retention := ReadRetention(m.chain.GetSnapshot())
+	retention[protocol.DefaultTask] = m.retention.RetainedRounds
+	return retention
+}
+
+// HasExpiredBlobs reports whether the stored ledger shows that the blobs of task in round have expired.
+func (m *Mirror) HasExpiredBlobs(task protocol.TaskName, round uint64) bool {
+	retained := m.GetRetention()[task]
 	if round < retained.BlobsFrom || round >= retained.VoidBlobsFrom {
 		return round < retained.BlobsFrom
 	}
-	summary, err := m.options.DB.FindSummary(round)
+	summary, err := m.options.DB.SelectTask(task).FindSummary(round)
 	return err == nil && retained.HasExpiredBlobs(summary)
 }
 
-// GetRetainedRounds returns the retained rounds of the stored ledger. They never decrease.
-func (m *Mirror) GetRetainedRounds() RetainedRounds { return *m.retainedRounds.Load() }
+// GetRetention returns the retained rounds of the stored ledger, which never decrease. The map is read-only.
+func (m *Mirror) GetRetention() Retention { return *m.retainedRounds.Load() }
 
 // retentionTracker derives RetainedRounds from consecutive blocks.
 type retentionTracker struct {
@@ -188,6 +211,6 @@ func (m *Mirror) loadChain() (err error) {
 	if m.retention, err = loadRetentionTracker(m.options.DB, &m.chain.GetSnapshot().State, m.options.Network.Genesis.Version); err != nil {
 		return err
 	}
-	m.retainedRounds.Store(new(m.retention.RetainedRounds))
+	m.retainedRounds.Store(new(m.computeRetention()))
 	return nil
 }

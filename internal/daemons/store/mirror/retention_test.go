@@ -25,7 +25,7 @@ func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
 		for _, block := range ledger.Blocks[db.GetSize():] {
 			testutil.RequireNoError(t, restarted.applyBlocks([]delivery{{FeedItem: httpapi.FeedItem{Block: block}, source: &source{}}}))
 		}
-		testutil.RequireEqual(t, "retained rounds", restarted.GetRetainedRounds(), RetainedRounds{BlobsFrom: blobsFrom, ModelsFrom: modelsFrom, VoidBlobsFrom: voidBlobsFrom})
+		testutil.RequireEqual(t, "retained rounds", restarted.GetRetention()[protocol.DefaultTask], RetainedRounds{BlobsFrom: blobsFrom, ModelsFrom: modelsFrom, VoidBlobsFrom: voidBlobsFrom})
 	}
 	ledger.AppendNext()
 	for range 4 {
@@ -60,7 +60,7 @@ func TestStoreKeepsAVoidRoundThroughRoundsWithoutUpdatesInEveryVersion(t *testin
 			for _, block := range ledger.Blocks[db.GetSize():] {
 				testutil.RequireNoError(t, restarted.applyBlocks([]delivery{{FeedItem: httpapi.FeedItem{Block: block}, source: &source{}}}))
 			}
-			testutil.RequireEqual(t, fmt.Sprint("expiry of round 1 with genesis version ", version), restarted.HasExpiredBlobs(1), isExpiryExpected)
+			testutil.RequireEqual(t, fmt.Sprint("expiry of round 1 with genesis version ", version), restarted.HasExpiredBlobs(protocol.DefaultTask, 1), isExpiryExpected)
 		}
 		ledger.AppendNext()
 		appendVoidRound(1, false)
@@ -104,8 +104,8 @@ func checkRebuiltStore(t *testing.T, lastRetention protocol.Retention) {
 	testutil.RequireEqual(t, "gap", db.GetGap(), nil)
 
 	restarted := testutil.RequireValue(New(Options{Network: ledger.Network, DB: db, Key: ledger.StoreKeys[0]}))
-	testutil.RequireEqual(t, "retained rounds after the start", restarted.GetRetainedRounds(), RetainedRounds{})
+	testutil.RequireEqual(t, "retained rounds after the start", restarted.GetRetention()[protocol.DefaultTask], RetainedRounds{})
 	ledger.AppendNext()
 	testutil.RequireNoError(t, restarted.applyBlocks([]delivery{{FeedItem: httpapi.FeedItem{Block: ledger.Blocks[height+1]}, source: &source{}}}))
-	testutil.RequireEqual(t, "retained rounds", restarted.GetRetainedRounds(), RetainedRounds{BlobsFrom: 3, ModelsFrom: 2})
+	testutil.RequireEqual(t, "retained rounds", restarted.GetRetention()[protocol.DefaultTask], RetainedRounds{BlobsFrom: 3, ModelsFrom: 2})
 }

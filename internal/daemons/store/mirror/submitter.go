@@ -225,7 +225,8 @@ func (s *Submitter) isObsolete(entry *protocol.Entry) bool {
 		id := getUpdateID(entry.Update)
 		return snapshot.State.Round.IsClosed(id.round) || s.mirror.FindUpdate(id.round, id.unit) != nil
 	case entry.Model != nil:
-		return entry.Model.Statement.Round < snapshot.State.Round.Number
+		round := &snapshot.SelectTask(entry.Model.Statement.Task).State.Round // This store has computed the model.
+		return entry.Model.Statement.Round < round.Number || round.Phase == protocol.PhaseFinished
 	default:
 		return s.mirror.CheckProposal(entry.Proposal) != nil
 	}

@@ -16,7 +16,8 @@ type View struct {
 	// later view only appends.
 	Updates []chain.Update
 
-	replaced chan struct{}
+	updatesByTask map[protocol.TaskName][]chain.Update
+	replaced      chan struct{}
 }
 
 type updateID struct {
@@ -80,7 +81,9 @@ func (m *Mirror) restoreView() {
 	for index := range updates {
 		m.updates[getUpdateID(updates[index].Certificate)] = &updates[index]
 	}
-	m.view.Store(&View{Snapshot: m.chain.GetSnapshot(), Updates: updates, replaced: make(chan struct{})})
+	view := &View{Snapshot: m.chain.GetSnapshot(), replaced: make(chan struct{})}
+	view.appendUpdates(updates)
+	m.view.Store(view)
 }
 
 // publishView announces durable blocks.
@@ -88,19 +91,18 @@ func (m *Mirror) publishView(results []*chain.Result) {
 	m.publishMutex.Lock()
 	defer m.publishMutex.Unlock()
 	previous := m.view.Load()
-	// Appending may share the array of the previous view, but only beyond its length.
-	view := &View{Updates: previous.Updates, replaced: make(chan struct{})}
+	view := &View{Updates: previous.Updates, updatesByTask: previous.updatesByTask, replaced: make(chan struct{})}
 	m.updatesMutex.Lock()
 	for _, result := range results {
 		view.Snapshot = result.Snapshot
-		view.Updates = append(view.Updates, result.Updates...)
+		view.appendUpdates(result.Updates)
 		for index := range result.Updates {
 			id := getUpdateID(result.Updates[index].Certificate)
 			m.updates[id] = &result.Updates[index]
 			m.wakeUpdateWaiter(id)
 		}
 		if result.HasOpenedRound {
-			view.Updates = nil
+			view.Updates, view.updatesByTask = nil, nil
 			clear(m.updates)
 		}
 	}

@@ -11,10 +11,10 @@ import (
 )
 
 // recomputeModel derives model from blobs. model is the result of one of the first
-// summaryCount summaries. If no peer serves its base model either, that is recomputed first.
-func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) error {
+// summaryCount summaries of task. If no peer serves its base model either, that is recomputed first.
+func (s *Syncer) recomputeModel(ctx context.Context, task protocol.TaskName, summaryCount uint64, model protocol.ModelHashes) error {
 	db := s.config.Mirror.GetDB()
-	summary, err := s.findProducingSummary(ctx, summaryCount, model)
+	summary, err := s.findProducingSummary(ctx, task, summaryCount, model)
 	if err != nil {
 		return err
 	}
@@ -31,11 +31,11 @@ func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model 
 		return err
 	}
 	if s.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), s.config.Peers.GetCommittee().GetMembers()) != nil {
-		if err := s.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
+		if err := s.recomputeModel(ctx, task, summary.Index, manifest.BaseModel); err != nil {
 			return err
 		}
 	}
-	s.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
+	s.config.Logger.Warn("recomputing a model that no peer serves", "task", task, "round", summary.Round, "model", model.Model)
 	base, closeBase, err := s.config.Models.OpenModel(manifest.BaseModel)
 	if err != nil {
 		return err
@@ -56,9 +56,9 @@ func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model 
 
 // findProducingSummary returns the aggregated round whose result the first summaryCount
 // summaries have kept since. A model that operators installed has no such round.
-func (s *Syncer) findProducingSummary(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
+func (s *Syncer) findProducingSummary(ctx context.Context, task protocol.TaskName, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
 	for end := summaryCount; end > 0 && ctx.Err() == nil; end-- {
-		summaries, err := s.config.Mirror.GetDB().ListSummaries(end-1, end)
+		summaries, err := s.config.Mirror.GetDB().SelectTask(task).ListSummaries(end-1, end)
 		if err != nil {
 			return nil, err
 		}

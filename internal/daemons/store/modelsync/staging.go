@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
@@ -26,27 +27,31 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	refusal := snapshot.CheckStaging(signed)
 	var schema *protocol.Schema
 	var err error
-	replacement := signed.Proposal.Action.ReplaceModel
+	replacement, task := signed.Proposal.Action.GetInstalledConfig(), snapshot.SelectTask(signed.Proposal.Task)
+	addedIndex := slices.IndexFunc(snapshot.ListAddedTasks(), func(added *protocol.AddTask) bool { return added.Model == *model })
 	switch {
 	case refusal == nil:
 		err = s.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: snapshot.ComputeLastValidRound(&signed.Proposal)})
 		if replacement != nil {
-			schema = &replacement.Config.Schema
+			schema = &replacement.Schema
 		}
-	case *model == snapshot.State.Round.BaseModel:
-		schema = &snapshot.Config.Schema
-	case snapshot.PendingModel != nil && *model == *snapshot.PendingModel:
-		schema, err = s.loadNextSchema(snapshot)
+	case addedIndex >= 0:
+		schema = &snapshot.ListAddedTasks()[addedIndex].Config.Schema
+	case task != nil && *model == task.State.Round.BaseModel:
+		schema = &task.Config.Schema
+	case task != nil && task.PendingModel != nil && *model == *task.PendingModel:
+		schema = &task.GetNextSettings().Config.Schema
 	default:
 		err = refusal
 	}
-	if schema != nil && replacement != nil && schema.HashWithoutEncodings() == replacement.Config.Schema.HashWithoutEncodings() {
-		schema = &replacement.Config.Schema // Its encodings, which may have changed since, determine the 8-bit copy.
+	if schema != nil && replacement != nil && schema.HashWithoutEncodings() == replacement.Schema.HashWithoutEncodings() {
+		schema = &replacement.Schema // Its encodings, which may have changed since, determine the 8-bit copy.
 	}
 	if err == nil && !s.hasIntactModel(*model) {
 		err = s.receiveModel(schema, *model, content)
 	}
-	if err == nil && replacement != nil && model.HasDitheredCopies() {
+	addition := signed.Proposal.Action.AddTask
+	if err == nil && replacement != nil && model.HasDitheredCopies() && (addition == nil || addition.Source == nil) {
 		err = protocol.Errorf(protocol.CodeInvalidValue, "replacement model %s has dithered copies, which only a round computes", hash)
 	}
 	if err != nil || refusal != nil {
@@ -119,7 +124,7 @@ func checkModelHashes(actual, expected protocol.ModelHashes) error {
 func (s *Syncer) StoreInitialModel(safetensors tensor.Content) error {
 	genesis, state := &s.config.Mirror.GetNetwork().Genesis, &s.config.Mirror.GetSnapshot().State
 	write := newInitialModelWriter(&genesis.Config.Schema, safetensors)
-	hasExpired := s.config.Mirror.GetRetainedRounds().ModelsFrom > 0 &&
+	hasExpired := s.config.Mirror.GetRetention()[protocol.DefaultTask].ModelsFrom > 0 &&
 		state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model
 	if !hasExpired && !s.config.Models.HasModel(genesis.Model) {
 		return s.storeModel(&genesis.Config.Schema, genesis.Model, write)

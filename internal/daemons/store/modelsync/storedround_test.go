@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // blockingFS blocks one call of Stat until released is closed.
@@ -43,7 +44,7 @@ func TestLateTaskOfAnEarlierRoundKeepsTheStoredRound(t *testing.T) {
 		models := testutil.RequireValue(modelfiles.Open(disk, "models", 0, logger))
 		syncer := modelsync.New(modelsync.Config{
 			Mirror: follower, Models: models,
-			WaitForComputation: func(context.Context, uint64) {}, Logger: logger,
+			WaitForComputation: func(context.Context, protocol.TaskName, uint64) {}, Logger: logger,
 		})
 		testutil.RequireNoError(t, syncer.StoreInitialModel(bytes.NewReader(cluster.Model.Model)))
 
@@ -52,9 +53,9 @@ func TestLateTaskOfAnEarlierRoundKeepsTheStoredRound(t *testing.T) {
 		defer releaseDisk()
 		testutil.WaitUntil(t, "the task of round 1 is blocked", func() bool { return !disk.shouldBlock.Load() })
 		cluster.CloseRound()
-		testutil.WaitUntil(t, "the task of round 2 has found the model", func() bool { return syncer.GetStoredRound() == 1 })
+		testutil.WaitUntil(t, "the task of round 2 has found the model", func() bool { return syncer.GetStoredRound(protocol.DefaultTask) == 1 })
 		releaseDisk()
 		stopSyncer()
-		testutil.RequireEqual(t, "stored round", syncer.GetStoredRound(), 1)
+		testutil.RequireEqual(t, "stored round", syncer.GetStoredRound(protocol.DefaultTask), 1)
 	})
 }

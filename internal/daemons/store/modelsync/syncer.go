@@ -17,7 +17,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -42,18 +41,18 @@ type Config struct {
 	Models   *modelfiles.Store
 	Blobs    *runningsums.BlobSource
 	Observer peers.Observer
-	// WaitForComputation returns when this store no longer computes the model of a round before
+	// WaitForComputation returns when this store no longer computes the model of task in a round before
 	// round, or when ctx ends.
-	WaitForComputation func(ctx context.Context, round uint64)
+	WaitForComputation func(ctx context.Context, task protocol.TaskName, round uint64)
 	Logger             *slog.Logger
 }
 
-// Syncer keeps the current and the pending model. It is safe for concurrent use.
+// Syncer keeps the current and the pending model of each task. It is safe for concurrent use.
 type Syncer struct {
 	config Config
-	// storedModelMutex orders the writers of storedModel.
+	// storedModelMutex orders the writers of storedModels.
 	storedModelMutex sync.Mutex
-	storedModel      atomic.Pointer[storedModel]
+	storedModels     mirror.TaskMap[atomic.Pointer[storedModel]]
 	stagingCount     atomic.Int32
 }
 
@@ -63,8 +62,9 @@ func New(config Config) *Syncer { return &Syncer{config: config} }
 // Run follows the ledger until ctx ends, and then returns nil.
 func (s *Syncer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { mirror.RestartOnChange(ctx, s.config.Mirror, mirror.GetRoundNumber, s.keepBaseModel) })
-	tasks.Go(func() { mirror.RestartOnChange(ctx, s.config.Mirror, getPendingModel, s.keepPendingModel) })
+	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, mirror.GetRoundNumber, s.keepBaseModel) })
+	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, getPendingModel, s.keepPendingModel) })
+	tasks.Go(func() { mirror.RestartOnChange(ctx, s.config.Mirror, getAddedTaskKey, s.keepAddedModels) })
 	tasks.Wait()
 	return nil
 }
@@ -123,19 +123,19 @@ func (s *Syncer) downloadModelFile(ctx context.Context, file ModelFile, preferre
 // keepBaseModel keeps the base model of the round of snapshot on disk. If no peer serves it,
 // it recomputes the model while it continues to ask.
 func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
-	round := &snapshot.State.Round
+	task, round := snapshot.State.Task, &snapshot.State.Round
 	files := ListModelFiles(round.BaseModel, &snapshot.Config.Schema)
 	computationContext, cancelWait := context.WithTimeout(ctx, computationTimeout)
-	s.config.WaitForComputation(computationContext, round.Number)
+	s.config.WaitForComputation(computationContext, task, round.Number)
 	cancelWait()
-	signers := s.findModelSigners(round.OpenHeight)
+	signers := s.findModelSigners(round)
 	for ctx.Err() == nil {
 		var recomputation sync.WaitGroup
 		recomputationContext, cancel := context.WithCancel(ctx)
 		startRecomputation := sync.OnceFunc(func() {
 			recomputation.Go(func() {
 				_ = hedge.RetryUntilSuccess(recomputationContext, s.config.Logger, "recompute model", func() error { // Fails only with its context.
-					return s.recomputeModel(recomputationContext, snapshot.State.SummaryCount, round.BaseModel)
+					return s.recomputeModel(recomputationContext, task, snapshot.State.SummaryCount, round.BaseModel)
 				})
 			})
 		})
@@ -143,7 +143,7 @@ func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 		err := hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the current model", func() error {
 			err := s.fetchModelFiles(ctx, files, signers)
 			if err != nil && !hasSearchedDisk {
-				hasSearchedDisk = s.findStoredModel(ctx, snapshot.State.SummaryCount) == nil && s.config.Mirror.GetDB().GetGap() == nil
+				hasSearchedDisk = s.findStoredModel(ctx, task, snapshot.State.SummaryCount) == nil && s.config.Mirror.GetDB().GetGap() == nil
 			}
 			if protocol.GetErrorCode(err) == protocol.CodeDiskFull || vfs.IsNoSpaceError(err) {
 				startTime = time.Now() // The peers may well serve the model.
@@ -155,7 +155,7 @@ func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 		cancel()
 		recomputation.Wait()
 		if err == nil {
-			s.recordStoredModel(&storedModel{round: max(round.Number, 1) - 1, summaryCount: snapshot.State.SummaryCount, model: round.BaseModel})
+			s.recordStoredModel(task, &storedModel{round: max(round.Number, 1) - 1, summaryCount: snapshot.State.SummaryCount, model: round.BaseModel})
 		}
 		s.waitForLostFile(ctx, files)
 	}
@@ -170,26 +170,31 @@ func getPendingModel(snapshot *chain.Snapshot) protocol.ModelHashes {
 
 // keepPendingModel keeps the target of a rollback or replacement on disk until its round opens.
 func (s *Syncer) keepPendingModel(ctx context.Context, snapshot *chain.Snapshot) {
-	for snapshot.PendingModel != nil && ctx.Err() == nil {
-		var files []ModelFile
-		_ = hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the pending model", func() error { // Fails only with ctx.
-			schema, err := s.loadNextSchema(snapshot)
-			if err != nil {
-				return err
-			}
-			files = ListModelFiles(*snapshot.PendingModel, schema)
-			return s.fetchModelFiles(ctx, files, s.config.Peers.GetCommittee().GetMembers())
-		})
-		s.waitForLostFile(ctx, files)
+	if snapshot.PendingModel != nil {
+		s.keepModelFiles(ctx, ListModelFiles(*snapshot.PendingModel, &snapshot.GetNextSettings().Config.Schema))
 	}
 }
 
-func (s *Syncer) loadNextSchema(snapshot *chain.Snapshot) (*protocol.Schema, error) {
-	config, err := ledgerdb.LoadObject[protocol.Config](s.config.Mirror.GetDB(), snapshot.Governance.NextConfig)
-	if err != nil {
-		return nil, err
+func getAddedTaskKey(snapshot *chain.Snapshot) [2]uint64 {
+	return [2]uint64{snapshot.State.Round.Number, uint64(len(snapshot.ListAddedTasks()))}
+}
+
+// keepAddedModels keeps the initial models of the tasks that start with the next round.
+func (s *Syncer) keepAddedModels(ctx context.Context, snapshot *chain.Snapshot) {
+	var keepers sync.WaitGroup
+	defer keepers.Wait()
+	for _, added := range snapshot.ListAddedTasks() {
+		keepers.Go(func() { s.keepModelFiles(ctx, ListModelFiles(added.Model, &added.Config.Schema)) })
 	}
-	return &config.Schema, nil
+}
+
+func (s *Syncer) keepModelFiles(ctx context.Context, files []ModelFile) {
+	for ctx.Err() == nil {
+		_ = hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the pending model", func() error { // Fails only with ctx.
+			return s.fetchModelFiles(ctx, files, s.config.Mirror.GetSnapshot().GetCommittee().GetMembers())
+		})
+		s.waitForLostFile(ctx, files)
+	}
 }
 
 func (s *Syncer) fetchModelFiles(ctx context.Context, files []ModelFile, preferredDepots protocol.DepotSet) error {
@@ -215,12 +220,12 @@ func (s *Syncer) waitForLostFile(ctx context.Context, files []ModelFile) {
 	watchers.Wait()
 }
 
-// findModelSigners returns the depots that attested a model in the block at height. They
+// findModelSigners returns the depots that attested the base model in the block that opened round. They
 // have its files, while other depots may still be fetching them.
-func (s *Syncer) findModelSigners(height uint64) protocol.DepotSet {
-	if committed, err := s.config.Mirror.GetDB().GetBlock(height); err == nil {
+func (s *Syncer) findModelSigners(round *protocol.Round) protocol.DepotSet {
+	if committed, err := s.config.Mirror.GetDB().GetBlock(round.OpenHeight); err == nil {
 		for _, entry := range committed.Block.Entries {
-			if entry.Model != nil {
+			if entry.Model != nil && entry.Model.Statement.Model == round.BaseModel {
 				return entry.Model.Attestations.Signers
 			}
 		}

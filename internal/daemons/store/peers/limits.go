@@ -1,13 +1,18 @@
 package peers
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // Limits on connections.
 const (
 	// maxBulkConnections bounds the concurrent bulk requests to one store.
 	maxBulkConnections = 64
-	// maxControlConnections bounds the concurrent control requests to one store.
-	maxControlConnections = 16
+	// maxControlConnections bounds the concurrent control requests to one store. Each task holds a stream of
+	// attestations, and briefly that of its previous manifest.
+	maxControlConnections = 14 + 2*protocol.MaxTaskCount
 	// stallTimeout limits the time without progress of a request.
 	stallTimeout = 10 * time.Second
 )

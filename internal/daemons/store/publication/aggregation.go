@@ -79,7 +79,7 @@ func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapsho
 		a.sets[holders] = set
 	}
 	a.exchange = sumexchange.New(sumexchange.Config{
-		Committee:  a.config.Peers.GetCommittee(),
+		Committee:  snapshot.GetCommittee(),
 		DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes, MinExchangedSize: int64(minSummedCount) * blobSize,
 	})
 	return a
@@ -154,8 +154,9 @@ func (a *aggregation) executeStep(ready *sumexchange.Ready, foreignCount int) {
 		})
 	}
 	if ready.Certificate != nil {
-		if err := a.config.SubmitEntry(protocol.Entry{Model: ready.Certificate}); err != nil && mirror.GetRoundNumber(a.config.Mirror.GetSnapshot()) == a.manifest.Round {
-			a.config.Logger.Error("model certificate was not submitted", "round", a.manifest.Round, "error", err)
+		if err := a.config.SubmitEntry(protocol.Entry{Model: ready.Certificate}); err != nil &&
+			mirror.GetRoundNumber(a.config.Mirror.GetSnapshot().SelectTask(a.manifest.Task)) == a.manifest.Round {
+			a.config.Logger.Error("model certificate was not submitted", "task", a.manifest.Task, "round", a.manifest.Round, "error", err)
 		}
 	}
 }

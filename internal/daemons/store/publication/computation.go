@@ -173,10 +173,11 @@ func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
 		return nil
 	}
 	hashes := current.draft.Hashes
-	a.publishAttestation(&sumexchange.Attestation{Model: &protocol.ModelStatement{Round: round,
-		Manifest: a.offers.manifestHash, Model: hashes}})
+	statement := &protocol.ModelStatement{Round: round, Manifest: a.offers.manifestHash, Model: hashes}
+	statement.Task = a.manifest.Task
+	a.publishAttestation(&sumexchange.Attestation{Model: statement})
 	a.metrics.attestationSeconds.Observe(time.Since(startTime).Seconds())
-	a.config.Logger.Info("attested model", "round", round, "model", hashes.Model, "included_count", len(total.updates),
+	a.config.Logger.Info("attested model", "task", a.manifest.Task, "round", round, "model", hashes.Model, "included_count", len(total.updates),
 		"holder_set_count", len(a.sets)-1, "sum_duration", sumDuration, "duration", time.Since(startTime))
 	return nil
 }

@@ -115,7 +115,7 @@ func (p *Publisher) StreamAttestations(ctx context.Context, manifest protocol.Ha
 
 // GetEncodedSum returns the content of PatternSum.
 func (p *Publisher) GetEncodedSum(manifest protocol.Hash, holders protocol.DepotSet) (*EncodedSum, error) {
-	if current := p.currentOffers.Load(); current != nil && current.manifestHash == manifest {
+	if current := p.findOffers(manifest); current != nil {
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		if sum, isOffered := current.sums[holders]; isOffered {

@@ -9,6 +9,8 @@
 // manifest, up to model files that lack only their names. The cutoff then leaves only the work that changed.
 // A further update cancels a speculation between two tiles.
 //
+// Each task has its own running sums, exchange and model, so one that lacks content delays no other.
+//
 // Only model files are written to disk. Every sum is checked against the manifest or against
 // three signatures, so a crash at any point leads to the same model.
 //
@@ -26,6 +28,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
@@ -72,15 +75,36 @@ type Publisher struct {
 	metrics *metrics
 	blobs   *runningsums.BlobSource
 
-	// currentOffers belongs to the latest aggregation, and may outlast it.
-	currentAggregation atomic.Pointer[aggregation]
-	currentOffers      atomic.Pointer[offers]
+	// passMemory bounds the running sums that all tasks extend at once.
+	passMemory         *semaphore.Weighted
+	taskStates         mirror.TaskMap[taskState]
 	aggregationChanges notify.Signal
+}
+
+// taskState holds the latest aggregation of a task, and its offers, which may outlast it.
+type taskState struct {
+	aggregation atomic.Pointer[aggregation]
+	offers      atomic.Pointer[offers]
+}
+
+// roundKey changes when the work of a task starts anew. The store keys change within the round of an overdue task.
+type roundKey struct {
+	number    uint64
+	storeKeys protocol.DepotKeys
+	isVoid    bool
+}
+
+// getRoundKey does not change when a model is certified, so slower stores finish their computation while the
+// round waits for other tasks.
+func getRoundKey(snapshot *chain.Snapshot) roundKey {
+	round := &snapshot.State.Round
+	return roundKey{round.Number, *snapshot.StoreKeys, round.Phase == protocol.PhaseFinished && snapshot.CertifiedModel == nil}
 }
 
 // New returns a publisher, after storing config.InitialModel if the ledger still needs it.
 func New(config Config) (*Publisher, error) {
 	p := &Publisher{config: config, metrics: newMetrics(config.Peers.GetCommittee(), config.Registerer, config.Logger)}
+	p.passMemory = runningsums.NewMemoryLimit()
 	p.blobs = &runningsums.BlobSource{Blobs: config.Blobs, Peers: config.Peers, OnDamagedBlob: config.OnDamagedBlob, Observer: p.metrics, Logger: config.Logger}
 	p.ModelSyncer = modelsync.New(modelsync.Config{
 		Key: config.Key, Mirror: config.Mirror, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,
@@ -97,21 +121,22 @@ func New(config Config) (*Publisher, error) {
 
 // Run follows the ledger until ctx ends, and then returns nil.
 func (p *Publisher) Run(ctx context.Context) error {
-	mirror.RestartOnChange(ctx, p.config.Mirror, mirror.GetRoundNumber, func(roundContext context.Context, snapshot *chain.Snapshot) {
+	mirror.RestartForEachTask(ctx, p.config.Mirror, getRoundKey, func(roundContext context.Context, snapshot *chain.Snapshot) {
 		retentionContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		context.AfterFunc(roundContext, func() { time.AfterFunc(offerRetention, cancel) })
 		if retained := p.processRound(retentionContext, roundContext, snapshot); retained != nil {
 			_ = notify.WaitForChannel(retentionContext, retained.withdrawn) // Either end withdraws the offers.
-			p.withdrawOffers(retained)
+			p.taskStates.GetValue(snapshot.State.Task).withdrawOffers(retained)
 		}
 	})
 	return nil
 }
 
-// roundWork is what the aggregations of one round share.
+// roundWork is what the aggregations of one round of a task share.
 type roundWork struct {
-	number      uint64
+	task        protocol.TaskName
+	key         roundKey
 	self        peers.Peer
 	accumulator *runningsums.Accumulator
 	writer      modelWriter
@@ -124,13 +149,14 @@ type roundWork struct {
 func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *chain.Snapshot) *offers {
 	// Keys change only when a round opens. A new or retired store has no part in the round.
 	self, isMember := p.config.Peers.GetSelf()
-	if !isMember {
+	if !isMember || getRoundKey(snapshot).isVoid || snapshot.State.Round.Phase == protocol.PhaseIdle {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	work := &roundWork{number: mirror.GetRoundNumber(snapshot), self: self, writer: modelWriter{ctx: ctx}}
+	work := &roundWork{task: snapshot.State.Task, key: getRoundKey(snapshot), self: self, writer: modelWriter{ctx: ctx}}
 	work.accumulator = runningsums.NewAccumulator(runningsums.Config{
-		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex, Round: work.number, Schema: &snapshot.Config.Schema,
+		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex,
+		Task: work.task, Round: work.key.number, Schema: &snapshot.Config.Schema, Memory: p.passMemory,
 		DueTime: getSpeculationTime(&snapshot.State.Round), OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
 		Scheduler: tiles.NewScheduler(ctx),
 	})
@@ -152,30 +178,41 @@ func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *ch
 // startAggregation runs current with the results of previous, and directs the requests of peers to it.
 func (p *Publisher) startAggregation(ctx, roundContext context.Context, work *roundWork, current, previous *aggregation) {
 	current.reuseResults(previous)
-	p.currentAggregation.Store(current)
-	if replaced := p.currentOffers.Swap(current.offers); replaced != nil {
+	state := p.taskStates.GetValue(work.task)
+	state.aggregation.Store(current)
+	if replaced := state.offers.Swap(current.offers); replaced != nil {
 		replaced.withdraw()
 	}
 	p.aggregationChanges.Broadcast()
 	work.tasks.Go(func() {
 		current.run(ctx, roundContext)
-		p.currentAggregation.CompareAndSwap(current, nil)
+		state.aggregation.CompareAndSwap(current, nil)
 		if current.isSpeculative() {
-			p.withdrawOffers(current.offers)
+			state.withdrawOffers(current.offers)
 		}
 	})
 }
 
-func (p *Publisher) withdrawOffers(withdrawn *offers) {
-	if p.currentOffers.CompareAndSwap(withdrawn, nil) {
+func (s *taskState) withdrawOffers(withdrawn *offers) {
+	if s.offers.CompareAndSwap(withdrawn, nil) {
 		withdrawn.withdraw()
 	}
 }
 
-func (p *Publisher) waitForComputation(ctx context.Context, round uint64) {
-	if previous := p.currentAggregation.Load(); previous != nil && previous.manifest.Round < round {
+func (p *Publisher) waitForComputation(ctx context.Context, task protocol.TaskName, round uint64) {
+	if previous := p.taskStates.GetValue(task).aggregation.Load(); previous != nil && previous.manifest.Round < round {
 		_ = notify.WaitForChannel(ctx, previous.computationEnded) // Fails only with ctx.
 	}
+}
+
+// findOffers returns nil unless manifest is the latest of a task.
+func (p *Publisher) findOffers(manifest protocol.Hash) *offers {
+	for state := range p.taskStates.All {
+		if current := state.offers.Load(); current != nil && current.manifestHash == manifest {
+			return current
+		}
+	}
+	return nil
 }
 
 // waitForOffers waits briefly, because a peer may see the cutoff before this store.
@@ -183,8 +220,8 @@ func (p *Publisher) waitForOffers(ctx context.Context, manifest protocol.Hash) (
 	ctx, cancel := context.WithTimeout(ctx, aggregationWaitTimeout)
 	defer cancel()
 	if p.aggregationChanges.WaitUntil(ctx, func() bool {
-		current = p.currentOffers.Load()
-		return current != nil && current.manifestHash == manifest
+		current = p.findOffers(manifest)
+		return current != nil
 	}) != nil {
 		return nil, protocol.Errorf(protocol.CodeNotYetAvailable, "store is not aggregating manifest %s", manifest)
 	}
@@ -193,8 +230,10 @@ func (p *Publisher) waitForOffers(ctx context.Context, manifest protocol.Hash) (
 
 func (p *Publisher) waitForAggregation(ctx context.Context, manifest protocol.Hash) (*aggregation, error) {
 	expected, err := p.waitForOffers(ctx, manifest)
-	if current := p.currentAggregation.Load(); current != nil && current.offers == expected {
-		return current, nil
+	for state := range p.taskStates.All {
+		if current := state.aggregation.Load(); current != nil && current.offers == expected {
+			return current, nil
+		}
 	}
 	return nil, cmp.Or[error](err, errAggregationFinished)
 }

@@ -22,9 +22,9 @@ func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (
 	var previous *aggregation
 	idleDelay := speculationIdleDelay
 	for {
-		view, _ := p.config.Mirror.Watch()
+		view, _ := p.config.Mirror.WatchTask(work.task)
 		snapshot := view.Snapshot
-		if ctx.Err() != nil || mirror.GetRoundNumber(snapshot) != work.number {
+		if ctx.Err() != nil || getRoundKey(snapshot) != work.key {
 			return nil, nil
 		}
 		if previous != nil {
@@ -61,7 +61,7 @@ func countIncludedUpdates(updates []chain.Update) (count int) {
 // waitForUpdateOrCutoff also returns when the round of view or ctx ends.
 func (p *Publisher) waitForUpdateOrCutoff(ctx context.Context, view *mirror.View) {
 	for {
-		next, changed := p.config.Mirror.Watch()
+		next, changed := p.config.Mirror.WatchTask(view.Snapshot.State.Task)
 		if len(next.Updates) != len(view.Updates) || next.Snapshot.Manifest != nil || notify.WaitForChannel(ctx, changed) != nil {
 			return
 		}

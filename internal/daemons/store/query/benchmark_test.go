@@ -54,13 +54,13 @@ func BenchmarkQueries(b *testing.B) {
 		b.Run(fmt.Sprint("rounds=", roundCount), func(b *testing.B) {
 			source, unitKey := buildLongLedger(roundCount)
 			service := openService(b, source, vfs.Default, b.TempDir())
-			ledger := service.getLedger()
+			ledger := service.getDefaultLedger()
 			current, height := ledger.snapshot.State.Round.Number, ledger.snapshot.Header.Height
 			for _, query := range []struct {
 				name    string
 				execute func() (any, error)
 			}{
-				{"overview", func() (any, error) { return service.GetOverview(), nil }},
+				{"overview", func() (any, error) { return service.getDefaultLedger().GetOverview(), nil }},
 				{"series", func() (any, error) { return ledger.SampleSeries(math.MaxUint64) }},
 				{"rounds", func() (any, error) { return ledger.ListSummaries(Position{End: uint64(roundCount / 2)}) }},
 				{"finished_round", func() (any, error) { return ledger.DescribeRound(current-1, FilterIncluded, 0) }},
@@ -72,11 +72,21 @@ func BenchmarkQueries(b *testing.B) {
 				{"search_unknown_hash", func() (any, error) { return ledger.Search("0123456789abcdef", 0, current) }},
 				{"unit_rounds", func() (any, error) { return ledger.ListUnitRounds(unitKey, newestPosition) }},
 				{"events", func() (any, error) { return ledger.ListEvents(newestPosition, "") }},
-				{"events_cold", func() (any, error) { service.history.current = history{}; return ledger.ListEvents(newestPosition, "") }},
+				{"events_cold", func() (any, error) {
+					service.histories.GetValue(protocol.DefaultTask).current = history{}
+					return ledger.ListEvents(newestPosition, "")
+				}},
 				{"faults", func() (any, error) { service.faultLists.Purge(); return ledger.ListFaultyUnits(1, 0) }},
-				{"faults_cold", func() (any, error) { service.activity = activityIndex{}; return nil, ledger.advanceActivity() }},
-				{"faults_csv", func() (any, error) { return nil, service.WriteFaultyUnits(b.Context(), io.Discard, 1) }},
-				{"rounds_csv", func() (any, error) { return nil, service.WriteRounds(b.Context(), io.Discard, math.MaxUint64) }},
+				{"faults_cold", func() (any, error) {
+					*service.activities.GetValue(protocol.DefaultTask) = activityIndex{}
+					return nil, ledger.advanceActivity()
+				}},
+				{"faults_csv", func() (any, error) {
+					return nil, service.WriteFaultyUnits(b.Context(), protocol.DefaultTask, io.Discard, 1)
+				}},
+				{"rounds_csv", func() (any, error) {
+					return nil, service.WriteRounds(b.Context(), protocol.DefaultTask, io.Discard, math.MaxUint64)
+				}},
 				// The alternative to sampling the series; see journal/explorer.md.
 				{"all_summaries", func() (any, error) { return ledger.db.ListSummaries(0, ledger.snapshot.State.SummaryCount) }},
 			} {

@@ -49,8 +49,10 @@ func formatIf(isPresent bool, text string) string {
 
 // writeRows encodes the rows that listRows adds within one query, and writes them after it, so that a slow
 // writer delays no other query and holds only the encoded bytes.
-func (s *Service) writeRows(ctx context.Context, writer io.Writer, listRows func(ledger *Ledger, addRow func(...string)) error) error {
-	encoded, err := Execute(ctx, s, func(ledger *Ledger) ([]byte, error) {
+func (s *Service) writeRows(ctx context.Context, task protocol.TaskName, writer io.Writer,
+	listRows func(ledger *Ledger, addRow func(...string)) error,
+) error {
+	encoded, err := Execute(ctx, s, task, func(ledger *Ledger) ([]byte, error) {
 		var buffer bytes.Buffer
 		rows := csv.NewWriter(&buffer)
 		err := listRows(ledger, func(cells ...string) { _ = rows.Write(cells) }) // A bytes.Buffer does not fail.
@@ -64,8 +66,8 @@ func (s *Service) writeRows(ctx context.Context, writer io.Writer, listRows func
 }
 
 // WriteFaultyUnits writes all of ListFaultyUnits as CSV.
-func (s *Service) WriteFaultyUnits(ctx context.Context, writer io.Writer, minMissedCount uint64) error {
-	return s.writeRows(ctx, writer, func(ledger *Ledger, addRow func(...string)) error {
+func (s *Service) WriteFaultyUnits(ctx context.Context, task protocol.TaskName, writer io.Writer, minMissedCount uint64) error {
+	return s.writeRows(ctx, task, writer, func(ledger *Ledger, addRow func(...string)) error {
 		units, err := ledger.listFaultyUnits(minMissedCount)
 		addRow(byteOrderMark+"key", "name", "condition", "cause", "missed_rounds", "release", "last_update_round", "last_update_time", "last_report_round")
 		for index := range units {
@@ -87,14 +89,18 @@ var roundColumns = []string{
 
 // WriteRounds writes the last length summaries as CSV, oldest first. Each batch is a separate query,
 // so a long ledger delays no other reader.
-func (s *Service) WriteRounds(ctx context.Context, writer io.Writer, length uint64) (err error) {
+func (s *Service) WriteRounds(ctx context.Context, task protocol.TaskName, writer io.Writer, length uint64) (err error) {
 	if s.mirror.GetDB().GetGap() != nil {
 		return ledgerdb.ErrIncomplete
 	}
-	count := s.mirror.GetSnapshot().State.SummaryCount
+	current, err := s.GetLedger(task)
+	if err != nil {
+		return err
+	}
+	count := current.snapshot.State.SummaryCount
 	firstIndex := count - min(count, length)
 	for start := firstIndex; err == nil && (start == firstIndex || start < count); start += summaryBatchLength {
-		err = s.writeRows(ctx, writer, func(ledger *Ledger, addRow func(...string)) error {
+		err = s.writeRows(ctx, task, writer, func(ledger *Ledger, addRow func(...string)) error {
 			if start == firstIndex {
 				addRow(roundColumns...)
 			}
@@ -102,7 +108,7 @@ func (s *Service) WriteRounds(ctx context.Context, writer io.Writer, length uint
 			if err != nil {
 				return err
 			}
-			summaries, err := ledger.db.ListSummaries(start, min(count, start+summaryBatchLength))
+			summaries, err := ledger.summaries.ListSummaries(start, min(count, start+summaryBatchLength))
 			for index := range summaries {
 				summary := &summaries[index]
 				isDiscarded := summary.Outcome == protocol.OutcomeAggregated && indexed.findDiscardingEvent(summary.Round) != nil

@@ -68,14 +68,14 @@ func TestEventsNameSignersAndDiscardedRounds(t *testing.T) {
 	for _, result := range source.Results {
 		testutil.RequireValue(incremental.advanceTo(ledger.db, result.Snapshot))
 	}
-	testutil.RequireEqual(t, "events indexed block by block", incremental.current.events, ledger.history.current.events)
+	testutil.RequireEqual(t, "events indexed block by block", incremental.current.events, ledger.histories.GetValue(protocol.DefaultTask).current.events)
 }
 
 func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := openLedger(t, buildGovernedLedger())
 		var output strings.Builder
-		testutil.RequireNoError(t, ledger.WriteRounds(t.Context(), &output, math.MaxUint64))
+		testutil.RequireNoError(t, ledger.WriteRounds(t.Context(), protocol.DefaultTask, &output, math.MaxUint64))
 		testutil.RequireEqual(t, "row of round 12", strings.Split(output.String(), "\n")[12],
 			"12,12,2027-01-15T08:02:00Z,aggregated,,30,30,30,1.0000,1,"+testchain.DeriveModel(12).Model.String()+",8,no_worse,released,60,0.9048,8,false")
 		testutil.RequireEqual(t, "discarded rounds", strings.Count(output.String(), ",true\n"), 7)
@@ -94,7 +94,7 @@ func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "metrics", actual, map[string]float64{
 			"network_health too_few_stores stalled": 1, "network_validators": 0, "network_stores": 0,
-			"round_sampled_units": 30, "round_saved_updates": 30, "round_participation_ratio": 1, "round_median_loss": 1,
+			"task_overdue_rounds": 0, "round_sampled_units": 30, "round_saved_updates": 30, "round_participation_ratio": 1, "round_median_loss": 1,
 			"release_verdict no_worse": 0, "release_verdict clearly_better": 0, "release_verdict ungated": 0, "release_verdict not_better": 0, "release_verdict too_few_scores": 0,
 			"release_round": 8, "release_verdict clearly_worse": 1, "release_scores": 60, "release_held_out_loss_ratio": math.Exp(1),
 			"release_event_timestamp_seconds release": 1_800_000_120.001, "release_event_timestamp_seconds return": 1_800_000_200.001,
@@ -108,9 +108,9 @@ func TestHistoryIsBuiltWithoutAReader(t *testing.T) {
 		ledger := openLedger(t, buildGovernedLedger())
 		testutil.RunUntilCleanup(t, ledger.Run)
 		testutil.WaitUntil(t, "the history has 4 events", func() bool {
-			ledger.history.mutex.Lock()
-			defer ledger.history.mutex.Unlock()
-			return len(ledger.history.current.events) == 4
+			ledger.histories.GetValue(protocol.DefaultTask).mutex.Lock()
+			defer ledger.histories.GetValue(protocol.DefaultTask).mutex.Unlock()
+			return len(ledger.histories.GetValue(protocol.DefaultTask).current.events) == 4
 		})
 	})
 }
@@ -168,7 +168,7 @@ func TestReplacedRollbackDiscardsNothing(t *testing.T) {
 	height := appendRollback(source, 1, 1)
 	appendRollback(source, 3, 3)
 	ledger := openLedger(t, source)
-	before := testutil.RequireValue(ledger.history.advanceTo(ledger.db, source.Results[height].Snapshot))
+	before := testutil.RequireValue(ledger.histories.GetValue(protocol.DefaultTask).advanceTo(ledger.db, source.Results[height].Snapshot))
 	events := testutil.RequireValue(ledger.ListEvents(newestPosition, "")).Items
 	expected := "roll back to the model of round 1; training never used that model, because the proposal at height " + formatNumber(height+1) + " replaced it"
 	testutil.RequireEqual(t, "descriptions", []string{events[0].Description, events[1].Description, before.events[0].Description}, []string{

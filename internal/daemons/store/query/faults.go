@@ -68,11 +68,11 @@ type unitActivity struct {
 }
 
 func (l *Ledger) advanceActivity() error {
-	index, count := &l.activity, l.snapshot.State.SummaryCount
+	index, count := l.activity, l.snapshot.State.SummaryCount
 	if start := count - min(count, activityWindow); index.units == nil || index.summaryCount < start {
 		*index = activityIndex{summaryCount: start, units: map[protocol.PublicKey]unitActivity{}}
 	}
-	summaries, err := l.db.ListSummaries(index.summaryCount, count)
+	summaries, err := l.summaries.ListSummaries(index.summaryCount, count)
 	for _, summary := range summaries {
 		if summary.SampledCount > 0 {
 			manifest, err := ledgerdb.LoadObject[protocol.Manifest](l.db, summary.Manifest)
@@ -138,7 +138,7 @@ func (i *activityIndex) excuseFirstMisses() {
 func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (UnitHealth, error) {
 	status, activity := unitreports.UnitStatus{Report: l.reports.FindReport(key)}, l.activity.units[key]
 	health := UnitHealth{Unit: l.getUnit(key), Condition: ConditionNew, MissedCount: activity.missedCount, OutageCount: activity.outageCount}
-	locations, err := l.db.ListUnitUpdates(key, l.snapshot.State.Round.Number, 1)
+	locations, err := l.db.ListUnitUpdates(key, l.getNetworkRound(), 1)
 	if len(locations) > 0 {
 		status.LastUpdateRound, health.LastUpdateRound, health.Condition = locations[0].Round, locations[0].Round, ConditionReporting
 	}
@@ -146,7 +146,7 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 	if status.Report != nil {
 		health.LastReportRound = status.Report.Round
 	}
-	hasMissedReport := l.snapshot.State.Round.Number > health.LastReportRound+protocol.UnitReportInterval+reportDelayRounds
+	hasMissedReport := l.getNetworkRound() > health.LastReportRound+protocol.UnitReportInterval+reportDelayRounds
 	cause := status.GetFailureCause()
 	// A unit cannot tell its own link from an outage of the depots, and may need a round to recover from that.
 	if cause == protocol.CauseLink && activity.missedCount <= min(activity.outageCount, 1) {
@@ -188,11 +188,15 @@ func (l *Ledger) addUpdateTimes(units []UnitHealth) error {
 	for index := range units {
 		round := units[index].LastUpdateRound
 		if _, isKnown := times[round]; !isKnown {
-			summary, err := l.db.FindSummary(round)
-			if err != nil {
-				return err
+			// The default task has been in every round. While it is overdue, its deadline stands for the later ones.
+			state := &l.view.Snapshot.SelectTask(protocol.DefaultTask).State
+			if times[round] = state.ToWallTime(state.Round.Deadline); round < state.Round.Number {
+				summary, err := l.db.FindSummary(round)
+				if err != nil {
+					return err
+				}
+				times[round] = summary.GetWallTime()
 			}
-			times[round] = summary.GetWallTime()
 		}
 		units[index].LastUpdateTime = times[round]
 	}
@@ -212,7 +216,10 @@ func (l *Ledger) describeUnitHealth(key protocol.PublicKey) (*UnitHealth, error)
 }
 
 // faultListID identifies a cached result of listFaultyUnits.
-type faultListID struct{ round, minMissedCount uint64 }
+type faultListID struct {
+	task                  protocol.TaskName
+	round, minMissedCount uint64
+}
 
 // listFaultyUnits returns the active units that are failing or silent, by name. The list changes
 // once per round, and the caller must not modify it.
@@ -220,7 +227,7 @@ func (l *Ledger) listFaultyUnits(minMissedCount uint64) ([]UnitHealth, error) {
 	if minMissedCount == 0 {
 		return nil, protocol.Errorf(protocol.CodeInvalidValue, "min_missed is 0, expected at least 1")
 	}
-	id := faultListID{l.snapshot.State.Round.Number, minMissedCount}
+	id := faultListID{l.task, l.getNetworkRound(), minMissedCount}
 	if units, isCached := l.faultLists.Get(id); isCached {
 		return units, nil
 	}

@@ -33,7 +33,7 @@ func TestSilentAndFailingUnitsHaveTheirCause(t *testing.T) {
 		units[26].Key: {Round: 7, LastFailure: protocol.UnitFailure{Round: 7, Cause: protocol.CauseData}, Software: protocol.Software{Release: "=1+1"}},
 	}
 	var output strings.Builder
-	testutil.RequireNoError(t, ledger.WriteFaultyUnits(t.Context(), &output, DefaultMinMissedCount))
+	testutil.RequireNoError(t, ledger.WriteFaultyUnits(t.Context(), protocol.DefaultTask, &output, DefaultMinMissedCount))
 	testutil.RequireEqual(t, "rows", strings.Split(output.String(), "\n")[1:], []string{
 		units[26].Key.String() + ",stop-26,failing,data,5,'=1+1,1,2027-01-15T08:00:10Z,7",
 		units[27].Key.String() + ",stop-27,failing,l2_bound,0,,7,2027-01-15T08:01:10Z,",

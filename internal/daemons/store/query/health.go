@@ -102,7 +102,12 @@ func (c *HealthCollector) observeLedger() *diagnosis.Observation {
 	if parent, err := db.GetHeader(max(1, snapshot.Header.Height) - 1); err == nil {
 		observation.ParentTime = parent.Time
 	}
-	observation.LastSummary, _ = findLastSampledSummary(db, &snapshot.State)
+	for _, task := range snapshot.ListTasks() { // The last round of a paused task says nothing about the network.
+		if observation.LastSummary == nil && task.GetTaskSpec().Status == protocol.TaskActive {
+			observation.LastSummary, _ = findLastSampledSummary(db, &task.State)
+			observation.Parameters = &task.Config.Parameters
+		}
+	}
 	return observation
 }
 

@@ -12,9 +12,10 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// history indexes the ledger up to height. Its lists are oldest first and only grow, so a copy
+// history indexes the ledger of task up to height. Its lists are oldest first and only grow, so a copy
 // stays valid.
 type history struct {
+	task                 protocol.TaskName
 	height, summaryCount uint64
 	events               []Event
 	// markerChanges holds the heights at which the governance.Marker changed.
@@ -59,6 +60,7 @@ func (i *historyIndex) advanceTo(db *ledgerdb.DB, snapshot *chain.Snapshot) (*hi
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	next := i.current
+	next.task = snapshot.State.Task
 	if next.height >= snapshot.Header.Height {
 		return &next, nil
 	}
@@ -84,7 +86,7 @@ func (h *history) linkEvents(db *ledgerdb.DB, start int) error {
 	for index := start; index < len(h.events); index++ {
 		event := &h.events[index]
 		if (event.Kind == EventRollback || event.Kind == EventReturn) && *event.TargetRound > 0 {
-			target, err := db.FindSummary(*event.TargetRound)
+			target, err := db.SelectTask(h.task).FindSummary(*event.TargetRound)
 			if err != nil {
 				return err
 			}
@@ -129,13 +131,17 @@ func (h *history) addBlock(db *ledgerdb.DB, height uint64) error {
 		return err
 	}
 	for _, entry := range committed.Block.Entries {
-		if entry.Proposal != nil && entry.Proposal.Proposal.Action.ReplaceModel != nil {
-			h.installedModels = append(h.installedModels, installedModel{height, entry.Proposal.Proposal.Action.ReplaceModel.Model})
+		if signed := entry.Proposal; signed != nil && signed.Proposal.Task == h.task && signed.Proposal.Action.GetInstalledConfig() != nil {
+			h.installedModels = append(h.installedModels, installedModel{height, *signed.Proposal.Action.GetInstalledModel()})
 		}
 	}
 	records, err := loadProposalRecords(db, &committed.Block)
 	for index := range records {
-		h.events = append(h.events, newProposalEvent(&records[index]))
+		event := newProposalEvent(&records[index])
+		if records[index].Task != h.task { // It changes no model of this task.
+			event.Kind, event.TargetRound = EventProposal, nil
+		}
+		h.events = append(h.events, event)
 	}
 	return err
 }
@@ -165,7 +171,7 @@ func loadParentRoster(db *ledgerdb.DB, height uint64) (*protocol.State, *protoco
 
 func (h *history) addSummaries(db *ledgerdb.DB, count uint64) error {
 	for h.summaryCount < count {
-		summaries, err := db.ListSummaries(h.summaryCount, min(count, h.summaryCount+summaryBatchLength))
+		summaries, err := db.SelectTask(h.task).ListSummaries(h.summaryCount, min(count, h.summaryCount+summaryBatchLength))
 		if err != nil {
 			return err
 		}
@@ -193,15 +199,19 @@ func (h *history) addSummaries(db *ledgerdb.DB, count uint64) error {
 // Run extends the history in each round, so that no reader waits for it after a start or a rebuild.
 func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		ledger := s.getLedger()
-		_, _ = ledger.getHistory() // A reader gets the same error.
-		round := ledger.snapshot.State.Round.Number
+		view, _ := s.mirror.Watch()
+		for _, ledger := range s.listLedgers(view) {
+			_, _ = ledger.getHistory() // A reader gets the same error.
+		}
+		round := view.Snapshot.State.Round.Number
 		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
 	}
 	return nil
 }
 
-func (l *Ledger) getHistory() (*history, error) { return l.history.advanceTo(l.db, l.snapshot) }
+func (l *Ledger) getHistory() (*history, error) {
+	return l.histories.GetValue(l.task).advanceTo(l.db, l.snapshot)
+}
 
 // ListProposalHeights returns the hints of client.ListProposals.
 func (l *Ledger) ListProposalHeights() ([]uint64, error) {

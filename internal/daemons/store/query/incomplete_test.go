@@ -26,7 +26,7 @@ func openSnapshot(t *testing.T, source *testchain.Ledger) *Ledger {
 	batch := db.NewBatch()
 	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), nil)
 	testutil.RequireNoError(t, batch.Commit())
-	return NewService(testutil.RequireValue(mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0]})), reportMap{}).getLedger()
+	return NewService(testutil.RequireValue(mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0]})), reportMap{}).getDefaultLedger()
 }
 
 func TestMissingHistoryIsNeverReportedAsAbsent(t *testing.T) {
@@ -43,7 +43,7 @@ func TestMissingHistoryIsNeverReportedAsAbsent(t *testing.T) {
 		"series":       getError(ledger.SampleSeries(math.MaxUint64)),
 		"faults":       getError(ledger.ListFaultyUnits(1, 0)),
 		"updates":      getError(ledger.DescribeUnit(key, math.MaxUint64)),
-		"export":       ledger.WriteRounds(t.Context(), io.Discard, math.MaxUint64),
+		"export":       ledger.WriteRounds(t.Context(), protocol.DefaultTask, io.Discard, math.MaxUint64),
 	} {
 		if !errors.Is(err, ledgerdb.ErrIncomplete) {
 			t.Errorf("query of %s has error %v, expected %v", name, err, ledgerdb.ErrIncomplete)

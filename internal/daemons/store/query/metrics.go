@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -20,21 +21,36 @@ type Metrics struct {
 // Describe implements prometheus.Collector. It describes nothing, because the set of metrics varies.
 func (Metrics) Describe(chan<- *prometheus.Desc) {}
 
-type gaugeSink chan<- prometheus.Metric
+// gaugeSink adds the label task, unless that is the default one.
+type gaugeSink struct {
+	metrics chan<- prometheus.Metric
+	task    protocol.TaskName
+}
 
 func (s gaugeSink) addGauge(name, help string, value float64, labels prometheus.Labels) {
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("fedledger_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	if s.task != protocol.DefaultTask {
+		otherLabels := labels
+		labels = prometheus.Labels{"task": s.task.String()}
+		maps.Copy(labels, otherLabels)
+	}
+	s.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("fedledger_"+name, help, nil, labels), prometheus.GaugeValue, value)
 }
 
 // Collect implements prometheus.Collector.
 func (m Metrics) Collect(metrics chan<- prometheus.Metric) {
-	sink, health := gaugeSink(metrics), m.Health.GetReport().NetworkHealth
+	sink, health := gaugeSink{metrics: metrics}, m.Health.GetReport().NetworkHealth
 	sink.addGauge("network_health", "1, with the verdict on the network as labels.", 1, prometheus.Labels{"state": string(health.State), "cause": string(health.Cause)})
 	sink.addGauge("network_validators", "Depots that report a running validator.", float64(health.ValidatorCount), nil)
 	sink.addGauge("network_stores", "Depots with a store that takes uploads.", float64(health.StoreCount), nil)
-	ledger := m.Service.getLedger()
-	ledger.collectRoundMetrics(sink)
-	ledger.collectReleaseMetrics(sink)
+	view, _ := m.Service.mirror.Watch()
+	for _, ledger := range m.Service.listLedgers(view) {
+		if sink.task = ledger.task; ledger.snapshot.GetTaskSpec().Status == protocol.TaskActive {
+			overdueCount := ledger.getNetworkRound() - ledger.snapshot.State.Round.Number
+			sink.addGauge("task_overdue_rounds", "Rounds that have opened while the task awaits its model.", float64(overdueCount), nil)
+			ledger.collectRoundMetrics(sink)
+			ledger.collectReleaseMetrics(sink)
+		}
+	}
 }
 
 func (l *Ledger) collectRoundMetrics(sink gaugeSink) {

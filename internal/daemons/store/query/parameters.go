@@ -12,7 +12,7 @@ import (
 // nameChangedParameters puts the names of the changed parameters into the descriptions of records, which
 // belong to the proposals of block. parent is the state before block.
 func nameChangedParameters(db *ledgerdb.DB, parent *protocol.State, block *protocol.Block, records []governance.ProposalRecord) (err error) {
-	var previous *protocol.Parameters
+	previous := map[protocol.TaskName]*protocol.Parameters{}
 	for _, entry := range block.Entries {
 		if entry.Proposal == nil {
 			continue
@@ -22,25 +22,30 @@ func nameChangedParameters(db *ledgerdb.DB, parent *protocol.State, block *proto
 		if next == nil {
 			continue
 		}
-		if previous == nil {
-			if previous, err = loadNextParameters(db, parent); err != nil {
+		task := entry.Proposal.Proposal.Task
+		if previous[task] == nil {
+			if previous[task], err = loadNextParameters(db, parent, task); err != nil {
 				return err
 			}
 		}
-		if names := listChangedParameters(previous, next); len(names) > 0 {
-			record.Description = "change " + strings.Join(names, ", ")
+		if names := listChangedParameters(previous[task], next); len(names) > 0 {
+			record.Description = "change " + strings.Join(names, ", ") + formatIf(task != protocol.DefaultTask, " of task "+task.String())
 		}
-		previous = next
+		previous[task] = next
 	}
 	return nil
 }
 
-func loadNextParameters(db *ledgerdb.DB, state *protocol.State) (*protocol.Parameters, error) {
+func loadNextParameters(db *ledgerdb.DB, state *protocol.State, task protocol.TaskName) (*protocol.Parameters, error) {
+	state, err := state.LoadTask(task, db.GetObject)
+	if err != nil {
+		return nil, err
+	}
 	record, err := ledgerdb.LoadObject[protocol.Governance](db, state.Governance)
 	if err != nil {
 		return nil, err
 	}
-	config, err := ledgerdb.LoadObject[protocol.Config](db, record.NextConfig)
+	config, err := ledgerdb.LoadObject[protocol.Config](db, state.GetNextConfig(record))
 	if err != nil {
 		return nil, err
 	}

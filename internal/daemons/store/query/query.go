@@ -21,16 +21,16 @@ import (
 
 // Service executes queries.
 type Service struct {
-	mirror  *mirror.Mirror
-	reports UnitReports
-	history historyIndex
+	mirror    *mirror.Mirror
+	reports   UnitReports
+	histories mirror.TaskMap[historyIndex]
 	// core admits one query at a time, so readers cannot starve the rounds of CPU. It guards the
 	// fields below.
 	core       transport.AddressMutex
 	manifests  *lru.Cache[protocol.Hash, *protocol.Manifest]
 	faultLists *lru.Cache[faultListID, []UnitHealth]
 	names      nameIndex
-	activity   activityIndex
+	activities mirror.TaskMap[activityIndex]
 }
 
 // NewService returns the service of the ledger in source.
@@ -38,22 +38,28 @@ func NewService(source *mirror.Mirror, reports UnitReports) *Service {
 	s := &Service{mirror: source, reports: reports}
 	s.manifests, _ = lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
 	s.faultLists, _ = lru.New[faultListID, []UnitHealth](maxCachedFaultLists)
-	s.history.current.installedModels = []installedModel{{model: source.GetNetwork().Genesis.Model}}
+	s.histories.GetValue(protocol.DefaultTask).current.installedModels = []installedModel{{model: source.GetNetwork().Genesis.Model}}
 	return s
 }
 
-// Ledger is the ledger at one height. Its methods are the queries.
+// Ledger is the ledger of one task at one height. Its methods are the queries.
 type Ledger struct {
 	*Service
-	db       *ledgerdb.DB
-	snapshot *chain.Snapshot
-	updates  []chain.Update
-	retained mirror.RetainedRounds
+	view *mirror.View
+	db   *ledgerdb.DB
+	// The other fields belong to task.
+	task      protocol.TaskName
+	summaries ledgerdb.TaskDB
+	activity  *activityIndex
+	snapshot  *chain.Snapshot
+	updates   []chain.Update
+	retained  mirror.RetainedRounds
 }
 
-// Execute calls query with the current ledger, one query of service at a time and in turn for each address.
+// Execute calls query with the current ledger of task, one query of service at a time and in turn for each address.
 // It fails with protocol.CodeOverloaded if the wait takes longer than queueTimeout.
-func Execute[T any](ctx context.Context, service *Service, query func(*Ledger) (T, error)) (result T, _ error) {
+func Execute[T any](ctx context.Context, service *Service, task protocol.TaskName, query func(*Ledger) (T, error),
+) (result T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	unlock, err := service.core.Lock(ctx)
@@ -61,15 +67,41 @@ func Execute[T any](ctx context.Context, service *Service, query func(*Ledger) (
 		return result, protocol.Errorf(protocol.CodeOverloaded, "query did not start within %v", queueTimeout)
 	}
 	defer unlock()
-	return query(service.getLedger())
+	ledger, err := service.GetLedger(task)
+	if err != nil {
+		return result, err
+	}
+	return query(ledger)
 }
 
-func (s *Service) getLedger() *Ledger {
+// GetLedger fails with protocol.CodeNotFound if the ledger lacks task.
+func (s *Service) GetLedger(task protocol.TaskName) (*Ledger, error) {
 	view, _ := s.mirror.Watch()
-	return &Ledger{Service: s, db: s.mirror.GetDB(), snapshot: view.Snapshot, updates: view.Updates, retained: s.mirror.GetRetainedRounds()}
+	if view.SelectTask(task) == nil {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "the ledger has no task %s", task)
+	}
+	return s.selectLedger(view, task), nil
 }
 
-// Overview describes the network and its current round.
+func (s *Service) selectLedger(view *mirror.View, task protocol.TaskName) *Ledger {
+	db, selected := s.mirror.GetDB(), view.SelectTask(task)
+	return &Ledger{
+		Service: s, view: view, db: db, task: task, summaries: db.SelectTask(task), activity: s.activities.GetValue(task),
+		snapshot: selected.Snapshot, updates: selected.Updates, retained: s.mirror.GetRetention()[task],
+	}
+}
+
+func (s *Service) listLedgers(view *mirror.View) (ledgers []*Ledger) {
+	for _, task := range view.Snapshot.ListTaskNames() {
+		ledgers = append(ledgers, s.selectLedger(view, task))
+	}
+	return ledgers
+}
+
+// getNetworkRound exceeds the round number of a task that is overdue or has ended.
+func (l *Ledger) getNetworkRound() uint64 { return l.view.Snapshot.State.Round.Number }
+
+// Overview describes the network, and the current round of one task.
 type Overview struct {
 	NetworkID   protocol.Hash `json:"network_id"`
 	NetworkName string        `json:"network_name"`
@@ -91,12 +123,40 @@ type Overview struct {
 	HasPendingModel bool `json:"pending_model"`
 	// IsIncomplete is true while the store fetches older blocks.
 	IsIncomplete bool `json:"incomplete"`
+	// Task and Tasks are absent until a proposal has added or paused a task.
+	Task  *TaskOverview  `json:"task,omitempty"`
+	Tasks []TaskOverview `json:"tasks,omitempty"`
 }
 
-// GetOverview reads only memory, and does not wait for other queries.
-func (s *Service) GetOverview() *Overview {
-	snapshot := s.mirror.GetSnapshot()
-	return &Overview{
+// TaskOverview describes a task and its current round.
+type TaskOverview struct {
+	protocol.TaskSpec
+	Round protocol.Round `json:"round"`
+	// IsOverdue is true while later rounds run without the task, and UpdateCount counts the updates of Round.
+	IsOverdue     bool   `json:"overdue"`
+	UpdateCount   int    `json:"update_count"`
+	SampleSize    uint32 `json:"sample_size"`
+	RoundInterval uint32 `json:"round_interval"`
+	ReleasedRound uint64 `json:"released_round"`
+}
+
+func (l *Ledger) describeTask() TaskOverview {
+	state, parameters, updateCount := &l.snapshot.State, &l.snapshot.Config.Parameters, len(l.updates)
+	if l.snapshot.Manifest != nil {
+		updateCount = len(l.snapshot.Manifest.Updates)
+	}
+	return TaskOverview{
+		TaskSpec: *l.snapshot.GetTaskSpec(), Round: state.Round,
+		IsOverdue:   l.snapshot.Manifest != nil && state.Round.Number < l.getNetworkRound(),
+		UpdateCount: updateCount, SampleSize: parameters.SampleSize, RoundInterval: max(1, parameters.RoundInterval),
+		ReleasedRound: state.Release.Released.Round,
+	}
+}
+
+// GetOverview reads only memory, and needs no Execute.
+func (l *Ledger) GetOverview() *Overview {
+	s, snapshot := l.Service, l.snapshot
+	overview := &Overview{
 		NetworkID:       snapshot.NetworkID,
 		NetworkName:     s.mirror.GetNetwork().Genesis.Name,
 		Time:            protocol.NewTimestamp(s.mirror.GetLedgerTime()),
@@ -112,6 +172,13 @@ func (s *Service) GetOverview() *Overview {
 		HasPendingModel: snapshot.PendingModel != nil,
 		IsIncomplete:    s.mirror.GetDB().GetGap() != nil,
 	}
+	if l.view.Snapshot.State.HasTasks() {
+		overview.Task = new(l.describeTask())
+		for _, task := range s.listLedgers(l.view) {
+			overview.Tasks = append(overview.Tasks, task.describeTask())
+		}
+	}
+	return overview
 }
 
 // Page is the part of a list of Total items that starts at Offset and has at most Limit items.

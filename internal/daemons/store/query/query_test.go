@@ -47,7 +47,7 @@ func openService(t testing.TB, source *testchain.Ledger, fs vfs.FS, directory st
 }
 
 func openLedger(t testing.TB, source *testchain.Ledger) *Ledger {
-	return openService(t, source, crashfs.New(), "ledger").getLedger()
+	return openService(t, source, crashfs.New(), "ledger").getDefaultLedger()
 }
 
 // newOpenRound returns a ledger in which round 1 is open and all units are sampled.
@@ -208,10 +208,10 @@ func TestInvalidQueriesHaveTypedErrors(t *testing.T) {
 func TestQueryDoesNotStartWhileAnotherRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := openService(t, newOpenRound(), crashfs.New(), "ledger")
-		_, err := Execute(t.Context(), service, func(*Ledger) (any, error) {
+		_, err := Execute(t.Context(), service, protocol.DefaultTask, func(*Ledger) (any, error) {
 			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 			defer cancel()
-			return Execute(ctx, service, func(*Ledger) (any, error) { return service.GetOverview(), nil })
+			return Execute(ctx, service, protocol.DefaultTask, func(*Ledger) (any, error) { return service.getDefaultLedger().GetOverview(), nil })
 		})
 		testchain.RequireCode(t, err, protocol.CodeOverloaded)
 	})
@@ -240,4 +240,8 @@ func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "number of requests", int(requestCount.Load()), testcommittee.DepotCount)
 	})
+}
+
+func (s *Service) getDefaultLedger() *Ledger {
+	return testutil.RequireValue(s.GetLedger(protocol.DefaultTask))
 }

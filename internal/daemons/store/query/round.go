@@ -122,7 +122,7 @@ func (l *Ledger) loadRound(roundNumber uint64) (*protocol.Summary, *protocol.Man
 	case roundNumber == current:
 		return nil, l.getCurrentManifest(), nil
 	}
-	summary, err := l.db.FindSummary(roundNumber)
+	summary, err := l.summaries.FindSummary(roundNumber)
 	if err != nil || summary.Reason == protocol.ReasonSkipped {
 		return summary, nil, err
 	}

@@ -153,7 +153,7 @@ func (l *Ledger) matchModels(result *SearchResult, prefix hashPrefix) error {
 		if !slices.ContainsFunc(model.prefixes[:], func(start [8]byte) bool { return prefix.matchBytes(start[:]) }) {
 			continue
 		}
-		summary, err := l.db.FindSummary(model.round)
+		summary, err := l.summaries.FindSummary(model.round)
 		if err != nil {
 			return err
 		}
@@ -176,7 +176,7 @@ func (l *Ledger) matchManifestsAndProposals(result *SearchResult, prefix hashPre
 	}
 	for index := 0; index < len(indexed.manifests) && len(result.ManifestRounds) < pageLength; index++ {
 		if manifest := &indexed.manifests[index]; prefix.matchBytes(manifest.prefix[:]) {
-			summary, err := l.db.FindSummary(manifest.round)
+			summary, err := l.summaries.FindSummary(manifest.round)
 			if err != nil {
 				return err
 			}
@@ -219,7 +219,7 @@ func (l *Ledger) matchUpdates(result *SearchResult, prefix hashPrefix, round uin
 				return err
 			}
 		} else {
-			summary, err := l.db.FindSummary(round)
+			summary, err := l.summaries.FindSummary(round)
 			if err != nil {
 				return err
 			}

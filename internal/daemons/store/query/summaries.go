@@ -49,7 +49,7 @@ func (l *Ledger) ListSummaries(position Position) (*Page[ListedSummary], error) 
 		return nil, err
 	}
 	return buildReversePage(l.snapshot.State.SummaryCount, position, func(start, end uint64) (items []ListedSummary, _ error) {
-		summaries, err := l.db.ListSummaries(start, end)
+		summaries, err := l.summaries.ListSummaries(start, end)
 		for index := range summaries {
 			items = append(items, *indexed.describeSummary(&summaries[index]))
 		}
@@ -150,7 +150,7 @@ func (l *Ledger) SampleSeries(length uint64) (*Series, error) {
 	series := &Series{Stride: stride, Points: []SeriesPoint{}}
 	var firstRound, endRound uint64
 	for _, index := range indexes {
-		summaries, err := l.db.ListSummaries(index, index+1)
+		summaries, err := l.summaries.ListSummaries(index, index+1)
 		if err != nil {
 			return nil, err
 		}

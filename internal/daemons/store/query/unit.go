@@ -1,6 +1,10 @@
 package query
 
-import "github.com/ciderlane/fedledger/protocol"
+import (
+	"cmp"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // Enrollment is the state of a unit in the current round.
 type Enrollment string
@@ -30,25 +34,22 @@ type UnitDetails struct {
 
 // UnitUpdate is a committed update in the history of a unit.
 type UnitUpdate struct {
-	Round  uint64 `json:"round"`
-	Height uint64 `json:"height"`
+	Round  uint64            `json:"round"`
+	Height uint64            `json:"height"`
+	Task   protocol.TaskName `json:"task,omitzero"`
 	// Summary is nil for the current round.
 	Summary   *ListedSummary            `json:"summary,omitempty"`
 	Update    *protocol.CommittedUpdate `json:"update"`
 	Exclusion *protocol.Exclusion       `json:"exclusion,omitempty"`
 }
 
-// DescribeUnit returns the unit with key and its latest updates in rounds below beforeRound.
+// DescribeUnit returns the unit with key and its latest updates, for any task, in rounds below beforeRound.
 func (l *Ledger) DescribeUnit(key protocol.PublicKey, beforeRound uint64) (*UnitDetails, error) {
-	unit, current := l.getEnrolledUnit(key), &l.snapshot.State.Round
+	unit, current := l.getEnrolledUnit(key), &l.view.Snapshot.State.Round
 	if unit.Name == "" {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "unit %s is not enrolled", key)
 	}
 	locations, err := l.db.ListUnitUpdates(key, min(beforeRound, current.Number+1), historyPageLength+1)
-	if err != nil {
-		return nil, err
-	}
-	indexed, err := l.getPartialHistory()
 	if err != nil {
 		return nil, err
 	}
@@ -60,12 +61,18 @@ func (l *Ledger) DescribeUnit(key protocol.PublicKey, beforeRound uint64) (*Unit
 		if location.Height > l.snapshot.Header.Height {
 			continue // The database has advanced since the query started.
 		}
-		summary, manifest, err := l.loadRound(location.Round)
+		certificate, err := l.db.GetUpdateCertificate(location)
 		if err != nil {
 			return nil, err
 		}
+		task := l.selectLedger(l.view, certificate.Envelope.Envelope.Task)
+		summary, manifest, err := task.loadRound(location.Round)
+		indexed, historyErr := task.getPartialHistory()
+		if err := cmp.Or(err, historyErr); err != nil {
+			return nil, err
+		}
 		update := UnitUpdate{Round: location.Round, Height: location.Height, Update: manifest.FindUpdate(key), Exclusion: manifest.FindExclusion(key)}
-		if summary != nil {
+		if update.Task = task.task; summary != nil {
 			update.Summary = indexed.describeSummary(summary)
 		}
 		details.Updates = append(details.Updates, update)

@@ -34,7 +34,7 @@ type UnitRound struct {
 
 // ListUnitRounds returns the unit with key and its part in the rounds at position.
 func (l *Ledger) ListUnitRounds(key protocol.PublicKey, position Position) (*UnitRounds, error) {
-	unit, current := l.getEnrolledUnit(key), &l.snapshot.State.Round
+	unit, current := l.getEnrolledUnit(key), &l.view.Snapshot.State.Round
 	if unit.Name == "" {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "unit %s is not enrolled", key)
 	}
@@ -74,7 +74,7 @@ func (l *Ledger) describeUnitRound(key protocol.PublicKey, summary *ListedSummar
 		return item, nil
 	}
 	_, opened, err := l.db.GetHeaderAndState(summary.OpenHeight)
-	if err != nil || !opened.Round.IsSampled(key) {
+	if err != nil || !opened.HasTasks() && !opened.Round.IsSampled(key) {
 		return item, err
 	}
 	_, manifest, err := l.loadRound(summary.Round)

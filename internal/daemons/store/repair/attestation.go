@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"path"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -16,12 +17,17 @@ import (
 // connection authenticates the answer, which is never relayed.
 const PathStoredRound = httpapi.PathPeerPrefix + "stored-round"
 
+// FormatStoredRoundPath returns PathStoredRound for the models of task.
+func FormatStoredRoundPath(task protocol.TaskName) string {
+	return path.Join(PathStoredRound, string(task))
+}
+
 // maxEncodedUintSize is the size of the largest CBOR unsigned integer.
 const maxEncodedUintSize = 9
 
-// queryAttestedRound returns the greatest round that five depots attest. It returns as soon
+// queryAttestedRound returns the greatest round of task that five depots attest. It returns as soon
 // as that reaches sufficientRound, so that a silent depot delays nothing.
-func (r *Repairer) queryAttestedRound(ctx context.Context, sufficientRound uint64) uint64 {
+func (r *Repairer) queryAttestedRound(ctx context.Context, task protocol.TaskName, sufficientRound uint64) uint64 {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
@@ -33,7 +39,7 @@ func (r *Repairer) queryAttestedRound(ctx context.Context, sufficientRound uint6
 	stores := r.config.Peers.ListAllStores()
 	answers := make(chan answer, len(stores))
 	for _, store := range stores {
-		requests.Go(func() { answers <- answer{store.DepotIndex, r.queryStoredRound(ctx, store)} })
+		requests.Go(func() { answers <- answer{store.DepotIndex, r.queryStoredRound(ctx, task, store)} })
 	}
 	var rounds [protocol.MaxDepotCount]uint64
 	var attestedRound uint64
@@ -47,11 +53,11 @@ func (r *Repairer) queryAttestedRound(ctx context.Context, sufficientRound uint6
 }
 
 // queryStoredRound returns zero if store gives no valid answer.
-func (r *Repairer) queryStoredRound(ctx context.Context, store peers.Peer) uint64 {
+func (r *Repairer) queryStoredRound(ctx context.Context, task protocol.TaskName, store peers.Peer) uint64 {
 	if r.config.Peers.IsSelf(store) {
-		return r.config.ModelSyncer.GetStoredRound()
+		return r.config.ModelSyncer.GetStoredRound(task)
 	}
-	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: PathStoredRound}, maxEncodedUintSize)
+	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: FormatStoredRoundPath(task)}, maxEncodedUintSize)
 	if err != nil {
 		return 0
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -66,8 +67,21 @@ func (r *Repairer) deferRoundsBelow(end uint64, rounds []uint64) []uint64 {
 
 // getFirstRetainedRound returns the first round that has retained blobs or a retained model.
 func (r *Repairer) getFirstRetainedRound() uint64 {
-	retained := r.config.Mirror.GetRetainedRounds()
-	return max(min(retained.BlobsFrom, retained.ModelsFrom), 1)
+	firstRound, retention := uint64(math.MaxUint64), r.config.Mirror.GetRetention()
+	for _, snapshot := range r.config.Mirror.GetSnapshot().ListTasks() {
+		task := snapshot.State.Task
+		taskRound := max(min(retention[task].BlobsFrom, retention[task].ModelsFrom), 1)
+		if mirror.HasEnded(snapshot) && taskRound >= snapshot.State.Round.Number {
+			continue
+		}
+		if task != protocol.DefaultTask && taskRound < firstRound { // Its first summary skips the rounds before it existed.
+			if first, err := r.config.Mirror.GetDB().SelectTask(task).FindSummary(1); err == nil {
+				taskRound = max(taskRound, first.Round)
+			}
+		}
+		firstRound = min(firstRound, taskRound)
+	}
+	return firstRound
 }
 
 // updateQueues brings the queues up to date with the rounds firstRound to end-1.
@@ -115,9 +129,9 @@ func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.H
 func (r *Repairer) inspectRound(layout *placement, round uint64) (*repairPlan, error) {
 	firstRound, lastRound, found := round, round, shortfall{isUnknown: true}
 	var plan *repairPlan
-	content, err := r.loadRound(round)
+	content, err := r.config.Mirror.LoadClosedRound(round)
 	if err == nil {
-		firstRound, lastRound = content.summary.FirstRound, content.summary.Round
+		firstRound, lastRound = content.First, content.Last
 		if plan, err = r.planRepair(layout, content); err == nil {
 			found = plan.getShortfall()
 		}
@@ -207,7 +221,7 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *rep
 			startTask(&contentID{modelFile: file.Hash}, func() error { return r.fetchModelFile(ctx, file) })
 		}
 		for _, blob := range blobs {
-			startTask(&contentID{blob: blob.key}, func() error { return r.fetchBlob(ctx, blob.key, blob.holders, plan.blobSize) })
+			startTask(&contentID{blob: blob.key}, func() error { return r.fetchBlob(ctx, blob.key, blob.holders, blob.size) })
 		}
 	}
 	startFetches(plan.modelFiles, slices.Concat(plan.heldBlobs, plan.substituteBlobs))
@@ -230,7 +244,7 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile)
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "model file %s has not been fetched or computed yet", file.Hash)
 	}
 	// An earlier model must not take the space of the next one.
-	nextModelSize := aggregate.GetVersionSize(&r.config.Mirror.GetSnapshot().Config.Schema)
+	nextModelSize := mirror.GetNextModelSize(r.config.Mirror.GetSnapshot())
 	if err := r.config.Models.CheckSpace(uint64(file.Size) + nextModelSize); err != nil {
 		return err
 	}
@@ -279,13 +293,13 @@ func (r *Repairer) runUntilExpiry(ctx context.Context, hasExpired func() bool, d
 }
 
 func (r *Repairer) fetchRetainedBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
-	return r.runUntilExpiry(ctx, func() bool { return r.config.Mirror.HasExpiredBlobs(key.Round) }, func(ctx context.Context) error {
+	return r.runUntilExpiry(ctx, func() bool { return r.hasExpiredBlob(key) }, func(ctx context.Context) error {
 		return r.config.Peers.FetchBlob(ctx, key, holders, buffer)
 	})
 }
 
 func (r *Repairer) downloadBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int) error {
-	if r.config.Mirror.HasExpiredBlobs(key.Round) {
+	if r.hasExpiredBlob(key) {
 		return nil
 	}
 	if err := r.config.Blobs.CheckSpace(size); err != nil {
@@ -305,8 +319,8 @@ func (r *Repairer) downloadBlob(ctx context.Context, key blobfiles.Key, holders 
 		return err
 	}
 	r.metrics.restoredBlobs.Inc()
-	if key.Round < r.getBlobsDeletedBelow() { // The round expired during the download.
-		return r.config.Blobs.DeleteRound(key.Round)
+	if r.hasExpiredBlob(key) { // The deletion may have passed the round during the download.
+		return r.deleteExpiredBlobs(key.Round, r.getDeletedRetention())
 	}
 	return nil
 }

@@ -6,16 +6,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // recordRoundSize takes the growth rate from the recent rounds that stored blobs. A full disk
 // makes rounds void, which must not look like an end of the growth.
-func (r *Repairer) recordRoundSize(content *roundContent, localBlobCount int) {
-	isRecent := content.summary.Round+recentRoundCount >= r.config.Mirror.GetSnapshot().State.Round.Number
-	if localBlobCount > 0 && (isRecent || r.blobBytesPerRound.Load() == 0) {
-		r.blobBytesPerRound.Store(uint64(localBlobCount) * uint64(content.schema.GetBlobSize()))
+func (r *Repairer) recordRoundSize(content *mirror.ClosedRound, localShare float64) {
+	isRecent := content.Last+recentRoundCount >= r.config.Mirror.GetSnapshot().State.Round.Number
+	for _, task := range content.Tasks {
+		size := uint64(math.Round(localShare*float64(len(task.Manifest.Updates)))) * uint64(task.Schema.GetBlobSize())
+		if recorded := r.blobBytesPerRound.GetValue(task.Name); size > 0 && (isRecent || recorded.Load() == 0) {
+			recorded.Store(size)
+		}
 	}
 }
 
@@ -40,6 +45,24 @@ func countRoundsUntilFull(freeBytes float64, kinds ...growth) float64 {
 	return math.Inf(1)
 }
 
+// listGrowth returns that of the blobs and that of the models of task.
+func (r *Repairer) listGrowth(task *chain.Snapshot) []growth {
+	state, interval := &task.State, float64(max(1, task.Config.Parameters.RoundInterval))
+	countGrowthRounds := func(retention, retainedFrom uint64) float64 {
+		if retention == protocol.RetainForever {
+			return math.Inf(1)
+		}
+		// The open round needs space beyond the retained ones.
+		return interval * (max(float64(retention)-float64(task.CountAggregatedRounds(retainedFrom)), 0) + 1)
+	}
+	blobRoundCount := countGrowthRounds(state.Retention.BlobRounds, state.BlobsRetainedFrom)
+	modelRoundCount := max(blobRoundCount, countGrowthRounds(state.Retention.ModelRounds, state.ModelsRetainedFrom))
+	return []growth{
+		{float64(r.blobBytesPerRound.GetValue(state.Task).Load()) / interval, blobRoundCount},
+		{float64(aggregate.GetVersionSize(&task.Config.Schema)) / interval, modelRoundCount},
+	}
+}
+
 // estimateDiskDaysLeft returns nil if the filesystem cannot report its usage.
 func (r *Repairer) estimateDiskDaysLeft() *float64 {
 	usage, err := r.config.FS.GetDiskUsage(r.config.BlobDirectory)
@@ -47,21 +70,13 @@ func (r *Repairer) estimateDiskDaysLeft() *float64 {
 		return nil
 	}
 	snapshot := r.config.Mirror.GetSnapshot()
-	state := &snapshot.State
-	countGrowthRounds := func(retention, retainedFrom uint64) float64 {
-		if retention == protocol.RetainForever {
-			return math.Inf(1)
-		}
-		// The open round needs space beyond the retained ones.
-		return max(float64(retention)-float64(snapshot.CountAggregatedRounds(retainedFrom)), 0) + 1
-	}
-	blobs := growth{float64(r.blobBytesPerRound.Load()), countGrowthRounds(state.Retention.BlobRounds, state.BlobsRetainedFrom)}
-	models := growth{
-		float64(aggregate.GetVersionSize(&snapshot.Config.Schema)),
-		max(blobs.roundCount, countGrowthRounds(state.Retention.ModelRounds, state.ModelsRetainedFrom)),
-	}
 	// The ledger never expires, and the validator usually keeps its copy on the same disk.
-	ledgers := growth{2 * r.config.Mirror.EstimateBytesPerRound(), math.Inf(1)}
-	roundCount := countRoundsUntilFull(max(float64(usage.AvailBytes)-float64(r.config.ReserveBytes), 0), blobs, models, ledgers)
+	kinds := []growth{{2 * r.config.Mirror.EstimateBytesPerRound(), math.Inf(1)}}
+	for _, task := range snapshot.ListTasks() {
+		if task.GetTaskSpec().Status == protocol.TaskActive {
+			kinds = append(kinds, r.listGrowth(task)...)
+		}
+	}
+	roundCount := countRoundsUntilFull(max(float64(usage.AvailBytes)-float64(r.config.ReserveBytes), 0), kinds...)
 	return new(roundCount * float64(snapshot.Config.Parameters.RoundPeriod.ToDuration()) / float64(24*time.Hour))
 }

@@ -3,6 +3,8 @@ package repair
 import (
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -39,7 +41,7 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	lastRound := stores[0].LastRound
 	hasSiblings := len(layout.listSiblings()) > 0
 	// A full store cannot fetch the blobs that a sibling holds for it.
-	ignoresMissingBlobs := hasSiblings && r.config.Blobs.CheckSpace(r.config.Mirror.GetSnapshot().Config.Schema.GetBlobSize()) != nil
+	ignoresMissingBlobs := hasSiblings && r.config.Blobs.CheckSpace(mirror.GetMaxBlobSize(r.config.Mirror.GetSnapshot())) != nil
 	// The rounds that Incomplete has no room for may lack model files, for which the verdict of a sibling with space stands.
 	ignoresOverflow := ignoresMissingBlobs && len(r.listFullSiblings(layout)) < len(layout.listSiblings())
 	var isChecked, isConfirmed, hasShortfall bool
@@ -51,8 +53,11 @@ func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpa
 	if isRosterStored && !hasShortfall && r.config.Mirror.GetSnapshot().Header.Time > stores[0].Time.Add(handoverReportDuration) {
 		return nil
 	}
+	lacksLastModel := slices.ContainsFunc(r.config.Mirror.GetSnapshot().ListTasks(), func(task *chain.Snapshot) bool {
+		return !mirror.HasEnded(task) && r.config.ModelSyncer.GetStoredRound(task.State.Task) < lastRound
+	})
 	// The stored round stays low if the current model is lost.
-	hasModels := !openRound.isUnknown && openRound.ModelFiles == 0 && (openRound.lostFiles > 0 || r.config.ModelSyncer.GetStoredRound() >= lastRound)
+	hasModels := !openRound.isUnknown && openRound.ModelFiles == 0 && (openRound.lostFiles > 0 || !lacksLastModel)
 	// A store whose name the roster lacks is responsible for no blob, so its checks prove nothing.
 	hasBlobs := isRosterStored && isChecked && !hasShortfall && layout.isListed() && r.config.Mirror.GetDB().GetGap() == nil
 	return &httpapi.Handover{Roster: layout.rosterHash, IsComplete: hasModels && hasBlobs && !r.losses.mayBeOnFormerStore(stores, lastRound)}

@@ -38,6 +38,8 @@ func (id contentID) isBlob() bool { return id.modelFile == protocol.Hash{} }
 type loss struct {
 	// round is that of the blob, or a round that needs the model file.
 	round uint64
+	// task is that of a blob.
+	task protocol.TaskName
 	// denyingStores is the hash of the last result of listRemovedStores that has denied it too, or zero.
 	denyingStores protocol.Hash
 	// hasExpiredInState is true if only this release retains the content. Releases before 0.3 deleted by the
@@ -201,6 +203,9 @@ func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id conte
 		return false
 	}
 	found := loss{round: round, hasExpiredInState: r.isDeletedByEarlierReleases(id)}
+	if id.isBlob() {
+		found.task = r.findTask(id.blob)
+	}
 	if former == presenceDenied {
 		found.denyingStores = hashFormerStores(removedStores)
 	}
@@ -220,11 +225,13 @@ func (r *Repairer) isRetainedAfterDenials(ctx context.Context, layout *placement
 	if err != nil {
 		return false
 	} else if id.isBlob() {
-		return !r.config.Mirror.HasExpiredBlobs(id.blob.Round)
+		return !r.hasExpiredBlob(id.blob)
 	}
 	// While older blocks are missing, GetModelStatus takes every older model for retained.
-	if _, _, err := r.config.Mirror.GetDB().GetModelRound(id.modelFile); err != nil {
-		return r.isKept(snapshot, id.modelFile)
+	for _, task := range snapshot.ListTaskNames() {
+		if _, _, err := r.config.Mirror.GetDB().SelectTask(task).GetModelRound(id.modelFile); err != nil {
+			return r.isKept(snapshot, id.modelFile)
+		}
 	}
 	status, err := r.GetModelStatus(id.modelFile)
 	return err == nil && status == ModelRetained
@@ -267,14 +274,13 @@ func (r *Repairer) queryWeakQuorum(ctx context.Context, stores []peers.Peer, que
 // isDeletedByEarlierReleases reports whether the state has expired the content. For a blob, this store must
 // also lack its whole round, since that is what those releases deleted.
 func (r *Repairer) isDeletedByEarlierReleases(id contentID) bool {
-	state := &r.config.Mirror.GetSnapshot().State
+	retention := mirror.ReadRetention(r.config.Mirror.GetSnapshot())
 	if !id.isBlob() {
-		status, err := r.applyModelRetention(id.modelFile, state.ModelsRetainedFrom, state.BlobsRetainedFrom)
+		status, err := r.applyModelRetention(id.modelFile, retention)
 		return err == nil && status == ModelExpired
 	}
 	summary, err := r.config.Mirror.GetDB().FindSummary(id.blob.Round)
-	retained := mirror.RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, VoidBlobsFrom: state.VoidBlobsRetainedFrom}
-	if err != nil || !retained.HasExpiredBlobs(summary) {
+	if err != nil || r.findTask(id.blob) != protocol.DefaultTask || !retention[protocol.DefaultTask].HasExpiredBlobs(summary) {
 		return false
 	}
 	localKeys, err := r.config.Blobs.ListBlobs(id.blob.Round)
@@ -291,15 +297,15 @@ func (r *Repairer) hasContent(id contentID) bool {
 // forgetObsoleteLosses removes the content that has expired, or has arrived by other means than a check.
 func (r *Repairer) forgetObsoleteLosses(ctx context.Context) {
 	for ctx.Err() == nil {
-		losses, hasExpiredBlobs := r.losses.copyLosses(), map[uint64]bool{}
+		losses, hasExpiredBlobs := r.losses.copyLosses(), map[loss]bool{}
 		for id, entry := range losses {
 			var hasExpired, isKnown bool
 			if !id.isBlob() {
 				status, err := r.GetModelStatus(id.modelFile)
 				hasExpired = err == nil && status != ModelRetained || r.hasContent(id)
-			} else if hasExpired, isKnown = hasExpiredBlobs[entry.round]; !isKnown {
-				hasExpired = r.config.Mirror.HasExpiredBlobs(entry.round)
-				hasExpiredBlobs[entry.round] = hasExpired
+			} else if hasExpired, isKnown = hasExpiredBlobs[entry]; !isKnown {
+				hasExpired = r.config.Mirror.HasExpiredBlobs(entry.task, entry.round)
+				hasExpiredBlobs[entry] = hasExpired
 			}
 			if hasExpired {
 				r.losses.removeLoss(id)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -23,19 +24,30 @@ const (
 
 // GetModelStatus applies the retention rules to the model file with hash.
 func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
-	retained := r.config.Mirror.GetRetainedRounds()
-	return r.applyModelRetention(hash, retained.ModelsFrom, min(r.getBlobsDeletedBelow(), retained.BlobsFrom))
+	return r.applyModelRetention(hash, r.getDeletedRetention())
 }
 
-// applyModelRetention keeps the results of the rounds from modelsFrom, and the base models of the rounds
-// from blobsFrom.
-func (r *Repairer) applyModelRetention(hash protocol.Hash, modelsFrom, blobsFrom uint64) (ModelStatus, error) {
+// applyModelRetention expires a file only if it has expired for every task that refers to it.
+func (r *Repairer) applyModelRetention(hash protocol.Hash, retention mirror.Retention) (status ModelStatus, _ error) {
 	// The snapshot precedes the index. A pending model that it lacks has already opened its round,
 	// and the index then has it.
-	snapshot, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
+	snapshot := r.config.Mirror.GetSnapshot()
 	if r.isKept(snapshot, hash) {
 		return ModelRetained, nil
 	}
+	for _, task := range snapshot.ListTaskNames() {
+		taskStatus, err := applyTaskRetention(r.config.Mirror.GetDB().SelectTask(task), hash, retention[task])
+		if err != nil || taskStatus == ModelRetained {
+			return taskStatus, err
+		}
+		status = max(status, taskStatus)
+	}
+	return status, nil
+}
+
+// applyTaskRetention keeps the results of the rounds from ModelsFrom, and the base models of the rounds from BlobsFrom.
+func applyTaskRetention(db ledgerdb.TaskDB, hash protocol.Hash, retained mirror.RetainedRounds) (ModelStatus, error) {
+	modelsFrom, blobsFrom := retained.ModelsFrom, retained.BlobsFrom
 	// lastRound has the file as its base model or its result.
 	lastRound, isFound, err := db.GetModelRound(hash)
 	switch {
@@ -55,18 +67,16 @@ func (r *Repairer) applyModelRetention(hash protocol.Hash, modelsFrom, blobsFrom
 	return ModelExpired, nil
 }
 
-// isKept reports whether the file belongs to a model of listKeptModels, or to that of a proposal that
-// can commit after snapshot.
+// isKept reports whether the file belongs to a model of listKeptModels, to a certified one without a summary, or to
+// that of a proposal that can commit after snapshot.
 func (r *Repairer) isKept(snapshot *chain.Snapshot, hash protocol.Hash) bool {
 	return slices.ContainsFunc(listKeptModels(snapshot), func(kept protocol.RoundModel) bool { return containsFile(&kept.Model, hash) }) ||
+		slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool { return containsFile(task.CertifiedModel, hash) }) ||
+		slices.ContainsFunc(snapshot.ListAddedTasks(), func(added *protocol.AddTask) bool { return containsFile(&added.Model, hash) }) ||
 		slices.ContainsFunc(r.config.Models.ListPins(snapshot.Governance.Sequence, snapshot.State.Round.Number),
 			func(pin modelfiles.Pin) bool { return containsFile(&pin.Model, hash) })
 }
 
-func listFileHashes(model *protocol.ModelHashes) []protocol.Hash {
-	return []protocol.Hash{model.Model, model.Quantized, model.Optimizer}
-}
-
 func containsFile(model *protocol.ModelHashes, hash protocol.Hash) bool {
-	return model != nil && slices.Contains(listFileHashes(model), hash)
+	return model != nil && slices.Contains(model.ListFiles(), hash)
 }

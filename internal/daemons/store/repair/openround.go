@@ -19,13 +19,17 @@ import (
 
 // openRoundCache shares one comparison of the open round's blobs among the readers of the status.
 type openRoundCache struct {
-	mutex sync.Mutex
-	view  *mirror.View
-	time  time.Time
-	plan  repairPlan
-	// baseModel has been missing since baseModelTime.
-	baseModel     protocol.ModelHashes
-	baseModelTime time.Time
+	mutex         sync.Mutex
+	view          *mirror.View
+	time          time.Time
+	plan          repairPlan
+	missingModels mirror.TaskMap[missingModel]
+}
+
+// missingModel is the base model of a task, which has been missing since a time.
+type missingModel struct {
+	model protocol.ModelHashes
+	since time.Time
 }
 
 func (c *openRoundCache) invalidate() {
@@ -42,7 +46,7 @@ func (r *Repairer) planOpenRound(layout *placement, view *mirror.View) (*repairP
 	defer cache.mutex.Unlock()
 	snapshot := view.Snapshot
 	if cache.view != view || time.Since(cache.time) >= openRoundCheckInterval {
-		plan := repairPlan{round: snapshot.State.Round.Number, blobSize: snapshot.Config.Schema.GetBlobSize()}
+		plan := repairPlan{round: snapshot.State.Round.Number}
 		if _, err := r.addMissingBlobs(&plan, layout, listOpenBlobs(view)); err != nil {
 			return nil, err
 		}
@@ -51,7 +55,9 @@ func (r *Repairer) planOpenRound(layout *placement, view *mirror.View) (*repairP
 	}
 	plan := cache.plan
 	for _, kept := range listKeptModels(snapshot) {
-		if r.config.Models.HasModel(kept.Model) || kept.Model == snapshot.State.Round.BaseModel && r.isComputingBaseModel(snapshot) {
+		if r.config.Models.HasModel(kept.Model) || slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
+			return kept.Model == task.State.Round.BaseModel && r.isComputingBaseModel(task)
+		}) {
 			continue
 		}
 		files, err := r.listFiles(kept)
@@ -68,9 +74,14 @@ func (r *Repairer) planOpenRound(layout *placement, view *mirror.View) (*repairP
 }
 
 func listOpenBlobs(view *mirror.View) []committedBlob {
-	blobs := make([]committedBlob, len(view.Updates))
-	for index, update := range view.Updates {
-		blobs[index] = committedBlob{blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope), update.Certificate.Attestations.Signers}
+	blobs := make([]committedBlob, 0, len(view.Updates))
+	for _, name := range view.Snapshot.ListTaskNames() {
+		task := view.SelectTask(name)
+		size := task.Snapshot.Config.Schema.GetBlobSize()
+		for _, update := range task.Updates {
+			key := blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope)
+			blobs = append(blobs, committedBlob{key, update.Certificate.Attestations.Signers, size})
+		}
 	}
 	return blobs
 }
@@ -79,18 +90,21 @@ func listOpenBlobs(view *mirror.View) []committedBlob {
 // ended. A round opens once three depots have it, which must not make the others unready. It requires
 // the mutex of r.openRound.
 func (r *Repairer) isComputingBaseModel(snapshot *chain.Snapshot) bool {
-	cache := &r.openRound
-	if model := snapshot.State.Round.BaseModel; cache.baseModel != model {
-		cache.baseModel, cache.baseModelTime = model, time.Now()
+	missing := r.openRound.missingModels.GetValue(snapshot.State.Task)
+	if model := snapshot.State.Round.BaseModel; missing.model != model {
+		*missing = missingModel{model, time.Now()}
 	}
-	return time.Since(cache.baseModelTime) < newModelTimeout && r.config.ModelSyncer.HasOnlyPreviousModel(snapshot)
+	return time.Since(missing.since) < newModelTimeout && r.config.ModelSyncer.HasOnlyPreviousModel(snapshot)
 }
 
-// listKeptModels returns the current, pending, released, candidate and forced models. They may repeat.
-func listKeptModels(snapshot *chain.Snapshot) []protocol.RoundModel {
-	models := append(snapshot.ListReleaseModels(), protocol.RoundModel{Model: snapshot.State.Round.BaseModel, Config: snapshot.State.Config})
-	if snapshot.PendingModel != nil {
-		models = append(models, protocol.RoundModel{Model: *snapshot.PendingModel, Config: snapshot.Governance.NextConfig})
+// listKeptModels returns the current, pending, released, candidate and forced models of all tasks. They may repeat.
+func listKeptModels(snapshot *chain.Snapshot) (models []protocol.RoundModel) {
+	for _, task := range snapshot.ListTasks() {
+		models = append(models, task.ListReleaseModels()...)
+		models = append(models, protocol.RoundModel{Model: task.State.Round.BaseModel, Config: task.State.Config})
+		if task.PendingModel != nil {
+			models = append(models, protocol.RoundModel{Model: *task.PendingModel, Config: task.State.GetNextConfig(task.Governance)})
+		}
 	}
 	return models
 }
@@ -143,7 +157,9 @@ func (r *Repairer) executeOpenRoundPlan(ctx context.Context, layout *placement, 
 // isFetchedBySyncer reports whether the file belongs to the current or the pending model.
 func (r *Repairer) isFetchedBySyncer(hash protocol.Hash) bool {
 	snapshot := r.config.Mirror.GetSnapshot()
-	return containsFile(&snapshot.State.Round.BaseModel, hash) || containsFile(snapshot.PendingModel, hash)
+	return slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
+		return containsFile(&task.State.Round.BaseModel, hash) || containsFile(task.PendingModel, hash)
+	})
 }
 
 // scrubKeptModels verifies the models of listKeptModels, whose rounds may have expired. A corrupt file

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -13,12 +15,12 @@ import (
 type committedBlob struct {
 	key     blobfiles.Key
 	holders protocol.DepotSet
+	size    int
 }
 
 // repairPlan is the difference between the disk and what the ledger obliges the store to hold of one round.
 type repairPlan struct {
-	round    uint64
-	blobSize int
+	round uint64
 	// heldBlobs were attested by this depot, and substituteBlobs by a lost one.
 	heldBlobs, substituteBlobs []committedBlob
 	misplacedBlobs             []blobfiles.Key
@@ -39,12 +41,14 @@ func (p *repairPlan) getShortfall() shortfall {
 }
 
 // planRepair compares the stored keys and file names of a finished round with the ledger.
-func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repairPlan, error) {
-	plan := &repairPlan{round: content.manifest.Round, blobSize: content.schema.GetBlobSize()}
-	state := &r.config.Mirror.GetSnapshot().State
-	for _, file := range content.listModelFiles() {
+func (r *Repairer) planRepair(layout *placement, content *mirror.ClosedRound) (*repairPlan, error) {
+	plan := &repairPlan{round: content.Last}
+	tasks := r.config.Mirror.GetSnapshot().ListTasks()
+	for _, file := range listModelFiles(content) {
 		// The syncer fetches the current model, without a rate limit.
-		if r.config.Models.HasFile(file.Hash) || containsFile(&state.Round.BaseModel, file.Hash) {
+		if r.config.Models.HasFile(file.Hash) || slices.ContainsFunc(tasks, func(task *chain.Snapshot) bool {
+			return containsFile(&task.State.Round.BaseModel, file.Hash)
+		}) {
 			continue
 		}
 		if status, err := r.GetModelStatus(file.Hash); err != nil {
@@ -53,23 +57,27 @@ func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repair
 			r.addMissingModelFile(plan, file)
 		}
 	}
-	if !r.hasRetainedBlobs(content) {
+	blobs := r.listRetainedBlobs(content)
+	if len(blobs) == 0 {
 		return plan, nil
 	}
-	localCount, err := r.addMissingBlobs(plan, layout, content.listBlobs())
-	r.recordRoundSize(content, localCount)
+	localCount, err := r.addMissingBlobs(plan, layout, blobs)
+	r.recordRoundSize(content, float64(localCount)/float64(len(blobs)))
 	return plan, err
 }
 
-func (r *Repairer) hasRetainedBlobs(content *roundContent) bool {
-	return !r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) && !r.losses.hasExpiredInState(newRoundID(content.manifest.Round))
-}
-
-func (c *roundContent) listBlobs() []committedBlob {
-	blobs := make([]committedBlob, len(c.manifest.Updates))
-	for index := range blobs {
-		update := &c.manifest.Updates[index]
-		blobs[index] = committedBlob{blobfiles.NewUpdateKey(c.manifest.Round, update), update.Holders}
+// listRetainedBlobs returns the committed blobs of the tasks for which the round has not expired.
+func (r *Repairer) listRetainedBlobs(content *mirror.ClosedRound) (blobs []committedBlob) {
+	for _, task := range content.Tasks {
+		if task.Summary != nil && r.config.Mirror.GetRetention()[task.Name].HasExpiredBlobs(task.Summary) ||
+			task.Name == protocol.DefaultTask && r.losses.hasExpiredInState(newRoundID(content.Last)) {
+			continue
+		}
+		size := task.Schema.GetBlobSize()
+		for index := range task.Manifest.Updates {
+			update := &task.Manifest.Updates[index]
+			blobs = append(blobs, committedBlob{blobfiles.NewUpdateKey(content.Last, update), update.Holders, size})
+		}
 	}
 	return blobs
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -78,13 +79,17 @@ func (p *placement) transferSuspects(suspects []suspect) []suspect {
 // sampleBlobs selects a finished round, and from it one random blob for each store that must
 // hold one. Half of the time it takes a round near the newest, to find a new fault early.
 func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, error) {
-	state := &r.config.Mirror.GetSnapshot().State
-	firstRound := max(r.config.Mirror.GetRetainedRounds().BlobsFrom, 1)
-	if firstRound >= state.Round.Number {
+	retention := r.config.Mirror.GetRetention()
+	tasks := slices.DeleteFunc(slices.Clone(r.config.Mirror.GetSnapshot().ListTasks()), func(task *chain.Snapshot) bool {
+		return task.GetTaskSpec().Status == protocol.TaskRemoved || max(retention[task.State.Task].BlobsFrom, 1) >= task.State.Round.Number
+	})
+	if len(tasks) == 0 {
 		return nil, nil
 	}
+	state := &tasks[rand.IntN(len(tasks))].State
+	firstRound := max(retention[state.Task].BlobsFrom, 1)
 	// It draws a summary, because most round numbers may be skipped ones.
-	db := r.config.Mirror.GetDB()
+	db := r.config.Mirror.GetDB().SelectTask(state.Task)
 	first, err := db.FindSummary(firstRound)
 	if err != nil {
 		return nil, err
@@ -98,15 +103,14 @@ func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, e
 	if err != nil {
 		return nil, err
 	}
-	content, err := r.loadRound(summaries[0].Round)
-	if err != nil || r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) {
+	content, err := r.config.Mirror.LoadClosedRound(summaries[0].Round)
+	if err != nil {
 		return nil, err
 	}
-	samples := map[storeID]*blobfiles.Key{}
-	for _, index := range rand.Perm(len(content.manifest.Updates))[:min(len(content.manifest.Updates), maxProbeCandidates)] {
-		update := &content.manifest.Updates[index]
-		key := blobfiles.NewUpdateKey(content.manifest.Round, update)
-		for depotIndex := range update.Holders.All() {
+	samples, blobs := map[storeID]*blobfiles.Key{}, r.listRetainedBlobs(content)
+	for _, index := range rand.Perm(len(blobs))[:min(len(blobs), maxProbeCandidates)] {
+		key := blobs[index].key
+		for depotIndex := range blobs[index].holders.All() {
 			samples[layout.getResponsibleStore(depotIndex, key)] = &key
 		}
 	}
@@ -121,7 +125,7 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 			evidence = state.Suspects[index].Evidence
 		}
 	})
-	if evidence != nil && !r.config.Mirror.HasExpiredBlobs(evidence.Round) {
+	if evidence != nil && !r.hasExpiredBlob(*evidence) {
 		sample = evidence
 	}
 	switch isLive := r.config.Peers.ConfirmLiveness(ctx, store); {

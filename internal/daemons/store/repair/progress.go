@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -24,7 +26,7 @@ type progress struct {
 	_ struct{} `cbor:",toarray"`
 	// The rounds below PrunedBelow hold no uncommitted blob.
 	PrunedBelow uint64
-	// The expired content of the rounds below these numbers has been deleted.
+	// The expired content of the default task in the rounds below these numbers has been deleted.
 	BlobsDeletedBelow, ModelsDeletedBelow uint64
 	// Each round below QueuedBelow is complete, expired, in Unchecked or in Incomplete.
 	QueuedBelow uint64
@@ -43,6 +45,23 @@ type progress struct {
 	uncheckedAtStart []roundRange
 	// siblings is saved beside the identifier of the progress file.
 	siblings *siblingProgress
+	// taskCursors holds BlobsDeletedBelow and ModelsDeletedBelow of the other tasks. Unless it is empty, its
+	// encoding follows that of the progress.
+	taskCursors map[protocol.TaskName]*[2]uint64
+}
+
+// getDeletionCursors returns BlobsDeletedBelow and ModelsDeletedBelow of task. The pointers stay valid.
+func (p *progress) getDeletionCursors(task protocol.TaskName) (blobs, models *uint64) {
+	if task == protocol.DefaultTask {
+		return &p.BlobsDeletedBelow, &p.ModelsDeletedBelow
+	}
+	if p.taskCursors == nil {
+		p.taskCursors = map[protocol.TaskName]*[2]uint64{}
+	}
+	if p.taskCursors[task] == nil {
+		p.taskCursors[task] = &[2]uint64{}
+	}
+	return &p.taskCursors[task][0], &p.taskCursors[task][1]
 }
 
 // roundRange holds the round numbers Start to End-1.
@@ -103,6 +122,9 @@ func newProgress() progress {
 
 func encodeProgress(state *progress) []byte {
 	content := protocol.Encode(state)
+	if len(state.taskCursors) > 0 {
+		content = append(content, protocol.Encode(state.taskCursors)...)
+	}
 	return protocol.Encode(&progressFile{Version: progressVersion, Checksum: protocol.HashBytes(content), Content: content})
 }
 
@@ -117,7 +139,13 @@ func decodeProgress(data []byte) (*progress, error) {
 	if actual := protocol.HashBytes(file.Content); actual != file.Checksum {
 		return nil, protocol.Errorf(protocol.CodeHashMismatch, "repair progress has checksum %s, expected %s", actual, file.Checksum)
 	}
-	return protocol.Decode[progress](file.Content)
+	var encoded cbor.RawMessage
+	rest, _ := cbor.UnmarshalFirst(file.Content, &encoded) // Decode reports the error.
+	state, err := protocol.Decode[progress](encoded)
+	if err == nil && len(rest) > 0 {
+		err = cbor.Unmarshal(rest, &state.taskCursors)
+	}
+	return state, err
 }
 
 // loadProgress starts over if the file is missing, corrupt or of an unknown version, since it holds

@@ -1,5 +1,5 @@
 // Package repair keeps the blobs and model files of a store equal to what the ledger says it
-// should hold. Its tasks run beside each other, so that a long repair delays no deletion:
+// should hold. Its loops run beside each other, so that a long repair delays no deletion:
 //
 //   - lifecycle.go deletes uncommitted and expired content;
 //   - check.go compares each finished round with the disk once after the start, and again while
@@ -9,6 +9,8 @@
 //   - scrub.go verifies all retained content, endlessly and slowly, and compacts packs;
 //   - probe.go samples the blobs of other stores, and declares a store lost after
 //     repair_delay, which makes substitute depots copy its blobs.
+//
+// A round covers all tasks, and is finished once the next has opened. Content expires per task.
 //
 // Repair, the status and the handover verdict all derive from the comparisons of plan.go. The verdict
 // relies only on those that this process has made, and the status also on those that resume.go accepts.
@@ -77,8 +79,8 @@ type Repairer struct {
 	checkRequests notify.Signal
 	// handoverMutex orders the deletion of a misplaced blob and the confirmation of a held one.
 	handoverMutex sync.Mutex
-	// blobBytesPerRound is the size of this store's blobs of a recent round.
-	blobBytesPerRound atomic.Uint64
+	// blobBytesPerRound is the size of this store's blobs of a recent round of each task.
+	blobBytesPerRound mirror.TaskMap[atomic.Uint64]
 
 	openRound openRoundCache
 	losses    lossSet
@@ -129,37 +131,15 @@ func (r *Repairer) Run(ctx context.Context) error {
 	return nil
 }
 
-// roundContent is what the ledger records about a finished round.
-type roundContent struct {
-	summary *protocol.Summary
-	// manifest has no updates for skipped round numbers.
-	manifest *protocol.Manifest
-	schema   *protocol.Schema
-}
-
-// loadRound returns the content of the summary that covers round.
-func (r *Repairer) loadRound(round uint64) (*roundContent, error) {
-	db := r.config.Mirror.GetDB()
-	summary, err := db.FindSummary(round)
-	if err != nil {
-		return nil, err
+// listModelFiles returns the files of the results and base models of content. They may repeat.
+func listModelFiles(content *mirror.ClosedRound) (files []modelsync.ModelFile) {
+	for _, task := range content.Tasks {
+		if task.Summary != nil {
+			files = append(files, modelsync.ListModelFiles(task.Summary.Model, task.Schema)...)
+		}
+		files = append(files, modelsync.ListModelFiles(task.Manifest.BaseModel, task.Schema)...)
 	}
-	config, err := ledgerdb.LoadObject[protocol.Config](db, summary.Config)
-	if err != nil {
-		return nil, err
-	}
-	content := &roundContent{summary: summary, schema: &config.Schema}
-	if summary.Reason == protocol.ReasonSkipped {
-		content.manifest = &protocol.Manifest{Round: summary.Round, BaseModel: summary.Model}
-		return content, nil
-	}
-	content.manifest, err = ledgerdb.LoadObject[protocol.Manifest](db, summary.Manifest)
-	return content, err
-}
-
-// listModelFiles returns the files of the round's result and base model. They may repeat.
-func (c *roundContent) listModelFiles() []modelsync.ModelFile {
-	return append(modelsync.ListModelFiles(c.summary.Model, c.schema), modelsync.ListModelFiles(c.manifest.BaseModel, c.schema)...)
+	return files
 }
 
 // waitForQuota waits until limiter admits a file of size bytes, and briefly for the end of
@@ -173,7 +153,9 @@ func (r *Repairer) waitForQuota(ctx context.Context, limiter *rate.Limiter, size
 	pauseContext, cancel := context.WithTimeout(ctx, maxPause)
 	defer cancel()
 	// Work continues after the timeout, which is its minimum share.
-	_, _ = r.config.Mirror.WaitForSnapshot(pauseContext, func(next *chain.Snapshot) bool { return next.Manifest == nil })
+	_, _ = r.config.Mirror.WaitForSnapshot(pauseContext, func(next *chain.Snapshot) bool {
+		return next.State.Round.Phase != protocol.PhaseAggregating
+	})
 	_ = r.config.Blobs.WaitForSpareCapacity(pauseContext)
 	return ctx.Err()
 }

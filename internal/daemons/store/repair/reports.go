@@ -29,9 +29,11 @@ func (r *Repairer) ReportDamagedBlob(key blobfiles.Key) {
 
 // ReportMissingModelFile asks for the repair of a retained model file. It does not block.
 func (r *Repairer) ReportMissingModelFile(hash protocol.Hash) {
-	round, isFound, err := r.config.Mirror.GetDB().GetModelRound(hash)
-	if currentRound := r.config.Mirror.GetSnapshot().State.Round.Number; err == nil && isFound && round < currentRound {
-		r.requestCheck(max(round, 1))
+	for _, task := range r.config.Mirror.GetSnapshot().ListTasks() {
+		round, isFound, err := r.config.Mirror.GetDB().SelectTask(task.State.Task).GetModelRound(hash)
+		if err == nil && isFound && round < task.State.Round.Number {
+			r.requestCheck(max(round, 1))
+		}
 	}
 }
 
@@ -117,23 +119,48 @@ func (r *Repairer) verifyOrFetchBlob(ctx context.Context, key blobfiles.Key, hol
 	return err
 }
 
-// findCommittedBlob fails with protocol.CodeNotFound unless key is on the ledger.
-func (r *Repairer) findCommittedBlob(key blobfiles.Key) (holders protocol.DepotSet, size int, err error) {
-	snapshot, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
+// findCertificate fails with protocol.CodeNotFound unless key is on the ledger.
+func (r *Repairer) findCertificate(key blobfiles.Key) (*protocol.AvailabilityCertificate, error) {
+	db := r.config.Mirror.GetDB()
 	location, err := db.FindUpdate(key.Round, key.Unit)
 	if err != nil {
-		return 0, 0, err
+		return nil, err
 	}
 	certificate, err := db.GetUpdateCertificate(location)
+	if err == nil && blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope) != key {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "unit %s committed another blob in round %d", key.Unit, key.Round)
+	}
+	return certificate, err
+}
+
+// findTask returns the task of a committed blob, or the default task if the stored blocks do not tell.
+func (r *Repairer) findTask(key blobfiles.Key) protocol.TaskName {
+	if r.config.Mirror.GetSnapshot().State.HasTasks() {
+		if certificate, err := r.findCertificate(key); err == nil {
+			return certificate.Envelope.Envelope.Task
+		}
+	}
+	return protocol.DefaultTask
+}
+
+func (r *Repairer) hasExpiredBlob(key blobfiles.Key) bool {
+	return r.config.Mirror.HasExpiredBlobs(r.findTask(key), key.Round)
+}
+
+// findCommittedBlob fails like findCertificate.
+func (r *Repairer) findCommittedBlob(key blobfiles.Key) (holders protocol.DepotSet, size int, err error) {
+	root, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
+	certificate, err := r.findCertificate(key)
 	if err != nil {
 		return 0, 0, err
 	}
-	if blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope) != key {
-		return 0, 0, protocol.Errorf(protocol.CodeNotFound, "unit %s committed another blob in round %d", key.Unit, key.Round)
+	snapshot := root.SelectTask(certificate.Envelope.Envelope.Task)
+	if snapshot == nil { // The database has advanced since.
+		return 0, 0, protocol.Errorf(protocol.CodeNotFound, "the task of the blob of unit %s has just been added", key.Unit)
 	}
 	config := snapshot.Config
 	if key.Round != snapshot.State.Round.Number {
-		summary, err := db.FindSummary(key.Round)
+		summary, err := db.SelectTask(snapshot.State.Task).FindSummary(key.Round)
 		if err != nil {
 			return 0, 0, err
 		}

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -18,8 +19,8 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
 		state := &r.config.Mirror.GetSnapshot().State
 		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, r.getFirstRetainedRound()) })
-		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, func(content *roundContent) error {
-			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.summary.Round)
+		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, r.config.Mirror.LoadClosedRound, func(content *mirror.ClosedRound) error {
+			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.Last)
 			return ctx.Err()
 		})
 		if err == nil {
@@ -33,39 +34,38 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 
 // scrubRound replaces corrupt files, leaves missing ones to a check, and compacts the packs. It
 // returns the last error.
-func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastErr error) {
-	for _, file := range content.listModelFiles() {
+func (r *Repairer) scrubRound(ctx context.Context, content *mirror.ClosedRound) (lastErr error) {
+	for _, file := range listModelFiles(content) {
 		lastErr = cmp.Or(r.scrubModelFile(ctx, file), lastErr)
 	}
 	var buffer []byte
-	for index := range content.manifest.Updates {
-		update := &content.manifest.Updates[index]
-		key := blobfiles.NewUpdateKey(content.manifest.Round, update)
-		if !r.config.Blobs.Has(key) {
+	for _, blob := range r.listRetainedBlobs(content) {
+		if !r.config.Blobs.Has(blob.key) {
 			continue
 		}
-		if buffer == nil {
-			buffer = make([]byte, content.schema.GetBlobSize())
-		}
+		buffer = slices.Grow(buffer[:0], blob.size)[:blob.size]
 		if err := r.waitForQuota(ctx, r.scrubLimiter, len(buffer)); err != nil {
 			return err
 		}
-		if err := r.verifyOrFetchBlob(ctx, key, update.Holders, buffer); err != nil {
+		if err := r.verifyOrFetchBlob(ctx, blob.key, blob.holders, buffer); err != nil {
 			lastErr = err
 		}
 	}
 	if layout := r.getPlacement(); layout != nil {
-		r.coverFullSiblings(ctx, layout, content.summary.Round)
+		r.coverFullSiblings(ctx, layout, content.Last)
 		if plan, err := r.planRepair(layout, content); err != nil || plan.getShortfall() != (shortfall{}) {
-			r.requestCheck(content.summary.Round)
+			r.requestCheck(content.Last)
 		}
 	}
-	lastErr = cmp.Or(r.config.Blobs.PruneRound(content.manifest), lastErr)
+	lastErr = cmp.Or(r.pruneRound(content, r.getDeletedRetention()), lastErr)
 	waitForQuota := func(size int) error { return r.waitForQuota(ctx, r.scrubLimiter, size) }
-	return cmp.Or(r.config.Blobs.CompactRound(ctx, content.manifest.Round, waitForQuota), lastErr)
+	return cmp.Or(r.config.Blobs.CompactRound(ctx, content.Last, waitForQuota), lastErr)
 }
 
 func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile) error {
+	if !r.config.Models.HasFile(file.Hash) { // The round may be retained only for another task.
+		return nil
+	}
 	if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
 		return err
 	}
@@ -83,16 +83,8 @@ func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile)
 // deleteLeftoverFiles deletes what the cursors cannot know about: model files that the ledger
 // never referred to, and expired content whose deletion has failed, or was undone by a power loss.
 func (r *Repairer) deleteLeftoverFiles() error {
-	rounds, err := r.config.Blobs.ListRounds()
-	errs := []error{err}
-	end := min(r.getBlobsDeletedBelow(), r.config.Mirror.GetRetainedRounds().BlobsFrom)
-	for _, round := range rounds {
-		if round < end {
-			errs = append(errs, r.config.Blobs.DeleteRound(round))
-		}
-	}
 	hashes, err := r.config.Models.ListFiles()
-	errs = append(errs, err)
+	errs := []error{err, r.deleteExpiredRounds(r.getDeletedRetention())}
 	for _, hash := range hashes {
 		errs = append(errs, r.deleteLeftoverModelFile(hash))
 	}
@@ -107,7 +99,7 @@ func (r *Repairer) deleteLeftoverFiles() error {
 // deleteLeftoverModelFile deletes an expired file that the cursor has passed, unless a block that this
 // store lacks, or the summary of the running aggregation, may refer to it again.
 func (r *Repairer) deleteLeftoverModelFile(hash protocol.Hash) error {
-	if r.config.Mirror.GetStatus().IsCatchingUp || r.config.Mirror.GetSnapshot().Manifest != nil {
+	if r.config.Mirror.GetStatus().IsCatchingUp || mirror.HasUnrecordedManifest(r.config.Mirror.GetSnapshot()) {
 		return nil
 	}
 	return r.deleteModelFileIfExpired(hash)
@@ -116,7 +108,7 @@ func (r *Repairer) deleteLeftoverModelFile(hash protocol.Hash) error {
 // isModelFileNeeded holds for every file during an aggregation, so that not even a jump of the
 // clock deletes a model between its attestation and its summary.
 func (r *Repairer) isModelFileNeeded(hash protocol.Hash) bool {
-	if r.config.Mirror.GetSnapshot().Manifest != nil {
+	if mirror.HasUnrecordedManifest(r.config.Mirror.GetSnapshot()) {
 		return true
 	}
 	status, err := r.GetModelStatus(hash)

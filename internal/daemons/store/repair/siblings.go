@@ -180,12 +180,13 @@ func (r *Repairer) findDownSibling(layout *placement) string {
 
 // coverSiblings fetches the absent blobs of full siblings. Other stores repair their own. It fails unless each of
 // blobs that the depot attested is then at a store of the depot or is lost.
-func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round uint64, blobSize int, blobs []committedBlob, replacesDownSiblings bool) error {
+func (r *Repairer) coverSiblings(ctx context.Context, layout *placement, round uint64, blobs []committedBlob, replacesDownSiblings bool) error {
 	absentBlobs, fullNames, err := r.listAbsentBlobs(ctx, layout, round, blobs, replacesDownSiblings)
 	if err != nil || len(absentBlobs) == 0 {
 		return err
 	}
-	plan := &repairPlan{round: round, blobSize: blobSize}
+	plan := &repairPlan{round: round}
+	blobSize := slices.MaxFunc(absentBlobs, func(a, b committedBlob) int { return a.size - b.size }).size
 	absentCount, isSelfFull := 0, r.config.Blobs.CheckSpace(blobSize) != nil
 	for _, blob := range absentBlobs {
 		isHolder := blob.holders.Contains(layout.self.depotIndex)
@@ -239,11 +240,12 @@ func (r *Repairer) reportToSibling(ctx context.Context, layout *placement, key b
 }
 
 // coverFinishedRound is coverSiblings for the retained blobs of a finished round.
-func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, content *roundContent, replacesDownSiblings bool) error {
-	if !r.hasRetainedBlobs(content) {
+func (r *Repairer) coverFinishedRound(ctx context.Context, layout *placement, content *mirror.ClosedRound, replacesDownSiblings bool) error {
+	blobs := r.listRetainedBlobs(content)
+	if len(blobs) == 0 {
 		return nil
 	}
-	return r.coverSiblings(ctx, layout, content.manifest.Round, content.schema.GetBlobSize(), content.listBlobs(), replacesDownSiblings)
+	return r.coverSiblings(ctx, layout, content.Last, blobs, replacesDownSiblings)
 }
 
 // coverFullSiblings restores what a full sibling has lost, or must copy for a lost depot, since the round was confirmed.
@@ -251,7 +253,7 @@ func (r *Repairer) coverFullSiblings(ctx context.Context, layout *placement, rou
 	if len(r.listFullSiblings(layout)) == 0 || r.findDownSibling(layout) != "" {
 		return
 	}
-	content, err := r.loadRound(round)
+	content, err := r.config.Mirror.LoadClosedRound(round)
 	if err == nil {
 		err = r.coverFinishedRound(ctx, layout, content, false)
 	}
@@ -296,17 +298,17 @@ func (r *Repairer) confirmNextRound(ctx context.Context) (hasAdvanced bool, err 
 		next = *position
 	})
 	if round := max(*next.getCursor(), r.getFirstRetainedRound()); round < snapshot.State.Round.Number {
-		content, err := r.loadRound(round)
+		content, err := r.config.Mirror.LoadClosedRound(round)
 		if err == nil {
 			err = r.coverFinishedRound(ctx, layout, content, next.isResuming)
 		}
 		if err != nil {
 			return false, err
 		}
-		*next.getCursor(), hasAdvanced = content.summary.Round+1, true
+		*next.getCursor(), hasAdvanced = content.Last+1, true
 	} else if next.isAwaited() {
 		if next.confirmedHeight != snapshot.Header.Height {
-			if err := r.coverSiblings(ctx, layout, snapshot.State.Round.Number, snapshot.Config.Schema.GetBlobSize(), listOpenBlobs(view), next.isResuming); err != nil {
+			if err := r.coverSiblings(ctx, layout, snapshot.State.Round.Number, listOpenBlobs(view), next.isResuming); err != nil {
 				return false, err
 			}
 			r.exchangeTakeoverCount(ctx, layout)

@@ -102,7 +102,9 @@ func (r *Repairer) inspectNewRounds(layout *placement, end, summaryCount uint64)
 		if round >= end {
 			return
 		}
-		if summary, err := r.config.Mirror.GetDB().FindSummary(round); err != nil || summary.Index+recentRoundCount < summaryCount {
+		summary, err := r.config.Mirror.GetDB().FindSummary(round)
+		// An overdue default task has no summaries.
+		if round+recentRoundCount < end && (err != nil || summary.Index+recentRoundCount < summaryCount) {
 			return
 		}
 		if plan, err := r.inspectRound(layout, round); err != nil || plan.getShortfall() != (shortfall{}) {

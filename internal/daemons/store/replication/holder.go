@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -35,7 +36,7 @@ type Holder struct {
 	tasks           sync.WaitGroup
 
 	mutex     sync.Mutex
-	round     *Round
+	round     *sharedRound
 	isStopped bool
 	// writingSize bytes of blobs are being written, and queuedWrites holds the others, oldest upload first.
 	writingSize  int
@@ -64,7 +65,7 @@ func (h *Holder) IsCommitted(envelope *protocol.Envelope) (bool, error) {
 
 // IsDiskFull reports whether the holder refuses new blobs for lack of space.
 func (h *Holder) IsDiskFull() bool {
-	return h.options.Blobs.CheckSpace(h.options.Ledger.GetSnapshot().Config.Schema.GetBlobSize()) != nil
+	return h.options.Blobs.CheckSpace(mirror.GetMaxBlobSize(h.options.Ledger.GetSnapshot())) != nil
 }
 
 func (h *Holder) checkUncommitted(envelope *protocol.Envelope) error {

@@ -102,7 +102,7 @@ func (s *inboundStream) openOffer(ctx context.Context, message Message) error {
 	if err != nil {
 		return err
 	}
-	if limit := spareOfferCount + int64(snapshot.Config.Parameters.SampleSize); h.offerCounts[s.depotIndex].Load() >= limit {
+	if limit := spareOfferCount + int64(countSampleSize(snapshot)); h.offerCounts[s.depotIndex].Load() >= limit {
 		return protocol.Errorf(protocol.CodeRateLimited, "depot %d has more than %d open offers", s.depotIndex, limit)
 	}
 	if err := signed.Verify(snapshot.NetworkID); err != nil {

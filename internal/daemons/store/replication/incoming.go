@@ -187,7 +187,7 @@ func (i *IncomingBlob) attestFrames(frames []storedFrame) attestation {
 // attestContent makes the verified blob, the concatenation of parts, durable, and only then signs.
 func (i *IncomingBlob) attestContent(parts ...[]byte) attestation {
 	snapshot, options := i.round.snapshot, &i.holder.options
-	normWriter := update.NewNormWriter(&snapshot.Config.Schema)
+	normWriter := update.NewNormWriter(i.round.schema)
 	for _, part := range parts {
 		_, _ = normWriter.Write(part) // It fails only beyond the blob size.
 	}

@@ -30,7 +30,9 @@ func receiveTestBlob(t *testing.T, onDiskOperation errorfs.InjectorFunc) (*Incom
 	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: errorfs.Wrap(crashfs.New(), onDiskOperation), Directory: "/blobs"}))
 	holder := NewHolder(HolderOptions{Key: testchain.DeriveKey("store", 0), Ledger: emptyLedger{}, Blobs: blobs, FS: crashfs.New(), TemporaryPath: "/segments"})
 	holder.frames.memoryCount = maxMemoryFrames - 2
-	incoming := testutil.RequireValue(holder.OpenIncomingBlob(newRound(&chain.Snapshot{Config: config}, 0), &protocol.Envelope{Blob: protocol.HashBytes(content)}))
+	snapshot := testchain.NewLedger(testchain.NewFixture(testchain.Options{Config: config})).Chain.GetSnapshot()
+	round := newRound(snapshot, 0).tasks[protocol.DefaultTask]
+	incoming := testutil.RequireValue(holder.OpenIncomingBlob(round, &protocol.Envelope{Blob: protocol.HashBytes(content)}))
 	segments := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(content), len(content)))
 	for index := range segments.CountVerified() {
 		testutil.RequireValue(incoming.addFrame(index, testutil.RequireValue(segments.BuildFrame(new(frameBuffer), bytes.NewReader(content), index))))

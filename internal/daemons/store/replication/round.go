@@ -34,13 +34,21 @@ type Ledger interface {
 	FindUpdate(round uint64, unit protocol.PublicKey) *chain.Update
 }
 
-// Round holds what is fixed while one round is open.
+// Round holds what is fixed for one task while a round is open.
 type Round struct {
-	Number                 uint64
+	*sharedRound
 	BlobSize, SegmentCount int
+
+	schema *protocol.Schema
+}
+
+// sharedRound is the part of a Round that all tasks share. Their samples are disjoint.
+type sharedRound struct {
+	Number uint64
 	// Quorum is the number of attestations in an availability certificate.
 	Quorum int
 
+	tasks      map[protocol.TaskName]*Round
 	snapshot   *chain.Snapshot
 	depotIndex int
 	// ctx ends when the store applies the cutoff, or stops.
@@ -52,19 +60,34 @@ type Round struct {
 	incomingBlobs map[protocol.PublicKey]*IncomingBlob
 }
 
-func newRound(snapshot *chain.Snapshot, depotIndex int) *Round {
+func newRound(snapshot *chain.Snapshot, depotIndex int) *sharedRound {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	return &Round{
-		Number:       snapshot.State.Round.Number,
-		BlobSize:     snapshot.Config.Schema.GetBlobSize(),
-		SegmentCount: protocol.CountSegments(snapshot.Config.Schema.GetBlobSize()),
-		Quorum:       int(snapshot.Config.Parameters.WriteQuorum),
-		snapshot:     snapshot, depotIndex: depotIndex, ctx: ctx, cancel: cancel, incomingBlobs: map[protocol.PublicKey]*IncomingBlob{},
+	shared := &sharedRound{
+		Number: snapshot.State.Round.Number, Quorum: int(snapshot.Config.Parameters.WriteQuorum),
+		snapshot: snapshot, depotIndex: depotIndex, ctx: ctx, cancel: cancel,
+		tasks: map[protocol.TaskName]*Round{}, incomingBlobs: map[protocol.PublicKey]*IncomingBlob{},
 	}
+	for _, task := range snapshot.ListTasks() {
+		schema := &task.Config.Schema
+		shared.tasks[task.State.Task] = &Round{
+			sharedRound: shared, BlobSize: schema.GetBlobSize(), SegmentCount: protocol.CountSegments(schema.GetBlobSize()), schema: schema,
+		}
+	}
+	return shared
+}
+
+// countSampleSize returns the sum of the sample_size of the tasks that are open.
+func countSampleSize(snapshot *chain.Snapshot) (sampleSize int) {
+	for _, task := range snapshot.ListTasks() {
+		if task.State.Round.Phase == protocol.PhaseOpen {
+			sampleSize += int(task.Config.Parameters.SampleSize)
+		}
+	}
+	return sampleSize
 }
 
 // discardFrames frees the segments after the round has ended.
-func (r *Round) discardFrames() {
+func (r *sharedRound) discardFrames() {
 	r.mutex.Lock()
 	incomingBlobs := slices.Collect(maps.Values(r.incomingBlobs))
 	r.mutex.Unlock()
@@ -74,10 +97,10 @@ func (r *Round) discardFrames() {
 }
 
 // GetContext returns a context that ends with the round. Its cause is a *protocol.Error.
-func (r *Round) GetContext() context.Context { return r.ctx }
+func (r *sharedRound) GetContext() context.Context { return r.ctx }
 
 // BindContext returns a child of ctx that also ends with the round.
-func (r *Round) BindContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+func (r *sharedRound) BindContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(r.ctx, func() { cancel(context.Cause(r.ctx)) })
 	return ctx, func(cause error) {
@@ -106,7 +129,7 @@ func (h *Holder) Run(ctx context.Context) error {
 
 // getCurrentRound returns the latest snapshot and its open round. The round is nil if none
 // is open, or if this store cannot attest in it.
-func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
+func (h *Holder) getCurrentRound() (*chain.Snapshot, *sharedRound) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	snapshot := h.options.Ledger.GetSnapshot()
@@ -117,7 +140,7 @@ func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
 		if depotIndex, isMember := snapshot.StoreKeys.FindDepot(h.options.Key.GetPublicKey()); isMember {
 			h.round = newRound(snapshot, depotIndex)
 			for _, limiter := range h.messageLimiters {
-				limiter.SetLimit(rate.Limit(baseMessageRate + 2*int(snapshot.Config.Parameters.SampleSize)))
+				limiter.SetLimit(rate.Limit(baseMessageRate + 2*countSampleSize(snapshot)))
 			}
 		}
 	}
@@ -152,5 +175,5 @@ func (h *Holder) CheckEnvelope(ctx context.Context, envelope *protocol.Envelope)
 		return nil, protocol.Errorf(protocol.CodeNotYetAvailable,
 			"store is shutting down, or its key is not in the roster of round %d", envelope.Round)
 	}
-	return round, nil
+	return round.tasks[envelope.Task], nil
 }

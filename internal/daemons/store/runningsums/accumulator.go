@@ -19,6 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
+	"golang.org/x/sync/semaphore"
 )
 
 // Config holds the dependencies of an Accumulator.
@@ -26,12 +27,15 @@ type Config struct {
 	Mirror     *mirror.Mirror
 	Source     *BlobSource
 	DepotIndex int
+	Task       protocol.TaskName
 	Round      uint64
 	Schema     *protocol.Schema
 	// DueTime is the ledger time from which the sums may be needed at any moment.
 	DueTime time.Time
 	// Scheduler runs the passes, and ends those that the store no longer needs.
 	Scheduler aggregate.Scheduler
+	// Memory is shared by the accumulators of a store. It comes from NewMemoryLimit.
+	Memory *semaphore.Weighted
 	// OnAddedBlob is called for each blob that enters a running sum.
 	OnAddedBlob func()
 }
@@ -41,21 +45,21 @@ type Config struct {
 type Accumulator struct {
 	config   Config
 	progress notify.Signal
-	// workerSlots bounds the memory of the passes.
-	workerSlots chan struct{}
+	// passSize is the part of Config.Memory that a pass takes.
+	passSize int64
 	// minSummedCount is the result of CountMinSummedUpdates.
 	minSummedCount int
 
 	mutex sync.Mutex
 	sets  map[protocol.DepotSet]*holderSet
-	// listedCount is the number of updates, in commit order, that sets covers.
-	listedCount int
+	// listedUnits holds the units whose updates sets covers. They are a prefix of the commit order.
+	listedUnits map[protocol.PublicKey]bool
 }
 
 // holderSet holds the updates with one set of holders. sum and pending are guarded by the mutex of
 // the Accumulator, and only the owner of passSlot removes pending blobs.
 type holderSet struct {
-	passSlot chan struct{}
+	passSlot *semaphore.Weighted
 	sum      Sum
 	pending  []pendingBlob
 }
@@ -66,12 +70,16 @@ type pendingBlob struct {
 	sliceIndex  int
 }
 
+// NewMemoryLimit returns the limit on the passes that run at once.
+func NewMemoryLimit() *semaphore.Weighted { return semaphore.NewWeighted(maxAccumulationBytes) }
+
 // NewAccumulator returns an accumulator without sums.
 func NewAccumulator(config Config) *Accumulator {
 	passSize := passBytesPerElement * int64(update.ComputeLayout(config.Schema).GetLength())
 	workerCount := max(1, min(runtime.GOMAXPROCS(0), maxAccumulationWorkers, int(maxAccumulationBytes/passSize)))
 	return &Accumulator{
-		config: config, sets: map[protocol.DepotSet]*holderSet{}, workerSlots: make(chan struct{}, workerCount),
+		config: config, sets: map[protocol.DepotSet]*holderSet{}, passSize: maxAccumulationBytes / int64(workerCount),
+		listedUnits:    map[protocol.PublicKey]bool{},
 		minSummedCount: CountMinSummedUpdates(config.Schema),
 	}
 }
@@ -80,13 +88,14 @@ func NewAccumulator(config Config) *Accumulator {
 // remains when the sums are due. It returns after the cutoff, or when ctx ends.
 func (a *Accumulator) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		view, changed := a.config.Mirror.Watch()
+		view, changed := a.config.Mirror.WatchTask(a.config.Task)
 		round := &view.Snapshot.State.Round
 		if round.Number != a.config.Round {
 			return
 		}
 		largestSet, pendingBytes := a.listUpdates(view.Updates)
 		if round.Phase != protocol.PhaseOpen {
+			a.listManifest(view.Snapshot.Manifest)
 			return
 		}
 		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime()))
@@ -120,18 +129,9 @@ func (a *Accumulator) listUpdates(updates []chain.Update) (largestSet *holderSet
 	defer a.progress.Broadcast()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for ; a.listedCount < len(updates); a.listedCount++ {
-		update := &updates[a.listedCount]
-		holders := update.Certificate.Attestations.Signers
-		if update.Exclusion != nil || !holders.Contains(a.config.DepotIndex) {
-			continue
-		}
-		if a.sets[holders] == nil {
-			a.sets[holders] = &holderSet{passSlot: make(chan struct{}, 1)}
-		}
+	for _, update := range updates[min(len(a.listedUnits), len(updates)):] {
 		envelope := &update.Certificate.Envelope.Envelope
-		sliceIndex := a.config.Schema.SelectSlice(envelope.Round, envelope.BaseModel, envelope.Unit)
-		a.sets[holders].pending = append(a.sets[holders].pending, pendingBlob{blobfiles.NewEnvelopeKey(envelope), a.listedCount, sliceIndex})
+		a.queueBlob(blobfiles.NewEnvelopeKey(envelope), update.Certificate.Attestations.Signers, envelope.BaseModel, update.Exclusion == nil)
 	}
 	blobSize := int64(a.config.Schema.GetBlobSize())
 	for _, set := range a.sets {
@@ -146,6 +146,31 @@ func (a *Accumulator) listUpdates(updates []chain.Update) (largestSet *holderSet
 	return largestSet, pendingBytes
 }
 
+// listManifest queues the updates that the mirror no longer lists, because the task is overdue. manifest may be nil.
+func (a *Accumulator) listManifest(manifest *protocol.Manifest) {
+	defer a.progress.Broadcast()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := 0; manifest != nil && len(a.listedUnits) < len(manifest.Updates); index++ {
+		if update := &manifest.Updates[index]; !a.listedUnits[update.Unit] {
+			key := blobfiles.NewUpdateKey(manifest.Round, update)
+			a.queueBlob(key, update.Holders, manifest.BaseModel.Model, manifest.FindExclusion(update.Unit) == nil)
+		}
+	}
+}
+
+// queueBlob requires the mutex.
+func (a *Accumulator) queueBlob(key blobfiles.Key, holders protocol.DepotSet, baseModel protocol.Hash, isIncluded bool) {
+	if isIncluded && holders.Contains(a.config.DepotIndex) {
+		if a.sets[holders] == nil {
+			a.sets[holders] = &holderSet{passSlot: semaphore.NewWeighted(1)}
+		}
+		sliceIndex := a.config.Schema.SelectSlice(key.Round, baseModel, key.Unit)
+		a.sets[holders].pending = append(a.sets[holders].pending, pendingBlob{key, len(a.listedUnits), sliceIndex})
+	}
+	a.listedUnits[key.Unit] = true
+}
+
 // WaitForSum returns the running sum of holders once it covers the first updateCount updates of the round.
 func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet, updateCount int) (Sum, error) {
 	var set *holderSet
@@ -153,7 +178,7 @@ func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet,
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		set = a.sets[holders]
-		return a.listedCount >= updateCount
+		return len(a.listedUnits) >= updateCount
 	})
 	if err != nil || set == nil {
 		return Sum{}, err
@@ -164,13 +189,14 @@ func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet,
 // runPass adds the pending blobs among the first updateCount updates. A pass that has started
 // ignores ctx, because a later one would repeat its work.
 func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount int) (Sum, error) {
-	for _, slots := range []chan struct{}{set.passSlot, a.workerSlots} {
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		case <-ctx.Done():
-			return Sum{}, ctx.Err()
+	for _, limit := range []struct {
+		*semaphore.Weighted
+		size int64
+	}{{set.passSlot, 1}, {a.config.Memory, a.passSize}} {
+		if err := limit.Acquire(ctx, limit.size); err != nil {
+			return Sum{}, err
 		}
+		defer limit.Release(limit.size)
 	}
 	a.mutex.Lock()
 	sum := set.sum

@@ -31,7 +31,7 @@ type BlobOptions struct {
 // replica relays a verified copy, so an auditor needs access to only one store.
 type BlobHandlers struct {
 	options     BlobOptions
-	rounds      loadingCache[uint64, *closedRound]
+	rounds      loadingCache[uint64, *mirror.ClosedRound]
 	relayMemory *semaphore.Weighted
 }
 
@@ -49,32 +49,32 @@ func (h *BlobHandlers) RegisterRoutes(mux transport.Mux) {
 }
 
 func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Request) error {
-	round, update, err := h.findRequestedUpdate(request)
+	task, update, err := h.findRequestedUpdate(request)
 	if err != nil {
 		return err
 	}
 	disableQueueTimeout(writer) // The other depots are probably as busy.
-	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
+	key, blobSize := blobfiles.NewUpdateKey(task.Manifest.Round, update), task.Schema.GetBlobSize()
 	cacheControl := selectLedgerCacheControl(request, h.options.Mirror)
 	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, cacheControl, key, content) }
-	chargePartialRead(request, round.blobSize) // The whole blob is verified or fetched.
-	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
+	chargePartialRead(request, blobSize) // The whole blob is verified or fetched.
+	if file, err := h.options.Blobs.OpenSizedBlob(key, blobSize); err == nil {
 		defer file.Close()
-		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
+		writeContent(newVerifyingReader(file, int64(blobSize), key, h.options.OnDamagedBlob))
 		return nil
 	} else if vfs.IsResourceError(err) {
 		return protocol.Errorf(protocol.CodeOverloaded, "store lacks the descriptors or memory to open the blob")
 	}
 	h.options.OnDamagedBlob(key)
-	if err := waitForLink(writer, round.blobSize); err != nil {
+	if err := waitForLink(writer, blobSize); err != nil {
 		return err
 	}
-	return h.relayBlob(request, key, update.Holders, round.blobSize, writeContent)
+	return h.relayBlob(request, key, update.Holders, blobSize, writeContent)
 }
 
 // findRequestedUpdate fails with protocol.CodeNotFound only if the ledger proves that the
 // unit has no update in the round.
-func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound, *protocol.CommittedUpdate, error) {
+func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*mirror.TaskRound, *protocol.CommittedUpdate, error) {
 	parameters := parameterParser{request: request}
 	roundNumber, unit := parameters.parsePathUint("round"), parameters.parsePathKey("unit")
 	if parameters.err != nil {
@@ -84,21 +84,34 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound,
 	if !state.Round.IsClosed(roundNumber) {
 		return nil, nil, protocol.Errorf(protocol.CodeNotYetAvailable, "blobs of round %d become public at its cutoff", roundNumber)
 	}
-	if firstRound := h.options.Mirror.GetRetainedRounds().BlobsFrom; roundNumber < firstRound {
-		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of round %d have expired; the first retained round is %d",
-			roundNumber, firstRound)
-	} else if h.options.Mirror.HasExpiredBlobs(roundNumber) {
-		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of the void round %d have expired", roundNumber)
+	if !state.HasTasks() { // An expired round then needs no manifest.
+		if err := h.checkRetention(protocol.DefaultTask, roundNumber); err != nil {
+			return nil, nil, err
+		}
 	}
-	round, err := h.rounds.getValue(request.Context(), roundNumber, maxCachedManifests, func() (*closedRound, error) { return loadClosedRound(h.options.Mirror, roundNumber) })
-	if err != nil {
-		return nil, nil, convertNotFound(err)
+	if roundNumber > 0 {
+		round, err := h.rounds.getValue(request.Context(), roundNumber, maxCachedManifests, func() (*mirror.ClosedRound, error) {
+			return h.options.Mirror.LoadClosedRound(roundNumber)
+		})
+		if err != nil {
+			return nil, nil, convertNotFound(err)
+		}
+		for _, task := range round.Tasks {
+			if update := task.Manifest.FindUpdate(unit); update != nil {
+				return &task, update, h.checkRetention(task.Name, roundNumber)
+			}
+		}
 	}
-	update := round.manifest.FindUpdate(unit)
-	if update == nil {
-		return nil, nil, protocol.Errorf(protocol.CodeNotFound, "unit %s has no committed update in round %d", unit, roundNumber)
+	return nil, nil, protocol.Errorf(protocol.CodeNotFound, "unit %s has no committed update in round %d", unit, roundNumber)
+}
+
+func (h *BlobHandlers) checkRetention(task protocol.TaskName, round uint64) error {
+	if firstRound := h.options.Mirror.GetRetention()[task].BlobsFrom; round < firstRound {
+		return protocol.Errorf(protocol.CodeExpired, "blobs of round %d have expired; the first retained round is %d", round, firstRound)
+	} else if h.options.Mirror.HasExpiredBlobs(task, round) {
+		return protocol.Errorf(protocol.CodeExpired, "blobs of the void round %d have expired", round)
 	}
-	return round, update, nil
+	return nil
 }
 
 // relayBlob holds h.relayMemory only during the fetch, whose duration the reader does not control.

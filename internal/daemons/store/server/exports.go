@@ -7,22 +7,25 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
-func (h QueryHandlers) serveRoundsCSV(writer http.ResponseWriter, request *http.Request) error {
+func (h QueryHandlers) serveRoundsCSV(writer http.ResponseWriter, request *http.Request, task protocol.TaskName) error {
 	length, err := transport.ParseQueryUint(request, "length", math.MaxUint64)
 	if err != nil {
 		return err
 	}
-	return serveCSV(writer, request, func(body io.Writer) error { return h.Service.WriteRounds(request.Context(), body, length) })
+	return serveCSV(writer, request, func(body io.Writer) error { return h.Service.WriteRounds(request.Context(), task, body, length) })
 }
 
-func (h QueryHandlers) serveFaultsCSV(writer http.ResponseWriter, request *http.Request) error {
+func (h QueryHandlers) serveFaultsCSV(writer http.ResponseWriter, request *http.Request, task protocol.TaskName) error {
 	minMissedCount, err := transport.ParseQueryUint(request, "min_missed", query.DefaultMinMissedCount)
 	if err != nil {
 		return err
 	}
-	return serveCSV(writer, request, func(body io.Writer) error { return h.Service.WriteFaultyUnits(request.Context(), body, minMissedCount) })
+	return serveCSV(writer, request, func(body io.Writer) error {
+		return h.Service.WriteFaultyUnits(request.Context(), task, body, minMissedCount)
+	})
 }
 
 // serveCSV aborts the connection if writeRows fails after its first byte, so that a truncated file

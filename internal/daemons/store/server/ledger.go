@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -28,6 +29,8 @@ type LedgerHandlers struct {
 	formatGenesisFile func() ([]byte, error)
 	extensions        *lru.Cache[extensionKey, string]
 	transitions       loadingCache[uint64, *protocol.Transition]
+	taskStates        loadingCache[taskStateKey, *protocol.State]
+	currentObjects    atomic.Pointer[currentObjects]
 	summaryPages      loadingCache[summaryPageKey, []cbor.RawMessage]
 	closings          loadingCache[uint64, ledgerdb.Closing]
 	proposals         proposalDecoder
@@ -48,15 +51,17 @@ func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter, openi
 // RegisterRoutes adds the public ledger paths to mux.
 func (h *LedgerHandlers) RegisterRoutes(mux transport.Mux) {
 	for pattern, handler := range map[string]transport.HandlerFunc{
-		"GET " + httpapi.PathCheckpoint:             h.serveCheckpoint,
-		"GET " + httpapi.PathHead:                   h.serveHead,
-		"GET /v1/headers/{height}/{size}":           h.serveHeaderProof,
-		"GET /v1/consistency/{old_size}/{new_size}": h.serveConsistencyProof,
-		"GET /v1/transitions/{epoch}":               h.serveTransition,
-		"GET /v1/summaries/{start}/{end}":           h.serveSummaries,
-		"GET /v1/rounds/{round}":                    h.serveRound,
-		"GET /v1/receipts/{round}/{unit}":           h.serveReceipt,
-		"POST " + httpapi.PathProposals:             h.acceptProposal,
+		"GET " + httpapi.PathCheckpoint:                h.serveCheckpoint,
+		"GET " + httpapi.PathHead:                      h.serveHead,
+		"GET /v1/headers/{height}/{size}":              h.serveHeaderProof,
+		"GET /v1/consistency/{old_size}/{new_size}":    h.serveConsistencyProof,
+		"GET /v1/transitions/{epoch}":                  h.serveTransition,
+		"GET /v1/summaries/{start}/{end}":              h.serveSummaries,
+		"GET /v1/rounds/{round}":                       h.serveRound,
+		"GET /v1/tasks/{task}/summaries/{start}/{end}": h.serveSummaries,
+		"GET /v1/tasks/{task}/rounds/{round}":          h.serveRound,
+		"GET /v1/receipts/{round}/{unit}":              h.serveReceipt,
+		"POST " + httpapi.PathProposals:                h.acceptProposal,
 	} {
 		mux.Handle(pattern, flow.ClassControl, handler)
 	}
@@ -175,10 +180,14 @@ func (h *LedgerHandlers) serveRound(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	if current := h.mirror.GetHead().GetState().Round.Number; round >= current {
+	state, err := h.loadTaskState(request)
+	if err != nil {
+		return err
+	}
+	if current := state.Round.Number; round >= current {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "round %d has no summary; the current round of this store is %d", round, current)
 	}
-	summary, err := h.db.FindSummary(round)
+	summary, err := h.db.SelectTask(state.Task).FindSummary(round)
 	return h.writeImmutableValue(writer, request, summary, err)
 }
 
@@ -193,8 +202,8 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return convertNotFound(err)
 	}
-	// No unit can train without these two, so they must not wait behind public readers.
-	if state := &h.mirror.GetSnapshot().State; hash == state.Config || hash == state.Roster {
+	// No unit can train without these, so they must not wait behind public readers.
+	if h.isCurrentObject(hash) {
 		setTrafficClass(writer, flow.ClassControl)
 	}
 	defer transport.TrackResponseBuffer(request, data)()

@@ -35,7 +35,8 @@ func (o *Openings) authenticateUnit(snapshot *chain.Snapshot, header http.Header
 	isSampled = snapshot.IsSampled(unit)
 	if snapshot.State.Round.Number <= afterRound {
 		_, err := snapshot.Units.FindUnit(unit)
-		isSampled = err == nil && snapshot.State.IsSampledNext(unit)
+		_, isSampled = snapshot.FindNextSampledTask(unit)
+		isSampled = isSampled && err == nil
 	}
 	return unit, isSampled && authorization.IsValid(snapshot.NetworkID, o.StoreKey)
 }

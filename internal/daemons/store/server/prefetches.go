@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // maxPrefetchesPerUnit limits the requests of a unit in one round that count as its prefetch, and so the patches that
@@ -27,9 +28,10 @@ func (s *SampledUnits) AdmitPrefetch(snapshot *chain.Snapshot, writer http.Respo
 	if requestCount > maxPrefetchesPerUnit {
 		return false, nil
 	}
-	_, copySize, _ := aggregate.GetFileSizes(&snapshot.Config.Schema)
+	task, _ := snapshot.FindNextSampledTask(unit)
+	_, copySize, _ := aggregate.GetFileSizes(&snapshot.SelectTask(task).Config.Schema)
 	paced.class, paced.unitSize, paced.maxEarlierSize = flow.ClassPrefetch, unitSize, copySize
-	if snapshot.Manifest != nil { // The publication needs the link and the processor.
+	if snapshot.State.Round.Phase == protocol.PhaseAggregating { // The publication needs the link and the processor.
 		return true, errQueueTimeout
 	}
 	ctx, cancel := context.WithTimeoutCause(request.Context(), queueTimeout, errQueueTimeout)

@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // QueryHandlers serves the unverified JSON that the ledger explorer shows.
@@ -65,16 +66,20 @@ func (h QueryHandlers) RegisterRoutes(mux transport.Mux) {
 	for path, answer := range ledgerQueries {
 		mux.Handle(prefix+path, flow.ClassBackground, h.buildHandler(answer))
 	}
-	mux.Handle(prefix+"overview", flow.ClassBackground, h.serveOverview)
+	mux.Handle(prefix+"overview", flow.ClassBackground, bindQueryTask(h.serveOverview))
 	mux.Handle(prefix+"depots", flow.ClassBackground, h.serveDepots)
-	mux.Handle(prefix+"rounds.csv", flow.ClassBackground, h.serveRoundsCSV)
-	mux.Handle(prefix+"faults.csv", flow.ClassBackground, h.serveFaultsCSV)
+	mux.Handle(prefix+"rounds.csv", flow.ClassBackground, bindQueryTask(h.serveRoundsCSV))
+	mux.Handle(prefix+"faults.csv", flow.ClassBackground, bindQueryTask(h.serveFaultsCSV))
 	// The verdict is as small as a status, and must not wait behind transfers.
 	mux.Handle(prefix+"health", flow.ClassControl, h.serveHealth)
 }
 
-func (h QueryHandlers) serveOverview(writer http.ResponseWriter, _ *http.Request) error {
-	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Service.GetOverview())
+func (h QueryHandlers) serveOverview(writer http.ResponseWriter, request *http.Request, task protocol.TaskName) error {
+	ledger, err := h.Service.GetLedger(task)
+	if err != nil {
+		return err
+	}
+	return transport.WriteJSON(writer, transport.CacheOneSecond, ledger.GetOverview())
 }
 
 func (h QueryHandlers) serveDepots(writer http.ResponseWriter, request *http.Request) error {
@@ -91,8 +96,8 @@ func (h QueryHandlers) serveHealth(writer http.ResponseWriter, _ *http.Request) 
 
 // buildHandler writes the response after Execute returns, so a slow reader delays no other.
 func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		body, err := query.Execute(request.Context(), h.Service, func(ledger *query.Ledger) ([]byte, error) {
+	return bindQueryTask(func(writer http.ResponseWriter, request *http.Request, task protocol.TaskName) error {
+		body, err := query.Execute(request.Context(), h.Service, task, func(ledger *query.Ledger) ([]byte, error) {
 			parameters := &parameterParser{request: request}
 			result, err := answer(ledger, parameters)
 			if err := cmp.Or(parameters.err, err); err != nil {
@@ -106,6 +111,17 @@ func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
 		}
 		writeTrackedBody(writer, request, "application/json", transport.CacheOneSecond, body)
 		return nil
+	})
+}
+
+// bindQueryTask passes handler the query parameter task, or the default task without it.
+func bindQueryTask(handler func(http.ResponseWriter, *http.Request, protocol.TaskName) error) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		task, err := protocol.ParseTaskName(cmp.Or(request.URL.Query().Get("task"), protocol.DefaultTask.String()))
+		if err != nil {
+			return err
+		}
+		return handler(writer, request, task)
 	}
 }
 

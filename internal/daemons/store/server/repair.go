@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
@@ -13,6 +14,7 @@ import (
 
 // RepairHandlers serves the peer paths of retention and repair.
 type RepairHandlers struct {
+	Mirror      *mirror.Mirror
 	ModelSyncer *modelsync.Syncer
 	Repairer    *repair.Repairer
 	Peers       *peers.Pool
@@ -20,13 +22,19 @@ type RepairHandlers struct {
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("GET "+repair.PathStoredRound, flow.ClassControl, func(writer http.ResponseWriter, _ *http.Request) error {
-		transport.WriteValue(writer, transport.CacheNever, h.ModelSyncer.GetStoredRound())
-		return nil
-	})
+	mux.Handle("GET "+repair.PathStoredRound, flow.ClassControl, h.serveStoredRound)
+	mux.Handle("GET "+repair.FormatStoredRoundPath("{task}"), flow.ClassControl, h.serveStoredRound)
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
 	mux.Handle("GET "+repair.PatternInventory, flow.ClassControl, requireSibling(h.Peers, h.serveInventory))
 	mux.Handle("GET "+repair.PathTakeovers, flow.ClassControl, h.serveTakeovers)
+}
+
+func (h *RepairHandlers) serveStoredRound(writer http.ResponseWriter, request *http.Request) error {
+	task, err := selectPathTask(h.Mirror.GetSnapshot(), request)
+	if err == nil {
+		transport.WriteValue(writer, transport.CacheNever, h.ModelSyncer.GetStoredRound(task.State.Task))
+	}
+	return err
 }
 
 func (h *RepairHandlers) serveTakeovers(writer http.ResponseWriter, request *http.Request) error {

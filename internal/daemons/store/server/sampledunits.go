@@ -41,7 +41,9 @@ func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, writer http.Resp
 	if err != nil {
 		return false
 	}
-	expected := protocol.Envelope{Round: authorization.Round, Unit: authorization.Unit, BaseModel: snapshot.State.Round.BaseModel.Model}
+	expected := protocol.Envelope{Round: authorization.Round, Unit: authorization.Unit}
+	expected.Task, _ = snapshot.FindSampledTask(authorization.Unit) // CheckEnvelope refuses a unit without one.
+	expected.BaseModel = snapshot.SelectTask(expected.Task).State.Round.BaseModel.Model
 	if snapshot.CheckEnvelope(&expected) != nil || !authorization.IsValid(snapshot.NetworkID, s.StoreKey) {
 		return false
 	}

@@ -19,21 +19,28 @@ const (
 )
 
 // summaryPageKey starts at a multiple of summariesPerPage. Only the last page of the ledger is shorter than that.
-type summaryPageKey struct{ start, end uint64 }
+type summaryPageKey struct {
+	task       protocol.TaskName
+	start, end uint64
+}
 
 func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *http.Request) error {
 	start, end, err := parseLedgerRange(request, "start", "end", 0, httpapi.MaxSummariesPerRequest)
 	if err != nil {
 		return err
 	}
-	summaryCount := h.mirror.GetHead().GetState().SummaryCount
+	state, err := h.loadTaskState(request)
+	if err != nil {
+		return err
+	}
+	summaryCount := state.SummaryCount
 	if end > summaryCount {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "end is %d, but this store has %d summaries",
 			end, summaryCount)
 	}
-	summaries, err := h.listCachedSummaries(request.Context(), start, end, summaryCount)
+	summaries, err := h.listCachedSummaries(request.Context(), state.Task, start, end, summaryCount)
 	if err != nil { // During a rebuild, a page may reach into the gap of the database although the range does not.
-		if summaries, err = h.db.ListEncodedSummaries(start, end); err != nil {
+		if summaries, err = h.db.SelectTask(state.Task).ListEncodedSummaries(start, end); err != nil {
 			return err
 		}
 	}
@@ -51,13 +58,13 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 }
 
 // listCachedSummaries returns a new slice of the summaries from start to end, which is at most summaryCount.
-func (h *LedgerHandlers) listCachedSummaries(ctx context.Context, start, end, summaryCount uint64,
+func (h *LedgerHandlers) listCachedSummaries(ctx context.Context, task protocol.TaskName, start, end, summaryCount uint64,
 ) ([]cbor.RawMessage, error) {
 	summaries := make([]cbor.RawMessage, 0, 1+end-start)
 	for pageStart := start - start%summariesPerPage; pageStart < end; pageStart += summariesPerPage {
-		key := summaryPageKey{pageStart, min(pageStart+summariesPerPage, summaryCount)}
+		key := summaryPageKey{task, pageStart, min(pageStart+summariesPerPage, summaryCount)}
 		page, err := h.summaryPages.getValue(ctx, key, maxCachedSummaryPages, func() ([]cbor.RawMessage, error) {
-			return h.db.ListEncodedSummaries(key.start, key.end)
+			return h.db.SelectTask(task).ListEncodedSummaries(key.start, key.end)
 		})
 		if err != nil {
 			return nil, err

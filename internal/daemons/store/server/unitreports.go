@@ -20,6 +20,7 @@ func (h UnitReportHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("POST "+httpapi.PathUnitReports, flow.ClassControl, h.acceptReport)
 	mux.Handle("GET "+httpapi.PathFleet, flow.ClassControl, h.serveFleet)
 	mux.Handle("GET "+httpapi.PathFleetArchitectures+"{architecture}", flow.ClassControl, h.serveArchitecture)
+	mux.Handle("GET "+httpapi.FormatTaskPath("{task}", httpapi.PathFleet), flow.ClassControl, h.serveFleet)
 	mux.Handle("GET "+unitreports.PathChanges+"{cursor}", flow.ClassBackground, h.serveChanges)
 }
 
@@ -39,10 +40,16 @@ func (h UnitReportHandlers) acceptReport(writer http.ResponseWriter, request *ht
 	return nil
 }
 
-func (h UnitReportHandlers) serveFleet(writer http.ResponseWriter, _ *http.Request) error {
+func (h UnitReportHandlers) serveFleet(writer http.ResponseWriter, request *http.Request) error {
+	task, err := parsePathTask(request)
+	if err != nil {
+		return err
+	}
 	counts, err := h.Registry.GetFleetCounts()
 	if err != nil {
 		return err
+	} else if request.PathValue("task") != "" {
+		return transport.WriteJSON(writer, transport.CacheNever, counts.GetTask(task))
 	}
 	return transport.WriteJSON(writer, transport.CacheNever, counts.Version)
 }

@@ -17,8 +17,8 @@ import (
 // PathChanges, followed by a cursor, serves a Page.
 const PathChanges = httpapi.PathPeerPrefix + "unit-reports/"
 
-// SensorKeysParameter, in the query of PathChanges, includes the reports that have a MissingSensorKey. A store of
-// release 0.4 cannot decode a page with one, and would never get the reports after it.
+// SensorKeysParameter, in the query of PathChanges, includes the reports that have a MissingSensorKey or Tasks. A
+// store of release 0.4 cannot decode a page with one, and would never get the reports after it.
 const SensorKeysParameter = "sensor_keys"
 
 // Page holds the reports that a store received after a cursor.
@@ -42,7 +42,7 @@ func (r *Registry) listChanges(cursor uint64, maxLength int, includesSensorKeys 
 	}
 	var changes []record
 	for _, known := range r.records {
-		if known.cursor > cursor && (includesSensorKeys || known.signed.Report.MissingSensorKey == "") {
+		if known.cursor > cursor && (includesSensorKeys || known.signed.Report.MissingSensorKey+known.signed.Report.Tasks == "") {
 			changes = append(changes, known)
 		}
 	}

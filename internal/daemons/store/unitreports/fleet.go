@@ -2,6 +2,7 @@ package unitreports
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,11 +16,14 @@ type FleetCounts struct {
 	Version httpapi.Fleet
 	// architectureCounts counts those whose trainers declare an architecture.
 	architectureCounts map[protocol.Architecture]uint32
+	// taskCounts counts those that have a trainer for a task other than the default one.
+	taskCounts map[protocol.TaskName]uint32
 }
 
 // CountFleet counts those of statuses that were seen recently before state.
 func CountFleet(statuses []UnitStatus, state *protocol.State) *FleetCounts {
 	counts := &FleetCounts{Version: httpapi.Fleet{NextVersion: state.Version + 1}, architectureCounts: map[protocol.Architecture]uint32{}}
+	counts.taskCounts = map[protocol.TaskName]uint32{}
 	for _, status := range statuses {
 		if round := status.GetLastSeenRound(); round == 0 || round+httpapi.RecentRoundCount < state.Round.Number {
 			continue
@@ -29,6 +33,11 @@ func CountFleet(statuses []UnitStatus, state *protocol.State) *FleetCounts {
 			counts.Version.ReadyCount++
 		}
 		if status.hasCurrentReport() {
+			// A compromised unit may list more names than a network has tasks.
+			names := slices.Compact(slices.Sorted(strings.FieldsSeq(status.Report.Tasks)))
+			for _, name := range names[:min(len(names), protocol.MaxTaskCount)] {
+				counts.taskCounts[protocol.TaskName(name)]++
+			}
 			architectures := status.Report.Architectures[:]
 			for index, architecture := range architectures {
 				if slices.Index(architectures, architecture) == index {
@@ -43,6 +52,14 @@ func CountFleet(statuses []UnitStatus, state *protocol.State) *FleetCounts {
 // GetArchitecture returns the counts for the valid architecture.
 func (c *FleetCounts) GetArchitecture(architecture protocol.Architecture) httpapi.Fleet {
 	return httpapi.Fleet{SeenCount: c.Version.SeenCount, ReadyCount: c.architectureCounts[architecture], Architecture: architecture}
+}
+
+// GetTask returns the counts for task, which need not exist. Every unit is ready for the default task.
+func (c *FleetCounts) GetTask(task protocol.TaskName) httpapi.Fleet {
+	if task == protocol.DefaultTask {
+		return httpapi.Fleet{SeenCount: c.Version.SeenCount, ReadyCount: c.Version.SeenCount}
+	}
+	return httpapi.Fleet{SeenCount: c.Version.SeenCount, ReadyCount: c.taskCounts[task], Task: task}
 }
 
 // fleetCache limits the scans of all units, whoever asks.

@@ -40,7 +40,7 @@ type Service struct {
 
 	mutex sync.Mutex
 	// slots holds those of round. Only sampled units get one.
-	round *replication.Round
+	round uint64
 	slots map[protocol.PublicKey]*slot
 }
 
@@ -147,8 +147,8 @@ func (s *Service) getSlot(round *replication.Round, unit protocol.PublicKey) (*s
 	if err := context.Cause(round.GetContext()); err != nil {
 		return nil, err
 	}
-	if s.round != round {
-		s.round, s.slots = round, map[protocol.PublicKey]*slot{}
+	if s.round != round.Number {
+		s.round, s.slots = round.Number, map[protocol.PublicKey]*slot{}
 	}
 	if s.slots[unit] == nil {
 		s.slots[unit] = newSlot()

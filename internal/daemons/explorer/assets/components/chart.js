@@ -49,19 +49,24 @@ function findNearestIndex(points, round) {
 
 /**
  * Returns a chart of points, each { round, time, value, note, isAfterGap }, from firstRound to lastRound.
- * Its value axis includes the values in range. eventGroups are marked below the plot.
+ * Its value axis includes the values in range. eventGroups are marked below the plot. comparison, if any, is
+ * { names, points }: the names of both lines, and the points of a second, dotted one.
  */
 export function createChart(options) {
-  const { id, label, points, firstRound, lastRound, formatValue, eventGroups, range = [], minStep = 0, isStepped, emptyText } = options;
+  const { id, label, points, firstRound, lastRound, formatValue, eventGroups, range = [], minStep = 0, isStepped, emptyText, comparison } = options;
+  const comparedPoints = comparison?.points ?? [];
   if (points.length === 0) return createNote(emptyText);
   const selection = selections.get(id) ?? selections.set(id, {}).get(id);
   // A selected point stays selected when a later sample of the rounds omits it.
   const shown = [selection.hovered, selection.selected].find((point) => point?.round >= firstRound) ?? points.at(-1);
   const shownIndex = findNearestIndex(points, shown.round);
-  const values = [...points.map(({ value }) => value), shown.value, ...range];
+  const compared = comparedPoints[findNearestIndex(comparedPoints, shown.round)];
+  const values = [...[...points, ...comparedPoints].map(({ value }) => value), shown.value, ...range];
   const ticks = computeTicks(Math.min(...values), Math.max(...values), minStep);
   const scaleValue = (value) => (100 * (ticks.at(-1) - value)) / (ticks.at(-1) - ticks[0]);
   const scaleRound = (round) => (100 * (round - firstRound)) / Math.max(1, lastRound - firstRound);
+
+  const scalePoints = (line) => line.map((point) => ({ ...point, x: scaleRound(point.round), y: scaleValue(point.value) }));
 
   function changeSelection({ currentTarget }, change) {
     Object.assign(selection, change);
@@ -86,7 +91,8 @@ export function createChart(options) {
   const createAxis = (className, labels) => html.div({ class: className, "aria-hidden": "true" }, labels.map((text) => html.span({}, text)));
   return html.div({ class: "chart" },
     html.p({ class: "readout" }, html.strong({}, formatValue(shown.value)), isStepped ? " since " : " in ", createRoundLink(shown.round, `round ${formatCount(shown.round)}`),
-      html.small({}, formatTime(shown.time)), html.small({ class: "point-note" }, shown.note)),
+      html.small({}, formatTime(shown.time)), html.small({ class: "point-note" }, compared
+        ? `${comparison.names[0]}. ${comparison.names[1]} (dotted): ${formatValue(compared.value)} in round ${formatCount(compared.round)}` : shown.note)),
     createAxis("value-axis", ticks.map((tick) => formatValue(tick))),
     html.div({
       class: "plot", role: "slider", tabindex: 0, "aria-label": label, "aria-valuemin": 0, "aria-valuemax": points.length - 1,
@@ -96,7 +102,8 @@ export function createChart(options) {
       onpointerup: (event) => selectPoint(event, findPointAtPointer(event)),
       onkeydown: selectByKey,
     },
-    createGraphic(points.map((point) => ({ ...point, x: scaleRound(point.round), y: scaleValue(point.value) })), ticks.map(scaleValue), isStepped),
+    createGraphic(scalePoints(points), ticks.map(scaleValue), isStepped),
+    compared && createGraphic(scalePoints(comparedPoints), [], isStepped),
     html.span({ class: "marker", style: { left: `${scaleRound(shown.round)}%`, top: `${scaleValue(shown.value)}%` } })),
     // The governance page has the same events for the keyboard.
     html.div({ class: "event-axis" }, eventGroups.map((group) => html.a({

@@ -7,8 +7,12 @@ import { createRoundLink } from "./ledger.js";
 
 const formatWidth = (fraction) => `${100 * Math.min(1, Math.max(0, fraction))}%`;
 
+const PHASE_LABELS = { open: "Collecting updates", aggregating: "Computing the model", finished: "Waiting for other tasks", idle: "Not in this round" };
+
+export const describePhase = ({ round, overdue }) => (overdue ? "Model overdue" : PHASE_LABELS[round.phase]);
+
 // The style sheet hides it unless the verdict says that the network trains.
-const createPhaseBadge = ({ round }) => createBadge("good", round.phase === "open" ? "Collecting updates" : "Computing the model");
+const createPhaseBadge = ({ round, task }) => createBadge(task?.overdue ? "warning" : "good", describePhase(task ?? { round }));
 
 const describeCutoff = (remaining) => (remaining > -1000 ? `Cutoff in ${formatDuration(remaining)}` : `Cutoff ${formatDuration(-remaining)} overdue`);
 
@@ -24,7 +28,8 @@ function createTimeline({ time_ms: time, round }) {
 }
 
 export function createRoundProgress(overview) {
-  const { round, header: { update_count: updateCount }, min_updates: minUpdates } = overview;
+  const { round, min_updates: minUpdates } = overview;
+  const updateCount = (overview.task ?? overview.header).update_count;
   if (round.phase === "genesis") return createNote("The first round opens when five depots are running.");
   const sampledCount = Math.max(1, round.sampled_count);
   return [

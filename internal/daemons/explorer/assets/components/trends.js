@@ -25,32 +25,45 @@ function selectPoints({ stride, points }, getValue) {
   }).filter(({ value }) => value !== undefined);
 }
 
-function createFigures(series, length) {
-  const eventGroups = MARKED_KINDS.flatMap((kind) => series.points.flatMap(({ events = [] }) => events.filter((group) => group.kind === kind)));
-  const shared = { firstRound: series.points[0]?.first_round, lastRound: series.points.at(-1)?.round, eventGroups };
-  const createFigure = (label, description, options) => html.figure({},
-    html.figcaption({}, html.h3({}, label), createNote(description)), createChart({ id: `${label} ${length}`, label, ...shared, ...options }));
+/** Returns the label, the description and the options of each chart of series. */
+function listCharts(series) {
   return [
-    createFigure("Median loss", "The training error that units report. Lower is better.", {
+    ["Median loss", "The training error that units report. Lower is better.", {
       points: selectPoints(series, (point) => (point.included_count > 0 ? point.median_loss : undefined)),
       formatValue: formatDecimal, emptyText: "No charted round has a loss.",
-    }),
-    createFigure("Participation", "Sampled units whose update counted. A void round is 0%.", {
+    }],
+    ["Participation", "Sampled units whose update counted. A void round is 0%.", {
       points: selectPoints(series, (point) => (point.sampled_count > 0 ? point.included_count / point.sampled_count : undefined)),
       formatValue: formatPercent, range: [0, 1], emptyText: "No charted round has sampled units.",
-    }),
-    createFigure("Held-out score", "A candidate's error against the released model's. Below 0% is better.", {
+    }],
+    ["Held-out score", "A candidate's error against the released model's. Below 0% is better.", {
       points: series.scores.map(({ round, time_ms: time, score }) => ({
         round, time, value: score.median_loss_ratio - 1, isAfterGap: true, // Each has another baseline.
         note: `Candidate of round ${formatCount(score.candidate_round)}: ${VERDICT_LABELS[score.verdict]}${score.at_scale_end ? ` (${formatScore(score)})` : ""}`,
       })),
       formatValue: formatChange, range: [0], minStep: 0.001, emptyText: "No candidate has finished scoring in these rounds.",
-    }),
-    createFigure("Released model", "The round whose model the stops use for predictions.", {
+    }],
+    ["Released model", "The round whose model the stops use for predictions.", {
       points: series.releases.map(({ round, time_ms: time, target_round: value }) => ({ round, time, value })),
       formatValue: formatCount, minStep: 1, isStepped: true, emptyText: "The ledger records no release in these rounds.",
-    }),
+    }],
   ];
+}
+
+/** comparison, if any, is { names, series }: the names of both tasks, and the series of the second. */
+export function createFigures(series, length, comparison) {
+  const eventGroups = MARKED_KINDS.flatMap((kind) => series.points.flatMap(({ events = [] }) => events.filter((group) => group.kind === kind)));
+  const points = [...series.points, ...comparison?.series.points ?? []];
+  // The first point of a task covers the rounds before it existed.
+  const firstRound = Math.min(...points.map((point) => (point.index === 0 && points.length > 1 ? point.round : point.first_round)));
+  const shared = { firstRound, lastRound: Math.max(...points.map(({ round }) => round)), eventGroups: eventGroups.filter(({ round }) => round >= firstRound) };
+  const comparedCharts = comparison && listCharts(comparison.series);
+  return listCharts(series).map(([label, description, options], index) => html.figure({},
+    html.figcaption({}, html.h3({}, label), createNote(description)),
+    createChart({
+      id: `${label} ${length} ${comparison?.names}`, label, ...shared, ...options,
+      comparison: comparison && { names: comparison.names, points: comparedCharts[index][2].points },
+    })));
 }
 
 /** series is undefined while the store fetches older blocks. */

@@ -13,10 +13,12 @@ async function copyCommand({ currentTarget: button }) {
 
 /**
  * Returns the card for `fedledger commandArguments`, which reads from all depots. The
- * arguments hold only numbers and hexadecimal keys, never a name.
+ * arguments hold only numbers, hexadecimal keys and the name of a task, which needs no quoting.
  */
 export function createVerificationCard(overview, commandArguments, description) {
-  const words = `fedledger ${commandArguments} --genesis genesis.json`.split(" ");
+  const task = overview.task?.name ?? "default";
+  const taskOption = task !== "default" && /^(audit|round|model|unit explain)\b/.test(commandArguments) ? ` --task ${task}` : "";
+  const words = `fedledger ${commandArguments}${taskOption} --genesis genesis.json`.split(" ");
   const command = html.code({ class: "command" }, words.map((word, index) => [index > 0 && " ", html.span({}, word)]));
   return createCard("Verify this page yourself", undefined,
     html.p({}, description),

@@ -22,7 +22,7 @@ function listOverrides(overview, roundEvents) {
 
 function createIntroduction({ released, ...overview }, roundEvents) {
   return html.div({ class: "introduction" },
-    html.h1({}, "Bus stops train one model. Anyone can check it."),
+    html.h1({}, overview.task ? `Bus stops train the task ${overview.task.name}.` : "Bus stops train one model.", " Anyone can check it."),
     html.p({}, "Each stop learns from its own sensors, and keeps its data. Seven depots record every contribution in this ledger."),
     createDefinitions("statistics", [
       ["Active units", formatCount(overview.active_unit_count)],

@@ -1,6 +1,6 @@
 // One unit: its condition, and its part in each round.
 
-import { allowIncomplete, fetchVersioned } from "../api.js";
+import { PAGE_TASK, allowIncomplete, fetchVersioned, formatTaskHref } from "../api.js";
 import {
   createButtonLink, createCard, createDefinitions, createHash, createName, createNewestFirstPages, createPageHeader, createTable, createTabs,
 } from "../components/elements.js";
@@ -18,9 +18,15 @@ function describeOutcome(item) {
   return describeResult(item, item.summary);
 }
 
+/** A saved update may belong to another task than the page. */
+function createRoundCell({ round, summary, task = "default" }) {
+  if (round && task !== (PAGE_TASK ?? "default")) return html.a({ href: formatTaskHref(task, `/rounds/${round}`) }, `${formatCount(round)} (${task})`);
+  return summary ? createSummaryLink(summary) : createRoundLink(round);
+}
+
 function createRoundTable(items, emptyText) {
   return createTable([
-    { title: "Round", getCell: ({ round, summary }) => (summary ? createSummaryLink(summary) : createRoundLink(round)) },
+    { title: "Round", getCell: createRoundCell },
     { title: "Outcome", getCell: describeOutcome },
     { title: "Finished", getCell: ({ summary }) => summary && formatLedgerTime(summary.time_ms, summary.time_offset_ms) },
     ...UPDATE_COLUMNS,
