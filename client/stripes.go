@@ -14,7 +14,7 @@ import (
 const stripesPerDepot = 6
 
 // downloadInStripes reports whether it has completed transfer from all depots at once. It applies
-// to the float32 files of a model in use, whose sizes are known, and never to a unit: the
+// to the float32 files of a model in use or just published, whose sizes are known, and never to a unit: the
 // handshakes would cost cellular data, and a fleet would multiply the connections of every store.
 // After a failure, the caller's download from one source at a time finds the precise error.
 func (c *Client) downloadInStripes(ctx context.Context, transfer *download, modelSize, optimizerSize int) bool {
@@ -22,6 +22,9 @@ func (c *Client) downloadInStripes(ctx context.Context, transfer *download, mode
 		return false
 	}
 	model, limits := findModelInUse(c.GetView().GetState(), transfer.expectedHash), c.newTimeouts()
+	if last := c.GetView().LastSummary; last != nil && last.Model.Model == transfer.expectedHash {
+		model = &last.Model // After a replacement or rollback, the next round does not use the latest result.
+	}
 	if model == nil || transfer.expectedHash == model.Quantized {
 		return false
 	}

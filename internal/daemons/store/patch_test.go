@@ -3,14 +3,18 @@ package store_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"runtime"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -38,6 +42,13 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 		expected := bytes.Join(testutil.RequireValue(base.EncodeRecords(current.Quantized, chain)), nil)
 		if actual, err := requestFrames(0, current.Hashes.Quantized, fmt.Sprint("&base=", old.Hashes.Quantized)); !bytes.Equal(actual, expected) {
 			t.Errorf("response has %d bytes and error %v, expected the patch of %d bytes", len(actual), err, len(expected))
+		}
+		// A store has encoded this patch before the first request, and so never reads the damaged base.
+		testutil.WaitUntil(t, "the store is in round 2", func() bool { return cluster.Nodes[2].Daemon.GetStatus().Round.Number == 2 })
+		synctest.Wait()
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[2].FS, teststores.GetModelPath(old.Hashes.Quantized), nil))
+		if actual, err := requestFrames(2, current.Hashes.Quantized, fmt.Sprint("&base=", old.Hashes.Quantized)); !bytes.Equal(actual, expected) {
+			t.Errorf("response has %d bytes and error %v, expected the prepared patch of %d bytes", len(actual), err, len(expected))
 		}
 		patchPath, modelPath := httpapi.FormatPatchPath(current.Hashes.Quantized, old.Hashes.Quantized, 0), httpapi.FormatModelPath(current.Hashes.Quantized)
 		if actual, err := cluster.Nodes[0].Send(transport.Request{Path: patchPath}); !bytes.Equal(actual, expected) {
@@ -68,5 +79,53 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 		}
 		_, err = requestFrames(0, current.Hashes.Quantized, "&base=xyz")
 		testchain.RequireCode(t, err, protocol.CodeMalformed)
+	})
+}
+
+// It is not parallel, because it measures the heap of the process.
+func TestStalledDownloadsOfDitheredCopiesHoldNoCopyInMemory(t *testing.T) {
+	// The buffer of the connection takes up to half of maxSizePerDownload.
+	const parameterCount, downloadCount, maxSizePerDownload = 2_000_000, 24, 4 * memnet.BufferSize
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+			config.Schema.Tensors[0].Shape, config.Parameters.HasDitheredCopies = []uint32{parameterCount}, true
+			config.Schema.Groups[0].Encoding = protocol.EncodingSliced8
+		}})
+		cluster.StartDepots(testchain.FirstQuorum)
+		cluster.WaitForModel(testchain.FirstQuorum)
+		old, node := cluster.Model.Hashes, cluster.Nodes[0]
+		cluster.RunRound(cluster.NewBlobs(4, testchain.FirstQuorum))
+		cluster.WaitForModel(testchain.FirstQuorum)
+		measureHeap := func() int {
+			time.Sleep(time.Second)
+			synctest.Wait()
+			runtime.GC()
+			runtime.GC() // The second collection empties the pools.
+			var stats runtime.MemStats
+			runtime.ReadMemStats(&stats)
+			return int(stats.HeapAlloc)
+		}
+		initialSize := measureHeap()
+		target := transport.NewPinnedTarget(node.Store.Address, cluster.StoreKeys[0].GetPublicKey())
+		var bodies []io.Reader
+		for index := range downloadCount {
+			query := []string{"", "?segment=0", "?segment=0&base=" + old.Optimizer.String()}[index%3]
+			path := httpapi.FormatModelPath(cluster.Model.Hashes.Dithered[index%2]) + query
+			reader := cluster.Stack.NewClient(transport.ClientOptions{})
+			defer reader.Close()
+			response, err := reader.Send(t.Context(), target, transport.Request{Path: path})
+			testutil.RequireNoError(t, err)
+			defer response.Body.Close()
+			bodies = append(bodies, response.Body)
+			// A cache of whole copies would evict the copy of the stalled download for these.
+			testutil.RequireValue(node.FetchHeader(httpapi.FormatPatchPath(cluster.Model.Hashes.Quantized, old.Quantized, 0)))
+		}
+		if actual := (measureHeap() - initialSize) / downloadCount; actual > maxSizePerDownload {
+			t.Errorf("a stalled download holds %d bytes, expected at most %d", actual, maxSizePerDownload)
+		}
+		for _, body := range bodies {
+			size, err := io.Copy(io.Discard, body)
+			testutil.RequireEqual(t, "stalled download is still served", err == nil && size > parameterCount, true)
+		}
 	})
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -12,30 +11,13 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// maxCachedCopyFormats covers the copies of the base model, the released model and the candidate.
-const maxCachedCopyFormats = 3 * (1 + protocol.DitheredCopyCount)
-
-// usedCopy is a copy that units download now. A dithered one is not on disk: the store derives it
-// from source, the hash of the 8-bit copy.
-type usedCopy struct {
-	hash, source, config protocol.Hash
-	variant              protocol.CopyVariant
-}
-
-// findUsedCopy looks hash up among the copies of the base model, the released model and the candidate.
-func findUsedCopy(state *protocol.State, hash protocol.Hash) (usedCopy, bool) {
-	for _, used := range slices.Backward(append(state.Release.ListModels(), protocol.RoundModel{Model: state.Round.BaseModel, Config: state.Config})) {
-		if variant, isFound := used.Model.FindCopyVariant(hash); isFound {
-			return usedCopy{hash: hash, source: used.Model.Quantized, config: used.Config, variant: variant}, true
-		}
-	}
-	return usedCopy{hash: hash, source: hash}, false
-}
+// usedCopyCount covers the copies of the base model, the released model and the candidate of one task.
+const usedCopyCount = 3 * (1 + protocol.DitheredCopyCount)
 
 // waitForFile returns nil once the store can serve hash. A reader may have seen the summary before
 // this store, or before it has the file.
 func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) error {
-	used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash)
+	used, _ := h.getIndex(h.Mirror.GetSnapshot()).findCopy(hash)
 	if h.Models.HasFile(used.source) {
 		return nil
 	} else if err := h.explainMissingFile(used.source); protocol.GetErrorCode(err) == protocol.CodeExpired {
@@ -47,12 +29,12 @@ func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) err
 	go func() {
 		defer stopWaiting()
 		_, _ = h.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { // It fails only with ctx.
-			latest, _ := findUsedCopy(&snapshot.State, hash)
+			latest, _ := h.getIndex(snapshot).findCopy(hash)
 			return latest.variant != protocol.PlainCopy
 		})
 	}()
 	_ = h.Models.WaitForPresence(untilDithered, hash, true) // The next wait reports a timeout.
-	used, _ = findUsedCopy(&h.Mirror.GetSnapshot().State, hash)
+	used, _ = h.getIndex(h.Mirror.GetSnapshot()).findCopy(hash)
 	if h.Models.WaitForPresence(ctx, used.source, true) != nil {
 		return h.explainMissingFile(used.source)
 	}
@@ -77,7 +59,7 @@ func (h *ModelHandlers) openCopy(ctx context.Context, used usedCopy, openFile fi
 	if err != nil {
 		return nil, nil, err
 	}
-	format, err := h.copyFormats.getValue(ctx, used, maxCachedCopyFormats, func() (copyFormat, error) {
+	format, err := h.copyFormats.getValue(ctx, used, usedCopyCount*protocol.MaxTaskCount, func() (copyFormat, error) {
 		config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), used.config)
 		if err != nil {
 			return copyFormat{}, err

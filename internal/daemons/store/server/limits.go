@@ -1,6 +1,10 @@
 package server
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // Limits on public blob reads. Uploads, offers and connections have theirs in packages
 // upload, replication and transport.
@@ -44,4 +48,4 @@ const maxCachedClosings = 4
 const oldReceiptSize = 256 << 10
 
 // maxCachedChains limits the cached segment chains, each a thousandth of its file.
-const maxCachedChains = 32
+const maxCachedChains = 32 + usedCopyCount*protocol.MaxTaskCount

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
@@ -33,10 +34,11 @@ type ModelHandlers struct {
 	SampledUnits *SampledUnits
 
 	peerTransfers peerTransferLimiter
+	index         atomic.Pointer[modelIndex]
 	chains        loadingCache[protocol.Hash, protocol.SegmentChain]
 	copyFormats   loadingCache[usedCopy, copyFormat]
 	patches       patchCache
-	forecast      patchForecast
+	nextModels    modelQueue
 	proposals     proposalDecoder
 }
 
@@ -63,11 +65,11 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 		return err
 	}
 	snapshot := h.waitForSummary(request.Context())
-	current := &snapshot.State.Round.BaseModel
-	_, isCopy := current.FindCopyVariant(hash)
+	index := h.getIndex(snapshot)
+	isCopy := index.baseCopies[hash]
 	isSampled := isCopy && h.SampledUnits.AcceptDownload(snapshot, writer, request)
 	var isPrefetch bool
-	if hash == current.Model {
+	if index.published[hash] {
 		setTrafficClass(writer, flow.ClassPublication)
 	} else if isCopy && !isSampled {
 		var err error
@@ -76,7 +78,7 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 		}
 	}
 	if request.URL.Query().Has(httpapi.QueryBase) {
-		return h.servePatch(writer, request, snapshot, hash, isSampled, isPrefetch)
+		return h.servePatch(writer, request, index, hash, isSampled || isPrefetch)
 	}
 	return h.serveFile(writer, request, hash, transport.CacheImmutable)
 }
@@ -87,12 +89,14 @@ func (h *ModelHandlers) waitForSummary(ctx context.Context) *chain.Snapshot {
 	ctx, cancel := context.WithTimeout(ctx, modelWaitTimeout)
 	defer cancel()
 	// After a timeout, the request gets the class that the latest snapshot gives it.
-	_, _ = h.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.Manifest == nil })
+	_, _ = h.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool {
+		return snapshot.State.Round.Phase != protocol.PhaseAggregating
+	})
 	return h.Mirror.GetSnapshot()
 }
 
 func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	if current := h.Mirror.GetSnapshot().State.Round.BaseModel; hash == current.Model || hash == current.Quantized || hash == current.Optimizer {
+	if _, isPublished := h.getIndex(h.Mirror.GetSnapshot()).published[hash]; isPublished {
 		setTrafficClass(writer, flow.ClassPublication)
 	}
 	return h.serveFile(writer, request, hash, transport.CacheImmutable)
@@ -103,7 +107,7 @@ func (h *ModelHandlers) serveFile(
 	writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string,
 ) (err error) {
 	var file *vfs.Reader
-	used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash)
+	used, _ := h.getIndex(h.Mirror.GetSnapshot()).findCopy(hash)
 	if used.variant == protocol.PlainCopy {
 		file, err = h.Models.OpenFile(hash)
 	} else {

@@ -33,7 +33,7 @@ const (
 	maxCachedPatches    = 4096
 	// maxPatchMemoryBytes is the part of the cache that is in memory. All further patches are on disk.
 	maxPatchMemoryBytes = 64 << 20
-	// maxPatchWorkers limits the encoders, each of which holds its patch in memory.
+	// maxPatchWorkers limits the urgent encoders and the others, each of which holds its patch in memory.
 	maxPatchWorkers = 4
 	// publicPatchCoreShare and publicPatchBurst limit the time spent on the encodings of one address that are
 	// not free. All addresses get publicAddressShareCount times that, so one cannot exhaust it.
@@ -42,6 +42,12 @@ const (
 	publicPatchCoreShare    = 0.1
 	publicPatchBurst        = 2 * time.Second
 )
+
+// patchBase is a variant of the 8-bit copy with hash.
+type patchBase struct {
+	hash    protocol.Hash
+	variant protocol.CopyVariant
+}
 
 // patchKey names the patch from base to target.
 type patchKey struct {
@@ -54,13 +60,15 @@ type patchDemand struct {
 	key     patchKey
 	address netip.Prefix
 	// The first encoding of key is free while fewer than freeCount keys have been encoded for the retained
-	// targets. Every other encoding needs the budgets of address and of all addresses.
+	// targets of its task. Every other encoding needs the budgets of address and of all addresses.
 	freeCount int
 	// rank orders the patches by their value: one evicts only those of a lower rank, or larger ones of its own.
 	rank uint64
+	// isUrgent marks a patch for an opening, which waits for no other encoder.
+	isUrgent bool
 }
 
-// encodedPatch is immutable once getPatch has returned it.
+// encodedPatch is immutable once getPatch has returned it, except for its rank, which the cache's mutex guards.
 type encodedPatch struct {
 	// body has no Memory if the patch is in file.
 	body patch.Body
@@ -80,8 +88,8 @@ func comparePatchValues(a, b *encodedPatch) int {
 type patchCache struct {
 	initialization sync.Once
 	encodings      singleflight.Group
-	// workerSlots bounds the running encoders.
-	workerSlots chan struct{}
+	// workerSlots bounds the running encoders, by patchDemand.isUrgent.
+	workerSlots map[bool]chan struct{}
 	// publicMutex admits one encoder that is not free, and guards addressBudgets. The budgets count its microseconds.
 	publicMutex    sync.Mutex
 	publicBudget   *rate.Limiter
@@ -98,7 +106,8 @@ type patchCache struct {
 }
 
 func (c *patchCache) initialize() {
-	c.workerSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0), maxPatchWorkers))
+	workerCount := min(runtime.GOMAXPROCS(0), maxPatchWorkers)
+	c.workerSlots = map[bool]chan struct{}{false: make(chan struct{}, workerCount), true: make(chan struct{}, workerCount)}
 	c.publicBudget = newPatchBudget(publicAddressShareCount)
 	c.addressBudgets, _ = simplelru.NewLRU[netip.Prefix, *rate.Limiter](maxPatchBudgets, nil) // The size is positive.
 	c.patches, c.encodedKeys = map[patchKey]*encodedPatch{}, map[patchKey]bool{}
@@ -140,8 +149,8 @@ func (c *patchCache) getPatch(
 		if cached, _ := c.findPatch(demand); cached != nil {
 			return cached, nil
 		}
-		c.workerSlots <- struct{}{}
-		defer func() { <-c.workerSlots }()
+		c.workerSlots[demand.isUrgent] <- struct{}{}
+		defer func() { <-c.workerSlots[demand.isUrgent] }()
 		encoded, err := encode()
 		if err != nil {
 			c.mutex.Lock()
@@ -161,10 +170,20 @@ func (c *patchCache) findPatch(demand patchDemand) (cached *encodedPatch, isFree
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	hasEnded, hasStarted := c.encodedKeys[demand.key]
-	if !hasStarted && len(c.encodedKeys) < demand.freeCount {
+	if !hasStarted && c.countEncodedKeys(demand.key.target.task) < demand.freeCount {
 		c.encodedKeys[demand.key], hasStarted = false, true
 	}
 	return c.patches[demand.key], hasStarted && !hasEnded
+}
+
+// countEncodedKeys requires the mutex.
+func (c *patchCache) countEncodedKeys(task protocol.TaskName) (count int) {
+	for key := range c.encodedKeys {
+		if key.target.task == task {
+			count++
+		}
+	}
+	return count
 }
 
 // addPatch leaves added in memory, but outside the cache, if the cache or the disk has no space for it.
@@ -234,18 +253,25 @@ func (c *patchCache) discardPatch(unreadable *encodedPatch) {
 	}
 }
 
-// retainTargets removes the patches to the variants of all other 8-bit copies.
-func (c *patchCache) retainTargets(targets []protocol.Hash) {
+// retainTargets keeps, of the patches of the task of state, those to the variants of the 8-bit copy with hash
+// source. Those to the 8-bit copies of its release stay with the lowest rank.
+func (c *patchCache) retainTargets(state *protocol.State, source protocol.Hash) {
 	c.initialization.Do(c.initialize)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.encodedKeys, func(key patchKey, _ bool) bool {
-		return !slices.Contains(targets, key.target.source)
-	})
-	for key, cached := range c.patches {
-		if !slices.Contains(targets, key.target.source) {
+	for key := range c.encodedKeys {
+		if key.target.task != state.Task || key.target.source == source {
+			continue
+		}
+		cached, isReleased := c.patches[key], slices.ContainsFunc(state.Release.ListModels(),
+			func(model protocol.RoundModel) bool { return model.Model.Quantized == key.target.hash })
+		if cached != nil && isReleased {
+			cached.demand.rank = 0
+			continue
+		} else if cached != nil {
 			c.evictPatch(cached)
 		}
+		delete(c.encodedKeys, key)
 	}
 }
 
@@ -259,6 +285,6 @@ func (h *ModelHandlers) CountReservedPatchBytes() uint64 {
 // A small fleet has at most one base per unit, beside the copies in use.
 func computePatchCacheLimit(copySize, unitCount int, sampledCount uint32) int {
 	ageRatio := max(1, float64(unitCount)/float64(max(1, sampledCount))/referenceCopyAge)
-	copyCount := min(cachedCopyCount*ageRatio*ageRatio, float64(unitCount+maxCachedCopyFormats))
+	copyCount := min(cachedCopyCount*ageRatio*ageRatio, float64(unitCount+usedCopyCount))
 	return int(min(copyCount*float64(copySize), max(maxCachedCopyCount*float64(copySize), maxCachedPatchBytes)))
 }

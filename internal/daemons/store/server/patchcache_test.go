@@ -83,39 +83,26 @@ func TestAnonymousReadersGetATenthOfACore(t *testing.T) {
 	})
 }
 
-func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var cache patchCache
-		var forecast patchForecast
-		var encodingCount atomic.Int32
-		const baseCount = 200
-		previous := protocol.HashValue(baseCount)
-		for baseIndex := range baseCount {
-			key := patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}, target: usedCopy{source: previous}}
-			cache.getPatch(newFreeDemand(key), nil, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
-			for range baseIndex {
-				forecast.recordRequest(key)
-			}
-		}
-		var keys []patchKey
-		state := &protocol.State{Round: protocol.Round{BaseModel: protocol.ModelHashes{Quantized: previous}}}
-		for _, key := range forecast.listLikelyPatches(state, &protocol.ModelHashes{Quantized: protocol.Hash{1}}) {
-			keys = append(keys, patchKey{base: key.base})
-		}
-		testutil.RequireEqual(t, "likely bases", len(keys), 1+baseCount-minPreparedRequestCount)
-		cache.retainTargets([]protocol.Hash{{}})
-		testutil.RequireEqual(t, "cached bytes of the previous target", cache.memoryBytes.Load(), 0)
-		cache.preparePatches(keys, func(key patchKey) *encodedPatch {
-			return cache.getPatch(newFreeDemand(key), nil, func() (*encodedPatch, error) {
-				time.Sleep(10 * time.Millisecond)
-				return newHalfSizePatch(), nil
-			})
-		})
-		for age := range 2 * (cachedCopyCount - maxPatchWorkers) {
-			requestPatch(&cache, baseCount-age, true, &encodingCount)
-		}
-		testutil.RequireEqual(t, "encodings for the most requested bases", encodingCount.Load(), 0)
-	})
+func TestOnlyTheTargetsOfATaskThatUnitsStillNeedAreRetained(t *testing.T) {
+	var cache patchCache
+	current, released := protocol.Hash{1}, protocol.Hash{2}
+	expected := map[usedCopy]bool{
+		{hash: protocol.Hash{3}, source: current, variant: 1}:  true,
+		{hash: released, source: released}:                     true,
+		{hash: protocol.Hash{4}, source: released, variant: 1}: false,
+		{hash: protocol.Hash{5}, source: protocol.Hash{5}}:     false,
+		{hash: protocol.Hash{6}, task: "other"}:                true,
+	}
+	for target := range expected {
+		cache.getPatch(newFreeDemand(patchKey{target: target}), nil, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
+	}
+	var state protocol.State
+	state.Release.Released.Model = protocol.ModelHashes{Model: protocol.Hash{7}, Quantized: released}
+	cache.retainTargets(&state, current)
+	for target, isRetained := range expected {
+		testutil.RequireEqual(t, fmt.Sprint("patch to ", target.hash[0], " is cached"), cache.patches[patchKey{target: target}] != nil, isRetained)
+	}
+	testutil.RequireEqual(t, "cached bytes", cache.memoryBytes.Load(), 3*50)
 }
 
 func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
@@ -270,7 +257,7 @@ func TestPatchesOnDiskStayWithinTheReservedSpace(t *testing.T) {
 		testutil.RequireEqual(t, "reserved bytes", int(test.handlers.CountReservedPatchBytes()), (3-fileCount)*len(test.content))
 	}
 	testutil.RequireEqual(t, "encodings", test.encodingCount, 5)
-	test.handlers.patches.retainTargets(nil)
+	test.handlers.patches.retainTargets(&protocol.State{}, protocol.Hash{1})
 	testutil.RequireEqual(t, "files of an outdated target", len(test.listFiles()), 0)
 	test.download(0, 0)
 	openModels(test.directory, 0)

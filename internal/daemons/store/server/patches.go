@@ -7,7 +7,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -39,24 +38,21 @@ func selectCacheControl(request *http.Request, cacheControl string) string {
 
 // servePatch answers a request with httpapi.QueryBase. It sends the whole file unless that is a copy
 // that units use now, this store has the base, and the patch is within the budget of h.patches.
-func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Request, snapshot *chain.Snapshot,
-	target protocol.Hash, isSampled, isPrefetch bool,
+func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Request, index *modelIndex,
+	target protocol.Hash, isSigned bool,
 ) error {
 	base, err := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase))
 	if err != nil {
 		return protocol.Errorf(protocol.CodeMalformed, "query parameter %s: %v", httpapi.QueryBase, err)
 	}
 	var encoded *encodedPatch
-	used, isUsed := findUsedCopy(&snapshot.State, target)
+	used, isUsed := index.findCopy(target)
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
-		demand := h.assessDemand(snapshot, key, isSampled || isPrefetch)
+		demand := index.assessDemand(key, h.findBaseRound(index, key), isSigned)
 		demand.address = transport.ParseAddressPrefix(request.RemoteAddr)
 		encoded = h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
 			return h.encodePatch(key, h.Models.OpenFile)
 		})
-		if encoded != nil && isSampled {
-			h.forecast.recordRequest(key)
-		}
 	}
 	if encoded == nil {
 		return h.serveFile(writer, request, target, cacheMissingPatch)
@@ -64,33 +60,44 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	return h.patches.writePatch(writer, request, base, encoded)
 }
 
-// findBaseRound returns the last round that had the 8-bit copy with hash. That of a copy in use is the open one.
-// So is that of a file that the ledger lacks, which no client can create.
-func (h *ModelHandlers) findBaseRound(state *protocol.State, hash protocol.Hash) uint64 {
-	if _, isUsed := findUsedCopy(state, hash); !isUsed {
-		if lastRound, isFound, _ := h.Mirror.GetDB().GetModelRound(hash); isFound {
-			return min(lastRound, state.Round.Number)
+// findBaseRound returns the last round in which the task of key had its base, or 0 if only other tasks did. That of a
+// copy in use is the open one. So is that of a file that the ledger lacks, which no client can create.
+func (h *ModelHandlers) findBaseRound(index *modelIndex, key patchKey) (baseRound uint64) {
+	openRound, isKnown := index.snapshot.State.Round.Number, false
+	if _, isUsed := index.findCopy(key.base.hash); isUsed {
+		return openRound
+	}
+	for _, task := range index.snapshot.ListTaskNames() {
+		if lastRound, isFound, err := h.Mirror.GetDB().SelectTask(task).GetModelRound(key.base.hash); isFound || err != nil {
+			if isKnown = true; task == key.target.task {
+				return min(lastRound, openRound)
+			}
 		}
 	}
-	return state.Round.Number
+	if isKnown {
+		return 0
+	}
+	return openRound
 }
 
 // assessDemand returns what a request for key may cost. isSigned is true for a unit of a sample.
-func (h *ModelHandlers) assessDemand(snapshot *chain.Snapshot, key patchKey, isSigned bool) patchDemand {
-	round := &snapshot.State.Round
-	_, isBaseUsed := findUsedCopy(&snapshot.State, key.base.hash)
-	baseRound := h.findBaseRound(&snapshot.State, key.base.hash)
-	isForTraining := key.target.source == round.BaseModel.Quantized &&
-		round.BaseModel.HasDitheredCopies() == (key.target.variant != protocol.PlainCopy)
-	meanAge := max(referenceCopyAge, len(snapshot.Units.Active)/int(max(1, round.SampledCount)))
-	demand := patchDemand{key: key}
+func (i *modelIndex) assessDemand(key patchKey, baseRound uint64, isSigned bool) patchDemand {
+	task := i.snapshot.SelectTask(key.target.task)
+	parameters, age := &task.Config.Parameters, i.snapshot.State.Round.Number-baseRound
+	_, isBaseUsed := i.findCopy(key.base.hash)
+	isForTraining := i.baseCopies[key.target.hash] &&
+		task.State.Round.BaseModel.HasDitheredCopies() == (key.target.variant != protocol.PlainCopy)
+	// The task has a new copy once per RoundInterval.
+	recentCount := recentAgeFactor * max(referenceCopyAge, len(task.Units.Active)/int(max(1, parameters.SampleSize)))
+	isRecent := age/uint64(max(1, parameters.RoundInterval)) <= uint64(min(recentCount, maxRecentAge))
+	demand := patchDemand{key: key, isUrgent: isBaseUsed}
 	if isBaseUsed || isForTraining {
 		demand.rank = baseRound
 	}
-	if isBaseUsed || isForTraining && round.Number-baseRound <= uint64(min(recentAgeFactor*meanAge, maxRecentAge)) {
+	if isBaseUsed || isForTraining && isRecent {
 		demand.freeCount = math.MaxInt
 	} else if isSigned { // After an outage, honest units have as many old bases as there are recent ones.
-		demand.freeCount = 2 * protocol.DitheredCopyCount * recentAgeFactor * meanAge
+		demand.freeCount = 2 * protocol.DitheredCopyCount * recentCount
 	}
 	return demand
 }
@@ -156,7 +163,6 @@ func (h *ModelHandlers) encodePatch(key patchKey, openTarget fileOpener) (*encod
 		return nil, err
 	}
 	records, err := base.EncodeFile(target, segmentChain)
-	snapshot, size := h.Mirror.GetSnapshot(), int(target.Size())
-	cacheLimit := computePatchCacheLimit(size, len(snapshot.Units.Active), snapshot.State.Round.SampledCount)
-	return &encodedPatch{body: patch.JoinRecords(size, records), cacheLimit: cacheLimit}, err
+	cacheLimit := h.getIndex(h.Mirror.GetSnapshot()).patchCacheLimit
+	return &encodedPatch{body: patch.JoinRecords(int(target.Size()), records), cacheLimit: cacheLimit}, err
 }

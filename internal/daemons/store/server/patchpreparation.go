@@ -2,14 +2,9 @@ package server
 
 import (
 	"context"
-	"maps"
 	"math"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
@@ -19,16 +14,12 @@ import (
 )
 
 // A store computes a model before the units learn of it, so it encodes their patches meanwhile. The
-// links would otherwise be idle for that time when the round opens. The copies from which the sampled
-// units of one round start predict those of the next.
+// links would otherwise be idle for that time when the round opens. A sampled unit has prefetched the
+// previous copy, so there is one such patch per variant.
 
-const (
-	// minPreparedRequestCount excludes the bases for which half of the patches would be wasted.
-	minPreparedRequestCount = 2
-	// preparationLeadTime is the time before the deadline from which the patches of a speculative
-	// model are encoded. Any further update makes them useless.
-	preparationLeadTime = 2 * time.Second
-)
+// preparationLeadTime is the time before the deadline from which the patches of a speculative
+// model are encoded. Any further update makes them useless.
+const preparationLeadTime = 2 * time.Second
 
 // nextModel is what the round of snapshot will probably produce.
 type nextModel struct {
@@ -36,138 +27,78 @@ type nextModel struct {
 	files    *modelfiles.ModelDraft
 }
 
-// patchBase is a variant of the 8-bit copy with hash.
-type patchBase struct {
-	hash    protocol.Hash
-	variant protocol.CopyVariant
-}
-
-// patchForecast holds what the preparation of patches needs. The zero value is ready.
-type patchForecast struct {
+// modelQueue holds the models that wait for their patches, oldest first. The zero value is ready.
+type modelQueue struct {
 	changed notify.Signal
-
-	mutex sync.Mutex
-	// requestCounts holds the number of sampled units that patched each base to a variant of target.
-	target        protocol.Hash
-	requestCounts map[patchBase]int
-	// pending is nil unless a model waits for its patches.
-	pending *nextModel
+	mutex   sync.Mutex
+	pending []nextModel
 }
 
-func (f *patchForecast) recordRequest(key patchKey) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.target != key.target.source {
-		f.target, f.requestCounts = key.target.source, map[patchBase]int{}
-	}
-	f.requestCounts[key.base]++
-}
-
-// listLikelyPatches returns the patches to next from the base model of state, and then from the most requested bases.
-func (f *patchForecast) listLikelyPatches(state *protocol.State, next *protocol.ModelHashes) (keys []patchKey) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	bases := slices.SortedFunc(maps.Keys(f.requestCounts), func(a, b patchBase) int { return f.requestCounts[b] - f.requestCounts[a] })
-	bases = slices.DeleteFunc(bases, func(base patchBase) bool { return f.requestCounts[base] < minPreparedRequestCount })
-	latest := []patchBase{{hash: state.Round.BaseModel.Quantized}}
-	if next.HasDitheredCopies() {
-		latest = []patchBase{{latest[0].hash, 1}, {latest[0].hash, 2}}
-	}
-	for _, base := range slices.Concat(latest, bases) {
-		if hash := next.GetCopyHash(base.variant); hash != (protocol.Hash{}) {
-			keys = append(keys, patchKey{base, usedCopy{hash: hash, source: next.Quantized, config: state.Config, variant: base.variant}})
-		}
-	}
-	return keys
-}
-
-func (f *patchForecast) swapPending(next *nextModel) (previous *nextModel) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	previous, f.pending = f.pending, next
-	return previous
-}
-
-func (f *patchForecast) hasPending() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.pending != nil
-}
-
-// waitForPending reports whether another model is announced within timeout.
-func (f *patchForecast) waitForPending(ctx context.Context, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return f.changed.WaitUntil(ctx, f.hasPending) == nil
-}
-
-// AnnounceModel reports a possible result of the round of snapshot. It does not block.
+// AnnounceModel reports a possible result of the round of snapshot, the view of a task. It does not block.
 func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *modelfiles.ModelDraft) {
-	h.forecast.swapPending(&nextModel{snapshot: snapshot, files: files})
-	h.forecast.changed.Broadcast()
+	defer h.nextModels.changed.Broadcast()
+	h.nextModels.mutex.Lock()
+	defer h.nextModels.mutex.Unlock()
+	h.nextModels.pending = append(h.nextModels.pending, nextModel{snapshot, files})
 }
 
-// Run prepares the segment chain and the patches of the latest announced model, until ctx is done.
+// Run prepares the latest announced model of each task, until ctx is done.
 func (h *ModelHandlers) Run(ctx context.Context) error {
-	var retention sync.WaitGroup
-	defer retention.Wait()
-	retention.Go(func() { // A store that downloads a model has announced none.
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { // A store that downloads a model has announced none.
 		mirror.RestartOnChange(ctx, h.Mirror, mirror.GetRoundNumber, func(_ context.Context, opened *chain.Snapshot) {
-			h.patches.retainTargets(append(listReleaseTargets(&opened.State), opened.State.Round.BaseModel.Quantized))
+			for _, task := range opened.ListTasks() {
+				h.patches.retainTargets(&task.State, task.State.Round.BaseModel.Quantized)
+			}
 		})
 	})
-	for h.forecast.changed.WaitUntil(ctx, h.forecast.hasPending) == nil {
-		next := h.forecast.swapPending(nil)
-		state := &next.snapshot.State
-		if next.snapshot.Manifest == nil && h.forecast.waitForPending(ctx, state.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime())-preparationLeadTime) {
-			continue
+	var announced []nextModel
+	for cancels := map[protocol.TaskName]context.CancelFunc{}; h.nextModels.changed.WaitUntil(ctx, func() bool {
+		h.nextModels.mutex.Lock()
+		defer h.nextModels.mutex.Unlock()
+		announced, h.nextModels.pending = h.nextModels.pending, nil
+		return len(announced) > 0
+	}) == nil; {
+		for _, next := range announced {
+			if cancelPrevious := cancels[next.snapshot.State.Task]; cancelPrevious != nil {
+				cancelPrevious()
+			}
+			modelContext, cancel := context.WithCancel(ctx)
+			cancels[next.snapshot.State.Task] = cancel
+			workers.Go(func() { h.prepareModel(modelContext, next) })
 		}
-		var chainPreparation sync.WaitGroup
-		chainPreparation.Go(func() {
-			if file, err := next.files.OpenFile(next.files.Hashes.Model); err == nil {
-				defer file.Close()
-				// A request reports a failure.
-				_, _ = h.getSegmentChain(context.Background(), next.files.Hashes.Model, file)
-			}
-		})
-		keys := h.forecast.listLikelyPatches(state, &next.files.Hashes)
-		h.patches.retainTargets(append(listReleaseTargets(state), next.files.Hashes.Quantized))
-		h.patches.preparePatches(keys, func(key patchKey) *encodedPatch {
-			if ctx.Err() != nil || h.forecast.hasPending() {
-				return nil
-			}
-			demand := patchDemand{key: key, freeCount: math.MaxInt, rank: h.findBaseRound(state, key.base.hash)}
-			return h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
-				return h.encodePatch(key, next.files.OpenFile)
-			})
-		})
-		chainPreparation.Wait()
 	}
 	return nil
 }
 
-func listReleaseTargets(state *protocol.State) (targets []protocol.Hash) {
-	for _, model := range state.Release.ListModels() {
-		targets = append(targets, model.Model.Quantized)
+// prepareModel computes the segment chain and the patches of next, until ctx ends.
+func (h *ModelHandlers) prepareModel(ctx context.Context, next nextModel) {
+	state, hashes := &next.snapshot.State, &next.files.Hashes
+	leadDelay := state.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime()) - preparationLeadTime
+	if next.snapshot.Manifest == nil && notify.WaitForDuration(ctx, leadDelay) != nil || ctx.Err() != nil {
+		return
 	}
-	return targets
-}
-
-// preparePatches calls prepare for keys in order, until a further patch could evict an earlier one.
-func (c *patchCache) preparePatches(keys []patchKey, prepare func(patchKey) *encodedPatch) {
-	var workers errgroup.Group
-	var isFull atomic.Bool
-	workers.SetLimit(maxPatchWorkers)
-	for _, key := range keys {
-		workers.Go(func() error {
-			if isFull.Load() {
-				return nil
-			}
-			if added := prepare(key); added != nil && c.countFreeBytes() < int64(maxPatchWorkers*added.body.GetSize()) {
-				isFull.Store(true)
-			}
-			return nil
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() {
+		if file, err := next.files.OpenFile(hashes.Model); err == nil {
+			defer file.Close()
+			_, _ = h.getSegmentChain(context.Background(), hashes.Model, file) // A request reports a failure.
+		}
+	})
+	h.patches.retainTargets(state, hashes.Quantized)
+	for variant := range protocol.CopyVariant(1 + protocol.DitheredCopyCount) {
+		if hashes.HasDitheredCopies() != (variant != protocol.PlainCopy) {
+			continue
+		}
+		target := usedCopy{hashes.GetCopyHash(variant), hashes.Quantized, state.Config, variant, state.Task}
+		key := patchKey{patchBase{state.Round.BaseModel.Quantized, variant}, target}
+		demand := patchDemand{key: key, freeCount: math.MaxInt, rank: state.Round.Number, isUrgent: true}
+		workers.Go(func() {
+			h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
+				return h.encodePatch(key, next.files.OpenFile)
+			})
 		})
 	}
-	_ = workers.Wait() // A request encodes a patch that is missing.
 }
