@@ -3,12 +3,14 @@ package engine
 import (
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // A block costs the depots as much as about 20 updates. A batch of few updates therefore continues
-// beyond min_block_interval while more are likely to arrive. journal/block-batching.md has the figures.
+// beyond min_block_interval while more are likely to arrive, and a full one ends at once.
+// journal/block-batching.md and journal/receipt-stages.md have the figures.
 
 // arrivalStatistics describes the updates of one round that have entered the pool.
 type arrivalStatistics struct {
@@ -45,12 +47,31 @@ func (e *Engine) computeBatchEnd() time.Duration {
 	// Counting from the last commit would need twice the interval for the same number of blocks.
 	startTime, deadline := updates[0].arrivalTime, e.now.ToMonotonic(e.snapshot.State.Round.Deadline)
 	extendedEnd := min(startTime+ComputeMaxBatchDuration(parameters), e.pool.arrivals.computePauseEnd(), deadline-deadlineMargin)
-	if len(updates) >= fullBatchLength {
-		extendedEnd = min(extendedEnd, updates[fullBatchLength-1].arrivalTime)
-	}
 	batchEnd := max(startTime+parameters.MinBlockInterval.ToDuration(), extendedEnd)
-	if e.pool.arrivals.count >= fullBatchLength { // The last updates of a burst wait for no others.
+	if e.pool.arrivals.count >= minFullBatchLength { // The last updates of a burst wait for no others.
 		batchEnd = min(batchEnd, max(e.heightStart+parameters.MinBlockInterval.ToDuration(), e.pool.arrivals.computePauseEnd()))
 	}
-	return batchEnd
+	if missingCount := max(1, e.getFullBatchLength()-e.surplusCount); len(updates) >= missingCount {
+		batchEnd = min(batchEnd, updates[missingCount-1].arrivalTime)
+	}
+	// An update that misses a slow block waits for a whole further one.
+	latency, _ := e.latency.getMedian(e.getCommittee())
+	minDuration := min((latency-parameters.MinBlockInterval.ToDuration())/batchesPerLatency, ComputeMaxBatchDuration(parameters))
+	// No leader can propose before its height starts, so no update is overdue before that.
+	return max(batchEnd, startTime+minDuration, e.heightStart)
+}
+
+// getFullBatchLength returns the number of updates that justify a block before min_block_interval has passed.
+func (e *Engine) getFullBatchLength() int {
+	return max(minFullBatchLength, int(e.snapshot.Config.Parameters.MinBlockInterval/intervalPerBatchedUpdate))
+}
+
+// recordSurplus counts the updates of result beyond a full batch toward the later batches of its round. The last
+// updates of a burst then wait for no batch, and a round still has at most one early block per full batch.
+func (e *Engine) recordSurplus(result *chain.Result) {
+	if result.HasOpenedRound {
+		e.surplusCount = 0
+	} else if len(result.Updates) > 0 {
+		e.surplusCount = max(0, e.surplusCount+len(result.Updates)-e.getFullBatchLength())
+	}
 }

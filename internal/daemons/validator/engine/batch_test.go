@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -19,6 +20,7 @@ func runBatches(t *testing.T, updateCount int, gap, lastArrival time.Duration) (
 	endBatch := func() {
 		batchEnd := e.computeBatchEnd()
 		batchCount, maxWait, lastWait = batchCount+1, max(maxWait, batchEnd-e.pool.updates[0].arrivalTime), batchEnd-e.pool.arrivals.lastTime
+		e.recordSurplus(&chain.Result{Updates: make([]chain.Update, len(e.pool.updates))})
 		e.pool.removeEntries(func(*protocol.Entry) bool { return true })
 		e.heightStart = batchEnd
 	}
@@ -44,8 +46,8 @@ func TestBatchesGrowOnlyWhileSpreadUpdatesKeepArriving(t *testing.T) {
 		maxWait, maxLastWait time.Duration
 	}{
 		"single update":         {1, 0, time.Minute, 1, interval, interval},
-		"burst":                 {1400, 2 * time.Millisecond, 3 * time.Second, 19, interval, interval},
-		"burst after training":  {1400, 2 * time.Millisecond, 2 * time.Minute, 19, interval, interval},
+		"burst":                 {1400, 2 * time.Millisecond, 3 * time.Second, 44, interval, interval},
+		"burst after training":  {1400, 2 * time.Millisecond, 2 * time.Minute, 44, interval, interval},
 		"saturated links":       {1400, 18 * time.Millisecond, 26 * time.Second, 44, maxDuration, interval},
 		"spread over 80 s":      {1400, 57 * time.Millisecond, 80 * time.Second, 101, maxDuration, 8 * 57 * time.Millisecond},
 		"spread over 280 s":     {1400, 200 * time.Millisecond, 280 * time.Second, 351, maxDuration, maxDuration},
@@ -70,6 +72,52 @@ func TestLateUpdateOfABurstWaitsOnlyForTheIntervalSinceTheLastBlock(t *testing.T
 		e.pool.addEntry(pendingEntry{entry: protocol.Entry{Update: &protocol.AvailabilityCertificate{}}, key: entryKey{round: 1}, arrivalTime: arrivalTime})
 		if actual := e.computeBatchEnd(); actual != expected {
 			t.Errorf("batch of an update at %v ends at %v, expected %v", arrivalTime, actual, expected)
+		}
+	}
+}
+
+func TestSurplusOfABurstPaysForEarlyBlocksOfItsRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		interval       protocol.Milliseconds
+		hasOpenedRound bool
+		expectedCount  int
+	}{
+		"default interval": {150, false, (1000 - minFullBatchLength) / (minFullBatchLength - 1)},
+		"long interval":    {1000, false, (1000 - 200) / (200 - 1)},
+		"next round":       {150, true, 0},
+	} {
+		e := newTestEngine(t, SigningRecord{})
+		snapshot, config := *e.snapshot, *e.snapshot.Config
+		config.Parameters.MinBlockInterval = test.interval
+		snapshot.Config, e.snapshot = &config, &snapshot
+		e.recordSurplus(&chain.Result{Updates: make([]chain.Update, 1000)})
+		e.recordSurplus(&chain.Result{HasOpenedRound: test.hasOpenedRound})
+		e.pool.addEntry(pendingEntry{entry: protocol.Entry{Update: &protocol.AvailabilityCertificate{}}, key: entryKey{round: 1}})
+		earlyCount := 0
+		for ; earlyCount < 1000 && e.computeBatchEnd() == e.heightStart; earlyCount++ {
+			e.recordSurplus(&chain.Result{Updates: make([]chain.Update, 1)})
+		}
+		if earlyCount != test.expectedCount {
+			t.Errorf("%s: %d single updates got a block at once, expected %d", name, earlyCount, test.expectedCount)
+		}
+	}
+}
+
+func TestFullBatchWaitsForAPartOfASlowBlock(t *testing.T) {
+	const millisecond = time.Millisecond
+	for latency, expected := range map[time.Duration]time.Duration{
+		100 * millisecond: 0, 1050 * millisecond: 300 * millisecond, time.Minute: 750 * millisecond,
+	} {
+		e := newTestEngine(t, SigningRecord{})
+		snapshot, config := *e.snapshot, *e.snapshot.Config
+		config.Parameters = protocol.NewParameters(5*time.Minute, nil)
+		snapshot.Config, e.snapshot, e.heightStart, e.surplusCount = &config, &snapshot, 0, minFullBatchLength
+		for range e.getCommittee().Len() {
+			e.latency.addSample(e.getCommittee(), latency)
+		}
+		e.pool.addEntry(pendingEntry{entry: protocol.Entry{Update: &protocol.AvailabilityCertificate{}}})
+		if actual := e.computeBatchEnd(); actual != expected {
+			t.Errorf("batch ends at %v with a latency of %v, expected %v", actual, latency, expected)
 		}
 	}
 }

@@ -76,6 +76,8 @@ type Engine struct {
 	sync          syncState
 	restart       restartState
 	checkpoints   checkpointState
+	// surplusCount is the number of updates by which the blocks of the round have exceeded full batches.
+	surplusCount int
 	// missedViewCounts holds the number of failed views of each leader since its last block.
 	missedViewCounts      [protocol.MaxDepotCount]int
 	invalidSignatureCount int
@@ -253,6 +255,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 	e.advanceRecovery()
 	isSameState := result.Snapshot.Header.State == e.snapshot.Header.State
 	e.recordProposer(result.Block.Header.Proposer, len(result.Block.Entries) > 0)
+	e.recordSurplus(result)
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
 	e.startHeight(result.Block, certificate)

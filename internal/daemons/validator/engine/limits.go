@@ -64,13 +64,17 @@ const (
 	checkpointAllowance = 512
 )
 
-// Limits on extending a batch of updates beyond min_block_interval.
+// Limits on ending a batch of updates before or after min_block_interval.
 const (
 	// A batch lasts at most maxBatchIntervalCount intervals, and at most the round period divided by batchesPerPeriod.
 	maxBatchIntervalCount = 5
 	batchesPerPeriod      = 100
-	// fullBatchLength updates end the extension.
-	fullBatchLength = 32
+	// A full batch has one update for each intervalPerBatchedUpdate of min_block_interval, and at least
+	// minFullBatchLength, as it does by default.
+	intervalPerBatchedUpdate protocol.Milliseconds = 5
+	minFullBatchLength                             = 32
+	// A batch lasts at least the commit latency beyond min_block_interval, divided by batchesPerLatency.
+	batchesPerLatency = 3
 	// pauseGapCount mean gaps between the updates of the round, without an update, end the extension.
 	pauseGapCount = 8
 	// deadlineMargin is the time before the deadline without extensions. It leaves time to replace faulty
