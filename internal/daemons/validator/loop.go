@@ -44,7 +44,6 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) (e
 	// syncerWrite, unless nil, waits for an empty queue, because it uses the database and may replace the engine.
 	var syncerWrite ledgersync.Write
 	for err == nil {
-		// The checkpoint of a released block shares a write to each peer with its commit certificate.
 		sends := v.releaseSteps(ctx, &writer.queue, startReceiver)
 		if syncerWrite != nil && writer.queue.GetLength() == 0 {
 			if err, syncerWrite = v.executeWrite(syncerWrite), nil; err != nil {
@@ -197,10 +196,14 @@ type ledgerView struct {
 	replaced chan struct{}
 }
 
-// publishLedger requires that snapshot is the last durable one. The engine's checkpoint never exceeds it.
+// publishLedger requires that snapshot is the last released one. A feed sends no checkpoint before its blocks, so
+// one that exceeds snapshot waits for a later call.
 func (v *Validator) publishLedger(snapshot *chain.Snapshot) {
-	checkpoint := v.engine.GetCheckpoint()
-	if previous := v.view.Load(); previous == nil || previous.snapshot != snapshot || previous.checkpoint != checkpoint {
+	previous, checkpoint := v.view.Load(), v.engine.GetCheckpoint()
+	if previous != nil && checkpoint != nil && checkpoint.Checkpoint.Size > snapshot.Header.Height+1 {
+		checkpoint = previous.checkpoint
+	}
+	if previous == nil || previous.snapshot != snapshot || previous.checkpoint != checkpoint {
 		v.view.Store(&ledgerView{snapshot: snapshot, checkpoint: checkpoint, replaced: make(chan struct{})})
 		if previous != nil {
 			close(previous.replaced)

@@ -59,8 +59,8 @@ func TestSlowDiskBesideTwoStoppedValidatorsCostsFewFsyncsPerBlock(t *testing.T) 
 				median, worst := times[len(times)/2], times[len(times)-1]
 				t.Logf("median %v, worst %v", median, worst)
 				const forwardingDelay = 126 * time.Millisecond
-				if median > 4*latency+forwardingDelay || worst > 6*latency+forwardingDelay {
-					t.Errorf("median is %v and worst %v, expected at most 4 and 6 fsyncs of %v", median, worst, latency)
+				if median > 3*latency+forwardingDelay || worst > 6*latency+forwardingDelay {
+					t.Errorf("median is %v and worst %v, expected at most 3 and 6 fsyncs of %v", median, worst, latency)
 				}
 				testutil.RequireEqual(t, "live peers of node 0", cluster.nodes[0].validator.GetStatus().LivePeerCount, 4)
 			})
@@ -76,6 +76,30 @@ func TestSlowDiskOutsideTheQuorumDelaysNoBlockByAnFsync(t *testing.T) {
 		times := cluster.measureCommitTimes(42, 150*time.Millisecond)
 		if worst := times[len(times)-1]; worst >= 500*time.Millisecond {
 			t.Errorf("worst time is %v, expected less than one slow fsync", worst)
+		}
+	})
+}
+
+// The slow validator has a quorum of signatures for a stored block before its vote log covers that block.
+func TestFeedOfASlowValidatorHasNoCheckpointBeyondItsBlocks(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 30)
+		cluster.startWithSlowDisk(2, 100*time.Millisecond)
+		cluster.startNodes(0, 1, 3, 4)
+		slow, done := cluster.nodes[2].validator, make(chan struct{})
+		go func() {
+			defer close(done)
+			cluster.measureCommitTimes(14, 0)
+		}()
+		for view := slow.view.Load(); ; view = slow.view.Load() {
+			if height := view.snapshot.Header.Height; view.checkpoint != nil && view.checkpoint.Checkpoint.Size > height+1 {
+				t.Errorf("view at height %d has a checkpoint of size %d", height, view.checkpoint.Checkpoint.Size)
+			}
+			select {
+			case <-view.replaced:
+			case <-done:
+				return
+			}
 		}
 	})
 }

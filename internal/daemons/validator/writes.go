@@ -33,7 +33,11 @@ func newDiskWriter(v *Validator) *diskWriter {
 // startWrites starts the writes that are due.
 func (w *diskWriter) startWrites() {
 	if commits, checkpoint := w.queue.StartLedgerWrite(); len(commits) > 0 {
-		w.startWrite(w.queue.FinishLedgerWrite, func() error { return w.validator.writeLedger(commits, checkpoint) })
+		finish := func() {
+			w.queue.FinishLedgerWrite()
+			w.validator.engine.MarkStored(commits)
+		}
+		w.startWrite(finish, func() error { return w.validator.writeLedger(commits, checkpoint) })
 	}
 	if changes, isDue := w.queue.StartVoteLogWrite(); isDue {
 		w.startWrite(w.queue.FinishVoteLogWrite, func() error { return w.validator.votes.Write(changes...) })

@@ -140,6 +140,8 @@ func (n *node) advanceQueue() {
 			n.ledgerWrite()
 			n.ledgerWrite = nil
 			n.queue.FinishLedgerWrite()
+			n.engine.MarkStored(commits)
+			n.scheduleStep(n.world.now)
 		})
 	}
 	if changes, isDue := n.queue.StartVoteLogWrite(); isDue {

@@ -37,7 +37,7 @@ func (s *checkpointState) getLatestSize() uint64 {
 // GetCheckpoint returns the largest checkpoint with a quorum of signatures, or nil.
 func (e *Engine) GetCheckpoint() *protocol.SignedCheckpoint { return e.checkpoints.latest }
 
-func (e *Engine) getDurableSize() uint64 { return e.durableHeight + 1 }
+func (e *Engine) getDurableSize() uint64 { return e.storedHeight + 1 }
 
 func (e *Engine) getCheckpointSigners(size uint64) *protocol.DepotKeys {
 	return &e.config.Storage.GetValidatorHistory().GetSigners(size - 1).Keys

@@ -8,7 +8,8 @@
 //	engine.Submit(now, depotIndex, entries)
 //	ready, err := engine.Step(now)
 //	transmit(queue.AddStep(ready))
-//	// start the writes of queue; pass each step that it releases to MarkDurable, and transmit its Sends
+//	// start the writes of queue, and pass the commits of each finished ledger write to MarkStored
+//	// pass each step that queue releases to MarkDurable, and transmit its Sends
 //	// wait for input, the end of a write or ready.Wakeup
 package engine
 
@@ -69,13 +70,15 @@ type Engine struct {
 
 	// durableHeight is the height of the last block of a released Ready. Storage may have later ones.
 	durableHeight uint64
-	peers         peerTable
-	pool          pool
-	forwarding    forwarding
-	latency       latencyWindow
-	sync          syncState
-	restart       restartState
-	checkpoints   checkpointState
+	// storedHeight is that of the last block which is durable in Storage, and at least durableHeight.
+	storedHeight uint64
+	peers        peerTable
+	pool         pool
+	forwarding   forwarding
+	latency      latencyWindow
+	sync         syncState
+	restart      restartState
+	checkpoints  checkpointState
 	// surplusCount is the number of updates by which the blocks of the round have exceeded full batches.
 	surplusCount int
 	// missedViewCounts holds the number of failed views of each leader since its last block.
@@ -100,6 +103,7 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		clockReading:  now,
 		now:           now,
 		durableHeight: snapshot.Header.Height,
+		storedHeight:  snapshot.Header.Height,
 		pool:          newPool(),
 		restart:       restartState{record: config.SigningRecord},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
@@ -204,8 +208,15 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 	return &ready, nil
 }
 
-// MarkDurable tells the engine that a WriteQueue has released ready. The caller then runs a Step, which signs
-// the checkpoints of its blocks.
+// MarkStored tells the engine that commits are durable in Storage. The caller then runs a Step, which signs their
+// checkpoints. Such a signature is no vote, so it does not wait for the vote log.
+func (e *Engine) MarkStored(commits []Commit) {
+	for _, commit := range commits {
+		e.storedHeight = commit.Result.Snapshot.Header.Height
+	}
+}
+
+// MarkDurable tells the engine that a WriteQueue has released ready, whose blocks it then serves.
 func (e *Engine) MarkDurable(ready *Ready) { e.durableHeight = ready.Status.Height }
 
 // runConsensus ticks the instance, and those of the next heights while they commit.

@@ -55,6 +55,7 @@ func (e *testEngine) deliverMessage(depotIndex int, message *Message) *Ready {
 		batch.AppendBlock(commit.Result, commit.Certificate)
 	}
 	testutil.RequireNoError(e.t, batch.Commit())
+	e.MarkStored(ready.Commits)
 	e.MarkDurable(ready)
 	return ready
 }
