@@ -71,8 +71,8 @@ const (
 	batchesPerPeriod      = 100
 	// A full batch has one update for each intervalPerBatchedUpdate of min_block_interval, and at least
 	// minFullBatchLength, as it does by default.
-	intervalPerBatchedUpdate protocol.Milliseconds = 5
-	minFullBatchLength                             = 32
+	intervalPerBatchedUpdate = protocol.Milliseconds(5)
+	minFullBatchLength       = 32
 	// A batch lasts at least the commit latency beyond min_block_interval, divided by batchesPerLatency.
 	batchesPerLatency = 3
 	// pauseGapCount mean gaps between the updates of the round, without an update, end the extension.
