@@ -57,8 +57,8 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	if _, err := decodeIndex(encodeFile(&Index{Version: formatVersion + 1})); err == nil {
 		t.Error("an index of format version 2 was accepted")
 	}
-	if _, err := decodeIndex(encodeFile(&Index{Version: timedIndexVersion + 1})); err == nil || !strings.Contains(err.Error(), "format version 5") {
-		t.Errorf("error is %v, expected one that names format version 5", err)
+	if _, err := decodeIndex(encodeFile(&Index{Version: taskIndexVersion + 1})); err == nil || !strings.Contains(err.Error(), "format version 6") {
+		t.Errorf("error is %v, expected one that names format version 6", err)
 	}
 }
 
