@@ -93,7 +93,7 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
 		}
 	}
-	if c.downloadInStripes(ctx, transfer, modelSize, optimizerSize) {
+	if c.SelectTask(file.task).downloadInStripes(ctx, transfer, modelSize, optimizerSize) {
 		partial.recordTransfer(transfer, nil)
 		c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})
 		return transfer.size, nil

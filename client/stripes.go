@@ -17,12 +17,17 @@ const stripesPerDepot = 6
 // to the float32 files of a model in use or just published, whose sizes are known, and never to a unit: the
 // handshakes would cost cellular data, and a fleet would multiply the connections of every store.
 // After a failure, the caller's download from one source at a time finds the precise error.
-func (c *Client) downloadInStripes(ctx context.Context, transfer *download, modelSize, optimizerSize int) bool {
+func (t *Task) downloadInStripes(ctx context.Context, transfer *download, modelSize, optimizerSize int) bool {
+	c := t.Client
 	if !transfer.hasSegments || c.unitKey != nil {
 		return false
 	}
-	model, limits := findModelInUse(c.GetView().GetState(), transfer.expectedHash), c.newTimeouts()
-	if last := c.GetView().LastSummary; last != nil && last.Model.Model == transfer.expectedHash {
+	view, err := t.LoadView(ctx, c.GetView())
+	if err != nil {
+		return false
+	}
+	model, limits := findModelInUse(view.GetState(), transfer.expectedHash), c.newTimeouts()
+	if last := view.LastSummary; last != nil && last.Model.Model == transfer.expectedHash {
 		model = &last.Model // After a replacement or rollback, the next round does not use the latest result.
 	}
 	if model == nil || transfer.expectedHash == model.Quantized {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -126,6 +127,25 @@ func TestStalledDownloadsOfDitheredCopiesHoldNoCopyInMemory(t *testing.T) {
 		for _, body := range bodies {
 			size, err := io.Copy(io.Discard, body)
 			testutil.RequireEqual(t, "stalled download is still served", err == nil && size > parameterCount, true)
+		}
+	})
+}
+
+func TestEachTaskHasItsOwnPatches(t *testing.T) {
+	runWithTasks(t, protocol.Retention{}, func(t *testing.T, base, wide *teststores.Cluster) {
+		tasks, oldModels := []*teststores.Cluster{base, wide}, []*aggregate.Files{base.Model, wide.Model}
+		teststores.RunTaskRound(4, taskHolderSets, tasks...)
+		for index, task := range tasks {
+			task.WaitForModel(testcommittee.AllDepots)
+			task.Nodes[0].WaitForLedger()
+			old, current := oldModels[index], task.Model
+			patchBase := testutil.RequireValue(patch.NewBase(&task.Task.GetView().Config.Schema, old.Hashes.Quantized, old.Quantized))
+			chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(current.Quantized), len(current.Quantized)))
+			expected := bytes.Join(testutil.RequireValue(patchBase.EncodeRecords(current.Quantized, chain)), nil)
+			path := httpapi.FormatPatchPath(current.Hashes.Quantized, old.Hashes.Quantized, 0)
+			if actual, err := task.Nodes[0].Send(transport.Request{Path: path}); !bytes.Equal(actual, expected) {
+				t.Errorf("task %d gets %d bytes and error %v, expected the patch of %d bytes", index, len(actual), err, len(expected))
+			}
 		}
 	})
 }

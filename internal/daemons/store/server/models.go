@@ -158,7 +158,7 @@ func (h *ModelHandlers) explainMissingFile(hash protocol.Hash) error {
 	case status == repair.ModelRetained:
 		h.Repairer.ReportMissingModelFile(hash)
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is still fetching model file %s", hash)
-	case h.Mirror.GetStatus().IsCatchingUp || h.Mirror.GetSnapshot().Manifest != nil:
+	case h.Mirror.GetStatus().IsCatchingUp || mirror.HasUnrecordedManifest(h.Mirror.GetSnapshot()):
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "store has not seen a block that refers to model file %s", hash)
 	default:
 		return protocol.Errorf(protocol.CodeNotFound, "ledger does not refer to model file %s", hash)
