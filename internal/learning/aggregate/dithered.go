@@ -78,18 +78,25 @@ func ditherFloats(floats []byte, firstBlock int, variant protocol.CopyVariant) {
 
 // ditherBlocks replaces each value with floor((value + offset) / 2), eight at a time.
 func ditherBlocks(blocks []byte, firstBlock int, variant protocol.CopyVariant) {
-	const blockSize, signBits = floatSize + protocol.ChunkLength, 0x8080808080808080
-	for start := 0; start < len(blocks); start += blockSize {
-		values := blocks[start+floatSize : min(start+blockSize, len(blocks))]
-		offsets := getDitherOffsets(variant, firstBlock+start/blockSize)
-		for ; len(values) >= 8; values, offsets = values[8:], offsets[8:] {
-			biased := binary.LittleEndian.Uint64(values) ^ signBits
-			halved := biased>>1&^signBits + biased&binary.LittleEndian.Uint64(offsets)
-			binary.LittleEndian.PutUint64(values, (halved+signBits>>1)^signBits)
-		}
-		for index, value := range values {
-			values[index] = byte(int8(value)>>1) + value&offsets[index]
-		}
+	const blockSize = floatSize + protocol.ChunkLength
+	for ; len(blocks) >= blockSize; blocks, firstBlock = blocks[blockSize:], firstBlock+1 {
+		halveValues((*[protocol.ChunkLength]byte)(blocks[floatSize:]),
+			(*[protocol.ChunkLength]byte)(getDitherOffsets(variant, firstBlock)), 0x8080808080808080, 0x7f7f7f7f7f7f7f7f)
+	}
+	offsets := getDitherOffsets(variant, firstBlock)
+	for index := floatSize; index < len(blocks); index++ {
+		blocks[index] = byte(int8(blocks[index])>>1) + blocks[index]&offsets[index-floatSize]
+	}
+}
+
+// halveValues is not inlined, so that its masks stay in registers.
+//
+//go:noinline
+func halveValues(values, offsets *[protocol.ChunkLength]byte, signBits, lowBits uint64) {
+	for index := 0; index <= len(values)-8; index += 8 {
+		biased := binary.LittleEndian.Uint64(values[index:index+8]) ^ signBits
+		halved := biased>>1&lowBits + biased&binary.LittleEndian.Uint64(offsets[index:index+8])
+		binary.LittleEndian.PutUint64(values[index:index+8], (halved+signBits>>1)^signBits)
 	}
 }
 

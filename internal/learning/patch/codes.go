@@ -76,7 +76,13 @@ func (g *codeGroup) storeEscapes(escapes []byte, word uint32) int {
 func unpackCodes(codes, escapes, buffer []byte) ([]byte, error) {
 	differences := slices.Grow(buffer, codesPerByte*len(codes))[:codesPerByte*len(codes)]
 	paddedEscapes, escapeCount := slices.Grow(escapes, codesPerByte)[:len(escapes)+codesPerByte], 0
+	// The branch is predictable only if escapes are rare, as they are in the patch of one round.
+	hasFewEscapes := len(escapes) < len(codes)/16
 	for index, packed := range codes {
+		if group := &codeGroups[packed]; hasFewEscapes && group.escapeCount == 0 {
+			binary.LittleEndian.PutUint32(differences[codesPerByte*index:codesPerByte*index+codesPerByte], group.differences)
+			continue
+		}
 		group, word := &codeGroups[packed], binary.LittleEndian.Uint32(paddedEscapes[escapeCount:escapeCount+codesPerByte])
 		masks := &group.escapeMasks
 		binary.LittleEndian.PutUint32(differences[codesPerByte*index:codesPerByte*index+codesPerByte],

@@ -171,3 +171,30 @@ func measurePatch(b *testing.B, deviation float64) {
 		}
 	})
 }
+
+// BenchmarkDitheredFile does the work of a store, which derives both copies as it reads them, and of a unit.
+func BenchmarkDitheredFile(b *testing.B) {
+	schema := newSchema(protocol.EncodingSliced8, 8_000_000)
+	for _, deviation := range []float64{0.002, 0.015, 0.06} {
+		content, source := newCopy(schema, 0.9, 0), newCopy(schema, 0.9, deviation)
+		target := aggregate.NewDithering(schema, protocol.Hash{}, 1).OpenResult(bytes.NewReader(source))
+		chain := testutil.RequireValue(protocol.ComputeSegmentChain(target, int(target.Size())))
+		var records [][]byte
+		b.Run(fmt.Sprint("deviation=", deviation, "/encode"), func(b *testing.B) {
+			for b.Loop() {
+				base, _ := testutil.RequireValue(OpenBase(schema, protocol.Hash{}, bytes.NewReader(content))).ConvertToVariant(1)
+				records = testutil.RequireValue(base.EncodeFile(target, chain))
+			}
+			b.ReportMetric(float64(SumRecordSizes(records)), "bytes")
+		})
+		base, _ := newTestBase(schema, content).ConvertToVariant(1)
+		b.Run(fmt.Sprint("deviation=", deviation, "/apply"), func(b *testing.B) {
+			for segment := make([]byte, protocol.SegmentSize); b.Loop(); {
+				for index, record := range records {
+					offset, size := protocol.LocateSegment(int(target.Size()), index)
+					testutil.RequireNoError(b, base.ApplyPatch(segment[:size], record[4+min(offset, len(protocol.Hash{})):], index))
+				}
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -35,12 +36,38 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func appendStream(output, stream []byte, scratch *fse.Scratch) []byte {
 	var mode byte = modeRaw
+	if len(stream) > protocol.ChunkLength {
+		countSymbols(stream, scratch)
+	}
 	if compressed, err := fse.Compress(stream, scratch); err == nil {
 		mode, stream = modeFSE, compressed
 	} else if errors.Is(err, fse.ErrUseRLE) {
 		mode, stream = modeRepeated, append(binary.LittleEndian.AppendUint16(nil, uint16(len(stream))), stream[0])
 	}
 	return append(binary.LittleEndian.AppendUint16(append(output, mode), uint16(len(stream))), stream...)
+}
+
+// countSymbols gives scratch the histogram of stream. Most symbols are equal, so in the library's single table each
+// increment would wait for the previous one.
+func countSymbols(stream []byte, scratch *fse.Scratch) {
+	var counts [4][math.MaxUint8 + 1]uint32
+	for ; len(stream) >= len(counts); stream = stream[len(counts):] {
+		counts[0][stream[0]]++
+		counts[1][stream[1]]++
+		counts[2][stream[2]]++
+		counts[3][stream[3]]++
+	}
+	for _, symbol := range stream {
+		counts[0][symbol]++
+	}
+	histogram, maxSymbol, maxCount := scratch.Histogram(), 0, uint32(0)
+	for symbol := range counts[0] {
+		histogram[symbol] = counts[0][symbol] + counts[1][symbol] + counts[2][symbol] + counts[3][symbol]
+		if histogram[symbol] > 0 {
+			maxSymbol, maxCount = symbol, max(maxCount, histogram[symbol])
+		}
+	}
+	scratch.HistogramFinished(uint8(maxSymbol), int(maxCount))
 }
 
 // readStream decodes the first stream of patch into the empty buffer. The result may be longer than needed.
