@@ -76,11 +76,14 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	} else if d.prefetchRound > 0 {
 		config = c.getPrefetchRaceConfig()
 	}
+	if d.urgentRound > 0 {
+		ctx = c.attachTokens(ctx)
+	}
 	race := flow.NewRace(c.GetCommittee(), config)
 	var isExpiryClaimed atomic.Bool
 	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		if d.urgentRound > 0 {
-			if err := c.waitForOpening(ctx, source); err != nil {
+			if err := c.waitForRoom(ctx, source); err != nil {
 				return err
 			}
 		}

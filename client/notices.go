@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
@@ -25,7 +24,7 @@ func (c *Client) sendNoticeRequest(ctx context.Context, asked routedSource, requ
 	// A timeout would lead to a costlier route, and a store that was paused answers all that has arrived meanwhile.
 	limits := &timeouts{stall: idleConnectionTimeout}
 	if asked.route == routeDatagram {
-		return c.exchangeDatagrams(ctx, strings.TrimPrefix(asked.target.URL, "https://"), request, limits.stall)
+		return c.exchangeDatagrams(ctx, asked.source, request, limits.stall)
 	}
 	header := http.Header{httpapi.HeaderNoticeRequest: {httpapi.FormatHeaderValue(request)}, "Connection": {"close"}}
 	return c.requestBody(ctx, asked.toPlain(), limits, transport.Request{Path: httpapi.PathNotice, Header: header},
@@ -34,49 +33,32 @@ func (c *Client) sendNoticeRequest(ctx context.Context, asked routedSource, requ
 
 // exchangeDatagrams sends request. A lost datagram costs one hedge delay, after which another depot is asked. On a
 // proven route it is also repeated after each failover timeout, because a store drops what overflows its queue.
-func (c *Client) exchangeDatagrams(ctx context.Context, address string, request *notice.Request, timeout time.Duration,
+func (c *Client) exchangeDatagrams(ctx context.Context, store source, request *notice.Request, timeout time.Duration,
 ) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer notify.StartActiveTimer(timeout, func() { cancel(transport.ErrStalled) }).Stop()
-	socket, err := c.dialDatagram(ctx, "udp", address)
+	socket, err := c.openDatagramSocket(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	datagram := request.FormatDatagram()
-	sendDatagram := func() error {
-		size, err := socket.Write(datagram)
-		c.traffic.requestCount.Add(1)
-		c.traffic.sentBytes.Add(uint64(size))
-		if err == nil && c.routes.areDatagramsProven() {
-			err = socket.SetReadDeadline(time.Now().Add(c.getFailoverTimeout()))
-		} else if err == nil {
-			err = socket.SetReadDeadline(time.Time{})
+	var response []byte
+	for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
+		resendDelay := 2 * timeout
+		if c.routes.areDatagramsProven() {
+			resendDelay = c.getFailoverTimeout()
 		}
-		return err
-	}
-	response := make([]byte, len(datagram))
-	ignoredCount := 0
-	for err = sendDatagram(); err == nil; {
-		var size int
-		size, err = socket.Read(response)
-		if c.traffic.receivedBytes.Add(uint64(size)); notice.IsResponseTo(response[:size], request.Nonce) {
-			return response[:size], nil
-		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = sendDatagram()
-		} else if ignoredCount++; err == nil && ignoredCount > maxIgnoredDatagrams {
-			err = fmt.Errorf("%s sent more than %d datagrams without the nonce", address, maxIgnoredDatagrams)
+		if err = socket.sendRequest(request, resendDelay); err == nil {
+			response, err = socket.receiveResponse(request.Nonce)
 		}
 	}
-	if ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil {
 		if !isTimeout(context.Cause(ctx)) { // The response may be on its way.
-			c.traffic.abandonedBytes.Add(uint64(len(datagram)))
+			c.traffic.abandonedBytes.Add(uint64(len(socket.buffer)))
 		}
-		return nil, fmt.Errorf("no datagram from %s: %w", address, context.Cause(ctx))
+		return nil, fmt.Errorf("no datagram from %s: %w", store.target.URL, context.Cause(ctx))
 	}
-	return nil, err
+	return response, err
 }
 
 // fetchAttestation returns the log that the store key of asked attests now.

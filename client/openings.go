@@ -9,7 +9,7 @@ import (
 
 // A store answers the poll of a sampled unit only when it has room for the unit's transfers. The polls
 // at its three depots therefore stay open after the first answer: the unit uses a depot that has answered,
-// over the connection of the poll, and sends a busy depot nothing more.
+// and sends a busy depot nothing more.
 
 // replaceOpeningPolls stops the polls that outlast the previous wait for a round. polls may be nil.
 func (c *Client) replaceOpeningPolls(polls *pollSet) {
@@ -51,4 +51,13 @@ func (c *Client) waitForOpening(ctx context.Context, store source) error {
 		return notify.WaitForChannel(ctx, poll.ended)
 	}
 	return nil
+}
+
+// waitForRoom is waitForOpening that asks any other depot for an invitation, so a busy one gets no connection.
+func (c *Client) waitForRoom(ctx context.Context, store source) error {
+	if set := c.openingPolls.Load(); set != nil && set.afterRound+1 == c.GetView().GetRound().Number &&
+		set.hasQueuedRequest.Load() && c.findOpeningPoll(store) == nil {
+		_, _ = set.waitForInvitation(ctx, store, false) // After a failure, the store is asked directly.
+	}
+	return c.waitForOpening(ctx, store)
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -24,8 +25,10 @@ type longPoll struct {
 	startTime time.Time
 	// isFailover is set if the poll started because one or two earlier ones were overdue.
 	isFailover bool
-	cancel     context.CancelFunc
-	// ended is closed once head or err is set.
+	// isPrimary is set for the one poll of a sampled unit that offers its store a connection before the opening.
+	isPrimary bool
+	cancel    context.CancelFunc
+	// ended is closed once head and err are final. Both are nil after an invitation that follows the first head.
 	ended chan struct{}
 	head  *candidate
 	err   error
@@ -48,13 +51,16 @@ type pollSet struct {
 	hedgeInterval time.Duration
 	// isFailover is that of the next poll.
 	isFailover bool
+	// tokens is nil unless the unit is in the next sample. hasQueuedRequest tells that a store has confirmed one.
+	tokens           *tokenSource
+	hasQueuedRequest atomic.Bool
 }
 
 // pollSources returns a head with a round number above afterRound, or nil if the roster is outdated,
 // every source has failed, the mirrors of a unit are behind, or ctx has ended.
 // While that round is overdue, it adds a long poll after each failover
 // timeout and keeps the latest three, of which at least one goes to an honest depot. A unit of the
-// next sample, and a client that is no unit, opens those three before the round is due.
+// next sample, and a client that is no unit, starts those three before the round is due.
 func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
 	set := &pollSet{
 		client: c, afterRound: afterRound, results: make(chan *longPoll), decided: make(chan struct{}),
@@ -65,6 +71,9 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	pollContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	set.stop = stop
 	isSampledNext := c.isSampledNext()
+	if isSampledNext {
+		set.tokens = c.getTokens(c.GetView().GetState().NextSeed)
+	}
 	keepPolls := context.AfterFunc(ctx, stop)
 	head := set.waitForHead(pollContext, isSampledNext)
 	close(set.decided)
@@ -164,12 +173,13 @@ func (s *pollSet) startPolls(ctx context.Context, pollCount int) {
 	for index := s.findNextSource(); index >= 0 && len(s.polls) < pollCount; index = s.findNextSource() {
 		ctx, cancel := context.WithCancel(ctx)
 		poll := &longPoll{source: s.idleSources[index], startTime: time.Now(), isFailover: s.isFailover, cancel: cancel, ended: make(chan struct{})}
+		poll.isPrimary = !slices.ContainsFunc(s.polls, func(other *longPoll) bool { return other.isPrimary })
 		s.polls, s.idleSources = append(s.polls, poll), slices.Delete(s.idleSources, index, index+1)
 		s.requests.Go(func() {
 			defer cancel()
-			poll.head, poll.err = s.client.pollSource(ctx, poll.source, s.afterRound)
+			poll.head, poll.err = s.runPoll(ctx, poll)
 			close(poll.ended)
-			if ctx.Err() != nil {
+			if ctx.Err() != nil || s.isDecided() {
 				return
 			}
 			select {
@@ -210,7 +220,6 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 	}
 	if c.isSampledNext() && source.depotIndex >= 0 {
 		c.signAsSampledUnit(header, afterRound+1, source)
-		ctx = transport.WithPollHandshakes(ctx)
 	}
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)

@@ -62,7 +62,7 @@ const (
 	// depot. StallLast withholds only their last segment.
 	ThrottleBarely Behavior = "throttle_barely"
 	StallLast      Behavior = "stall_last"
-	// EndlessQueue never starts a model download, an upload or a replica.
+	// EndlessQueue never starts a model download, an upload or a replica, and never invites a unit.
 	EndlessQueue Behavior = "endless_queue"
 	// NeverCertify replicates an upload, and submits no certificate.
 	NeverCertify Behavior = "never_certify"
@@ -76,7 +76,8 @@ const (
 	StallPublication Behavior = "stall_publication"
 	// StaleResponses serves an old head, and ForgedResponses one of another log with the colluders'
 	// signatures repeated, also in the denial of an update. As a datagram, it is a validly signed attestation
-	// of a wrong root or size, or an endless, truncated or misaddressed part of a notice.
+	// of a wrong root or size, an endless, truncated or misaddressed part of a notice, or a withheld or premature
+	// invitation.
 	StaleResponses  Behavior = "stale_responses"
 	ForgedResponses Behavior = "forged_responses"
 	// CorruptResponses flips a bit in a response, and EndlessResponses never ends it.

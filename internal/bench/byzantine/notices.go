@@ -40,6 +40,11 @@ func (s *noticeSocket) WriteTo(honest []byte, address net.Addr) (int, error) {
 	if len(s.store.conditions.Load().Behaviors) > 0 {
 		behavior = s.store.selectReadBehavior(datagramPath)
 	}
+	if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil && s.store.isEnabled(EndlessQueue) {
+		s.store.record(EndlessQueue)
+		invitation.Status = notice.StatusQueued
+		honest = protocol.Encode(invitation)
+	}
 	if behavior == "" {
 		return s.PacketConn.WriteTo(honest, address)
 	}
@@ -72,6 +77,12 @@ func (s *noticeSocket) falsifyResponse(honest []byte, behavior Behavior) []byte 
 		}
 		config, nonces := &s.store.config, []notice.Nonce{attestation.Nonce}
 		return protocol.Encode(&notice.SignAttestations(config.Network.ID, config.StoreKey, log, nonces)[0])
+	}
+	if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil {
+		if invitation.Status = notice.StatusQueued; behavior == ForgedResponses { // Variant 2 is no status.
+			invitation.Status = notice.StatusConnect + notice.InvitationStatus(variant)
+		}
+		return protocol.Encode(invitation)
 	}
 	part, err := protocol.Decode[notice.Part](honest)
 	if err != nil {

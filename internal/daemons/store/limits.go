@@ -12,6 +12,10 @@ const (
 	maxForwardedSize  = 1 << 20
 )
 
+// The tokens of the next sample are computed after 1/tokenDelayDivisor of a round: behind the transfers of its
+// opening, and before the first check-ins.
+const tokenDelayDivisor = 10
+
 // successorCheckInterval also separates the attempts to save the successors after a failure.
 const successorCheckInterval = time.Second
 

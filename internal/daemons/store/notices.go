@@ -4,6 +4,9 @@ import (
 	"context"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -12,6 +15,10 @@ func (s *Store) openNotices() error {
 	s.notices = notices.NewService(notices.Options{
 		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.mirror.GetDB(), GetHead: s.getNoticeHead,
 		Admit: s.admission.WaitForNotices, Logger: c.Logger, Registerer: c.Registerer,
+		IsNearConnectionLimit: transport.IsNearConnectionLimit, AdmitInvitations: func(ctx context.Context) {
+			// The units of a closed round get their invitations too, and so learn of the next round.
+			_ = s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkInvitation})
+		},
 	})
 	return nil
 }
@@ -29,4 +36,31 @@ func (s *Store) getNoticeHead() *protocol.Head {
 func (s *Store) serveDatagrams(ctx context.Context) error {
 	s.notices.Run(ctx, s.config.Stack, s.config.Listener.Addr().String())
 	return nil
+}
+
+// announceSamples tells s.notices of each opening and of each announced sample, until ctx is done.
+func (s *Store) announceSamples(ctx context.Context) error {
+	for ctx.Err() == nil {
+		state := s.mirror.GetHead().GetState()
+		delayContext, cancel := context.WithTimeout(ctx, state.Round.GetDuration()/tokenDelayDivisor)
+		if s.mirror.WaitForRound(delayContext, state.Round.Number).GetState().Round.Number == state.Round.Number {
+			// A snapshot of a later round announces another sample, and its head follows at once.
+			if snapshot := s.mirror.GetSnapshot(); snapshot.State.NextSeed == state.NextSeed {
+				s.notices.AnnounceSample(ctx, state.NextSeed, listNextSample(snapshot))
+			}
+		}
+		cancel()
+		s.mirror.WaitForRound(ctx, state.Round.Number)
+		s.notices.OpenRound()
+	}
+	return nil
+}
+
+func listNextSample(snapshot *chain.Snapshot) (sample []protocol.PublicKey) {
+	for _, unit := range snapshot.Units.Active {
+		if _, isSampled := snapshot.FindNextSampledTask(unit.Key); isSampled {
+			sample = append(sample, unit.Key)
+		}
+	}
+	return sample
 }

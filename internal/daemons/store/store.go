@@ -275,7 +275,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
 		s.queries.Service.Run, s.saturation.Run, s.modelHandlers.Run,
-		s.renewAllowances, s.ballast.maintain, s.saveSuccessors, s.serveDatagrams,
+		s.renewAllowances, s.ballast.maintain, s.saveSuccessors, s.serveDatagrams, s.announceSamples,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
@@ -283,7 +283,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
 			Handler: handler, Key: c.Key, PlainPaths: httpapi.PlainPaths, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
-			Admission: s.admission,
+			Admission: s.admission, RedeemToken: s.notices.RedeemToken,
 		})
 	})
 	if c.PlainListener != nil {

@@ -115,6 +115,7 @@ func TestAttestationCoversNonceKeyAndNetwork(t *testing.T) {
 
 func FuzzParseDatagram(f *testing.F) {
 	f.Add((&notice.Request{Kind: notice.KindAttestation}).FormatDatagram())
+	f.Add((&notice.Request{Kind: notice.KindEarlyInvitation}).FormatDatagram())
 	f.Add((&notice.Request{Kind: notice.KindNotice, Query: notice.Query{KnownSizes: []uint64{3}}}).FormatDatagram())
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		if request, err := notice.ParseDatagram(datagram); err == nil && len(request.FormatDatagram()) > len(datagram) {
@@ -156,4 +157,50 @@ func BenchmarkCompress(b *testing.B) {
 		compressed = built.Compress(dictionary)
 	}
 	b.ReportMetric(float64(len(compressed)), "bytes")
+}
+
+func TestTokensAreSharedOnlyByOneUnitAndOneDepotForOneSample(t *testing.T) {
+	unit, store, other := testchain.DeriveKey("unit", 0), testchain.DeriveKey("store", 0), testchain.DeriveKey("store", 1)
+	networkID, seed := protocol.Hash{1}, protocol.Hash{2}
+	tokens := notice.ComputeTokens(networkID, unit, store.GetPublicKey(), seed)
+	testutil.RequireEqual(t, "tokens of the store", notice.ComputeTokens(networkID, store, unit.GetPublicKey(), seed), tokens)
+	distinct := map[notice.Nonce]bool{}
+	for _, computed := range []*notice.Tokens{
+		tokens, notice.ComputeTokens(networkID, unit, other.GetPublicKey(), seed),
+		notice.ComputeTokens(networkID, other, store.GetPublicKey(), seed),
+		notice.ComputeTokens(seed, unit, store.GetPublicKey(), seed),
+		notice.ComputeTokens(networkID, unit, store.GetPublicKey(), networkID),
+	} {
+		for _, token := range append(computed.Handshakes[:], computed.Invitation) {
+			distinct[token] = true
+		}
+	}
+	testutil.RequireEqual(t, "distinct tokens", len(distinct), 5*(1+notice.MaxHandshakeTokens))
+	// The first has a small order, so anyone would know its secret. The second is no point.
+	for _, key := range []protocol.PublicKey{{1}, {2}} {
+		testutil.RequireEqual(t, "tokens of an invalid key", notice.ComputeTokens(networkID, store, key, seed), nil)
+	}
+}
+
+func FuzzDecodeInvitation(f *testing.F) {
+	f.Add(protocol.Encode(&notice.Invitation{Nonce: notice.Nonce{1}, Status: notice.StatusOpened}))
+	requestSize := len((&notice.Request{Kind: notice.KindInvitation}).FormatDatagram())
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		invitation, err := protocol.Decode[notice.Invitation](datagram)
+		if err != nil {
+			return
+		}
+		const headerSize = 48 // IPv6 and UDP.
+		if _, err := notice.ParseDatagram(datagram); err == nil || !notice.IsResponseTo(datagram, invitation.Nonce) ||
+			2*len(datagram)+headerSize > requestSize {
+			t.Fatalf("invitation %x is a request, lacks its nonce, or could amplify a request", datagram)
+		}
+	})
+}
+
+func BenchmarkComputeTokens(b *testing.B) {
+	unit, store := testchain.DeriveKey("unit", 0).GetPublicKey(), testchain.DeriveKey("store", 0)
+	for b.Loop() {
+		notice.ComputeTokens(protocol.Hash{}, store, unit, protocol.Hash{})
+	}
 }

@@ -1,12 +1,14 @@
 // Package notice defines the messages by which a unit follows the ledger without a connection. It performs no I/O.
 //
-// A Request asks a store for one of two things:
+// A Request asks a store for one of three things:
 //
 //   - a Part of a Notice, which is the store's head with the proofs that it extends logs that the unit knows.
 //     Validators have signed it, so anyone may deliver it. It is compressed against the unit's own head, and
 //     fits one datagram unless the unit has been away.
 //   - an Attestation, in which the store key says which log the store has now. It covers the nonce of the request,
 //     so it replaces a TLS connection to a pinned key.
+//   - an Invitation, for which a sampled unit waits in the store's queue without a connection. Its nonce is one of
+//     the unit's Tokens.
 //
 // Requests are padded, and a store never sends more bytes than it has received. No response parses as a request,
 // so a spoofed address cannot make two stores answer each other. docs/protocol.md specifies the bytes.
@@ -25,12 +27,21 @@ type Kind uint8
 const (
 	KindNotice      Kind = 1
 	KindAttestation Kind = 2
+	// KindInvitation waits for the opening. KindEarlyInvitation also offers a connection before it.
+	KindInvitation      Kind = 3
+	KindEarlyInvitation Kind = 4
 )
 
-// Nonce is random, and differs in each exchange.
+// datagramSizes holds the size to which each kind is padded. It covers all responses to the request.
+var datagramSizes = map[Kind]int{
+	KindNotice: MaxDatagramSize, KindAttestation: AttestationDatagramSize,
+	KindInvitation: invitationDatagramSize, KindEarlyInvitation: invitationDatagramSize,
+}
+
+// Nonce is random and differs in each exchange, unless it is a token.
 type Nonce [16]byte
 
-// Request has a zero Query and position if its Kind is KindAttestation.
+// Request has a zero Query and position unless its Kind is KindNotice.
 type Request struct {
 	_     struct{} `cbor:",toarray"`
 	Kind  Kind
@@ -53,8 +64,8 @@ type Query struct {
 
 // Validate checks the limits of r.
 func (r *Request) Validate() error {
-	if r.Kind != KindNotice && r.Kind != KindAttestation {
-		return protocol.Errorf(protocol.CodeUnsupportedVersion, "notice request has kind %d, expected 1 or 2", r.Kind)
+	if datagramSizes[r.Kind] == 0 {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "notice request has kind %d, expected 1 to 4", r.Kind)
 	}
 	if count := len(r.Query.KnownSizes); count > MaxKnownSizes {
 		return protocol.Errorf(protocol.CodeTooLarge, "notice request has %d sizes, limit is %d", count, MaxKnownSizes)
@@ -64,10 +75,7 @@ func (r *Request) Validate() error {
 
 // FormatDatagram returns r as a frame, padded with zeros to the size of the largest response.
 func (r *Request) FormatDatagram() []byte {
-	size := MaxDatagramSize
-	if r.Kind == KindAttestation {
-		size = AttestationDatagramSize
-	}
+	size := datagramSizes[r.Kind]
 	return protocol.AppendFrame(make([]byte, 0, size), protocol.Encode(r))[:size]
 }
 
@@ -81,7 +89,7 @@ func ParseDatagram(datagram []byte) (*Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	if size := len(datagram); size < AttestationDatagramSize || request.Kind == KindNotice && size < MaxDatagramSize {
+	if size := len(datagram); size < datagramSizes[request.Kind] {
 		return nil, protocol.Errorf(protocol.CodeTruncated, "request of kind %d has only %d bytes", request.Kind, size)
 	}
 	return request, request.Validate()
@@ -105,7 +113,7 @@ func FormatPart(nonce Nonce, headSize uint64, compressed []byte, offset uint16, 
 	})
 }
 
-// IsResponseTo reports whether datagram begins like a Part or an Attestation with nonce. Only someone who has seen
+// IsResponseTo reports whether datagram begins like a response with nonce. Only someone who has seen
 // the request can produce that, so a client ignores all other datagrams.
 func IsResponseTo(datagram []byte, nonce Nonce) bool {
 	const nonceOffset = 2 // The headers of the array and of the byte string.

@@ -12,6 +12,8 @@ type Work int
 // work which a store has begun ends in a saved update. Each later kind has its own share of the processor.
 const (
 	WorkUpload Work = iota
+	// WorkUnitHandshake is a TLS handshake with one of the few tokens of a sampled unit. It may precede an upload.
+	WorkUnitHandshake
 	// WorkResumedDownload starts the newest request first. A slow source meanwhile moves the unit
 	// beyond the offset of an old one, so the unit would decline its response and queue again.
 	WorkResumedDownload
@@ -22,6 +24,9 @@ const (
 	// WorkOpening is the long poll that tells a unit of its round. The unit waits there for a
 	// quarter of the memory of a download, and sends this store no other request.
 	WorkOpening
+	// WorkInvitation is a batch of datagrams that invite sampled units to connect. The units wait without a
+	// connection, and most need none, because another depot serves them.
+	WorkInvitation
 	// WorkPrefetch is the download of a unit of the next sample. It starts only while no earlier stage waits.
 	WorkPrefetch
 	// WorkNotice is a batch of check-ins that arrive as datagrams.
@@ -35,7 +40,8 @@ const (
 	WorkHandshake
 	// WorkPlainConnection carries one check-in or one page of summaries without TLS.
 	WorkPlainConnection
-	// WorkPollHandshake is the TLS handshake for a WorkOpening. While those wait, a further one adds no update.
+	// WorkPollHandshake is the TLS handshake for a WorkOpening without an invitation.
+	// While those wait, a further one adds no update.
 	WorkPollHandshake
 	// WorkDeferrableHandshake is the TLS handshake of a unit that is in no sample.
 	WorkDeferrableHandshake
@@ -47,8 +53,9 @@ const (
 
 func (w Work) String() string {
 	return [workCount]string{
-		"upload", "resumed_download", "download", "excess_download", "opening", "prefetch", "notice", "read",
-		"peer_handshake", "handshake", "plain_connection", "poll_handshake", "deferrable_handshake",
+		"upload", "unit_handshake", "resumed_download", "download", "excess_download", "opening", "invitation",
+		"prefetch", "notice", "read", "peer_handshake", "handshake", "plain_connection", "poll_handshake",
+		"deferrable_handshake",
 	}[w]
 }
 
@@ -58,7 +65,7 @@ type Decision int
 // Decisions.
 const (
 	DecisionStarted Decision = iota
-	// DecisionExpired ends a download, an opening or a prefetch whose round has closed.
+	// DecisionExpired ends a download, an opening, an invitation or a prefetch whose round has closed.
 	DecisionExpired
 	// DecisionAbandoned ends a request whose IsAbandoned has returned true.
 	DecisionAbandoned
@@ -149,8 +156,8 @@ func (a *Admission) CancelRequest(cancelled *AdmissionRequest) bool {
 	return true
 }
 
-// CloseRound ends the waiting downloads and openings, which would otherwise go before those of later rounds.
-// An upload ends with the context of its round.
+// CloseRound ends the waiting signed work from the downloads on, which would otherwise go before that of later
+// rounds. An upload ends with the context of its round.
 func (a *Admission) CloseRound() {
 	for work := WorkResumedDownload; work <= WorkPrefetch; work++ {
 		for next := a.queues[work].getFirst(nil); next != nil; next = a.queues[work].getFirst(nil) {
@@ -250,7 +257,7 @@ func (a *Admission) startSignedRequest(now time.Time) bool {
 		if next == nil {
 			continue
 		}
-		hasRate := a.startedCounts[work] < maxStartsPerInterval
+		hasRate := a.startedCounts[work] < maxStartsPerInterval || work == WorkUnitHandshake
 		if hasRate && a.takeResources(now, next) {
 			a.startedCounts[work]++
 			a.decideRequest(next, DecisionStarted)
@@ -265,11 +272,15 @@ func (a *Admission) startSignedRequest(now time.Time) bool {
 	return false
 }
 
-// findSignedRequest returns the first request of work, or nil. It moves the excess downloads before that
-// to their own queue. They are not recognized at their arrival, when the capacity may be unmeasured.
+// findSignedRequest returns the first request of work whose client has not left, or nil. It moves the excess downloads
+// before that to their own queue. They are not recognized at their arrival, when the capacity may be unmeasured.
 func (a *Admission) findSignedRequest(work Work) *AdmissionRequest {
 	for {
 		next := a.queues[work].getFirst(nil)
+		if next != nil && next.IsAbandoned != nil && next.IsAbandoned() {
+			a.decideRequest(next, DecisionAbandoned)
+			continue
+		}
 		if next == nil || work == workExcessDownload || next.Link == nil ||
 			!next.Link.IsExcessDownload(next.Spec.UnitSize) {
 			return next
@@ -297,7 +308,7 @@ func (a *Admission) takeResources(now time.Time, next *AdmissionRequest) bool {
 		return isStarted
 	case next.Work == WorkPrefetch:
 		return a.queues[WorkUpload].requestCount == 0 && excess.requestCount == 0
-	case next.Work == WorkOpening:
+	case next.Work == WorkOpening || next.Work == WorkInvitation:
 		if excess.requestCount > 0 && now.Before(a.trialOpeningTime) &&
 			excess.requestCount > excessDownloadsPerPatch*excess.getFirst(nil).Link.CountRecentPatches() {
 			return false

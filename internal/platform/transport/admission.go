@@ -32,7 +32,9 @@ func (c *serverConnection) admitHandshake(hello []byte) error {
 		Work: flow.WorkHandshake, Address: c.bucket, TryStart: c.bucket.handshakeLimiter.Allow,
 		IsAbandoned: func() bool { return hasClientLeft(c.Conn) },
 	}
-	switch {
+	switch token, hasToken := findToken(hello); {
+	case hasToken && c.table.redeemToken != nil && c.table.redeemToken(token):
+		request.Work, request.TryStart = flow.WorkUnitHandshake, nil // A flood may use up the rate of its address.
 	case bytes.Contains(hello, []byte(deferrableProtocol)):
 		request.Work = flow.WorkDeferrableHandshake
 	case bytes.Contains(hello, []byte(pollProtocol)):

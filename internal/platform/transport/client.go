@@ -126,12 +126,16 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		}
 		return proxy, err
 	}
-	selectConfig := func(address string) *tls.Config {
+	selectConfig := func(ctx context.Context, address string) *tls.Config {
 		if config, isProxy := proxyConfigs.Load(address); isProxy {
 			return config.(*tls.Config)
 		}
 		host, _, _ := net.SplitHostPort(address) // net/http always adds the port.
-		return newClientConfig(host, serverKey, c.options.Key)
+		config := newClientConfig(host, serverKey, c.options.Key)
+		if len(config.NextProtos) > 0 {
+			config.NextProtos = appendHint(ctx, config.NextProtos, serverKey)
+		}
+		return config
 	}
 	var limiters sync.Map
 	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
@@ -147,7 +151,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 				if onConnected, isSet := ctx.Value(onConnectedKey{}).(func()); isSet {
 					onConnected()
 				}
-				connection, err = startTLS(ctx, connection, selectConfig(address))
+				connection, err = startTLS(ctx, connection, selectConfig(ctx, address))
 			}
 			if err != nil && ctx.Err() != nil {
 				return nil, context.Cause(ctx)

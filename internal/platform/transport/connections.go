@@ -90,6 +90,7 @@ type connectionTable struct {
 	addressSeed                      maphash.Seed
 	buffers, signedBodies            bufferTable
 	scheduler                        *admission.Scheduler
+	redeemToken                      func(Token) bool
 	throttle                         addressThrottle
 
 	mutex sync.Mutex

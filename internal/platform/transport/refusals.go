@@ -36,38 +36,6 @@ const retryDelayUnit = 100 * time.Millisecond
 var plainRefusal = fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nRetry-After: %.0f\r\nContent-Length: 0\r\n"+
 	"Connection: close\r\n\r\n", flow.RetryDelay.Seconds())
 
-// A handshake with one of these ALPN values yields to others, so a client gains nothing by a false one.
-const (
-	deferrableProtocol = "fedledger-later"
-	pollProtocol       = "fedledger-poll"
-)
-
-type handshakeHintKey struct{}
-
-// WithDeferrableHandshakes returns a context whose requests to pinned targets let other connections go first.
-// A full listener refuses them early with protocol.CodeOverloaded, so the caller must try again later.
-func WithDeferrableHandshakes(ctx context.Context) context.Context {
-	return context.WithValue(ctx, handshakeHintKey{}, deferrableProtocol)
-}
-
-// WithPollHandshakes returns a context for the long poll of a sampled unit, whose handshakes yield to transfers.
-func WithPollHandshakes(ctx context.Context) context.Context {
-	return context.WithValue(ctx, handshakeHintKey{}, pollProtocol)
-}
-
-// getHandshakeHint returns the ALPN value that ctx adds to a hello, or the empty string.
-func getHandshakeHint(ctx context.Context) string {
-	hint, _ := ctx.Value(handshakeHintKey{}).(string)
-	return hint
-}
-
-// hasDeferrableHello reports whether the unread bytes of the socket with descriptor offer deferrableProtocol.
-func hasDeferrableHello(descriptor int) bool {
-	var hello [sniffedSize]byte
-	size, _, _ := unix.Recvfrom(descriptor, hello[:], unix.MSG_DONTWAIT|unix.MSG_PEEK)
-	return bytes.Contains(hello[:max(0, size)], []byte(deferrableProtocol))
-}
-
 // refuseSocket closes an accepted connection from which nothing has been read.
 func refuseSocket(socket net.Conn) {
 	checkSocket(socket, func(descriptor int) bool {

@@ -39,6 +39,8 @@ type ServerOptions struct {
 	OnForeignClient func()
 	// Admission orders the handshakes and anonymous requests, together with other work. Nil selects NewScheduler.
 	Admission *admission.Scheduler
+	// RedeemToken, unless nil, reports once for each valid token that a sampled unit has sent it; see WithTokens.
+	RedeemToken func(Token) bool
 	// MaxConnections limits the open connections. Zero selects the default. All servers of a
 	// process together also stay within a share of its descriptor limit.
 	MaxConnections int
@@ -109,6 +111,7 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	}
 	table := newConnectionTable(min(cmp.Or(options.MaxConnections, defaultMaxConnections), connectionLimit))
 	table.scheduler = cmp.Or(options.Admission, NewScheduler(listener))
+	table.redeemToken = options.RedeemToken
 	table.budget = selectBudget(listener.Addr())
 	defer table.budget.addTable(table, connectionLimit)()
 	ctx, cancel := context.WithCancel(ctx)

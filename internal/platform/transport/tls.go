@@ -167,10 +167,6 @@ func (c clientConnection) Close() error { return c.NetConn().Close() }
 
 // startTLS completes the handshake on socket, or closes it.
 func startTLS(ctx context.Context, socket net.Conn, config *tls.Config) (net.Conn, error) {
-	if hint := getHandshakeHint(ctx); hint != "" && slices.Contains(config.NextProtos, pinnedProtocol) {
-		config = config.Clone()
-		config.NextProtos = append(slices.Clip(config.NextProtos), hint)
-	}
 	connection := clientConnection{tls.Client(socket, config)}
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = socket.Close() // A cancelled handshake has already closed it.

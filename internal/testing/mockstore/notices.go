@@ -55,10 +55,27 @@ func (s *Store) startNotices() {
 	if socket, err := s.stack.OpenPacketListener(ctx, s.socket.Addr().String()); err == nil {
 		server.Go(func() { _ = service.ServeDatagrams(ctx, faultySocket{socket, s}) })
 	}
+	server.Go(func() { history.announceSamples(ctx, service) })
 	s.endNotices.Store(new(func() {
 		cancel()
 		server.Wait()
 	}))
+}
+
+// announceSamples tells service of each opening and each announced sample, until ctx ends.
+func (h *History) announceSamples(ctx context.Context, service *notices.Service) {
+	for ctx.Err() == nil {
+		state := h.GetHead().Last.State
+		var units []protocol.PublicKey
+		for _, key := range h.UnitKeys {
+			if state.IsSampledNext(key.GetPublicKey()) {
+				units = append(units, key.GetPublicKey())
+			}
+		}
+		service.AnnounceSample(ctx, state.NextSeed, units)
+		_ = h.changed.WaitUntil(ctx, func() bool { return h.GetHead().Last.State.Round.Number > state.Round.Number })
+		service.OpenRound()
+	}
 }
 
 // stopNotices reports whether the store was answering.

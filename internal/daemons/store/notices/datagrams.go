@@ -51,6 +51,7 @@ func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) err
 	unsigned, uncached := make(chan receivedRequest, maxQueuedRequests), make(chan receivedRequest, maxQueuedRequests)
 	workers.Go(func() { s.answerAttestations(ctx, socket, unsigned) })
 	workers.Go(func() { s.answerUncached(ctx, socket, uncached) })
+	workers.Go(func() { s.sendInvitations(ctx, socket) })
 	workers.Go(func() {
 		<-ctx.Done()
 		_ = socket.Close() // It ends the read.
@@ -77,7 +78,12 @@ func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) err
 			continue
 		}
 		received, queue := receivedRequest{request, sender, size}, unsigned
-		if request.Kind == notice.KindNotice {
+		switch request.Kind {
+		case notice.KindInvitation, notice.KindEarlyInvitation:
+			s.sendInvitation(socket, received, s.invitations.addRequest(received), s.metrics.invitationRequests)
+			continue
+		case notice.KindAttestation:
+		case notice.KindNotice:
 			if part := s.findCachedPart(request, s.options.GetHead(), size); part != nil {
 				s.sendResponse(socket, received, part, s.metrics.notices)
 				continue

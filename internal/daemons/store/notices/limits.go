@@ -12,6 +12,8 @@ const (
 	maxQueuedRequests = 1024
 	// datagramsPerAdmission is the number of datagrams that are read for each call of Options.Admit.
 	datagramsPerAdmission = 32
+	// invitationsPerAdmission gives 6,400 invitations a second. Most reach units that another depot has served.
+	invitationsPerAdmission = 4
 	// coalescingDelay is the time for which a busy socket collects datagrams; see journal/notices.md. At 10,000 a
 	// second they fit the default buffer of the kernel. A read that took over maxQueuedReadDuration found none queued.
 	coalescingDelay       = 10 * time.Millisecond

@@ -1,7 +1,8 @@
 // Package notices answers the requests of package notice, as datagrams and over HTTP.
 //
-// It keeps nothing about a sender, and limits nothing by address, because anyone can forge the address of a datagram.
-// Three goroutines and two bounded queues limit what any flood costs. A Service is safe for concurrent use.
+// It keeps nothing about a sender but a sampled unit, and limits nothing by address, because anyone can forge the
+// address of a datagram. Four goroutines and bounded queues limit what any flood costs. A Service is safe for
+// concurrent use.
 package notices
 
 import (
@@ -41,9 +42,13 @@ type Options struct {
 	// The remaining fields are optional.
 
 	// Admit blocks until datagrams may use the processor for about as long as a TLS handshake. It fails only with ctx.
-	Admit      func(ctx context.Context) error
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Admit func(ctx context.Context) error
+	// AdmitInvitations blocks until the store has room for invitationsPerAdmission more units, or ctx ends.
+	AdmitInvitations func(ctx context.Context)
+	// IsNearConnectionLimit stops the invitations before the opening.
+	IsNearConnectionLimit func() bool
+	Logger                *slog.Logger
+	Registerer            prometheus.Registerer
 }
 
 // Service answers the requests to one store.
@@ -52,6 +57,7 @@ type Service struct {
 	notices      *lru.Cache[noticeKey, []byte]
 	dictionaries *lru.Cache[uint64, notice.Dictionary]
 	metrics      metrics
+	invitations  invitationQueue
 }
 
 // noticeKey holds everything that determines a compressed notice.
@@ -69,8 +75,8 @@ func newNoticeKey(query *notice.Query, headSize uint64) noticeKey {
 
 type metrics struct {
 	// Each datagram adds to exactly one of these.
-	notices, attestations, malformed, dropped prometheus.Counter
-	httpRequests, builds, signatures          prometheus.Counter
+	notices, attestations, invitationRequests, malformed, dropped prometheus.Counter
+	httpRequests, builds, signatures, invitations                 prometheus.Counter
 }
 
 // NewService returns a service that has no socket yet.
@@ -78,6 +84,12 @@ func NewService(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Admit == nil {
 		options.Admit = context.Context.Err
+	}
+	if options.AdmitInvitations == nil {
+		options.AdmitInvitations = func(context.Context) {}
+	}
+	if options.IsNearConnectionLimit == nil {
+		options.IsNearConnectionLimit = func() bool { return false }
 	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {
@@ -89,9 +101,11 @@ func NewService(options Options) *Service {
 	s := &Service{options: options, metrics: metrics{
 		notices: datagrams.WithLabelValues("notice"), attestations: datagrams.WithLabelValues("attestation"),
 		malformed: datagrams.WithLabelValues("malformed"), dropped: datagrams.WithLabelValues("dropped"),
-		httpRequests: newCounter("http_requests_total", "Requests of units whose datagrams were not answered."),
-		builds:       newCounter("builds_total", "Notices that were not in the cache."),
-		signatures:   newCounter("signatures_total", "Signed batches of attestations."),
+		invitationRequests: datagrams.WithLabelValues("invitation"),
+		invitations:        newCounter("invitations_total", "Invitations that sampled units have waited for."),
+		httpRequests:       newCounter("http_requests_total", "Requests of units whose datagrams were not answered."),
+		builds:             newCounter("builds_total", "Notices that were not in the cache."),
+		signatures:         newCounter("signatures_total", "Signed batches of attestations."),
 	}}
 	// New fails only for a size below 1.
 	s.notices, _ = lru.New[noticeKey, []byte](maxCachedNotices)
@@ -121,6 +135,8 @@ func (s *Service) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "this store has no current head")
 	case request.Kind == notice.KindAttestation:
 		body = protocol.Encode(&s.signAttestations(head, []notice.Nonce{request.Nonce})[0])
+	case request.Kind != notice.KindNotice:
+		return protocol.Errorf(protocol.CodeInvalidValue, "request of kind %d must be a datagram", request.Kind)
 	default:
 		if body, err = s.buildPart(request, head, httpapi.MaxProofSize); err != nil {
 			return err

@@ -1,0 +1,158 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// invitedUnit has datagrams, prefers the depots in their order, and is in every sample.
+type invitedUnit struct {
+	*returningUnit
+	round uint64
+}
+
+func runInvitedUnit(t *testing.T, test func(*testing.T, *invitedUnit)) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		u := &invitedUnit{returningUnit: newReturningUnit(t, network)}
+		u.round = testutil.RequireValue(u.Sync(t.Context())).View.GetRound().Number
+		synctest.Wait()
+		test(t, u)
+	})
+}
+
+// waitForOpening opens the next round after delay, and returns the further time until the unit has seen that.
+func (u *invitedUnit) waitForOpening(t *testing.T, delay time.Duration) time.Duration {
+	t.Helper()
+	openingTime := time.Now().Add(delay)
+	time.AfterFunc(delay, func() { u.network.FinishRounds(1) })
+	view := testutil.RequireValue(u.WaitForCheckIn(t.Context(), u.round)).View
+	testutil.RequireEqual(t, "round", view.GetRound().Number, u.round+1)
+	return time.Since(openingTime)
+}
+
+func (u *invitedUnit) contributeUpdate(t *testing.T) {
+	testutil.RequireValue(u.GetModel(t.Context(), u.GetView().GetTrainingFile()))
+	update, _ := newUpdate(u.network, u.network.UnitKeys[0], 1)
+	testutil.RequireValue(u.Submit(t.Context(), u.network.UnitKeys[0], update))
+}
+
+// rewriteInvitations returns a fault that sends the statuses from change, and leaves other responses as they are.
+func rewriteInvitations(change func(notice.InvitationStatus) []notice.InvitationStatus) mockstore.DatagramFault {
+	return func(honest []byte) (datagrams [][]byte) {
+		invitation, err := protocol.Decode[notice.Invitation](honest)
+		if err != nil {
+			return [][]byte{honest}
+		}
+		for _, invitation.Status = range change(invitation.Status) {
+			datagrams = append(datagrams, protocol.Encode(invitation))
+		}
+		return datagrams
+	}
+}
+
+func repeatStatus(status notice.InvitationStatus, count int) mockstore.DatagramFault {
+	return rewriteInvitations(func(notice.InvitationStatus) []notice.InvitationStatus {
+		return slices.Repeat([]notice.InvitationStatus{status}, count)
+	})
+}
+
+func TestSampledUnitUsesOneConnectionThatItOpensShortlyBeforeTheDeadline(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		var earlyCount, timelyCount atomic.Int64
+		timeLeft := u.GetTimeLeft()
+		time.AfterFunc(timeLeft-11*time.Second, func() { earlyCount.Store(u.countHandshakes(0)) })
+		time.AfterFunc(timeLeft-time.Second, func() { timelyCount.Store(u.countHandshakes(0)) })
+		testutil.RequireEqual(t, "delay", u.waitForOpening(t, timeLeft), 0)
+		testutil.RequireEqual(t, "handshakes before the deadline", []int64{earlyCount.Load(), timelyCount.Load()}, []int64{0, 1})
+		u.contributeUpdate(t)
+		// In virtual time, another store may answer at the same instant as the first, and then gets the transfers.
+		if count := u.countHandshakes(1); u.handshakeCounts[0].Load() != 1 || count > 1 {
+			t.Errorf("unit had %d handshakes at its first depot and %d at others", u.handshakeCounts[0].Load(), count)
+		}
+	})
+}
+
+func TestSampledUnitSeesAnEarlyOpeningWithoutAHandshake(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		testutil.RequireEqual(t, "delay", u.waitForOpening(t, period/2), 0)
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
+	})
+}
+
+func TestTwoDepotsCannotDelayAnOpeningWithFalseInvitations(t *testing.T) {
+	for name, fault := range map[string]mockstore.DatagramFault{
+		"silent": mockstore.DropDatagrams, "never inviting": repeatStatus(notice.StatusQueued, 1),
+		"always connect": repeatStatus(notice.StatusConnect, 1), "always opened": repeatStatus(notice.StatusOpened, 1),
+		"unknown status": repeatStatus(200, 1), "flood": repeatStatus(notice.StatusQueued, 1000),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+				setFaults(u.network.Stores[:2], mockstore.NeverRespond())
+				setDatagramFaults(u.network.Stores[:2], fault)
+				traffic := u.GetTraffic()
+				testutil.RequireEqual(t, "delay", u.waitForOpening(t, u.GetTimeLeft()), 0)
+				if size := u.GetTraffic().Subtract(traffic).ReceivedBytes; size > 8<<10 {
+					t.Errorf("unit received %d bytes until the opening, expected at most 8 KiB", size)
+				}
+				u.contributeUpdate(t)
+				testutil.RequireEqual(t, "handshakes at honest depots", u.countHandshakes(2), 1)
+			})
+		})
+	}
+}
+
+func TestLostInvitationOfTheOnlyHonestDepotCostsTwoHedgeDelays(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setFaults(u.network.Stores[:2], mockstore.NeverRespond())
+		var isLost atomic.Bool
+		u.network.Stores[2].SetDatagramFault(rewriteInvitations(func(honest notice.InvitationStatus) []notice.InvitationStatus {
+			if honest == notice.StatusOpened && !isLost.Swap(true) {
+				return nil
+			}
+			return []notice.InvitationStatus{honest}
+		}))
+		const maxDelay = time.Second + period/2000 // GetTimeLeft allows for the drift of the clock.
+		if delay := u.waitForOpening(t, u.GetTimeLeft()); delay <= 0 || delay > maxDelay {
+			t.Errorf("delay is %v, expected above 0 and at most %v", delay, maxDelay)
+		}
+	})
+}
+
+// Stores of release 0.4.0 behind a firewall answer no datagram, not even with an error.
+func TestSampledUnitPollsOverTLSWhereNoDatagramIsAnswered(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setDatagramFaults(u.network.Stores[:], mockstore.DropDatagrams)
+		setFaults(u.network.Stores[:2], mockstore.NeverRespond())
+		testutil.RequireEqual(t, "delay", u.waitForOpening(t, u.GetTimeLeft()), 0)
+		testutil.RequireEqual(t, "failures", len(u.events.listEvents(client.EventFailure)), 0)
+	})
+}
+
+func TestDownloadOpensNoConnectionToADepotThatHasNotInvitedTheUnit(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setDatagramFaults(u.network.Stores[1:], repeatStatus(notice.StatusQueued, 1))
+		u.network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/models/"))
+		u.network.Stores[0].SetDatagramFault(repeatStatus(notice.StatusConnect, 1))
+		u.waitForOpening(t, u.GetTimeLeft())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var waitingCount atomic.Int64
+		time.AfterFunc(20*time.Second, func() {
+			waitingCount.Store(u.countHandshakes(1))
+			u.network.Stores[3].SetDatagramFault(nil)
+		})
+		testutil.RequireValue(u.GetModel(ctx, u.GetView().GetTrainingFile()))
+		testutil.RequireEqual(t, "handshakes before and after the invitation",
+			[]int64{waitingCount.Load(), u.countHandshakes(1), u.handshakeCounts[3].Load()}, []int64{0, 1, 1})
+	})
+}

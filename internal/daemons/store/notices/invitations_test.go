@@ -1,0 +1,112 @@
+package notices_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
+	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// invitationFixture is a service that has announced a sample of the first two units.
+type invitationFixture struct {
+	*fixture
+	socket net.Conn
+	// admissions receives one element for each batch that the store has room for.
+	admissions  chan struct{}
+	isNearLimit atomic.Bool
+}
+
+func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &invitationFixture{fixture: newFixture(t), admissions: make(chan struct{}, 100)}
+		f.service = notices.NewService(notices.Options{
+			NetworkID: f.Network.ID, Key: f.StoreKeys[0], Ledger: f, GetHead: f.head.Load,
+			AdmitInvitations:      func(ctx context.Context) { _ = notify.WaitForChannel(ctx, f.admissions) },
+			IsNearConnectionLimit: f.isNearLimit.Load,
+		})
+		units := []protocol.PublicKey{f.UnitKeys[0].GetPublicKey(), f.UnitKeys[1].GetPublicKey()}
+		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units)
+		f.socket = f.connect(t)
+		test(t, f)
+	})
+}
+
+func (f *invitationFixture) computeTokens(unitIndex int) *notice.Tokens {
+	return notice.ComputeTokens(f.Network.ID, f.UnitKeys[unitIndex], f.StoreKeys[0].GetPublicKey(), protocol.Hash{1})
+}
+
+func (f *invitationFixture) formatRequest(unitIndex int, kind notice.Kind) []byte {
+	return (&notice.Request{Kind: kind, Nonce: f.computeTokens(unitIndex).Invitation}).FormatDatagram()
+}
+
+// listStatuses sends requests, and returns the statuses that arrive in the next second.
+func (f *invitationFixture) listStatuses(requests ...[]byte) (statuses []notice.InvitationStatus) {
+	for _, response := range exchange(f.socket, requests...) {
+		statuses = append(statuses, testutil.RequireValue(protocol.Decode[notice.Invitation](response)).Status)
+	}
+	return statuses
+}
+
+func requireStatuses(t *testing.T, actual []notice.InvitationStatus, expected ...notice.InvitationStatus) {
+	t.Helper()
+	testutil.RequireEqual(t, "statuses", actual, expected)
+}
+
+func TestUnitIsInvitedOnceAndOnlyAfterTheOpeningAndItsAdmission(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		request := f.formatRequest(0, notice.KindInvitation)
+		requireStatuses(t, f.listStatuses(request, request), notice.StatusQueued, notice.StatusQueued)
+		f.service.OpenRound()
+		requireStatuses(t, f.listStatuses(request), notice.StatusQueued)
+		f.admissions <- struct{}{}
+		f.admissions <- struct{}{}
+		requireStatuses(t, f.listStatuses(), notice.StatusOpened)
+		requireStatuses(t, f.listStatuses(request), notice.StatusOpened)
+		late := f.formatRequest(1, notice.KindInvitation)
+		requireStatuses(t, f.listStatuses(late), notice.StatusQueued, notice.StatusOpened)
+	})
+}
+
+func TestEarlyInvitationNeedsRoomForAConnection(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		close(f.admissions)
+		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindEarlyInvitation)), notice.StatusQueued, notice.StatusConnect)
+		f.isNearLimit.Store(true)
+		requireStatuses(t, f.listStatuses(f.formatRequest(1, notice.KindEarlyInvitation)), notice.StatusQueued)
+		f.service.OpenRound()
+		requireStatuses(t, f.listStatuses(), notice.StatusOpened)
+	})
+}
+
+func TestRequestWithoutATokenIsNeverQueued(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		close(f.admissions)
+		withHandshakeToken := &notice.Request{Kind: notice.KindInvitation, Nonce: f.computeTokens(0).Handshakes[0]}
+		actual := f.listStatuses(f.formatRequest(2, notice.KindInvitation), withHandshakeToken.FormatDatagram())
+		requireStatuses(t, actual, notice.StatusConnect, notice.StatusConnect)
+		f.service.OpenRound()
+		requireStatuses(t, f.listStatuses())
+	})
+}
+
+func TestHandshakeTokenIsValidOnceAndUntilTheRoundAfterItsOwn(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		tokens := f.computeTokens(0)
+		actual := []bool{
+			f.service.RedeemToken(tokens.Handshakes[1]), f.service.RedeemToken(tokens.Handshakes[1]),
+			f.service.RedeemToken(tokens.Invitation), f.service.RedeemToken(f.computeTokens(2).Handshakes[0]),
+		}
+		for _, token := range tokens.Handshakes[2:] {
+			f.service.OpenRound()
+			actual = append(actual, f.service.RedeemToken(token))
+		}
+		testutil.RequireEqual(t, "results", actual, []bool{true, false, false, false, true, false})
+	})
+}
