@@ -181,7 +181,8 @@ func compareModels(at location, committed, recomputed protocol.ModelHashes) erro
 		return at.newFailure("dithered copies have the hashes %s on the ledger, but %s when recomputed", committed.Dithered, recomputed.Dithered)
 	}
 	if committed.FrozenBase != recomputed.FrozenBase {
-		return at.newFailure("model has the frozen base %s, but its schema has %s", committed.FrozenBase, recomputed.FrozenBase)
+		return at.newFailure("model has the frozen base %s, but its schema has %s", committed.FrozenBase,
+			recomputed.FrozenBase)
 	}
 	if committed.BoundReduction != recomputed.BoundReduction {
 		return at.newFailure("bound_reduction is %d on the ledger, but %d when recomputed", committed.BoundReduction, recomputed.BoundReduction)

@@ -50,7 +50,9 @@ func (c *Client) CopyFrozenBase(ctx context.Context, base *protocol.FrozenBase, 
 	return err
 }
 
-func (c *Client) streamFrozenBase(ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer) error {
+func (c *Client) streamFrozenBase(
+	ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer,
+) error {
 	if len(c.sources.mirrors) == 1 { // It needs no failover, and may be a web server that ignores Range.
 		stream, err := c.OpenStream(ctx, httpapi.FormatModelPath(base.Hash))
 		if err == nil {
@@ -108,4 +110,9 @@ func (c *Client) StageFrozenBase(ctx context.Context, proposal *protocol.SignedP
 		return c.summarizeFailures(description, failures)
 	}
 	return nil
+}
+
+// GetTrafficReadiness is GetFleetReadiness for the units that report no monthly limit below size bytes.
+func (c *Client) GetTrafficReadiness(ctx context.Context, size uint64) (*FleetReadiness, error) {
+	return c.countFleet(ctx, fmt.Sprint(httpapi.PathFleetTraffic, size), httpapi.Fleet{}, "a traffic limit")
 }

@@ -259,6 +259,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/fleet/traffic/{size}:
+    get:
+      operationId: countFleetWithTraffic
+      summary: The recently seen units, and those without a monthly limit below a number of bytes; unsigned and not cacheable
+      parameters:
+        - {name: size, in: path, required: true, schema: {type: integer, minimum: 0}, example: 4000000000}
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
   /checkpoint:
     get:
       operationId: getCheckpoint
@@ -539,6 +548,7 @@ components:
         replication_delay_ms: {type: integer}
         saturated_resources: {type: array, items: {enum: [cpu, disk, link, memory, descriptors]}, description: Resources for which work waited during most of the last round period}
         disk_free_bytes: {type: integer}
+        disk_reserve_bytes: {type: integer}
         disk_total_bytes: {type: integer}
         disk_days_left: {type: number, description: Absent if the store has no estimate}
         missing_block_count: {type: integer, description: Older blocks that are still to be fetched after a snapshot}

@@ -12,7 +12,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | Routes | Checked first | Work and slots | Retained by a response |
 | --- | --- | --- | --- |
 | `GET /checkpoint`, `GET /v1/genesis`, `GET /{$}`, `GET /assets/{name...}` | - | None | One shared body |
-| `GET /v1/status`, `GET /healthz`, `GET /readyz`, `GET /v1/fleet`, `GET /v1/tasks/{task}/fleet`, `GET /v1/fleet/architectures/{architecture}` | - | Cached counts | Small |
+| `GET /v1/status`, `GET /healthz`, `GET /readyz`, `GET /v1/fleet`, `GET /v1/tasks/{task}/fleet`, `GET /v1/fleet/architectures/{architecture}`, `GET /v1/fleet/traffic/{size}` | - | Cached counts | Small |
 | `GET /v1/head` | Sample, before a signature | A cached proof; one entry in the admission per unit | Small; a poll is parked |
 | `GET /v1/notice` | At most nine sizes | One signature, or a cached notice; a new one costs logarithmic reads and one compression. 2,048 are cached. | Small |
 | `GET /v1/headers/{height}/{size}`, `GET /v1/consistency/{old_size}/{new_size}`, `GET /v1/rounds/{round}`, `GET /v1/tasks/{task}/rounds/{round}`, `GET /v1/transitions/{epoch}` | Range | Logarithmic reads; transitions are cached | Small |
@@ -21,7 +21,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/blobs/{round}/{unit}` | Manifest | Manifests load on one core, in turn for each address. The relay's memory covers only the fetch. | A file, or tracked |
 | `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent, and [last beyond its share](bug-g9-whole-downloads-on-thin-links.md); a patch budget per address | A file, or tracked from its eviction |
 | `PUT /v1/uploads/{round}/{unit}/{blob}` | Signature, sample | One request and four blobs per unit; credit for one round trip | Segments, within 96 MiB |
-| `POST /v1/proposals`, `PUT /v1/models/{hash}` | Shape, then signatures | One decoder per route, in turn for each address; a staging slot only for the complete, right file | The request is tracked |
+| `POST /v1/proposals`, `PUT /v1/models/{hash}` | Shape, then signatures | One decoder per route, in turn for each address; a staging slot only for the complete, right file; a frozen base is read only up to its first wrong piece | The request is tracked |
 | `POST /v1/unit-reports` | 336 bytes; enrollment, before the signature | One report per unit and round | Small |
 | `GET /v1/explorer/overview`, `GET /v1/explorer/health`, `GET /v1/explorer/depots` | - | One status request per store and second | Small, or tracked |
 | `GET /v1/explorer/faults`, `GET /v1/explorer/events`, `GET /v1/explorer/proposal-heights`, `GET /v1/explorer/series`, `GET /v1/explorer/search`, `GET /v1/explorer/rounds`, `GET /v1/explorer/rounds/{round}`, `GET /v1/explorer/rounds/{round}/events`, `GET /v1/explorer/blocks/{height}`, `GET /v1/explorer/units/{unit}`, `GET /v1/explorer/units/{unit}/rounds`, `GET /v1/explorer/rounds.csv`, `GET /v1/explorer/faults.csv` | - | One core for all, in turn for each address, with a wait of at most 5 s | Tracked |

@@ -3,7 +3,6 @@ package protocol
 import (
 	"crypto/sha256"
 	"io"
-	"slices"
 )
 
 const (
@@ -33,24 +32,38 @@ type FrozenBase struct {
 
 // HashFrozenBase returns the description of the file that reader yields, without Architecture.
 func HashFrozenBase(reader io.Reader) (*FrozenBase, error) {
-	base, fileHasher := &FrozenBase{}, sha256.New()
-	for {
+	base := &FrozenBase{}
+	return base, base.hashContent(reader, func(int, Hash) error { return nil })
+}
+
+// hashContent fills the empty b from reader, and stops at the first error of checkPiece.
+func (b *FrozenBase) hashContent(reader io.Reader, checkPiece func(pieceIndex int, hash Hash) error) error {
+	for fileHasher := sha256.New(); ; {
 		pieceHasher := sha256.New()
 		size, err := io.Copy(io.MultiWriter(fileHasher, pieceHasher), io.LimitReader(reader, FrozenPieceSize))
 		if err != nil || size == 0 {
-			base.Hash = Hash(fileHasher.Sum(nil))
-			return base, err
+			b.Hash = Hash(fileHasher.Sum(nil))
+			return err
 		}
-		base.Size, base.Pieces = base.Size+size, append(base.Pieces, Hash(pieceHasher.Sum(nil)))
+		b.Size, b.Pieces = b.Size+size, append(b.Pieces, Hash(pieceHasher.Sum(nil)))
+		if err := checkPiece(len(b.Pieces)-1, b.Pieces[len(b.Pieces)-1]); err != nil {
+			return err
+		}
 	}
 }
 
-// CheckContent requires that reader yields the file of b. It reads at most one byte more.
+// CheckContent requires that reader yields the file of b. It reads no further than the first wrong piece.
 func (b *FrozenBase) CheckContent(reader io.Reader) error {
-	actual, err := HashFrozenBase(io.LimitReader(reader, b.Size+1))
-	if err == nil && (actual.Hash != b.Hash || actual.Size != b.Size || !slices.Equal(actual.Pieces, b.Pieces)) {
-		return Errorf(CodeHashMismatch, "frozen base of %d bytes with hash %s does not match the hash %s, "+
-			"the size %d or the pieces of the schema", actual.Size, actual.Hash, b.Hash, b.Size)
+	var actual FrozenBase
+	err := actual.hashContent(io.LimitReader(reader, b.Size+1), func(pieceIndex int, hash Hash) error {
+		if pieceIndex >= len(b.Pieces) || hash != b.Pieces[pieceIndex] {
+			return Errorf(CodeHashMismatch, "piece %d does not belong to the frozen base %s", pieceIndex, b.Hash)
+		}
+		return nil
+	})
+	if err == nil && (actual.Hash != b.Hash || actual.Size != b.Size) {
+		return Errorf(CodeHashMismatch, "frozen base has %d bytes and hash %s, expected %d and %s",
+			actual.Size, actual.Hash, b.Size, b.Hash)
 	}
 	return err
 }

@@ -76,7 +76,7 @@ func newDevnetCommand() *cobra.Command {
 func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
 	flags.StringVar(&settings.ModelFile, "model", "", "initial model, a safetensors `FILE` (default: the built-in crowding network)")
-	addSchemaFlags(flags, &settings.FrozenPatterns, &settings.LookupPatterns)
+	addSchemaFlags(flags, &settings.FrozenPatterns, &settings.TrainedPatterns, &settings.LookupPatterns)
 	flags.StringVar(&settings.TrainerCommand, "trainer", "", "shell `COMMAND` that the unit processes train with (default: the built-in trainer)")
 	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "`TEXT` that the ledger passes to every trainer")
 	flags.Var((*timeZoneValue)(&settings.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago")

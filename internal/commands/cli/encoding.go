@@ -38,12 +38,14 @@ func printGroups(writer io.Writer, schema *protocol.Schema) {
 		group := &schema.Groups[groupIndex]
 		printLine(writer, "  group %s: %d parameters, encoding %s", group.Name, elementCount, group.Encoding)
 		if group.MinAlignedLength > 0 && group.Encoding.IsRotated() {
-			printLine(writer, "    tensors of fewer than %d elements share rounding errors; freeze those that no trainer changes",
+			printLine(writer, "    tensors of fewer than %d elements share rounding errors; "+
+				"freeze those that no trainer changes",
 				group.MinAlignedLength)
 		}
 	}
 	if base := schema.FrozenBase; base != nil {
-		printLine(writer, "  frozen base %s: %s, which each unit downloads once", base.Hash, formatBytes(uint64(base.Size)))
+		printLine(writer, "  frozen base %s: %s, which each unit downloads once", base.Hash,
+			formatBytes(uint64(base.Size)))
 	}
 	for index := range schema.Tensors {
 		if spec := &schema.Tensors[index]; spec.IsLookupTable {

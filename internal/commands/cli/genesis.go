@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -71,8 +72,15 @@ func newGenesisCreateCommand() *cobra.Command {
 		if err := checkAbsent(outputPath, modelOutputPath); err != nil {
 			return err
 		}
+		if err := model.source.WriteFrozenBase(filepath.Dir(outputPath)); err != nil {
+			return err
+		}
 		if err := replaceFile(modelOutputPath, files.Model); err != nil {
 			return err
+		}
+		if base := config.Schema.FrozenBase; base != nil {
+			printLine(command.OutOrStdout(), "keep %s beside %s; each unit downloads its %s once",
+				tensor.FormatFrozenBaseName(base.Hash), initialModelFileName, formatBytes(uint64(base.Size)))
 		}
 		return writeNetwork(command.OutOrStdout(), outputPath, network)
 	}

@@ -3,10 +3,12 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
@@ -25,7 +27,7 @@ type inferenceFlags struct {
 	trainerCommand, trainerConfig string
 	// networkTimeZone is set by loadModels.
 	networkTimeZone string
-	// external and its workDirectory are set by runTrainer.
+	// external is set by runTrainer. loadModels creates its workDirectory, which also holds the frozen bases.
 	external      *trainercommand.Trainer
 	workDirectory string
 }
@@ -62,15 +64,25 @@ func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (
 	if _, err := f.sensor.loadDeclaration(""); err != nil {
 		return nil, err
 	}
+	if f.trainerCommand != "" {
+		if f.workDirectory, err = os.MkdirTemp("", "fedledger-trainer-"); err != nil {
+			return nil, err
+		}
+	}
 	if len(f.modelPaths) == 0 {
 		return f.downloadModels(command)
 	}
 	for _, path := range f.modelPaths {
-		model, err := readModel(path)
+		source, err := modelfile.ReadForInference(path)
 		if err != nil {
-			return nil, err
+			return nil, newUsageError("%w", err)
 		}
-		models = append(models, namedModel{name: path, model: model})
+		if f.trainerCommand != "" {
+			if err := source.WriteFrozenBase(f.workDirectory); err != nil {
+				return nil, err
+			}
+		}
+		models = append(models, namedModel{name: path, model: source.Model})
 	}
 	return models, nil
 }
@@ -99,6 +111,13 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 		modelConfig, err := lightClient.GetConfig(command.Context(), downloaded.file.Config)
 		if err != nil {
 			return nil, err
+		}
+		if base := modelConfig.Schema.FrozenBase; base != nil && f.trainerCommand != "" {
+			err := modelfile.DownloadFrozenBase(command.Context(), lightClient, base, downloaded.file.Round,
+				f.workDirectory)
+			if err != nil {
+				return nil, err
+			}
 		}
 		config, err := lightClient.GetConfig(command.Context(), lightClient.GetView().GetState().Config)
 		if err != nil {

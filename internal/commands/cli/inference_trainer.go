@@ -24,11 +24,9 @@ func (f *inferenceFlags) runTrainer(command *cobra.Command, source privacy.Sourc
 	runTask func(*trainercommand.Trainer, *trainer.Request) error,
 ) (err error) {
 	if f.external == nil {
-		if f.workDirectory, err = os.MkdirTemp("", "fedledger-trainer-"); err != nil {
-			return err
-		}
 		f.external, err = trainercommand.New(trainercommand.Config{
-			Arguments: []string{"/bin/sh", "-c", f.trainerCommand}, WorkDirectory: f.workDirectory, Stderr: command.ErrOrStderr(), MayStayRunning: true,
+			Arguments: []string{"/bin/sh", "-c", f.trainerCommand}, WorkDirectory: f.workDirectory,
+			FrozenBaseDirectory: f.workDirectory, Stderr: command.ErrOrStderr(), MayStayRunning: true,
 		})
 		if err != nil {
 			return err
@@ -47,7 +45,7 @@ func (f *inferenceFlags) closeTrainer() {
 	if f.external != nil {
 		f.external.Close()
 	}
-	_ = os.RemoveAll(f.workDirectory) // Each request has removed its files.
+	_ = os.RemoveAll(f.workDirectory) // A failure leaves only temporary files.
 }
 
 // predictWithTrainer is predictSeries for the command of --trainer, without the guard. As at a stop,

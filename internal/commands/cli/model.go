@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -12,7 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/platform/durable"
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -20,7 +18,7 @@ type modelOutput struct {
 	// Round selects the model with --round. It is nil for a replacement in its first round.
 	Round *uint64       `json:"round"`
 	Model protocol.Hash `json:"model"`
-	Size  int           `json:"size"`
+	Size  int64         `json:"size"`
 	Path  string        `json:"path"`
 }
 
@@ -32,6 +30,7 @@ func newModelGetCommand() *cobra.Command {
 	var flags readerFlags
 	var outputPath string
 	var roundNumber uint64
+	var omitsBase bool
 	command := &cobra.Command{
 		Use:   "get --output FILE",
 		Short: "Download a model and verify its hash against the ledger",
@@ -55,23 +54,23 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 				round = &roundNumber
 			}
 			var size int64
-			model, err := downloadModel(command, lightClient, round, func(file client.ModelFile) (downloadErr error) {
-				// No file of a model is larger than this one, so a corrupt source leaves nothing to truncate.
-				writeErr := durable.WriteAtomicAt(durable.OS, outputPath, func(output io.WriterAt) error {
-					size, downloadErr = lightClient.DownloadModel(command.Context(), file, output)
-					return downloadErr
-				})
-				return cmp.Or(downloadErr, writeErr)
+			model, err := downloadModel(command, lightClient, round, func(file client.ModelFile) (err error) {
+				size, err = modelfile.Download(command.Context(), lightClient, file, outputPath, !omitsBase)
+				return err
 			})
 			if err != nil {
 				return err
 			}
 			if flags.isJSON {
 				return writeJSON(command.OutOrStdout(), modelOutput{Round: model.round, Model: model.file.Hash,
-					Size: int(size), Path: outputPath})
+					Size: size, Path: outputPath})
 			}
-			printLine(command.OutOrStdout(), "wrote the %s to %s (%s, SHA-256 %s)",
-				formatModelName(model.round), outputPath, formatBytes(uint64(size)), model.file.Hash)
+			hashName := "SHA-256"
+			if model.hasFrozenBase && !omitsBase {
+				hashName = "with its frozen base; model hash"
+			}
+			printLine(command.OutOrStdout(), "wrote the %s to %s (%s, %s %s)",
+				formatModelName(model.round), outputPath, formatBytes(uint64(size)), hashName, model.file.Hash)
 			return nil
 		},
 	}
@@ -79,6 +78,7 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 	flags.registerTask(command)
 	command.Flags().Uint64Var(&roundNumber, "round", 0, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
 	registerTrainingFlag(command)
+	command.Flags().BoolVar(&omitsBase, "without-base", false, "omit the tensors of the model's frozen base")
 	command.Flags().StringVar(&outputPath, "output", "", "safetensors `FILE` to write (required)")
 	return command
 }
@@ -105,7 +105,8 @@ func registerTrainingFlag(command *cobra.Command) {
 type downloadedModel struct {
 	file client.ModelFile
 	// round is that of modelOutput.
-	round *uint64
+	round         *uint64
+	hasFrozenBase bool
 }
 
 func formatModelName(round *uint64) string {
@@ -157,6 +158,7 @@ func downloadModel(
 		return nil, err
 	}
 	downloaded := &downloadedModel{file: client.GetExactFile(model), round: round}
+	downloaded.hasFrozenBase = model.Model.FrozenBase != protocol.Hash{}
 	err = download(downloaded.file)
 	// An archive keeps its models after the retention.
 	if errors.Is(err, client.ErrExpired) && command.Flags().Changed("store") && model.Round > 0 {

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/protocol"
@@ -14,44 +15,39 @@ type modelFlags struct {
 	parameters    parameterFlags
 	schemaOptions tensor.SchemaOptions
 	encodingName  string
+	// source is set by buildConfig.
+	source *modelfile.Source
 }
 
 func (f *modelFlags) register(flags *pflag.FlagSet) {
-	addSchemaFlags(flags, &f.schemaOptions.FrozenPatterns, &f.schemaOptions.LookupPatterns)
+	addSchemaFlags(flags, &f.schemaOptions.FrozenPatterns, &f.schemaOptions.TrainedPatterns,
+		&f.schemaOptions.LookupPatterns)
 	addEncodingFlag(flags, &f.encodingName)
 	f.parameters.register(flags)
 }
 
-func addSchemaFlags(flags *pflag.FlagSet, frozenPatterns, lookupPatterns *[]string) {
+func addSchemaFlags(flags *pflag.FlagSet, frozenPatterns, trainedPatterns, lookupPatterns *[]string) {
 	flags.StringArrayVar(frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	flags.StringArrayVar(trainedPatterns, "train", nil,
+		"train only the tensors that match the glob `PATTERN` (repeatable; default: as the file declares, or all)")
 	flags.StringArrayVar(lookupPatterns, "lookup-table", nil,
-		"treat the matrices that match `PATTERN` as embeddings, or with '' none (repeatable; default: by name and shape)")
-}
-
-// inferSchema returns the schema of the model from modelPath in a network of version. The built-in
-// trainer changes every tensor and has no lookup table, so its schema is the same in all versions.
-func inferSchema(model *tensor.Model, modelPath string, options tensor.SchemaOptions, version uint64) (*protocol.Schema, error) {
-	if modelPath != "" {
-		options.Version = version
-	}
-	return tensor.InferSchema(model, options)
+		"treat the matrices that match `PATTERN` as embeddings, or with '' none "+
+			"(repeatable; default: as the file declares, or by name and shape)")
 }
 
 // buildConfig returns the configuration and files of the model at modelPath, or of the
 // built-in model if modelPath is empty. Only the built-in model has a default bound.
 // The network's protocol version and unitCount limit the default encoding.
 func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, version uint64, unitCount int) (*protocol.Config, *aggregate.Files, error) {
-	model, err := readModel(modelPath)
+	source, err := readSource(modelPath, f.schemaOptions, version)
 	if err != nil {
 		return nil, nil, err
 	}
+	f.source = source
+	model, schema := source.Model, source.Schema
 	base.L2Bounds = []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}
 	if modelPath != "" {
 		base.L2Bounds = nil
-	}
-	schema, err := inferSchema(model, modelPath, f.schemaOptions, version)
-	if err != nil {
-		return nil, nil, newUsageError("%w", err)
 	}
 	config := &protocol.Config{Schema: *schema}
 	if config.Parameters, err = f.parameters.overrideParameters(base); err != nil {

@@ -186,7 +186,8 @@ func newProposalSubmitCommand() *cobra.Command {
 	reader.register(command)
 	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model or add-task proposal installs")
 	command.Flags().Uint64Var(&maxOutdatedUnitCount, "max-outdated-units", 0, "`COUNT` of units that an upgrade may stop, because they have not reported support for its version")
-	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the commit")
+	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute,
+		"how long to wait for the commit, after the upload of a frozen base")
 	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change but a swap or an upgrade is in force")
 	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governedLedger, file *proposalFile) error {
 		action := &file.Proposal.Action
@@ -200,9 +201,13 @@ func newProposalSubmitCommand() *cobra.Command {
 		if err := ledger.checkUpgradeReadiness(command.Context(), &file.Proposal.Action, maxOutdatedUnitCount); err != nil {
 			return err
 		}
+		modelFile, err := ledger.prepareStaging(command.Context(), command.ErrOrStderr(), file, modelPath)
+		if err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
-		height, err := ledger.commitProposal(ctx, file, modelPath)
+		height, err := ledger.commitProposal(ctx, file, modelFile)
 		if err != nil {
 			return err
 		}

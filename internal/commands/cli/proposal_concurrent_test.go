@@ -104,7 +104,8 @@ func TestPreparedEndpointsChangeDoesNotUndoOneThatFullStoresDoNotServe(t *testin
 		network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
 		for expected, unstored := range map[string]*httpapi.UnstoredDepot{"submit it again after that one": nil, "would undo a change": {Sequence: 1, Endpoints: first}} {
 			ledger.unstored.Depots[0] = unstored
-			if _, err := ledger.commitProposal(t.Context(), file, ""); err == nil || !strings.Contains(err.Error(), expected) {
+			if _, err := ledger.commitProposal(t.Context(), file, nil); err == nil ||
+				!strings.Contains(err.Error(), expected) {
 				t.Errorf("error is %v, expected one with %q", err, expected)
 			}
 		}
@@ -128,7 +129,7 @@ func TestPreparedRetentionIsNotSubmittedFromAViewWithoutItsPredecessor(t *testin
 		file := &proposalFile{SignedProposal: *entry.Proposal}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		_, err := ledger.commitProposal(ctx, file, "")
+		_, err := ledger.commitProposal(ctx, file, nil)
 		testutil.RequireEqual(t, "error code", protocol.GetErrorCode(err), protocol.CodeProposalOutOfOrder)
 		ledger.unstored.Sequence = 1
 		testutil.RequireNoError(t, ledger.checkPredecessor(&file.Proposal))
@@ -231,7 +232,7 @@ func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testin
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			defer cancel()
-			_, err := ledger.commitProposal(ctx, file, "")
+			_, err := ledger.commitProposal(ctx, file, nil)
 			if !hasMoved {
 				testutil.RequireNoError(t, err)
 			} else if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "would undo a change") || strings.Contains(err.Error(), "may still commit") {
@@ -284,7 +285,8 @@ func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
 			time.AfterFunc(5*time.Second, func() { network.Modify(testCase.modify) })
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			if _, err := ledger.commitProposal(ctx, file, ""); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+			if _, err := ledger.commitProposal(ctx, file, nil); err == nil ||
+				!strings.Contains(err.Error(), testCase.expected) {
 				t.Errorf("%s: error is %v, expected one with %q", name, err, testCase.expected)
 			}
 		})

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -133,21 +132,22 @@ func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (
 }
 
 // commitProposal submits signed and returns the height of the block that holds it.
-func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile, modelPath string) (uint64, error) {
+func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile, modelFile []byte) (uint64, error) {
 	signed := &file.SignedProposal
 	if err := l.state.CheckSignatures(l.getContext(), signed, l.state.GetCommittee().GetQuorum()); err != nil {
 		return 0, err
 	}
-	if err := l.checkProposal(ctx, file); modelPath != "" && protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
-		return l.restageModel(ctx, signed, modelPath, err)
+	if err := l.checkProposal(ctx, file); modelFile != nil &&
+		protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
+		return l.restageModel(ctx, signed, modelFile, err)
 	} else if err != nil {
 		return 0, err
 	}
 	if err := l.checkPredecessor(&signed.Proposal); err != nil {
 		return 0, err
 	}
-	if modelPath != "" {
-		if err := l.stageModel(ctx, signed, modelPath); err != nil {
+	if modelFile != nil {
+		if err := l.stageModel(ctx, signed, modelFile); err != nil {
 			return 0, err
 		}
 	}
@@ -181,34 +181,24 @@ func (l *governedLedger) findEarlyCommit(ctx context.Context, signed *protocol.S
 
 // restageModel uploads the model of a replacement that has committed, possibly without its file,
 // and returns its height. It returns refusal if another proposal has used the sequence number.
-func (l *governedLedger) restageModel(ctx context.Context, signed *protocol.SignedProposal, modelPath string, refusal error) (uint64, error) {
+func (l *governedLedger) restageModel(
+	ctx context.Context, signed *protocol.SignedProposal, modelFile []byte, refusal error,
+) (uint64, error) {
 	records, err := l.client.ListProposals(ctx, 0, l.view.GetHeight())
 	if err != nil {
 		return 0, err
 	}
 	for _, record := range records {
 		if record.Hash == protocol.HashValue(&signed.Proposal) {
-			return record.Height, l.stageModel(ctx, signed, modelPath)
+			return record.Height, l.stageModel(ctx, signed, modelFile)
 		}
 	}
 	return 0, refusal
 }
 
 // stageModel uploads the model to a quorum, so that it survives as a saved update does.
-func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelPath string) error {
-	config, expected := signed.Proposal.Action.GetInstalledConfig(), signed.Proposal.Action.GetInstalledModel()
-	model, err := readModel(modelPath)
-	if err != nil {
-		return err
-	}
-	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())
-	if err != nil {
-		return err
-	}
-	if files.Hashes != *expected {
-		return fmt.Errorf("%s has model hash %s, but the proposal installs %s", modelPath, files.Hashes.Model, expected.Model)
-	}
-	depotCount, err := l.client.StageModel(ctx, signed, files.Model)
+func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelFile []byte) error {
+	depotCount, err := l.client.StageModel(ctx, signed, modelFile)
 	if err == nil && depotCount < l.state.GetCommittee().GetQuorum() {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "%d depots stored the model, expected at least %d", depotCount, l.state.GetCommittee().GetQuorum())
 	}

@@ -54,7 +54,7 @@ func checkEarlyCommit(t *testing.T, respond mockstore.Fault) {
 		if err := ledger.loadState(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		height, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
+		height, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, nil)
 		if expected := network.GetHead().Last.Header.Height; err != nil || height != expected {
 			t.Fatalf("proposal committed at height %d with error %v, expected height %d", height, err, expected)
 		}
@@ -117,7 +117,7 @@ func TestRollbackThroughTooFewNamedStoresNamesTheRemedy(t *testing.T) {
 		action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.findRollbackTarget(t.Context(), 0))}
 		var entry protocol.Entry
 		network.Modify(func(ledger *testchain.Ledger) { entry = ledger.SignProposal(action) })
-		_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
+		_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, nil)
 		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "name stores of 5 depots") {
 			t.Errorf("error is %v, expected an unavailability that names the remedy", err)
 		}
@@ -140,7 +140,7 @@ func TestFailedSubmissionStatesWhetherTheProposalCanCommit(t *testing.T) {
 			for _, store := range network.Stores {
 				store.SetFault(mockstore.RefuseWith(protocol.CodeOverloaded).RestrictTo(path))
 			}
-			_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
+			_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, nil)
 			if text := fmt.Sprint(err); !errors.Is(err, client.ErrUnavailable) ||
 				strings.Contains(text, "not submitted") == isSubmitted || strings.Contains(text, "may still commit") != isSubmitted {
 				t.Errorf("error with %s refused is %v, expected an unavailability that states one outcome", path, err)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"os"
 	"runtime"
 	"time"
 
@@ -32,7 +34,8 @@ func (f *simulationFlags) register(command *cobra.Command, defaultRoundCount int
 	flags.StringVar(&f.modelPath, "model", "", "safetensors `FILE` to start from (default: the untrained built-in network)")
 	flags.StringVar(&f.pool.Command, "trainer", "", "shell `COMMAND` that trains (default: the built-in trainer)")
 	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` that is passed to the trainer")
-	addSchemaFlags(flags, &f.schemaOptions.FrozenPatterns, &f.schemaOptions.LookupPatterns)
+	addSchemaFlags(flags, &f.schemaOptions.FrozenPatterns, &f.schemaOptions.TrainedPatterns,
+		&f.schemaOptions.LookupPatterns)
 	addEncodingFlag(flags, &f.encodingName)
 	flags.IntVar(&f.roundCount, "rounds", defaultRoundCount, "simulate `N` rounds")
 	flags.IntVar(&f.pool.JobCount, "jobs", runtime.GOMAXPROCS(0), "run `N` trainers at a time, each on one core")
@@ -46,18 +49,25 @@ func (f *simulationFlags) buildSettings(command *cobra.Command, stops []*simulat
 	if f.roundCount < 1 || f.pool.JobCount < 1 || f.timeout <= 0 {
 		return settings, newUsageError("--rounds is %d, --jobs is %d and --timeout is %v, expected positive values", f.roundCount, f.pool.JobCount, f.timeout)
 	}
-	if settings.InitialModel, err = readModel(f.modelPath); err != nil {
+	source, err := readSource(f.modelPath, f.schemaOptions, protocol.LatestVersion)
+	if err != nil {
 		return settings, err
 	}
+	settings.InitialModel = source.Model
 	if _, err := crowding.NewNetwork(settings.InitialModel); err != nil && f.pool.Command == "" {
 		return settings, newUsageError("%w; name its command with --trainer", err)
 	}
-	schema, err := inferSchema(settings.InitialModel, f.modelPath, f.schemaOptions, protocol.LatestVersion)
-	if err == nil {
-		err = schema.SelectEncodings(f.encodingName, protocol.EncodingRotated1Bit)
-	}
-	if err != nil {
+	schema := source.Schema
+	if err := schema.SelectEncodings(f.encodingName, protocol.EncodingRotated1Bit); err != nil {
 		return settings, newUsageError("%w", err)
+	}
+	if source.FrozenBase != nil {
+		if f.pool.FrozenBaseDirectory, err = os.MkdirTemp("", "fedledger-base-"); err != nil {
+			return settings, err
+		}
+		if err := source.WriteFrozenBase(f.pool.FrozenBaseDirectory); err != nil {
+			return settings, errors.Join(err, os.RemoveAll(f.pool.FrozenBaseDirectory))
+		}
 	}
 	parameters := protocol.NewParameters(5*time.Minute, update.GetDefaultBounds(schema))
 	parameters.SampleSize, parameters.TrainerConfig = uint32(len(stops)), f.trainerConfig

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -185,12 +186,16 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if detail, err := c.checkFrozenBase(roundConfig.Schema.FrozenBase); detail != "" || err != nil {
+		return detail, err
+	}
 	base, _, err := c.downloadModel(ctx, view.GetQuantizedFile())
 	if err != nil {
 		return "", err
 	}
 	settings := *c.settings
 	settings.DataDirectory = c.workDirectory
+	settings.ModelFile = filepath.Join(c.settings.GetModelDirectory(), "unused") // It locates the frozen bases.
 	unitTrainer, err := daemon.NewTrainer(&settings, c.source, c.environment.LogOutput)
 	if err != nil {
 		return "", err

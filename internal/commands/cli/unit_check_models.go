@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
@@ -24,11 +27,16 @@ func (c *unitChecker) checkStopModels(ctx context.Context) (string, error) {
 	}
 	var details []string
 	checkModel := func(name string, model *training.Model, modelConfig *protocol.Config) error {
+		if detail, err := c.checkFrozenBase(modelConfig.Schema.FrozenBase); detail != "" || err != nil {
+			details = append(details, name+": "+detail)
+			return err
+		}
 		request := training.NewRequest(view, current, model, current.Parameters.RoundPeriod.ToDuration())
 		request.Config = training.SelectTrainerConfig(modelConfig, current)
 		detail, err := c.checkInference(ctx, request)
 		if err != nil {
-			return fmt.Errorf("the trainer cannot run the %s model, of architecture %s: %w", name, trainer.GetArchitecture(model), err)
+			return fmt.Errorf("the trainer cannot run the %s model, of architecture %s: %w", name,
+				modelConfig.Schema.GetArchitecture(), err)
 		}
 		details = append(details, name+": "+detail)
 		return nil
@@ -58,6 +66,24 @@ func (c *unitChecker) checkStopModels(ctx context.Context) (string, error) {
 		}
 	}
 	return strings.Join(details, "; "), nil
+}
+
+// checkFrozenBase returns a detail if the unit has yet to download base, and an error if that exceeds its limit. The
+// check leaves the download to the unit, which counts it and can resume it.
+func (c *unitChecker) checkFrozenBase(base *protocol.FrozenBase) (string, error) {
+	if base == nil {
+		return "", nil
+	}
+	path := filepath.Join(c.settings.GetModelDirectory(), tensor.FormatFrozenBaseName(base.Hash))
+	if _, err := os.Stat(path); err == nil {
+		return "", nil
+	}
+	size := formatBytes(uint64(base.Size))
+	if limit := int64(c.settings.MonthlyLimitMB); limit > 0 && limit*1e6 < base.Size {
+		return "", fmt.Errorf("the frozen base has %s, but monthly_limit_mb is %d; raise it, or copy the file to %s",
+			size, limit, path)
+	}
+	return fmt.Sprintf("not run yet: the unit has not downloaded the frozen base of %s to %s", size, path), nil
 }
 
 // checkInstallation fails if the unit cannot write its model or forecast, or cannot get the model of pinned_round.

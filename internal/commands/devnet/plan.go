@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/validator"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -42,6 +43,9 @@ type Plan struct {
 	Retention protocol.Retention
 	// Units is sorted by key.
 	Units []protocol.Unit
+
+	// source has the frozen base of Model, if any.
+	source modelfile.Source
 }
 
 // DeriveKey returns the validator or store key of a depot.
@@ -138,6 +142,9 @@ func (p *Plan) WriteFiles(directory string, network *protocol.Network, nodes []N
 		}
 	}
 	if err := vfs.WriteFileAtomic(vfs.Default, filepath.Join(directory, initialModelFileName), p.Model); err != nil {
+		return err
+	}
+	if err := p.source.WriteFrozenBase(directory); err != nil {
 		return err
 	}
 	genesisFile, err := network.FormatFile()

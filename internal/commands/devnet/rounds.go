@@ -11,8 +11,8 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
-	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -160,10 +160,8 @@ func (l *launcher) saveModel(ctx context.Context, reader *client.Client, summary
 		l.PrintLine("the network is deleted; --output FILE keeps its model, and --directory DIR all of it")
 		return nil
 	}
-	data, err := reader.GetModel(ctx, client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config})
-	if err == nil {
-		err = durable.WriteFile(durable.OS, l.OutputPath, data)
-	}
+	file := client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config}
+	_, err := modelfile.Download(ctx, reader.SelectTask(protocol.DefaultTask), file, l.OutputPath, true)
 	if err != nil {
 		return fmt.Errorf("save the model after round %d: %w", summary.Round, err)
 	}

@@ -51,6 +51,7 @@ type Settings struct {
 	RoundPeriod          time.Duration `json:"round_period_ns"`
 	L2Bound              float32       `json:"l2_bound"`
 	FrozenPatterns       []string      `json:"frozen_patterns,omitempty"`
+	TrainedPatterns      []string      `json:"trained_patterns,omitempty"`
 	LookupPatterns       []string      `json:"lookup_patterns,omitempty"`
 	EncodingName         string        `json:"encoding,omitempty"`
 
@@ -146,16 +147,16 @@ func (s *Settings) chooseRoundPeriod(coreCount int) time.Duration {
 	return period.Round(500 * time.Millisecond)
 }
 
-// buildConfig returns the ledger configuration and the initial model file.
-func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
-	model, schema, bounds, err := s.loadModel()
+// buildConfig returns the ledger configuration and the initial model.
+func (s *Settings) buildConfig() (*protocol.Config, *modelfile.Source, error) {
+	source, bounds, err := s.loadModel()
 	if err != nil {
 		return nil, nil, fmt.Errorf("--model: %w", err)
 	}
 	if s.L2Bound != 0 {
 		bounds[0] = protocol.NewFloat32(s.L2Bound)
 	}
-	ledgerConfig := &protocol.Config{Schema: *schema, Parameters: NewShortRoundParameters(s.RoundPeriod, bounds)}
+	ledgerConfig := &protocol.Config{Schema: *source.Schema, Parameters: NewShortRoundParameters(s.RoundPeriod, bounds)}
 	ledgerConfig.Parameters.SampleSize, ledgerConfig.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
 	ledgerConfig.Parameters.TimeZone = s.TimeZone
 	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
@@ -163,7 +164,7 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 		return nil, nil, err
 	}
 	ledgerConfig.SelectDefaultCopies()
-	return ledgerConfig, model.Encode(), ledgerConfig.Validate(protocol.DefaultCommittee)
+	return ledgerConfig, source, ledgerConfig.Validate(protocol.DefaultCommittee)
 }
 
 // NewShortRoundParameters returns the default parameters, except that publication may use
@@ -174,39 +175,43 @@ func NewShortRoundParameters(roundPeriod time.Duration, l2Bounds []protocol.Floa
 	return parameters
 }
 
-func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Float32, error) {
-	builtInBounds := []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}
-	if len(s.FrozenPatterns)+len(s.LookupPatterns) > 0 && (s.ModelFile == "" || s.TrainerCommand == "" || s.SimulatedUnitCount > 0) {
-		return nil, nil, nil, errors.New("--freeze or --lookup-table needs --model, --trainer and no simulated units")
-	}
-	if s.ModelFile == "" {
-		return crowding.NewInitialModel(fleetSeed), crowding.NewSchema(), builtInBounds, nil
-	}
-	model, err := modelfile.Read(s.ModelFile)
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	if s.TrainerCommand == "" || s.SimulatedUnitCount > 0 {
-		if err := model.CheckSchema(crowding.NewSchema()); err != nil {
-			return nil, nil, nil, fmt.Errorf("the built-in trainer cannot train this model, so it needs --trainer and no simulated units: %w", err)
+func (s *Settings) loadModel() (source *modelfile.Source, bounds []protocol.Float32, err error) {
+	if s.ModelFile != "" && s.TrainerCommand != "" && s.SimulatedUnitCount == 0 {
+		source, err = modelfile.ReadSource(s.ModelFile, tensor.SchemaOptions{
+			FrozenPatterns: s.FrozenPatterns, TrainedPatterns: s.TrainedPatterns, LookupPatterns: s.LookupPatterns,
+			Version: protocol.LatestVersion,
+		})
+		if err != nil {
+			return nil, nil, err
 		}
-		return model, crowding.NewSchema(), builtInBounds, nil
+		return source, update.GetDefaultBounds(source.Schema), source.Model.CheckSchema(source.Schema)
 	}
-	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{
-		FrozenPatterns: s.FrozenPatterns, LookupPatterns: s.LookupPatterns, Version: protocol.LatestVersion,
-	})
-	if err != nil {
-		return nil, nil, nil, err
+	if len(s.FrozenPatterns)+len(s.TrainedPatterns)+len(s.LookupPatterns) > 0 {
+		return nil, nil, errors.New(
+			"--train, --freeze or --lookup-table needs --model, --trainer and no simulated units")
 	}
-	return model, schema, update.GetDefaultBounds(schema), model.CheckSchema(schema)
+	source = &modelfile.Source{Schema: crowding.NewSchema(), Model: crowding.NewInitialModel(fleetSeed)}
+	if s.ModelFile != "" {
+		if source.Model, err = modelfile.Read(s.ModelFile); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := source.Model.CheckSchema(source.Schema); err != nil {
+		return nil, nil, fmt.Errorf("the built-in trainer cannot train this model, "+
+			"so it needs --trainer and no simulated units: %w", err)
+	}
+	return source, []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}, nil
 }
 
 // buildPlan returns the plan of the devnet on layout.
 func (s *Settings) buildPlan(layout *Layout) (*Plan, error) {
-	ledgerConfig, model, err := s.buildConfig()
+	ledgerConfig, source, err := s.buildConfig()
 	if err != nil {
 		return nil, err
 	}
 	units := ListUnits(fleetSeed, s.countUnits())
-	return &Plan{Name: "devnet", KeySeed: s.KeySeed, Layout: layout, Config: *ledgerConfig, Model: model, Units: units}, nil
+	return &Plan{
+		Name: "devnet", KeySeed: s.KeySeed, Layout: layout, Config: *ledgerConfig, Model: source.Model.Encode(),
+		Units: units, source: *source,
+	}, nil
 }

@@ -235,6 +235,9 @@ func (s *Store) openPublication() (err error) {
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
 		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
+	if err := s.storeInitialFrozenBase(); err != nil {
+		return err
+	}
 	s.modelHandlers = &server.ModelHandlers{
 		Mirror: s.mirror, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: c.Key.GetPublicKey()},
 	}
@@ -378,8 +381,10 @@ func (s *Store) GetStatus() httpapi.Status {
 		LostBlobCount: content.LostBlobCount, LostModelFileCount: content.LostModelFileCount, ListedStoreName: content.ListedName, AwaitedStoreName: content.AwaitedName,
 		LiveDepots: s.peers.GetLiveDepots(), ActiveDepots: s.peers.GetActiveDepots(), Unstored: unstored, IgnoredClockStep: ledger.IgnoredClockStep,
 		DiskDaysLeft: content.DiskDaysLeft, Handover: content.Handover,
-		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes, SaturatedResources: s.saturation.ListSaturatedResources(),
-		IsDiskFull:       s.blobs.CheckSpace(mirror.GetMaxBlobSize(snapshot)) != nil,
-		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),
+		DiskReserveBytes: s.config.DiskReserveBytes,
+		DiskFreeBytes:    usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
+		SaturatedResources: s.saturation.ListSaturatedResources(),
+		IsDiskFull:         s.blobs.CheckSpace(mirror.GetMaxBlobSize(snapshot)) != nil,
+		ReplicationDelay:   protocol.NewMilliseconds(s.replicator.EstimateDelay()),
 	}
 }

@@ -49,7 +49,8 @@ func (d *Daemon) fetchFrozenBase(ctx context.Context, base *protocol.FrozenBase)
 		progress.verifiedCount = 0
 	}
 	if info, err := d.config.FS.Stat(path); err == nil {
-		for progress.verifiedCount < len(base.Pieces) && ctx.Err() == nil && d.hasPiece(path, base, progress.verifiedCount) {
+		for progress.verifiedCount < len(base.Pieces) && ctx.Err() == nil &&
+			d.hasPiece(path, base, progress.verifiedCount) {
 			progress.verifiedCount++
 		}
 		if progress.verifiedCount == len(base.Pieces) && info.Size() == base.Size {
@@ -63,7 +64,8 @@ func (d *Daemon) fetchFrozenBase(ctx context.Context, base *protocol.FrozenBase)
 		}
 	}
 	if err := d.downloadPieces(ctx, progress, partialPath, round); err != nil {
-		return fmt.Errorf("frozen base, of which %d of %d pieces are present: %w", progress.verifiedCount, len(base.Pieces), err)
+		return fmt.Errorf("frozen base, of which %d of %d pieces are present: %w", progress.verifiedCount,
+			len(base.Pieces), err)
 	}
 	d.addPermissions(partialPath, modelPermissions)
 	d.logger.Info("frozen base downloaded", "path", path, "size", base.Size)
@@ -96,7 +98,8 @@ func (d *Daemon) downloadPieces(ctx context.Context, progress *baseProgress, pat
 		var piece []byte
 		offset, size := progress.LocatePiece(progress.verifiedCount)
 		if err = d.reserveBytes(int(size)); err == nil {
-			piece, err = d.client.GetFrozenPiece(ctx, progress.FrozenBase, round, progress.verifiedCount, &progress.partial)
+			piece, err = d.client.GetFrozenPiece(ctx, progress.FrozenBase, round, progress.verifiedCount,
+				&progress.partial)
 		}
 		if err == nil {
 			_, err = file.WriteAt(piece, offset)
@@ -144,7 +147,8 @@ func (d *Daemon) maintainFrozenBases(ctx context.Context) error {
 	directory := d.config.FS.PathDir(d.config.ModelPath)
 	names, err := d.config.FS.List(directory)
 	for _, name := range names {
-		if hash, isBase := tensor.ParseFrozenBaseName(strings.TrimSuffix(name, partialSuffix)); isBase && !slices.Contains(usedHashes, hash) {
+		hash, isBase := tensor.ParseFrozenBaseName(strings.TrimSuffix(name, partialSuffix))
+		if isBase && !slices.Contains(usedHashes, hash) {
 			delete(d.frozenBases, hash)
 			d.removeFile(d.config.FS.PathJoin(directory, name))
 		}

@@ -84,8 +84,10 @@ func TestFrozenBaseIsDownloadedOnceAndRepairedByPiece(t *testing.T) {
 		u.startDaemon()
 		u.runUntil(0)
 		u.waitForLog("model installed")
-		testutil.RequireEqual(t, "requests", base.takeStarts(), []int{0, protocol.FrozenPieceSize, 2 * protocol.FrozenPieceSize})
-		installed := testutil.RequireValue(tensor.Parse(testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+modelFileName))))
+		testutil.RequireEqual(t, "requests", base.takeStarts(),
+			[]int{0, protocol.FrozenPieceSize, 2 * protocol.FrozenPieceSize})
+		installed := testutil.RequireValue(tensor.Parse(testutil.RequireValue(vfs.ReadFile(u.fs,
+			"/unit/"+modelFileName))))
 		testutil.RequireEqual(t, "base of the installed model", installed.FrozenBase, protocol.HashBytes(base.file))
 		u.cutPower()
 		u.startDaemon()
@@ -131,7 +133,8 @@ func TestFrozenBaseResumesWithinAPieceAndAfterARestart(t *testing.T) {
 		u.setFaults(base.serveWith(nil))
 		u.startDaemon()
 		u.runUntil(0)
-		testutil.RequireEqual(t, "requests", base.takeStarts(), []int{protocol.FrozenPieceSize, 2 * protocol.FrozenPieceSize})
+		testutil.RequireEqual(t, "requests", base.takeStarts(),
+			[]int{protocol.FrozenPieceSize, 2 * protocol.FrozenPieceSize})
 		testutil.RequireEqual(t, "presence of the intact base", u.hasBase(base), true)
 	})
 }
@@ -186,14 +189,16 @@ func TestReplacementWithEqualTensorsInstallsItsBaseAndDeletesTheOld(t *testing.T
 		u.network.Modify(func(ledger *testchain.Ledger) {
 			state := ledger.Chain.GetSnapshot().State
 			ledger.AppendNext(ledger.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: state.Round.Number}}))
-			forced := &protocol.RoundModel{Round: state.Round.Number, Model: state.Round.BaseModel, Config: state.Config}
+			forced := &protocol.RoundModel{Round: state.Round.Number, Model: state.Round.BaseModel,
+				Config: state.Config}
 			ledger.AppendNext(ledger.SignProposal(protocol.Action{ForceRelease: forced}))
 		})
 		for range 4 {
 			u.network.FinishRounds(1)
 			time.Sleep(mockstore.RoundPeriod / 2)
 		}
-		testutil.RequireEqual(t, "base of the installed model", u.readStatus().Model.FrozenBase, protocol.HashBytes(newBase.file))
+		testutil.RequireEqual(t, "base of the installed model", u.readStatus().Model.FrozenBase,
+			protocol.HashBytes(newBase.file))
 		testutil.RequireEqual(t, "presence of the old base", u.hasBase(oldBase), false)
 	})
 }

@@ -18,7 +18,7 @@ import (
 // Download atomically replaces the file at path with the verified model of file, and returns its size. With
 // includesBase, it adds the tensors of the model's frozen base, if any.
 func Download(
-	ctx context.Context, reader *client.Client, file client.ModelFile, path string, includesBase bool,
+	ctx context.Context, reader *client.Task, file client.ModelFile, path string, includesBase bool,
 ) (size int64, err error) {
 	config, err := reader.GetConfig(ctx, file.Config)
 	if err != nil {
@@ -36,7 +36,7 @@ func Download(
 }
 
 func downloadCheckpoint(
-	ctx context.Context, reader *client.Client, file client.ModelFile, base *protocol.FrozenBase, path string,
+	ctx context.Context, reader *client.Task, file client.ModelFile, base *protocol.FrozenBase, path string,
 ) (size int64, _ error) {
 	model, err := reader.GetModel(ctx, file)
 	if err != nil {
@@ -51,7 +51,8 @@ func downloadCheckpoint(
 		return 0, err
 	}
 	var checkpoint tensor.Checkpoint
-	err = errors.Join(checkpoint.AddFile(bytes.NewReader(model)), checkpoint.AddFrozenBase(io.NewSectionReader(scratch, 0, base.Size)))
+	err = errors.Join(checkpoint.AddFile(bytes.NewReader(model)),
+		checkpoint.AddFrozenBase(io.NewSectionReader(scratch, 0, base.Size)))
 	if err != nil {
 		return 0, err
 	}
@@ -59,5 +60,18 @@ func downloadCheckpoint(
 	return content.Size(), durable.WriteAtomic(durable.OS, path, func(output io.Writer) error {
 		_, err := io.Copy(output, io.NewSectionReader(content, 0, content.Size()))
 		return err
+	})
+}
+
+// DownloadFrozenBase writes base, which belongs to the model after round, to its file in directory, unless that exists.
+func DownloadFrozenBase(
+	ctx context.Context, reader *client.Task, base *protocol.FrozenBase, round uint64, directory string,
+) error {
+	path := filepath.Join(directory, tensor.FormatFrozenBaseName(base.Hash))
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	return durable.WriteAtomic(durable.OS, path, func(file io.Writer) error {
+		return reader.CopyFrozenBase(ctx, base, round, file)
 	})
 }

@@ -58,6 +58,19 @@ func ReadSource(path string, options tensor.SchemaOptions) (*Source, error) {
 	return source, nil
 }
 
+// ReadForInference is ReadSource for a model that need not be trainable. Source.Schema may then be nil.
+func ReadForInference(path string) (*Source, error) {
+	checkpoint, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	source, options := &Source{}, tensor.SchemaOptions{Version: protocol.LatestVersion}
+	if source.Schema, source.Model, source.FrozenBase, err = checkpoint.InferSchema(options); err != nil {
+		source.Model, source.FrozenBase, err = checkpoint.Split(func(string) bool { return true })
+	}
+	return source, err
+}
+
 // WriteFrozenBase writes the frozen base, if there is one, to its file in directory.
 func (s *Source) WriteFrozenBase(directory string) error {
 	if s.FrozenBase == nil {
@@ -65,7 +78,8 @@ func (s *Source) WriteFrozenBase(directory string) error {
 	}
 	path := filepath.Join(directory, tensor.FormatFrozenBaseName(s.Model.FrozenBase))
 	return durable.WriteAtomic(durable.OS, path, func(file io.Writer) error {
-		return s.Schema.FrozenBase.CheckContent(io.TeeReader(io.NewSectionReader(s.FrozenBase, 0, s.FrozenBase.Size()), file))
+		content := io.NewSectionReader(s.FrozenBase, 0, s.FrozenBase.Size())
+		return s.Schema.FrozenBase.CheckContent(io.TeeReader(content, file))
 	})
 }
 
@@ -78,7 +92,7 @@ func Open(path string) (_ *tensor.Checkpoint, err error) {
 			return nil, err
 		}
 	} else if _, err := os.Stat(path); err == nil && (shardNamePattern.MatchString(path) || isListedAsShard(path)) {
-		return nil, fmt.Errorf("%s is one shard of a checkpoint, and lacks the tensors of the others; name its *%s file",
+		return nil, fmt.Errorf("%s is one shard of a checkpoint, and lacks the other tensors; name its *%s file",
 			path, indexSuffix)
 	}
 	checkpoint := &tensor.Checkpoint{}

@@ -56,8 +56,10 @@ func encodeTensors(lengths map[string]uint32) []byte {
 }
 
 func TestShardsAndAModelBesideItsBaseGiveTheSourceOfOneFile(t *testing.T) {
-	directory, options := t.TempDir(), tensor.SchemaOptions{Version: protocol.Version5, TrainedPatterns: []string{"lora"}}
-	whole := writeFile(t, directory, "whole.safetensors", encodeTensors(map[string]uint32{"a": 1 << 20, "b": 7, "lora": 9}))
+	directory, options := t.TempDir(), tensor.SchemaOptions{Version: protocol.Version5,
+		TrainedPatterns: []string{"lora"}}
+	whole := writeFile(t, directory, "whole.safetensors",
+		encodeTensors(map[string]uint32{"a": 1 << 20, "b": 7, "lora": 9}))
 	expected := testutil.RequireValue(ReadSource(whole, options))
 	writeFile(t, directory, "m-1-of-2.safetensors", encodeTensors(map[string]uint32{"b": 7, "lora": 9}))
 	index := writeFile(t, directory, "m.safetensors.index.json",
@@ -65,8 +67,9 @@ func TestShardsAndAModelBesideItsBaseGiveTheSourceOfOneFile(t *testing.T) {
 	adapter := writeFile(t, directory, "adapter.safetensors", expected.Model.Encode())
 	for path, cause := range map[string]string{
 		index: "m-2-of-2.safetensors: no such file", adapter: tensor.FormatFrozenBaseName(expected.Model.FrozenBase),
-		writeFile(t, directory, "outside.index.json", []byte(`{"weight_map": {"a": "../a"}}`)): "expected a file in its directory",
-		writeFile(t, directory, "empty.index.json", []byte(`{}`)):                              "weight_map",
+		writeFile(t, directory, "outside.index.json",
+			[]byte(`{"weight_map": {"a": "../a"}}`)): "expected a file in its directory",
+		writeFile(t, directory, "empty.index.json", []byte(`{}`)): "weight_map",
 	} {
 		if _, err := ReadSource(path, options); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s gives the error %v, expected %q", path, err, cause)

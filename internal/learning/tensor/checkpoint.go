@@ -79,7 +79,9 @@ func (c *Checkpoint) Split(isInModel func(name string) bool) (_ *Model, base Con
 		return nil, nil, fmt.Errorf("tensors that are not frozen: %w", err)
 	}
 	if len(modelEntries) < len(c.entries) {
-		base = joinEntries(slices.DeleteFunc(slices.Clone(c.entries), func(e headerEntry) bool { return isInModel(e.name) }))
+		base = joinEntries(slices.DeleteFunc(slices.Clone(c.entries), func(e headerEntry) bool {
+			return isInModel(e.name)
+		}))
 		if base.Size() > protocol.MaxFrozenBaseSize {
 			return nil, nil, protocol.Errorf(protocol.CodeTooLarge, "frozen tensors have %d bytes, limit is %d",
 				base.Size(), protocol.MaxFrozenBaseSize)

@@ -38,7 +38,8 @@ func buildCheckpoint(t *testing.T, metadata string, tensors map[string]rawTensor
 		data = append(data, elements...)
 	}
 	checkpoint := &Checkpoint{}
-	testutil.RequireNoError(t, checkpoint.AddFile(bytes.NewReader(buildFile("{"+strings.Join(members, ",")+"}", string(data)))))
+	testutil.RequireNoError(t,
+		checkpoint.AddFile(bytes.NewReader(buildFile("{"+strings.Join(members, ",")+"}", string(data)))))
 	return checkpoint
 }
 
@@ -60,7 +61,8 @@ func TestFrozenBaseKeepsTheBytesOfEveryDataType(t *testing.T) {
 		tensors["base."+dataType] = rawTensor{dataType, 12}
 	}
 	original := buildCheckpoint(t, "", tensors)
-	schema, model, base, err := original.InferSchema(SchemaOptions{Version: protocol.Version5, TrainedPatterns: []string{"lora"}})
+	schema, model, base, err := original.InferSchema(SchemaOptions{Version: protocol.Version5,
+		TrainedPatterns: []string{"lora"}})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "tensor count of the schema", len(schema.Tensors), 1)
 	testutil.RequireEqual(t, "hash of the base", model.FrozenBase, protocol.HashBytes(readContent(base)))
@@ -96,7 +98,8 @@ func TestPatternsAndMarksSelectTheFrozenTensors(t *testing.T) {
 		{largeLength, SchemaOptions{Version: 4}, "a:-1 b:0 c:0 false"},
 		{largeLength, SchemaOptions{Version: 5, FrozenPatterns: []string{"b"}}, "c:0 true"},
 		{largeLength, SchemaOptions{Version: 5, TrainedPatterns: []string{"*"}}, "a:0 b:0 c:0 false"},
-		{largeLength, SchemaOptions{Version: 5, TrainedPatterns: []string{"[ab]"}, FrozenPatterns: []string{"b"}}, "a:0 b:-1 c:-1 false"},
+		{largeLength, SchemaOptions{Version: 5, TrainedPatterns: []string{"[ab]"}, FrozenPatterns: []string{"b"}},
+			"a:0 b:-1 c:-1 false"},
 	} {
 		checkpoint := buildCheckpoint(t, `"fedledger_frozen":"[\"a\"]"`,
 			map[string]rawTensor{"a": {"F32", test.length}, "b": {"F32", 2}, "c": {"F32", 2}})
@@ -106,7 +109,8 @@ func TestPatternsAndMarksSelectTheFrozenTensors(t *testing.T) {
 		for _, spec := range schema.Tensors {
 			actual += fmt.Sprintf("%s:%d ", spec.Name, spec.Group)
 		}
-		testutil.RequireEqual(t, fmt.Sprintf("groups with %+v", test.options), actual+fmt.Sprint(base != nil), test.expected)
+		testutil.RequireEqual(t, fmt.Sprintf("groups with %+v", test.options), actual+fmt.Sprint(base != nil),
+			test.expected)
 		_, _, _, err = checkpoint.InferSchema(SchemaOptions{TrainedPatterns: []string{"absent"}})
 		checkError(t, err, `--train pattern "absent" matches no tensor`)
 	}
@@ -117,7 +121,8 @@ func TestDeclaredLookupTablesOverrideNamesAndShapes(t *testing.T) {
 		map[string]rawTensor{"final.weight": {"F32", 4 * 4096}, "route.weight": {"F32", 4 * 300}})
 	schema, _, _, err := checkpoint.InferSchema(SchemaOptions{Version: protocol.Version5})
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "marks", []bool{schema.Tensors[0].IsLookupTable, schema.Tensors[1].IsLookupTable}, []bool{false, true})
+	testutil.RequireEqual(t, "marks", []bool{schema.Tensors[0].IsLookupTable, schema.Tensors[1].IsLookupTable},
+		[]bool{false, true})
 }
 
 // sparseFile is a header that size bytes of zeros follow.
@@ -165,7 +170,8 @@ func TestTrainerMayOmitTensorsOrReturnTheCompleteCheckpoint(t *testing.T) {
 	checkError(t, err, `"b" is missing`)
 	for expected, names := range map[[2]float32][]string{{1, 5}: {"b"}, {5, 5}: {"a", "b", "frozen"}} {
 		trained := testutil.RequireValue(parseTrained(encodeTensors(names...), base))
-		testutil.RequireEqual(t, "elements", [2]float32{trained.Tensors[0].Floats[0], trained.Tensors[1].Floats[0]}, expected)
+		testutil.RequireEqual(t, "elements", [2]float32{trained.Tensors[0].Floats[0], trained.Tensors[1].Floats[0]},
+			expected)
 		testutil.RequireEqual(t, "frozen base", trained.FrozenBase, base.FrozenBase)
 	}
 }
@@ -190,9 +196,11 @@ func TestPaddingAddsAtMostAnEighthToAnUpdate(t *testing.T) {
 		testutil.RequireNoError(t, schema.SelectEncodings("1bit", ""))
 		offsets, chunkCounts := schema.LayOutGroups()
 		testutil.RequireEqual(t, fmt.Sprint("minimum length and chunk count of ", test.lengths),
-			[]int{int(schema.Groups[0].MinAlignedLength), chunkCounts[0]}, []int{test.expectedMinLength, test.expectedChunks})
+			[]int{int(schema.Groups[0].MinAlignedLength), chunkCounts[0]}, []int{test.expectedMinLength,
+				test.expectedChunks})
 		for index, offset := range offsets[1:] {
-			isShared := max(len(model.Tensors[index].Floats), len(model.Tensors[index+1].Floats)) < test.expectedMinLength
+			isShared := max(len(model.Tensors[index].Floats),
+				len(model.Tensors[index+1].Floats)) < test.expectedMinLength
 			if !isShared && offset%protocol.RotatedChunkLength != 0 {
 				t.Fatalf("tensors %d and %d share a chunk", index, index+1)
 			}

@@ -88,6 +88,7 @@ func openEntries(entries []headerEntry) *Model {
 			format = elementFormats[string(protocol.DataTypeF32)]
 		}
 		data := io.NewSectionReader(entry.data, int64(start/8)*int64(format.bitCount), entry.data.Size())
-		return VisitRange(data, 0, count*format.bitCount/8, func(elements []byte) { format.decodeElements(output, elements) })
+		return VisitRange(data, 0, count*format.bitCount/8,
+			func(elements []byte) { format.decodeElements(output, elements) })
 	})
 }

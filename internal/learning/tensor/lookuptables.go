@@ -14,13 +14,14 @@ import (
 const minUnnamedRowCount, minUnnamedAspectRatio = 2048, 16
 
 var (
-	// tablePattern matches the names of embeddings in PyTorch, Keras and Flax, also under a key or index of a container.
+	// tablePattern matches the names of embeddings in PyTorch, Keras and Flax, also within a container.
 	tablePattern = regexp.MustCompile(`(?i)(^|[./_])(emb|embeds?|embeddings?|wte|wpe|lookups?|tables?)([_\d][^./]*)?` +
 		`([./]\d+)*(([./][^./]+)?([./]\d+)*[./]weight|:\d+)?$`)
 	// densePattern matches the names of dense layers that may be tall, and have no bias: the factors of a low-rank
 	// adapter, output layers and projections. Only the layer's own name counts, and not that of its parents.
 	densePattern = regexp.MustCompile(`(?i)(^|[./_])lora([./_]|$)|(^|[./])kernel(:\d+)?$|(^|[./_])(head|out|output|` +
-		`logits|classifier|decoder|generator|unembed|proj|projection|fc|linear|dense|hidden|mlp)[_\d]*([./]\d+)*([./]weight)?$`)
+		`logits|classifier|decoder|generator|unembed|proj|projection|fc|linear|dense|hidden|mlp)` +
+		`[_\d]*([./]\d+)*([./]weight)?$`)
 	// weightPattern also matches the suffix that a weight shares with its bias, as in an LSTM's "weight_ih_l0".
 	weightPattern = regexp.MustCompile(`(weight|kernel)([_:][^./]*)?$`)
 )

@@ -14,14 +14,16 @@ func TestLookupTablesAreSelectedByNameAndShapeOrByPattern(t *testing.T) {
 		"embedding.weight": {300, 64}, "model.embed_tokens.weight": {1000, 300}, "transformer.wte.weight": {300, 8},
 		"stop_emb.weight": {300, 8}, "embeddings.2.weight": {300, 8}, "Embed_0/embedding": {300, 8},
 		"embedding_1/embeddings:0": {300, 8}, "stop.weight": {2048, 128}, "memory": {5000, 4},
-		"embeddings.stop.weight": {300, 64}, "decoder.embed_tokens.weight": {300, 64}, "tables.route.0.weight": {300, 64},
+		"embeddings.stop.weight": {300, 64}, "decoder.embed_tokens.weight": {300, 64},
+		"tables.route.0.weight": {300, 64},
 	}
 	others := map[string][]uint32{
 		"hour_embedding.weight": {168, 64}, "member.weight": {300, 8}, "wide.weight": {2048, 129},
 		"value_embedding.weight": {512, 7}, "value_embedding.bias": {512}, "dense/kernel:0": {4096, 8}, "dense/bias:0": {8},
 		"query.lora_B.default.weight": {4096, 8}, "patch_embedding.hidden.weight": {1024, 32}, "position_embedding": {1, 512, 8},
 		"lstm.weight_ih_l0": {2048, 8}, "lstm.bias_ih_l0": {2048}, "cell.weight_ih": {3072, 16}, "cell.bias_ih": {3072},
-		"lm_head.weight": {4096, 8}, "output.weight": {4096, 8}, "embed_out.weight": {4096, 8}, "mlp.up_proj.weight": {4096, 8},
+		"lm_head.weight": {4096, 8}, "output.weight": {4096, 8}, "embed_out.weight": {4096, 8},
+		"mlp.up_proj.weight":         {4096, 8},
 		"time_embed.linear_1.weight": {300, 8}, "Dense_0/kernel": {4096, 8}, "head.2.weight": {4096, 8},
 	}
 	var schema protocol.Schema

@@ -89,7 +89,8 @@ func readHeader(reader io.Reader, limits fileLimits) (*fileHeader, error) {
 		return nil, newFormatError("read the header size: %v", err)
 	}
 	if headerSize > maxHeaderSize {
-		return nil, protocol.Errorf(protocol.CodeTooLarge, "safetensors: header has %d bytes, limit is %d; %s", headerSize, maxHeaderSize, hint)
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "safetensors: header has %d bytes, limit is %d; %s",
+			headerSize, maxHeaderSize, hint)
 	}
 	header, err := io.ReadAll(io.LimitReader(reader, int64(headerSize)))
 	switch {

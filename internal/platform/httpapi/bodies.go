@@ -95,6 +95,8 @@ type Status struct {
 	MissingBlobCount     uint64 `json:"missing_blob_count"`
 	DiskFreeBytes        uint64 `json:"disk_free_bytes"`
 	DiskTotalBytes       uint64 `json:"disk_total_bytes"`
+	// DiskReserveBytes is the part of DiskFreeBytes that only the ledger may use.
+	DiskReserveBytes uint64 `json:"disk_reserve_bytes,omitempty"`
 	// ReplicationDelay is the current time from a complete upload to its commit.
 	ReplicationDelay protocol.Milliseconds `json:"replication_delay_ms"`
 	// IsDiskFull is true while the store refuses uploads for lack of space.

@@ -10,6 +10,8 @@ const (
 	PathFleet = "/v1/fleet"
 	// PathFleetArchitectures, followed by a protocol.Architecture, serves a Fleet like PathFleet.
 	PathFleetArchitectures = PathFleet + "/architectures/"
+	// PathFleetTraffic, followed by a number of bytes, serves a Fleet of the units whose monthly limit admits them.
+	PathFleetTraffic = PathFleet + "/traffic/"
 )
 
 // RecentRoundCount is the number of round numbers for which a unit counts as recently seen: a week

@@ -66,6 +66,12 @@ type verification struct {
 	checksums                   checksums.Blocks
 }
 
+// isYoungerThan extends maxAge in proportion for a file above 64 MiB. Requests then make a store hash about 1 MB/s
+// per file at most, where a frozen base of 4 GB would cost 70 MB/s.
+func (v *verification) isYoungerThan(maxAge time.Duration) bool {
+	return time.Since(v.checkTime) < maxAge*time.Duration(max(1, v.size>>26))
+}
+
 // Open creates directory if necessary. It does not list the files. Model files leave
 // reserveBytes of the disk free.
 func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog.Logger) (*Store, error) {
@@ -192,14 +198,15 @@ func (s *Store) findVerification(hash protocol.Hash, file *vfs.Reader, maxCheckA
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.verifications[hash]
-	return previous.checksums, previous.modificationTime.Equal(file.ModificationTime) && previous.size == file.Size() && time.Since(previous.checkTime) < maxCheckAge
+	return previous.checksums, previous.modificationTime.Equal(file.ModificationTime) && previous.size == file.Size() &&
+		previous.isYoungerThan(maxCheckAge)
 }
 
 func (s *Store) recordVerification(hash protocol.Hash, added verification) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.verifications, func(_ protocol.Hash, previous verification) bool {
-		return time.Since(previous.checkTime) >= verificationLifetime
+		return !previous.isYoungerThan(verificationLifetime)
 	})
 	s.verifications[hash] = added
 }

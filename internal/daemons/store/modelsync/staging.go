@@ -17,9 +17,10 @@ import (
 // StageModel returns the attestation that this store keeps the model with hash that signed installs.
 // It derives the missing files of a replacement from the safetensors file in content. The caller has
 // checked the signatures of three operators. The proposal must be valid, or its model pending or current.
+// If hash is that of the model's frozen base, content is that file, and the result is nil.
 func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash, content io.Reader) (*protocol.Signature, error) {
 	model := signed.Proposal.Action.GetInstalledModel()
-	if model == nil || model.Model != hash {
+	if model == nil || model.Model != hash && (model.FrozenBase != hash || hash == protocol.Hash{}) {
 		return nil, protocol.Errorf(protocol.CodeInvalidValue, "proposal does not install the model %s", hash)
 	}
 	snapshot := s.config.Mirror.GetSnapshot()
@@ -46,6 +47,16 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	}
 	if schema != nil && replacement != nil && schema.HashWithoutEncodings() == replacement.Schema.HashWithoutEncodings() {
 		schema = &replacement.Schema // Its encodings, which may have changed since, determine the 8-bit copy.
+	}
+	if err == nil && schema != nil && schema.FrozenBase.GetHash() != model.FrozenBase {
+		err = protocol.Errorf(protocol.CodeInvalidValue, "model %s and its schema differ in their frozen base",
+			model.Model)
+	}
+	if err == nil && schema != nil && hash == model.FrozenBase {
+		return nil, s.StoreFrozenBase(schema.FrozenBase, content)
+	}
+	if err == nil && model.FrozenBase != (protocol.Hash{}) && !s.config.Models.HasFile(model.FrozenBase) {
+		err = protocol.Errorf(protocol.CodeNotYetAvailable, "store lacks the frozen base %s", model.FrozenBase)
 	}
 	if err == nil && !s.hasIntactModel(*model) {
 		err = s.receiveModel(schema, *model, content)

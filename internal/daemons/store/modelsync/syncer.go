@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -54,10 +56,14 @@ type Syncer struct {
 	storedModelMutex sync.Mutex
 	storedModels     mirror.TaskMap[atomic.Pointer[storedModel]]
 	stagingCount     atomic.Int32
+	// baseDownloads admits one download of a frozen base, so that tasks with the same base share it.
+	baseDownloads *semaphore.Weighted
 }
 
 // New returns a syncer that has not started.
-func New(config Config) *Syncer { return &Syncer{config: config} }
+func New(config Config) *Syncer {
+	return &Syncer{config: config, baseDownloads: semaphore.NewWeighted(1)}
+}
 
 // Run follows the ledger until ctx ends, and then returns nil.
 func (s *Syncer) Run(ctx context.Context) error {
@@ -65,6 +71,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, mirror.GetRoundNumber, s.keepBaseModel) })
 	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, getPendingModel, s.keepPendingModel) })
 	tasks.Go(func() { mirror.RestartOnChange(ctx, s.config.Mirror, getAddedTaskKey, s.keepAddedModels) })
+	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, getFrozenBase, s.keepFrozenBase) })
 	tasks.Wait()
 	return nil
 }
@@ -73,12 +80,17 @@ func (s *Syncer) Run(ctx context.Context) error {
 type ModelFile struct {
 	Hash protocol.Hash
 	Size int
+	// IsFrozenBase marks a file that many models share.
+	IsFrozenBase bool
 }
 
 // ListModelFiles returns the files of model, starting with the 8-bit copy that units wait for.
 func ListModelFiles(model protocol.ModelHashes, schema *protocol.Schema) []ModelFile {
 	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(schema)
-	return []ModelFile{{model.Quantized, quantizedSize}, {model.Model, modelSize}, {model.Optimizer, optimizerSize}}
+	return []ModelFile{
+		{Hash: model.Quantized, Size: quantizedSize}, {Hash: model.Model, Size: modelSize},
+		{Hash: model.Optimizer, Size: optimizerSize},
+	}
 }
 
 // FetchModelFile stores file from a peer. It asks each store once, and stops early when the

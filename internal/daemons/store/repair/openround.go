@@ -55,7 +55,10 @@ func (r *Repairer) planOpenRound(layout *placement, view *mirror.View) (*repairP
 	}
 	plan := cache.plan
 	for _, kept := range listKeptModels(snapshot) {
-		if r.config.Models.HasModel(kept.Model) || slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
+		isComplete := !slices.ContainsFunc(kept.Model.ListFiles(), func(hash protocol.Hash) bool {
+			return !r.config.Models.HasFile(hash)
+		})
+		if isComplete || slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
 			return kept.Model == task.State.Round.BaseModel && r.isComputingBaseModel(task)
 		}) {
 			continue
@@ -114,7 +117,8 @@ func (r *Repairer) listFiles(kept protocol.RoundModel) ([]modelsync.ModelFile, e
 	if err != nil {
 		return nil, err
 	}
-	return modelsync.ListModelFiles(kept.Model, &config.Schema), nil
+	return append(modelsync.ListModelFiles(kept.Model, &config.Schema),
+		modelsync.ListFrozenBase(&config.Schema)...), nil
 }
 
 // repairOpenRound runs beside checkRounds, so that no backlog of finished rounds delays it.
@@ -167,6 +171,7 @@ func (r *Repairer) isFetchedBySyncer(hash protocol.Hash) bool {
 func (r *Repairer) scrubKeptModels(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, r.getProbeInterval()) {
 		var verified []protocol.ModelHashes
+		scrubbedBases := map[protocol.Hash]bool{}
 		for _, kept := range listKeptModels(r.config.Mirror.GetSnapshot()) {
 			if slices.Contains(verified, kept.Model) {
 				continue
@@ -174,7 +179,7 @@ func (r *Repairer) scrubKeptModels(ctx context.Context) {
 			verified = append(verified, kept.Model)
 			files, err := r.listFiles(kept)
 			for _, file := range files {
-				err = errors.Join(err, r.scrubModelFile(ctx, file))
+				err = errors.Join(err, r.scrubModelFile(ctx, file, scrubbedBases))
 			}
 			r.logFailure(ctx, "model in use was not verified", err, "model", kept.Model.Model)
 		}

@@ -138,6 +138,7 @@ func listModelFiles(content *mirror.ClosedRound) (files []modelsync.ModelFile) {
 			files = append(files, modelsync.ListModelFiles(task.Summary.Model, task.Schema)...)
 		}
 		files = append(files, modelsync.ListModelFiles(task.Manifest.BaseModel, task.Schema)...)
+		files = append(files, modelsync.ListFrozenBase(task.Schema)...)
 	}
 	return files
 }

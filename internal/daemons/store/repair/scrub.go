@@ -17,10 +17,11 @@ import (
 // scrubContent verifies all retained content, pass after pass. A restart resumes the pass.
 func (r *Repairer) scrubContent(ctx context.Context) {
 	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
-		state := &r.config.Mirror.GetSnapshot().State
+		state, scrubbedBases := &r.config.Mirror.GetSnapshot().State, map[protocol.Hash]bool{}
 		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, r.getFirstRetainedRound()) })
 		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, r.config.Mirror.LoadClosedRound, func(content *mirror.ClosedRound) error {
-			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.Last)
+			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content, scrubbedBases), "round",
+				content.Last)
 			return ctx.Err()
 		})
 		if err == nil {
@@ -34,9 +35,11 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 
 // scrubRound replaces corrupt files, leaves missing ones to a check, and compacts the packs. It
 // returns the last error.
-func (r *Repairer) scrubRound(ctx context.Context, content *mirror.ClosedRound) (lastErr error) {
+func (r *Repairer) scrubRound(
+	ctx context.Context, content *mirror.ClosedRound, scrubbedBases map[protocol.Hash]bool,
+) (lastErr error) {
 	for _, file := range listModelFiles(content) {
-		lastErr = cmp.Or(r.scrubModelFile(ctx, file), lastErr)
+		lastErr = cmp.Or(r.scrubModelFile(ctx, file, scrubbedBases), lastErr)
 	}
 	var buffer []byte
 	for _, blob := range r.listRetainedBlobs(content) {
@@ -62,9 +65,16 @@ func (r *Repairer) scrubRound(ctx context.Context, content *mirror.ClosedRound) 
 	return cmp.Or(r.config.Blobs.CompactRound(ctx, content.Last, waitForQuota), lastErr)
 }
 
-func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile) error {
-	if !r.config.Models.HasFile(file.Hash) { // The round may be retained only for another task.
+// scrubModelFile skips the frozen bases in scrubbedBases, to which it adds, so that a pass reads each once.
+func (r *Repairer) scrubModelFile(
+	ctx context.Context, file modelsync.ModelFile, scrubbedBases map[protocol.Hash]bool,
+) error {
+	// The round may be retained only for another task.
+	if scrubbedBases[file.Hash] || !r.config.Models.HasFile(file.Hash) {
 		return nil
+	}
+	if file.IsFrozenBase {
+		scrubbedBases[file.Hash] = true
 	}
 	if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
 		return err

@@ -20,6 +20,7 @@ func (h UnitReportHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("POST "+httpapi.PathUnitReports, flow.ClassControl, h.acceptReport)
 	mux.Handle("GET "+httpapi.PathFleet, flow.ClassControl, h.serveFleet)
 	mux.Handle("GET "+httpapi.PathFleetArchitectures+"{architecture}", flow.ClassControl, h.serveArchitecture)
+	mux.Handle("GET "+httpapi.PathFleetTraffic+"{size}", flow.ClassControl, h.serveTraffic)
 	mux.Handle("GET "+httpapi.FormatTaskPath("{task}", httpapi.PathFleet), flow.ClassControl, h.serveFleet)
 	mux.Handle("GET "+unitreports.PathChanges+"{cursor}", flow.ClassBackground, h.serveChanges)
 }
@@ -64,6 +65,18 @@ func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, reques
 		return err
 	}
 	return transport.WriteJSON(writer, transport.CacheNever, counts.GetArchitecture(architecture))
+}
+
+func (h UnitReportHandlers) serveTraffic(writer http.ResponseWriter, request *http.Request) error {
+	size, err := transport.ParsePathUint(request, "size")
+	if err != nil {
+		return err
+	}
+	counts, err := h.Registry.GetFleetCounts()
+	if err != nil {
+		return err
+	}
+	return transport.WriteJSON(writer, transport.CacheNever, counts.GetTraffic(size))
 }
 
 func (h UnitReportHandlers) serveChanges(writer http.ResponseWriter, request *http.Request) error {

@@ -18,6 +18,8 @@ type FleetCounts struct {
 	architectureCounts map[protocol.Architecture]uint32
 	// taskCounts counts those that have a trainer for a task other than the default one.
 	taskCounts map[protocol.TaskName]uint32
+	// trafficLimits holds the monthly limits of those that have one, in ascending order.
+	trafficLimits []uint64
 }
 
 // CountFleet counts those of statuses that were seen recently before state.
@@ -38,6 +40,9 @@ func CountFleet(statuses []UnitStatus, state *protocol.State) *FleetCounts {
 			for _, name := range names[:min(len(names), protocol.MaxTaskCount)] {
 				counts.taskCounts[protocol.TaskName(name)]++
 			}
+			if limit := status.Report.MonthlyByteLimit; limit > 0 {
+				counts.trafficLimits = append(counts.trafficLimits, limit)
+			}
 			architectures := status.Report.Architectures[:]
 			for index, architecture := range architectures {
 				if slices.Index(architectures, architecture) == index {
@@ -46,7 +51,14 @@ func CountFleet(statuses []UnitStatus, state *protocol.State) *FleetCounts {
 			}
 		}
 	}
+	slices.Sort(counts.trafficLimits)
 	return counts
+}
+
+// GetTraffic counts the units without a monthly limit below size bytes as ready.
+func (c *FleetCounts) GetTraffic(size uint64) httpapi.Fleet {
+	limitedCount, _ := slices.BinarySearch(c.trafficLimits, size)
+	return httpapi.Fleet{SeenCount: c.Version.SeenCount, ReadyCount: c.Version.SeenCount - uint32(limitedCount)}
 }
 
 // GetArchitecture returns the counts for the valid architecture.
