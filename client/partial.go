@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -56,10 +55,9 @@ func (p *PartialDownload) selectFile(file ModelFile, schema *protocol.Schema, vi
 	// A patch also reads the first bytes of the next segment of its base, which the last received one lacks.
 	prefix := patchPrefix{base: p.DiscardedCopy, segmentCount: previous.transfer.position.Load() - 1}
 	if previous.transfer.destination != nil {
-		// The variants have one layout before the trailer, and no patch of the prefix reads the padding.
-		_, size, _ := aggregate.GetFileSizes(schema)
-		_, _ = previous.content.WriteAt(nil, int64(size))                                // A memoryFile returns no error.
-		prefix.base, _ = patch.NewBase(schema, previous.source, previous.content[:size]) // It checks only the size.
+		// The size of a file determines its segments. No patch of the prefix reads the padding.
+		_, _ = previous.content.WriteAt(nil, previous.transfer.size) // A memoryFile returns no error.
+		prefix.base = patch.NewPartialBase(schema, previous.source, previous.content[:previous.transfer.size])
 	}
 	if prefix.base != nil {
 		p.prefix = prefix
