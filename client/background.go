@@ -36,7 +36,7 @@ func (c *Client) RunUntilSampled(ctx context.Context, afterRound uint64, work fu
 				return
 			}
 			afterRound = result.View.GetRound().Number
-			if c.unitKey != nil && result.View.GetRound().IsSampled(c.unitKey.GetPublicKey()) {
+			if _, isSampled, err := c.FindSampledTask(ctx, result.View); isSampled || err != nil {
 				cancel(ErrPreempted)
 			}
 		}

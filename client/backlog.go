@@ -26,7 +26,7 @@ type checkInKey struct{}
 func (c *Client) postponeSummaries(ctx context.Context, head *candidate, result *SyncResult) *summaryPosition {
 	state, summaries := result.View.GetState(), head.extension.Summaries
 	if ctx.Value(checkInKey{}) == nil || c.unitKey == nil || result.Previous == nil ||
-		state.Round.Phase != protocol.PhaseOpen || !state.Round.IsSampled(c.unitKey.GetPublicKey()) ||
+		state.Round.Phase != protocol.PhaseOpen || !c.mayBeSampled(state, (*protocol.State).FindSampledTask) ||
 		state.SummaryCount <= result.Previous.GetState().SummaryCount+1 ||
 		len(summaries) != 1 || protocol.HashValue(&summaries[0]) != state.LastSummary {
 		return nil

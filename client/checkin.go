@@ -22,6 +22,9 @@ import (
 func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncResult, error) {
 	ctx = context.WithValue(ctx, checkInKey{}, true)
 	view := c.GetView()
+	if view != nil {
+		_, _, _ = c.FindNextSampledTask(ctx, view) // After a failure, the unit waits as if it were sampled.
+	}
 	_, isClockSet := c.checkInClock.estimateTime(time.Now())
 	if !isClockSet || c.unitKey == nil || view.GetRound().Number != afterRound || !view.GetState().HasNextSample() || c.isSampledNext() {
 		return c.WaitForRound(ctx, afterRound)
@@ -83,10 +86,6 @@ func (c *Client) findNextCheckInTime(checkInTime protocol.Timestamp, period prot
 		return checkInTime.Add((lateness/period + 1) * period)
 	}
 	return checkInTime
-}
-
-func (c *Client) isSampledNext() bool {
-	return c.unitKey != nil && c.GetView().GetState().IsSampledNext(c.unitKey.GetPublicKey())
 }
 
 // drawCheckInOffset returns the time from a deadline to the check-in of an unsampled unit.

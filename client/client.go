@@ -149,7 +149,8 @@ type Client struct {
 	// recoveredStatement is nil unless a receipt has outlasted those files.
 	recoveredStatement *Statement
 	// config is the most recently used Config object.
-	config atomic.Pointer[cachedConfig]
+	config      atomic.Pointer[cachedConfig]
+	eligibility eligibilityCache
 }
 
 // Open returns a client of network with the stored state, if any. It sends no request.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -52,25 +53,36 @@ func decodeObject[T any](data []byte, err error) (*T, error) {
 	return value, markInvalid(err)
 }
 
+// cachedConfig is immutable.
 type cachedConfig struct {
 	hash   protocol.Hash
 	config *protocol.Config
+	// older holds the configs that were used before, newest first. It is empty unless the network has tasks.
+	older []cachedConfig
 }
 
-// GetConfig returns the parameters and the schema with hash. The latest result is cached.
+// GetConfig returns the parameters and the schema with hash. The latest result is cached, and in a network
+// with tasks enough earlier ones for all of them.
 func (c *Client) GetConfig(ctx context.Context, hash protocol.Hash) (*protocol.Config, error) {
-	if cached := c.config.Load(); cached.hash == hash {
+	cached := c.config.Load()
+	if cached.hash == hash {
 		return cached.config, nil
 	}
-	config, err := fetchObject[protocol.Config](ctx, c, c.sources.listForRead(), hash, maxConfigSize)
-	if err != nil {
+	used, older := &cachedConfig{hash: hash}, slices.Insert(slices.Clone(cached.older), 0, cachedConfig{hash: cached.hash, config: cached.config})
+	if index := slices.IndexFunc(older, func(other cachedConfig) bool { return other.hash == hash }); index >= 0 {
+		used.config, older = older[index].config, slices.Delete(older, index, index+1)
+	} else if config, err := fetchObject[protocol.Config](ctx, c, c.sources.listForRead(), hash, maxConfigSize); err != nil {
 		return nil, err
-	}
-	if err := config.Validate(c.GetCommittee()); err != nil {
+	} else if err := config.Validate(c.GetCommittee()); err != nil {
 		return nil, markInvalid(err)
+	} else {
+		used.config = config
 	}
-	c.config.Store(&cachedConfig{hash: hash, config: config})
-	return config, nil
+	if view := c.GetView(); view != nil && view.GetState().HasTasks() {
+		used.older = older[:min(len(older), protocol.MaxTaskCount)]
+	}
+	c.config.Store(used)
+	return used.config, nil
 }
 
 // GetHeader returns the header at height, and the state after it, from the log of the view.
@@ -122,7 +134,7 @@ func (t *Task) verifySummary(ctx context.Context, source source, limits *timeout
 	if err := checkpoint.VerifyHeaderAt(proof, summary.Height, log); err != nil {
 		return markInvalid(err)
 	}
-	state, err := proof.State.LoadTask(t.name, t.NewObjectSource(ctx))
+	state, err := t.loadState(ctx, &proof.State)
 	if protocol.GetErrorCode(err) == protocol.CodeNotFound && !errors.Is(err, ErrUnavailable) {
 		return markInvalid(err) // The summary names a height before the task.
 	} else if err != nil {

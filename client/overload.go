@@ -26,11 +26,6 @@ const (
 // sampledKey marks the context of a sync after a check-in whose head samples the unit.
 type sampledKey struct{}
 
-// isSampledBy reports whether the unit is in the current or the next sample of state.
-func (c *Client) isSampledBy(state *protocol.State) bool {
-	return c.unitKey != nil && (state.Round.IsSampled(c.unitKey.GetPublicKey()) || state.IsSampledNext(c.unitKey.GetPublicKey()))
-}
-
 // isDeferrable reports whether the client is a unit that neither heads nor a current view sample.
 func (c *Client) isDeferrable(ctx context.Context, heads []*candidate) bool {
 	view := c.GetView()

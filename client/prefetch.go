@@ -32,10 +32,27 @@ const (
 // The download of file waits for idle links, and ends at the deadline. Run it within RunUntilSampled, and give it the
 // same ModelFile.Partial as the next training copy, which then gains from an unfinished prefetch too.
 func (c *Client) SelectPrefetchFile() (file ModelFile, isDue bool) {
-	if c.GetTimeLeft() == 0 || !c.isSampledNext() {
+	return c.selectPrefetchFile(c.GetView())
+}
+
+// SelectPrefetchFile is Client.SelectPrefetchFile for a unit that the next round samples for t. It requires
+// Client.FindNextSampledTask and LoadView for the current round.
+func (t *Task) SelectPrefetchFile() (file ModelFile, isDue bool) {
+	if t.name == protocol.DefaultTask {
+		return t.Client.SelectPrefetchFile()
+	}
+	return t.selectPrefetchFile(t.GetView())
+}
+
+func (c *Client) selectPrefetchFile(view *View) (file ModelFile, isDue bool) {
+	if view == nil || c.GetTimeLeft() == 0 || view.GetRound().Number != c.GetView().GetRound().Number {
 		return file, false
 	}
-	file = c.GetView().SelectTrainingFile(c.unitKey.GetPublicKey())
+	name, isSampled, _ := c.findCachedTask(&view.Head.Last.State, (*protocol.State).FindNextSampledTask)
+	if !isSampled || name != view.GetState().Task {
+		return file, false
+	}
+	file = view.SelectTrainingFile(c.unitKey.GetPublicKey())
 	file.IsUrgent, file.isPrefetch = false, true
 	return file, true
 }
@@ -49,8 +66,9 @@ func drawPrefetchOffset(period time.Duration) time.Duration {
 // isLikelySampledAfterNext reports whether the next opening will probably announce a sample with the unit. A later
 // block may reveal another seed, and the threshold varies a little. Only the time of a check-in depends on it.
 func (c *Client) isLikelySampledAfterNext(state *protocol.State) bool {
-	score := protocol.ComputeSampleScore(state.RevealedSeed, c.unitKey.GetPublicKey())
-	return state.RevealedSeed != protocol.Hash{} && score.Compare(state.NextSampleThreshold) <= 0
+	expected := *state
+	expected.NextSeed = state.RevealedSeed
+	return c.mayBeSampled(&expected, (*protocol.State).FindNextSampledTask)
 }
 
 // getPrefetchRaceConfig replaces a source only if that would miss the deadline. An honest store refuses a prefetch

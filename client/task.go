@@ -33,7 +33,8 @@ func (c *Client) NewObjectSource(ctx context.Context) protocol.ObjectSource {
 
 // ListTasks returns every task that the network of view has had.
 func (c *Client) ListTasks(ctx context.Context, view *View) (*protocol.TaskDirectory, error) {
-	return view.Head.Last.State.LoadTaskDirectory(c.NewObjectSource(ctx))
+	state := &view.Head.Last.State
+	return state.LoadTaskDirectory(c.eligibility.newSource(state, c.NewObjectSource(ctx)))
 }
 
 // LoadView returns view, which may be that of any task, with the state and the last summary of t. An error for an
@@ -44,7 +45,7 @@ func (t *Task) LoadView(ctx context.Context, view *View) (*View, error) {
 		return previous, nil
 	}
 	if t.name != protocol.DefaultTask || network.GetState().HasTasks() {
-		state, err := network.GetState().LoadTask(t.name, t.NewObjectSource(ctx))
+		state, err := t.loadState(ctx, network.GetState())
 		if err != nil {
 			return nil, err
 		}
@@ -60,6 +61,16 @@ func (t *Task) LoadView(ctx context.Context, view *View) (*View, error) {
 		previous = t.view.Load()
 	}
 	return view, nil
+}
+
+// loadState returns the view of t in state, which a header commits to.
+func (t *Task) loadState(ctx context.Context, state *protocol.State) (*protocol.State, error) {
+	return state.LoadTask(t.name, func(hash protocol.Hash) ([]byte, error) {
+		if hash == state.Tasks.Directory {
+			return t.eligibility.newSource(state, t.NewObjectSource(ctx))(hash)
+		}
+		return t.GetObject(ctx, hash)
+	})
 }
 
 // loadLastSummary downloads the last summary of state unless one of views, which may be nil, has it.

@@ -42,6 +42,14 @@ func (v *View) GetRound() *protocol.Round { return &v.GetState().Round }
 // GetNetworkRound returns the current round of the network. That of a task is earlier while it is overdue.
 func (v *View) GetNetworkRound() *protocol.Round { return &v.Head.Last.State.Round }
 
+// NewEnvelope returns the envelope of an update of unit for the task and the round of v. SignUpdate completes it.
+func (v *View) NewEnvelope(unit protocol.PublicKey, loss float32) protocol.Envelope {
+	round := v.GetRound()
+	envelope := protocol.Envelope{Round: round.Number, Unit: unit, BaseModel: round.BaseModel.Model, Loss: protocol.NewFloat32(loss)}
+	envelope.Task = v.GetState().Task
+	return envelope
+}
+
 // GetHeight returns the height of the head.
 func (v *View) GetHeight() uint64 { return v.Head.Last.Header.Height }
 

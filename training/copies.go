@@ -22,7 +22,8 @@ type CopyStorage interface {
 
 // CopyCache downloads each copy of a model as a patch from the previous one. It is not safe for concurrent use.
 type CopyCache struct {
-	Client *client.Client
+	// Task is the one whose model the copies belong to. A unit has one cache for each.
+	Task *client.Task
 	// Storage is by default memory, which the caches of one process share for equal copies.
 	Storage CopyStorage
 	// Partial holds an unfinished download. It is the default of client.ModelFile.Partial.
@@ -33,23 +34,29 @@ type CopyCache struct {
 	writeErr    error
 }
 
-// Prefetch updates the copy to that of the open round if the next round samples the unit, and otherwise does
-// nothing. Call it once per round, within Client.RunUntilSampled. After a failure the unit still takes part.
+// Prefetch updates the copy to that of the open round if the next round samples the unit for Task, and
+// otherwise does nothing. Call it once per round, within Client.RunUntilSampled. After a failure the unit still takes part.
 func (c *CopyCache) Prefetch(ctx context.Context) error {
+	view := c.Task.Client.GetView()
+	if name, isSampled, err := c.Task.FindNextSampledTask(ctx, view); !isSampled || name != c.Task.GetName() {
+		return err
+	} else if _, err := c.Task.LoadView(ctx, view); err != nil {
+		return err
+	}
 	file, isDue := c.SelectPrefetchFile()
 	if !isDue {
 		return nil
 	}
-	config, err := c.Client.GetConfig(ctx, file.Config)
+	config, err := c.Task.GetConfig(ctx, file.Config)
 	if err == nil {
 		_, err = c.GetCopy(ctx, file, &config.Schema)
 	}
 	return err
 }
 
-// SelectPrefetchFile is Client.SelectPrefetchFile for a copy that the cache lacks.
+// SelectPrefetchFile is Task.SelectPrefetchFile for a copy that the cache lacks.
 func (c *CopyCache) SelectPrefetchFile() (file client.ModelFile, isDue bool) {
-	if file, isDue = c.Client.SelectPrefetchFile(); !isDue || c.writeErr != nil || c.writtenHash == file.Hash {
+	if file, isDue = c.Task.SelectPrefetchFile(); !isDue || c.writeErr != nil || c.writtenHash == file.Hash {
 		return file, false
 	}
 	content, closer, err := c.getStorage().OpenCopy()
@@ -88,8 +95,8 @@ func (c *CopyCache) GetCopy(ctx context.Context, file client.ModelFile, schema *
 	if file.Partial == nil {
 		file.Partial = &c.Partial
 	}
-	data, err := c.Client.GetModel(ctx, file)
-	if prefetched, isDue := c.Client.SelectPrefetchFile(); err == nil && (!isDue || prefetched.Hash != hash) {
+	data, err := c.Task.GetModel(ctx, file)
+	if prefetched, isDue := c.Task.SelectPrefetchFile(); err == nil && (!isDue || prefetched.Hash != hash) {
 		c.writtenHash, c.writeErr = file.Hash, c.Storage.WriteCopy(data)
 	}
 	return data, err

@@ -92,7 +92,7 @@ func runUnit() error {
 		return err
 	}
 	defer u.client.Close()
-	u.copies.Client = u.client
+	u.copies.Task = u.client.SelectTask(protocol.DefaultTask)
 	u.scorer = training.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: u.copies.LoadCopy}
 
 	for round := uint64(0); ; {

@@ -129,7 +129,7 @@ func (u *simulatedUnit) findLastCopy(round uint64) *sharedCopy {
 
 // selectBase returns the base that c, which may be nil, gives unit for a copy of variant.
 func (c *sharedCopy) selectBase(unit *simulatedUnit, variant protocol.CopyVariant) client.PatchBase {
-	trainedVariant := unit.client.GetView().SelectTrainingFile(unit.key.GetPublicKey()).Variant
+	trainedVariant := unit.task.GetView().SelectTrainingFile(unit.key.GetPublicKey()).Variant
 	switch {
 	case c == nil:
 		return nil
@@ -177,7 +177,7 @@ func (c *Config) DrawPastCopyIndex(unitIndex int, round uint64, copyCount int) (
 
 // keepLastCopy brings the last downloaded copy into the pool. After a failure, the unit has no copy.
 func (u *simulatedUnit) keepLastCopy(ctx context.Context) {
-	if u.lastCopy.Config != (protocol.Hash{}) {
+	if u.unitTask != nil && u.lastCopy.Config != (protocol.Hash{}) {
 		_, _ = u.simulator.getSharedCopy(ctx, u.lastCopy)
 		u.lastCopy = client.ModelFile{Hash: u.lastCopy.Hash}
 	}

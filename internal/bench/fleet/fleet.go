@@ -17,7 +17,6 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // simulator holds what the units of one process share.
@@ -27,13 +26,16 @@ type simulator struct {
 	watcher    *client.Client
 	units      []*simulatedUnit
 	inputs     inputCache
-	copies     *copyPool
+	// taskObjects caches getTaskObject, whose requests end with ctx.
+	taskObjects sync.Map
+	ctx         context.Context
+	copies      *copyPool
 	// trainingSlots bounds the memory of the trainers that run at once.
 	trainingSlots *semaphore.Weighted
 
 	mutex sync.Mutex
-	// rounds holds the latest rounds that the watcher has seen.
-	rounds      []protocol.Round
+	// rounds holds a view of each of the latest rounds that the watcher has seen.
+	rounds      []*client.View
 	roundOpened notify.Signal
 }
 
@@ -65,7 +67,7 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &simulator{config: config, copies: newCopyPool(config.PastCopies), trainingSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
+	s := &simulator{ctx: ctx, config: config, copies: newCopyPool(config.PastCopies), trainingSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
 	var err error
 	if s.watcher, err = client.Open(config.Network, client.Options{DialContext: config.DialContext, SignatureCache: &s.signatures, Predecessor: config.Predecessor}); err != nil {
 		return nil, err
@@ -127,18 +129,18 @@ func (s *simulator) waitForView(ctx context.Context, wait func(context.Context, 
 func (s *simulator) watchRounds(ctx context.Context) {
 	for view := s.watcher.GetView(); view != nil; view = s.waitForView(ctx, s.watcher.WaitForRound, view.GetRound().Number) {
 		s.mutex.Lock()
-		s.rounds = append(s.rounds[max(0, len(s.rounds)-maxRememberedRounds):], *view.GetRound())
+		s.rounds = append(s.rounds[max(0, len(s.rounds)-maxRememberedRounds):], view)
 		s.mutex.Unlock()
 		s.roundOpened.Broadcast()
 	}
 }
 
 // listRounds returns the rounds after afterRound that the watcher has seen.
-func (s *simulator) listRounds(afterRound uint64) []protocol.Round {
+func (s *simulator) listRounds(afterRound uint64) []*client.View {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	start := len(s.rounds)
-	for start > 0 && s.rounds[start-1].Number > afterRound {
+	for start > 0 && s.rounds[start-1].GetRound().Number > afterRound {
 		start--
 	}
 	return s.rounds[start:]

@@ -274,7 +274,7 @@ func TestMissedRoundCarriesTheConnectionAttempts(t *testing.T) {
 		})
 		testutil.RequireNoError(t, err)
 		defer s.closeClients()
-		s.rounds = []protocol.Round{*s.watcher.GetView().GetRound()}
+		s.rounds = []*client.View{s.watcher.GetView()}
 		s.units[0].link.dialCount.Store(5)
 		s.units[0].reportMissedRounds(0, 1)
 		testutil.RequireEqual(t, "events of the open round", len(events), 0)

@@ -26,12 +26,17 @@ type Prefetch struct {
 // as the past copy of age 1, because random updates change a model less than training does.
 func (u *simulatedUnit) prefetchCopy(ctx context.Context) {
 	config, pastCopies := &u.simulator.config, u.simulator.copies.pastCopies
-	file, isDue := u.client.SelectPrefetchFile()
-	if !isDue || len(pastCopies) == 0 && !config.KeepsCopies {
+	name, isSampled, _ := u.client.FindNextSampledTask(ctx, u.client.GetView())
+	if !isSampled || len(pastCopies) == 0 && !config.KeepsCopies {
+		return
+	}
+	view, err := u.selectTask(ctx, name, u.client.GetView())
+	file, isDue := u.task.SelectPrefetchFile()
+	if err != nil || !isDue {
 		return
 	}
 	u.prefetch = Prefetch{round: file.Round + 1}
-	copyFile := u.client.GetView().GetTrainingFile()
+	copyFile := view.GetTrainingFile()
 	last, hasCopy := u.findLastCopy(file.Round), u.lastCopy.Hash == copyFile.Hash
 	var next *sharedCopy
 	if len(pastCopies) > 0 {

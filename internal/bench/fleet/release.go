@@ -20,7 +20,7 @@ func (u *simulatedUnit) followCandidate(ctx context.Context, view *client.View) 
 	round := view.GetRound()
 	ctx, cancel := context.WithTimeout(ctx, round.GetDuration())
 	defer cancel()
-	if !round.IsSampled(key) {
+	if !u.isSampled(u.client.GetView()) {
 		delayContext, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft()-round.GetDuration()*3/4)
 		defer cancel()
 		if u.waitOffline(delayContext, round.Number) != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Storm is a set of offline units that hold an old checkpoint and all return at once.
@@ -47,6 +48,7 @@ func (u *simulatedUnit) catchUp(ctx context.Context, shouldDownloadModel bool) {
 	u.mutex.Unlock()
 	u.recordTraffic(event)
 	if err == nil && shouldDownloadModel {
+		_, _ = u.selectTask(ctx, protocol.DefaultTask, view) // It needs no request.
 		err = u.downloadCopy(ctx, view.GetQuantizedFile())
 		event.ModelTime, u.reportedTraffic = time.Now(), u.client.GetTraffic()
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
-	"github.com/ciderlane/fedledger/training"
 )
 
 type simulatedUnit struct {
@@ -24,13 +23,10 @@ type simulatedUnit struct {
 	client    *client.Client
 	link      *unitLink
 	trainer   trainer.Trainer
-	scorer    training.Scorer
-	// candidateRound is the round of the last downloaded candidate.
-	candidateRound uint64
-	// lastCopy is the last downloaded copy. Only its hash remains once the pool has it.
-	lastCopy client.ModelFile
-	// partial and prefetch belong to the latest download of a training copy, and to the latest prefetch.
-	partial  client.PartialDownload
+	// unitTask is the element of tasks on which the unit works.
+	*unitTask
+	tasks []*unitTask
+	// prefetch describes the latest prefetch.
 	prefetch Prefetch
 	// reportedTraffic is the traffic that earlier events have covered.
 	reportedTraffic client.Traffic
@@ -65,9 +61,6 @@ func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 		SignatureCache:  &s.signatures,
 		Predecessor:     s.watcher,
 	})
-	if config.Workload == "" || config.Workload == WorkloadTrain {
-		u.scorer = training.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: s.getModelCopy}
-	}
 	return u, err
 }
 
@@ -111,11 +104,11 @@ func (u *simulatedUnit) runRounds(ctx context.Context) {
 		}
 		if isAbsent || !isCheckingIn {
 			next := u.waitOffline(ctx, afterRound)
-			if next == nil || isAfterLastRound(next.Number) {
+			if next == nil || isAfterLastRound(next.GetRound().Number) {
 				return
 			}
-			if isAbsent || !next.IsSampled(u.key.GetPublicKey()) {
-				afterRound = next.Number
+			if isAbsent || !u.isSampled(next) {
+				afterRound = next.GetRound().Number
 				u.client.CloseIdleConnections()
 				continue
 			}
@@ -137,9 +130,9 @@ func (u *simulatedUnit) runRounds(ctx context.Context) {
 // first gets the traffic of the unit's attempts, which its next event would otherwise count for another round.
 func (u *simulatedUnit) reportMissedRounds(afterRound, openRound uint64) {
 	lastRound := min(openRound-1, cmp.Or(u.simulator.config.LastRound, openRound))
-	for _, round := range u.simulator.listRounds(afterRound) {
-		if round.Number <= lastRound && round.IsSampled(u.key.GetPublicKey()) {
-			event := u.newEvent(&round, OutcomeSkipped)
+	for _, view := range u.simulator.listRounds(afterRound) {
+		if view.GetRound().Number <= lastRound && u.isSampled(view) {
+			event := u.newEvent(view.GetRound(), OutcomeSkipped)
 			u.recordTraffic(event)
 			u.reportEvent(event)
 		}
@@ -147,15 +140,15 @@ func (u *simulatedUnit) reportMissedRounds(afterRound, openRound uint64) {
 }
 
 // waitOffline returns the first round after afterRound that the watcher has seen, or nil.
-func (u *simulatedUnit) waitOffline(ctx context.Context, afterRound uint64) *protocol.Round {
-	var rounds []protocol.Round
+func (u *simulatedUnit) waitOffline(ctx context.Context, afterRound uint64) *client.View {
+	var rounds []*client.View
 	if u.simulator.roundOpened.WaitUntil(ctx, func() bool {
 		rounds = u.simulator.listRounds(afterRound)
 		return len(rounds) > 0
 	}) != nil {
 		return nil
 	}
-	return &rounds[0]
+	return rounds[0]
 }
 
 func (u *simulatedUnit) newEvent(round *protocol.Round, outcome Outcome) *Event {
@@ -193,8 +186,16 @@ func (u *simulatedUnit) reportEvent(event *Event) {
 func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
 	event := u.newEvent(view.GetRound(), OutcomeUnsampled)
 	event.SeenTime, event.Height = time.Now(), view.GetHeight()
-	if view.GetRound().IsSampled(event.Unit) {
-		err := u.contributeUpdate(ctx, view, event)
+	var name protocol.TaskName
+	var isSampled bool
+	err := client.RetryWhileUnavailable(ctx, func() (err error) {
+		name, isSampled, err = u.client.FindSampledTask(ctx, view)
+		return err
+	})
+	if isSampled || err != nil {
+		if err == nil {
+			err = u.contributeUpdate(ctx, name, view, event)
+		}
 		if err != nil && ctx.Err() != nil {
 			return
 		}
@@ -208,8 +209,11 @@ func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
 	u.recordTraffic(event)
 	u.reportEvent(event)
 	u.client.RunUntilSampled(ctx, event.Round, func(preemptible context.Context) {
-		u.scoreCandidate(preemptible, view)
 		u.keepLastCopy(ctx)
+		if taskView, err := u.selectTask(preemptible, protocol.DefaultTask, view); err == nil {
+			u.scoreCandidate(preemptible, taskView)
+			u.keepLastCopy(ctx)
+		}
 		u.prefetchCopy(preemptible)
 	})
 	u.keepLastCopy(ctx)
@@ -233,9 +237,13 @@ func classifyError(err error) Outcome {
 }
 
 // contributeUpdate performs the round of a sampled unit, and records its stages in event.
-func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View, event *Event) error {
+func (u *simulatedUnit) contributeUpdate(ctx context.Context, name protocol.TaskName, view *client.View, event *Event) error {
 	plan := u.simulator.config.DrawPlan(u.index, event.Round)
 	event.DropStage = plan.DropStage
+	view, err := u.selectTask(ctx, name, view)
+	if err != nil {
+		return err
+	}
 	update, err := u.prepareUpdate(ctx, view, event, plan)
 	if err != nil {
 		return err
@@ -293,12 +301,11 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if event.IsOutOfBound {
 		blob.exceedBound()
 	}
-	envelope := protocol.Envelope{
-		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Loss: protocol.NewFloat32(loss),
-	}
+	envelope := view.NewEnvelope(event.Unit, loss)
 	if view.GetState().Release.IsScoring() {
 		// A unit that skips check-ins may have missed the download phase, and scores the simulator's copy.
-		if config.CheckInFraction < 1 {
+		// It always does so for the other tasks.
+		if config.CheckInFraction < 1 || envelope.Task != protocol.DefaultTask {
 			_ = u.computeScore(ctx, view) // After a failure it abstains.
 		}
 		envelope.Score = u.scorer.GetScore(view)

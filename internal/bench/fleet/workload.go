@@ -14,9 +14,9 @@ import (
 
 // inputCache holds the read-only inputs of the latest round.
 type inputCache struct {
-	mutex      sync.Mutex
-	poolConfig protocol.Hash
-	pool       *blobPool
+	mutex sync.Mutex
+	// pools maps the hash of a config to its pool.
+	pools map[protocol.Hash]*blobPool
 	// models holds the 8-bit copies of the base model, the released model and the candidate.
 	models map[protocol.Hash]*tensor.Model
 }
@@ -24,10 +24,13 @@ type inputCache struct {
 func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schema) *blobPool {
 	s.inputs.mutex.Lock()
 	defer s.inputs.mutex.Unlock()
-	if s.inputs.poolConfig != configHash {
-		s.inputs.poolConfig, s.inputs.pool = configHash, newBlobPool(schema, s.config.Seed)
+	if s.inputs.pools[configHash] == nil {
+		if s.inputs.pools == nil || len(s.inputs.pools) >= protocol.MaxTaskCount {
+			s.inputs.pools = map[protocol.Hash]*blobPool{}
+		}
+		s.inputs.pools[configHash] = newBlobPool(schema, s.config.Seed)
 	}
-	return s.inputs.pool
+	return s.inputs.pools[configHash]
 }
 
 // getModelCopy returns a decoded 8-bit copy, which the watcher downloads once.

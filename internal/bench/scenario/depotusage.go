@@ -87,10 +87,10 @@ func (m *merger) getLinkRate(store devnet.Node, startTime, endTime time.Time) fl
 func (m *merger) computeLimit(record *roundRecord, faultyDepots protocol.DepotSet, cutoffTime time.Time) LimitReport {
 	openTime, _ := record.getPeriod()
 	schema, stores := m.scenario.buildSchema(), m.listHonestStores(faultyDepots)
-	replicaCount := uint64(record.Summary.CommittedCount) * uint64(m.scenario.Rounds.WriteQuorum-1)
-	limit := LimitReport{
-		LinkCount: len(stores), DownloadBytes: record.openingDownloadBytes,
-		ReplicaBytes: replicaCount * uint64(schema.GetBlobSize()),
+	limit := LimitReport{LinkCount: len(stores), DownloadBytes: record.openingDownloadBytes}
+	for _, task := range record.listTasks() {
+		replicaCount := uint64(task.Summary.CommittedCount) * uint64(m.scenario.Rounds.WriteQuorum-1)
+		limit.ReplicaBytes += replicaCount * uint64(m.scenario.buildTaskConfig(task.Summary.Task).Schema.GetBlobSize())
 	}
 	var totalRate, maxRate float64
 	for _, store := range stores {

@@ -54,7 +54,9 @@ type Event struct {
 // RoundEvent records a finished round.
 type RoundEvent struct {
 	Ordinal int
+	// FinishedRound is that of the task "default".
 	devnet.FinishedRound
+	OtherTasks []devnet.FinishedRound `json:",omitempty"`
 	// OffsetDuringRound is how far time offsets moved the ledger's time between the opening and the cutoff.
 	// It is set only for a round with too few updates.
 	OffsetDuringRound protocol.Milliseconds

@@ -44,9 +44,9 @@ func (r *FaultReport) addActivations(counts map[byzantine.Behavior]uint64) {
 }
 
 // countCompromisedUnits returns the number of compromised units and daemons in the sample of round.
-func (s *Scenario) countCompromisedUnits(round *protocol.Round) (count int) {
+func (s *Scenario) countCompromisedUnits(round *RoundEvent) (count int) {
 	for index := range s.Compromised.UnitCount + s.DaemonCount {
-		if round.IsSampled(devnet.DeriveUnitKey(s.Seed, s.Fleet.UnitCount+index).GetPublicKey()) {
+		if round.findManifest(devnet.DeriveUnitKey(s.Seed, s.Fleet.UnitCount+index).GetPublicKey()) != nil {
 			count++
 		}
 	}

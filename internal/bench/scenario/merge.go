@@ -109,7 +109,7 @@ func (m *merger) addEvent(event *Event) error {
 		return errors.New("a round event lacks its network or manifest")
 	case event.Round != nil:
 		record := newRoundRecord(event.Round)
-		record.report.ExpectedCount -= m.scenario.countCompromisedUnits(&event.Round.Opening.Round) + m.countOfflineUnits(event.Round)
+		record.report.ExpectedCount -= m.scenario.countCompromisedUnits(event.Round) + m.countOfflineUnits(event.Round)
 		m.rounds[event.Round.Summary.Round], m.orderedRounds = record, append(m.orderedRounds, record)
 	case event.Sample != nil:
 		m.addSample(event.Sample)

@@ -62,5 +62,6 @@ func (o *observer) runMissedRound(ctx context.Context, view *client.View) error 
 	if o.missedCount++; o.missedCount < o.Catchup.MissedCount {
 		return nil
 	}
-	return o.submitProposal(ctx, config, round.Number+missedRoundExpiry, protocol.Action{ChangeParameters: &o.buildConfig().Parameters})
+	return o.submitProposal(ctx, config, round.Number+missedRoundExpiry,
+		protocol.Proposal{Action: protocol.Action{ChangeParameters: &o.buildConfig().Parameters}})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/bench/history"
-	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -66,11 +65,11 @@ func (o *observer) run(ctx context.Context) error {
 		return o.followSchedule(ctx, o.reader, scheduleHandlers{
 			onSetup: func(view *client.View) error { return o.endSetup(ctx, view) },
 			onFinish: func(ordinal int, summary *protocol.Summary) error {
-				round, err := devnet.FetchFinishedRound(ctx, o.reader, summary)
+				event, err := o.fetchRound(ctx, summary)
 				if err != nil {
 					return err
 				}
-				event := &RoundEvent{Ordinal: ordinal, FinishedRound: *round}
+				event.Ordinal = ordinal
 				if summary.Reason == protocol.ReasonTooFewUpdates && summary.TimeOffset > 0 {
 					if event.OffsetDuringRound, err = o.measureOffsetDuringRound(ctx, summary); err != nil {
 						return err
@@ -118,31 +117,32 @@ func (o *observer) endSetup(ctx context.Context, view *client.View) error {
 	if view.GetState().Config != protocol.HashValue(genesis) {
 		return o.runMissedRound(ctx, view)
 	}
-	for _, action := range o.listSetupActions(roundNumber) {
-		if err := o.submitProposal(ctx, genesis, roundNumber, action); err != nil {
+	for _, proposal := range o.listSetupProposals(roundNumber, o.network.Genesis.Model) {
+		if err := o.submitProposal(ctx, genesis, roundNumber, proposal); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// listSetupActions returns the proposals that end the setup round with roundNumber.
-func (s *Scenario) listSetupActions(roundNumber uint64) []protocol.Action {
+// listSetupProposals returns the proposals that end the setup round with roundNumber, whose base is model.
+func (s *Scenario) listSetupProposals(roundNumber uint64, model protocol.ModelHashes) []protocol.Proposal {
 	next := s.buildConfig()
 	if s.Catchup.MissedCount > 0 {
 		next = s.buildMissedRoundConfig()
 	}
-	actions := []protocol.Action{{ChangeParameters: &next.Parameters}}
+	proposals := []protocol.Proposal{{Action: protocol.Action{ChangeParameters: &next.Parameters}}}
 	if s.Rounds.Retention != protocol.RetainForever { // The shorter period would multiply the counts of the genesis.
-		actions = append(actions, protocol.Action{SetRetention: new(s.buildRetention())})
+		proposals = append(proposals, protocol.Proposal{Action: protocol.Action{SetRetention: new(s.buildRetention())}})
 	}
-	return append(actions, protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}})
+	abandonment := protocol.Proposal{Action: protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}}}
+	return append(append(proposals, s.listTaskProposals(model)...), abandonment)
 }
 
-// submitProposal submits action, and waits while the stores lack the previous proposal.
-func (o *observer) submitProposal(ctx context.Context, base *protocol.Config, expiryRound uint64, action protocol.Action) error {
+// submitProposal submits the action of unsigned, and waits while the stores lack the previous proposal.
+func (o *observer) submitProposal(ctx context.Context, base *protocol.Config, expiryRound uint64, unsigned protocol.Proposal) error {
 	o.proposalCount++
-	unsigned := protocol.Proposal{Version: o.ProtocolVersion, Sequence: o.proposalCount, ExpiryRound: expiryRound, Action: action}
+	unsigned.Version, unsigned.Sequence, unsigned.ExpiryRound = o.ProtocolVersion, o.proposalCount, expiryRound
 	unsigned.SetBase(base)
 	proposal := o.buildKeyPlan().SignProposal(o.network.ID, unsigned)
 	for {
@@ -168,19 +168,26 @@ func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
 	if notify.WaitForDuration(ctx, min(delay, time.Until(round.Summary.GetWallTime().ToTime().Add(delay)))) != nil {
 		return
 	}
-	roundNumber, startTime := round.Summary.Round, time.Now()
-	var content audit.ContentStatus
-	onRound := func(report audit.RoundReport) { content = report.Content }
-	report, err := o.runAudit(ctx, audit.Options{FirstRound: roundNumber, LastRound: roundNumber, OnRound: onRound})
-	switch {
-	case err != nil && ctx.Err() != nil: // The report says that the run is incomplete.
-	case err != nil:
-		o.log.recordViolation("audit of round %d: %v", roundNumber, err)
-	case round.Summary.Outcome == protocol.OutcomeAggregated && content != audit.ContentVerified:
-		o.log.recordViolation("audit of round %d did not recompute its model", roundNumber)
-	default:
-		o.log.record(Event{Audit: &AuditEvent{Round: roundNumber, Duration: measureSeconds(startTime, time.Now()), BlobBytes: report.BlobBytes}})
+	event, startTime := &AuditEvent{Round: round.Summary.Round}, time.Now()
+	for index, task := range round.listTasks() {
+		var content audit.ContentStatus
+		report, err := o.runAudit(ctx, audit.Options{
+			Task: o.listTaskNames()[index], FirstRound: event.Round, LastRound: event.Round,
+			OnRound: func(report audit.RoundReport) { content = report.Content },
+		})
+		if err == nil && task.Summary.Outcome == protocol.OutcomeAggregated && content != audit.ContentVerified {
+			err = errors.New("it did not recompute the model")
+		}
+		if err != nil {
+			if ctx.Err() == nil { // Otherwise the report says that the run is incomplete.
+				o.log.recordViolation("audit of round %d of task %s: %v", event.Round, task.Summary.Task, err)
+			}
+			return
+		}
+		event.BlobBytes += report.BlobBytes
 	}
+	event.Duration = measureSeconds(startTime, time.Now())
+	o.log.record(Event{Audit: event})
 }
 
 func (o *observer) runAudit(ctx context.Context, options audit.Options) (report *audit.Report, err error) {

@@ -16,8 +16,8 @@ func TestSetupKeepsTheRetentionOfTheScenario(t *testing.T) {
 	config.Parameters = scenario.buildSetupParameters()
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Config: config, Retention: scenario.buildRetention()}))
 	setupRound := ledger.AppendNext().Snapshot.State.Round.Number
-	for _, action := range scenario.listSetupActions(setupRound) {
-		ledger.AppendNext(ledger.SignProposal(action))
+	for _, proposal := range scenario.listSetupProposals(setupRound, protocol.ModelHashes{}) {
+		ledger.AppendNext(ledger.SignProposal(proposal.Action))
 	}
 	state := ledger.AppendNext().Snapshot.State
 	testutil.RequireEqual(t, "round", state.Round.Number, setupRound+1)

@@ -28,6 +28,12 @@ func (m *merger) checkOutcome(round *RoundEvent) {
 	if summary.Outcome != expected {
 		m.report.addViolation("round %d is %s: %s", summary.Round, summary.Outcome, cmp.Or(summary.Reason, "expected void"))
 	}
+	for _, task := range round.OtherTasks { // An abandonment concerns only the default task.
+		if task.Summary.Outcome != expected && summary.Reason != protocol.ReasonAbandoned {
+			m.report.addViolation("round %d of task %s is %s: %s", summary.Round, task.Summary.Task, task.Summary.Outcome,
+				cmp.Or(task.Summary.Reason, "expected void"))
+		}
+	}
 }
 
 // checkStall applies Checks.MaxStall.

@@ -72,28 +72,37 @@ func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node 
 		return err
 	})
 	for _, summary := range slices.Backward(t.listSummaries()) {
-		if err != nil || node.Role != devnet.RoleStore || summary.Round < reader.GetView().GetState().BlobsRetainedFrom {
-			break
+		for _, name := range t.listTaskNames() {
+			if err == nil && node.Role == devnet.RoleStore {
+				err = retryUntilSuccess(ctx, func() error { return t.checkRound(ctx, reader.SelectTask(name), node, summary.Round) })
+			}
 		}
-		err = retryUntilSuccess(ctx, func() error {
-			if result, err := reader.Sync(ctx); err != nil || result.View.GetState().HasExpiredBlobs(&summary) {
-				return err
-			}
-			manifest, err := reader.GetManifest(ctx, summary.Round)
-			if err != nil {
-				return err
-			}
-			config, err := reader.GetConfig(ctx, manifest.Config)
-			if err != nil {
-				return err
-			}
-			return t.checkReplicas(node, manifest, config.Schema.GetBlobSize())
-		})
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", node, err)
 	}
 	return nil
+}
+
+// checkRound is checkReplicas for a round of task, unless its blobs have expired.
+func (t *timeline) checkRound(ctx context.Context, task *client.Task, node devnet.Node, round uint64) error {
+	result, err := task.Sync(ctx)
+	if err != nil || round < result.View.GetState().BlobsRetainedFrom {
+		return err
+	}
+	summary, err := task.GetSummary(ctx, round)
+	if err != nil || summary.Reason == protocol.ReasonSkipped || result.View.GetState().HasExpiredBlobs(summary) {
+		return err
+	}
+	manifest, err := task.GetManifest(ctx, round)
+	if err != nil {
+		return err
+	}
+	config, err := task.GetConfig(ctx, manifest.Config)
+	if err != nil {
+		return err
+	}
+	return t.checkReplicas(node, manifest, config.Schema.GetBlobSize())
 }
 
 // checkReplicas reads the blobs of manifest that node must hold from its disk. A request would
@@ -151,11 +160,13 @@ func (t *timeline) checkAgreement(ctx context.Context) error {
 func (t *timeline) checkStoppedPairs(ctx context.Context) error {
 	var manifests []*protocol.Manifest
 	for _, summary := range t.listSummaries() {
-		manifest, err := t.reader.GetManifest(ctx, summary.Round)
-		if err != nil {
-			return err
+		for _, name := range t.listTaskNames() {
+			if manifest, err := t.reader.SelectTask(name).GetManifest(ctx, summary.Round); err != nil {
+				return err
+			} else if manifest != nil {
+				manifests = append(manifests, manifest)
+			}
 		}
-		manifests = append(manifests, manifest)
 	}
 	for pair := range protocol.DefaultCommittee.GetMembers() {
 		if pair.Len() != protocol.DefaultCommittee.GetMaxFaultyCount() {
@@ -193,7 +204,7 @@ func (t *timeline) readAllBlobs(ctx context.Context, manifests []*protocol.Manif
 		for index := range manifest.Updates {
 			blobCount++
 			group.Go(func() error {
-				return reader.GetBlob(ctx, manifest.Round, &manifest.Updates[index], make([]byte, blobSize))
+				return reader.SelectTask(manifest.Task).GetBlob(ctx, manifest.Round, &manifest.Updates[index], make([]byte, blobSize))
 			})
 		}
 	}

@@ -3,7 +3,6 @@ package scenario
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
@@ -31,15 +30,14 @@ type roundRecord struct {
 // newRoundRecord expects an update from every sampled unit until an event exempts it, so
 // that a unit which never learned of the round counts as not saved.
 func newRoundRecord(event *RoundEvent) *roundRecord {
-	return &roundRecord{RoundEvent: event, report: RoundReport{
-		Round:              event.Summary.Round,
-		Outcome:            event.Summary.Outcome,
-		CommittedCount:     event.Summary.CommittedCount,
-		ExcludedCount:      len(event.Manifest.Exclusions),
-		ExpectedCount:      len(event.Manifest.Sample),
-		MedianLoss:         event.Summary.MedianLoss,
-		PublicationSeconds: measureSeconds(event.Opening.Round.Deadline.ToTime(), event.ModelTime),
-	}}
+	report := RoundReport{Round: event.Summary.Round, Outcome: event.Summary.Outcome, MedianLoss: event.Summary.MedianLoss}
+	for _, task := range event.listTasks() {
+		report.CommittedCount += task.Summary.CommittedCount
+		report.ExcludedCount += len(task.Manifest.Exclusions)
+		report.ExpectedCount += len(task.Manifest.Sample)
+		report.PublicationSeconds = max(report.PublicationSeconds, measureSeconds(event.Opening.Round.Deadline.ToTime(), task.ModelTime))
+	}
+	return &roundRecord{RoundEvent: event, report: report}
 }
 
 func (r *roundRecord) addPrefetch(prefetch *fleet.Prefetch) {
@@ -75,7 +73,8 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	report.UnitBytes += byteCount
 	record.unitSentBytes += event.SentBytes
 	// A revoked unit may have the score of a sampled one.
-	if _, isSampled := slices.BinarySearchFunc(record.Manifest.Sample, event.Unit, protocol.PublicKey.Compare); !isSampled {
+	manifest := record.findManifest(event.Unit)
+	if manifest == nil {
 		if event.Outcome == fleet.OutcomeUnsampled {
 			report.CheckInCount++
 			report.UnsampledBytes += byteCount
@@ -83,7 +82,7 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 		}
 		return
 	}
-	err := checkUnitEvent(m.network, record.Manifest, event)
+	err := checkUnitEvent(m.network, manifest, event)
 	if err != nil {
 		m.report.addViolation("round %d, unit %d: %v", event.Round, event.UnitIndex, err)
 	}
@@ -100,7 +99,7 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	if event.Outcome == fleet.OutcomeClosed {
 		report.ClosedCount++
 	}
-	fleetConfig, schema := m.scenario.buildFleetConfig(), &m.scenario.buildConfig().Schema
+	fleetConfig, schema := m.scenario.buildFleetConfig(), &m.scenario.buildTaskConfig(manifest.Task).Schema
 	plan := fleetConfig.DrawPlan(event.UnitIndex, event.Round)
 	uploadDuration := plan.Link.ComputeUploadDuration(schema.GetBlobSize())
 	isSaved := event.Outcome == fleet.OutcomeSaved && err == nil
@@ -154,7 +153,7 @@ func checkUnitEvent(network *protocol.Network, manifest *protocol.Manifest, even
 		return errors.New("the unit reports a saved update without a receipt")
 	}
 	envelope := &event.Receipt.Certificate.Envelope.Envelope
-	if envelope.Round != manifest.Round || envelope.Unit != event.Unit || envelope.Blob != event.Blob {
+	if envelope.Round != manifest.Round || envelope.Task != manifest.Task || envelope.Unit != event.Unit || envelope.Blob != event.Blob {
 		return errors.New("the receipt is for another update")
 	}
 	if update == nil || update.Blob != event.Blob {

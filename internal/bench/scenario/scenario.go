@@ -49,6 +49,7 @@ type Scenario struct {
 	Seed    uint64          `toml:"seed"`
 	Rounds  RoundSettings   `toml:"rounds"`
 	Model   ModelSettings   `toml:"model"`
+	Tasks   []TaskSettings  `toml:"tasks"`
 	Depots  DepotSettings   `toml:"depots"`
 	Limits  LimitSettings   `toml:"limits"`
 	Fleet   FleetSettings   `toml:"fleet"`
@@ -300,7 +301,7 @@ func (s *Scenario) validate() error {
 		return err
 	}
 	fleetConfig, stormConfig := s.buildFleetConfig(), fleet.Config{ArrivalSeconds: s.Catchup.ArrivalSeconds}
-	return errors.Join(s.buildConfig().Validate(protocol.DefaultCommittee), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies())
+	return errors.Join(s.buildConfig().Validate(protocol.DefaultCommittee), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies(), s.validateTasks())
 }
 
 // checkRange requires low <= value <= high, which NaN does not satisfy.

@@ -38,7 +38,7 @@ func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, ha
 		}
 		isInSetup, roundNumber = false, cmp.Or(roundNumber, currentNumber)
 		for roundNumber < currentNumber {
-			summary, err := findSummary(ctx, reader, result.Summaries, roundNumber)
+			summary, err := findSummary(ctx, reader.SelectTask(protocol.DefaultTask), result.Summaries, roundNumber)
 			if err != nil {
 				return false, err
 			}
@@ -58,16 +58,4 @@ func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, ha
 		}
 		return false, err
 	})
-}
-
-// findSummary returns the summary of roundNumber, and fetches it unless known holds it.
-func findSummary(ctx context.Context, reader *client.Client, known []protocol.Summary, roundNumber uint64) (summary *protocol.Summary, err error) {
-	if index := slices.IndexFunc(known, func(summary protocol.Summary) bool { return summary.FirstRound == roundNumber }); index >= 0 {
-		return &known[index], nil
-	}
-	err = client.RetryWhileUnavailable(ctx, func() (err error) {
-		summary, err = reader.GetSummary(ctx, roundNumber)
-		return err
-	})
-	return summary, err
 }

@@ -51,8 +51,8 @@ func (m *merger) countOfflineUnits(round *RoundEvent) (count int) {
 	if len(m.scenario.Rounds.Loads) == 0 {
 		return 0
 	}
-	for _, key := range round.Manifest.Sample {
-		if unitIndex, isInFleet := m.getUnitIndexes()[key]; isInFleet && m.scenario.isUnitOffline(unitIndex, round.Ordinal) {
+	for key, unitIndex := range m.getUnitIndexes() {
+		if m.scenario.isUnitOffline(unitIndex, round.Ordinal) && round.findManifest(key) != nil {
 			count++
 		}
 	}

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -48,8 +49,25 @@ type simulatedUnit struct {
 	// mutex is held during a round. The other fields are set in the first one.
 	mutex  sync.Mutex
 	client *client.Client
+	tasks  map[protocol.TaskName]*simulatedTask
+}
+
+// simulatedTask is the state that a unit has for each task.
+type simulatedTask struct {
 	scorer training.Scorer
 	copies training.CopyCache
+}
+
+// getTask returns the state for the task with name, which the built-in trainer trains if it has its schema.
+func (u *simulatedUnit) getTask(name protocol.TaskName) *simulatedTask {
+	if u.tasks[name] == nil {
+		task := &simulatedTask{copies: training.CopyCache{Task: u.client.SelectTask(name)}}
+		task.scorer = training.Scorer{
+			Client: u.client, Trainer: crowding.NewSyntheticTrainer(fleetSeed, u.index), LoadCopy: task.copies.LoadCopy,
+		}
+		u.tasks[name] = task
+	}
+	return u.tasks[name]
 }
 
 // RunSimulator runs shard of the simulated units of the devnet in directory, until ctx ends.
@@ -74,8 +92,18 @@ func RunSimulator(ctx context.Context, directory string, shard Shard, output, lo
 	}
 	s.sendMessage(simulatorMessage{})
 	err = FollowRounds(ctx, s.watcher, func(result *client.SyncResult) (bool, error) {
-		for _, unit := range units {
-			go s.runRound(ctx, unit, result.View.GetState())
+		state, objects := result.View.GetState(), map[protocol.Hash][]byte{}
+		source := func(hash protocol.Hash) (_ []byte, err error) {
+			if objects[hash] == nil {
+				objects[hash], err = s.watcher.GetObject(ctx, hash)
+			}
+			return objects[hash], err
+		}
+		for _, unit := range units { // After a failure, the unit is not sampled.
+			var current, next sample
+			current.task, current.isSampled, _ = state.FindSampledTask(unit.key.GetPublicKey(), source)
+			next.task, next.isSampled, _ = state.FindNextSampledTask(unit.key.GetPublicKey(), source)
+			go s.runRound(ctx, unit, state.Round.Number, current, next)
 		}
 		return false, nil
 	})
@@ -91,36 +119,42 @@ func (s *simulator) sendMessage(message simulatorMessage) {
 	_ = json.NewEncoder(s.output).Encode(message) // The pipe closes only when the launcher exits.
 }
 
-// runRound performs the round of state for unit, and the prefetch for the next one.
-func (s *simulator) runRound(ctx context.Context, unit *simulatedUnit, state *protocol.State) {
+// sample tells whether a round samples a unit, and for which task.
+type sample struct {
+	task      protocol.TaskName
+	isSampled bool
+}
+
+// runRound performs round for unit, and the prefetch for the next one.
+func (s *simulator) runRound(ctx context.Context, unit *simulatedUnit, round uint64, current, next sample) {
 	unit.mutex.Lock()
 	defer unit.mutex.Unlock()
-	if state.Round.IsSampled(unit.key.GetPublicKey()) {
-		s.contributeUpdate(ctx, unit, &state.Round)
+	if current.isSampled {
+		s.contributeUpdate(ctx, unit, current.task, round)
 	} else if unit.client != nil {
 		unit.client.CloseIdleConnections()
 	}
-	if !state.IsSampledNext(unit.key.GetPublicKey()) {
+	if !next.isSampled {
 		return
 	}
-	if _, err := s.syncUnit(ctx, unit, state.Round.Number); err == nil {
-		unit.client.RunUntilSampled(ctx, state.Round.Number, func(ctx context.Context) {
-			_ = unit.copies.Prefetch(ctx) // After a failure, the download continues in the next round.
+	if _, err := s.syncUnit(ctx, unit, round); err == nil {
+		unit.client.RunUntilSampled(ctx, round, func(ctx context.Context) {
+			_ = unit.getTask(next.task).copies.Prefetch(ctx) // After a failure, the download continues in the next round.
 		})
 	}
 }
 
 // contributeUpdate submits an update after a random delay, unless unit drops out.
-func (s *simulator) contributeUpdate(ctx context.Context, unit *simulatedUnit, round *protocol.Round) {
+func (s *simulator) contributeUpdate(ctx context.Context, unit *simulatedUnit, name protocol.TaskName, round uint64) {
 	arrivalDelay := time.Duration(rand.Float64() * arrivalWindowFraction * float64(s.settings.RoundPeriod))
 	if rand.Float64() < s.settings.DropoutFraction || notify.WaitForDuration(ctx, arrivalDelay) != nil {
 		return
 	}
-	err := s.submitUpdate(ctx, unit, round.Number)
+	err := s.submitUpdate(ctx, unit, name, round)
 	if err == nil {
-		s.sendMessage(simulatorMessage{Round: round.Number, ReceiptTime: time.Now()})
+		s.sendMessage(simulatorMessage{Round: round, ReceiptTime: time.Now()})
 	} else if ctx.Err() == nil {
-		s.logger.Warn("no update saved", "unit", unit.index, "round", round.Number, "error", err)
+		s.logger.Warn("no update saved", "unit", unit.index, "round", round, "error", err)
 	}
 }
 
@@ -134,10 +168,7 @@ func (s *simulator) syncUnit(ctx context.Context, unit *simulatedUnit, round uin
 		if err != nil {
 			return nil, err
 		}
-		unit.client, unit.copies.Client = lightClient, lightClient
-		unit.scorer = training.Scorer{
-			Client: lightClient, Trainer: crowding.NewSyntheticTrainer(fleetSeed, unit.index), LoadCopy: unit.copies.LoadCopy,
-		}
+		unit.client, unit.tasks = lightClient, map[protocol.TaskName]*simulatedTask{}
 	}
 	result, err := unit.client.WaitForRound(ctx, round-1)
 	if err != nil {
@@ -149,14 +180,18 @@ func (s *simulator) syncUnit(ctx context.Context, unit *simulatedUnit, round uin
 	return result.View, nil
 }
 
-func (s *simulator) submitUpdate(ctx context.Context, unit *simulatedUnit, round uint64) error {
+func (s *simulator) submitUpdate(ctx context.Context, unit *simulatedUnit, name protocol.TaskName, round uint64) error {
 	view, err := s.syncUnit(ctx, unit, round)
 	if err != nil {
 		return err
 	}
+	task := unit.getTask(name)
+	if view, err = task.copies.Task.LoadView(ctx, view); err != nil {
+		return err
+	}
 	untilDeadline, cancel := context.WithTimeout(ctx, unit.client.GetTimeLeft())
 	defer cancel()
-	blob, loss, err := unit.trainUpdate(untilDeadline, view)
+	blob, loss, err := unit.trainUpdate(untilDeadline, task, view)
 	if err != nil {
 		return err
 	}
@@ -164,26 +199,29 @@ func (s *simulator) submitUpdate(ctx context.Context, unit *simulatedUnit, round
 		// The multiplier and the first value of the first chunk exceed the L2 bound.
 		copy(blob, []byte{math.MaxUint8, math.MaxUint8, math.MaxInt8})
 	}
-	if view.GetState().Release.IsScoring() && unit.scorer.NeedsScore(view) {
-		_ = unit.scorer.ComputeScore(untilDeadline, view) // After a failure, GetScore returns an abstention.
+	if view.GetState().Release.IsScoring() && task.scorer.NeedsScore(view) {
+		_ = task.scorer.ComputeScore(untilDeadline, view) // After a failure, GetScore returns an abstention.
 	}
-	networkID := unit.client.GetNetwork().ID
-	update := client.NewUpdate(networkID, unit.key, view.GetRound(), blob, loss)
-	update.SetScore(networkID, unit.key, unit.scorer.GetScore(view))
-	_, err = unit.client.Submit(ctx, unit.key, update)
+	envelope := view.NewEnvelope(unit.key.GetPublicKey(), loss)
+	envelope.Score = task.scorer.GetScore(view)
+	update, err := client.SignUpdate(unit.client.GetNetwork().ID, unit.key, envelope, bytes.NewReader(blob), int64(len(blob)))
+	if err == nil {
+		_, err = unit.client.Submit(ctx, unit.key, update)
+	}
 	return err
 }
 
-func (u *simulatedUnit) trainUpdate(ctx context.Context, view *client.View) (blob []byte, loss float32, err error) {
+func (u *simulatedUnit) trainUpdate(ctx context.Context, task *simulatedTask, view *client.View,
+) (blob []byte, loss float32, err error) {
 	config, err := u.client.GetConfig(ctx, view.GetState().Config)
 	if err != nil {
 		return nil, 0, err
 	}
-	base, err := u.copies.LoadCopy(ctx, view.SelectTrainingFile(u.key.GetPublicKey()), &config.Schema)
+	base, err := task.copies.LoadCopy(ctx, view.SelectTrainingFile(u.key.GetPublicKey()), &config.Schema)
 	if err != nil {
 		return nil, 0, err
 	}
-	result, err := u.scorer.Trainer.Train(ctx, training.NewRequest(view, config, base, u.client.GetTimeLeft()))
+	result, err := task.scorer.Trainer.Train(ctx, training.NewRequest(view, config, base, u.client.GetTimeLeft()))
 	if err != nil {
 		return nil, 0, err
 	}

@@ -199,7 +199,7 @@ func (d *Daemon) loadState() (err error) {
 		FindLastReceipt: d.findLastReceipt, DialDatagram: d.config.DialDatagram,
 	})
 	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
-	d.copies = training.CopyCache{Client: d.client, Storage: copyFile{d, lastCopyFileName}}
+	d.copies = training.CopyCache{Task: d.client.SelectTask(protocol.DefaultTask), Storage: copyFile{d, lastCopyFileName}}
 	d.frozenBases = map[protocol.Hash]*baseProgress{}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.state)
 	d.lastState = d.state
