@@ -222,7 +222,7 @@ func TestContentExpiresPerTask(t *testing.T) {
 		// The new task starts from a model of the default task, and keeps it as its released one.
 		entry := base.SignAddTask("copy", protocol.AddTask{Config: *base.Task.GetView().Config, Model: sharedModel.Hashes, Source: new(protocol.DefaultTask)})
 		base.WaitForModel(testcommittee.AllDepots)
-		base.StageModel(entry.Proposal, nil)
+		testutil.RequireNoError(t, base.StageModel(entry.Proposal, nil))
 		base.CommitEntries(entry)
 		teststores.RunTaskRound(4, taskHolderSets, base, wide)
 		expiredModel, copied := base.Model, base.ForkTask("copy", sharedModel)

@@ -2,6 +2,7 @@ package teststores
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -30,14 +31,14 @@ func (c *Cluster) AddTask(name protocol.TaskName, valueCount uint32) *Cluster {
 	config.Schema.Tensors[0].Shape = []uint32{valueCount}
 	model := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, tensor.NewModel(&config.Schema).Encode()))
 	entry := c.SignAddTask(name, protocol.AddTask{Config: config, Model: model.Hashes})
-	c.StageModel(entry.Proposal, model.Model)
+	testutil.RequireNoError(c.test, c.StageModel(entry.Proposal, model.Model))
 	c.CommitEntries(entry)
 	return c.ForkTask(name, model)
 }
 
-// StageModel sends signed and modelFile, which may be nil, to the running stores. Each must attest the model.
-func (c *Cluster) StageModel(signed *protocol.SignedProposal, modelFile []byte) {
-	c.test.Helper()
+// StageModel sends signed and modelFile, which may be nil, to the running stores. It fails unless each attests
+// the model.
+func (c *Cluster) StageModel(signed *protocol.SignedProposal, modelFile []byte) error {
 	frame := protocol.AppendFrame(nil, protocol.Encode(&protocol.SignedProposal{Proposal: signed.Proposal, Signatures: signed.Signatures}))
 	for _, node := range c.Nodes {
 		if node.Daemon == nil {
@@ -48,12 +49,15 @@ func (c *Cluster) StageModel(signed *protocol.SignedProposal, modelFile []byte) 
 			Method: http.MethodPut, Path: httpapi.FormatModelPath(signed.Proposal.Action.GetInstalledModel().Model),
 			Body: bytes.NewReader(slices.Concat(frame, modelFile)), ContentLength: int64(len(frame) + len(modelFile)),
 		})
-		testutil.RequireNoError(c.test, err)
+		if err != nil {
+			return err
+		}
 		signature := testutil.RequireValue(protocol.Decode[protocol.Signature](body))
 		if !c.StoreKeys[node.DepotIndex].GetPublicKey().Verify(signed.Proposal.BuildStagingMessage(c.Network.Network.ID), *signature) {
-			c.test.Fatalf("attestation of depot %d is invalid", node.DepotIndex)
+			return fmt.Errorf("attestation of depot %d is invalid", node.DepotIndex)
 		}
 	}
+	return nil
 }
 
 // WaitForLedger waits until the running store has the last block.

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -76,10 +77,11 @@ func newRound(snapshot *chain.Snapshot, depotIndex int) *sharedRound {
 	return shared
 }
 
-// countSampleSize returns the sum of the sample_size of the tasks that are open.
+// countSampleSize returns the sum of the sample_size of the tasks that have not ended. It holds for
+// the next round too, which a peer may see first.
 func countSampleSize(snapshot *chain.Snapshot) (sampleSize int) {
 	for _, task := range snapshot.ListTasks() {
-		if task.State.Round.Phase == protocol.PhaseOpen {
+		if !mirror.HasEnded(task) {
 			sampleSize += int(task.Config.Parameters.SampleSize)
 		}
 	}

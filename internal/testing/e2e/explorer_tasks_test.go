@@ -1,0 +1,49 @@
+//go:build external
+
+package e2e
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
+	f, b := startFleetExplorer(t), startBrowser(t)
+	b.openPage(f.url + "/")
+	b.waitUntil(`document.getElementById("tasks-link").offsetParent === null`)
+
+	config := *f.Chain.GetSnapshot().Config
+	config.Parameters.SampleSize = 500
+	f.AppendNext(f.SignAddTask("variant-b", protocol.AddTask{
+		Config: config, Model: testchain.DeriveModel(6), Source: new(protocol.DefaultTask), BucketCount: protocol.BucketCount / 4,
+	}))
+	for range 6 {
+		f.AppendRound(300)
+	}
+	f.PublishTo(f.mirror)
+	b.followLink("Task: default")
+	b.waitForText("main", "variant-b", "25% of the fleet", "0 of 500", "Compare default with", "variant-b (dotted): 60% in round")
+	b.waitUntil(`document.querySelector(".plot svg + svg polyline")`)
+
+	b.followLink("variant-b")
+	b.waitForText("h1", "variant-b")
+	b.waitForText(".update-count", "0 of 500")
+	round := f.Chain.GetSnapshot().State.Round.Number - 1
+	b.showPath(fmt.Sprint("/rounds/", round))
+	b.waitForText(".command", fmt.Sprintf("audit --round %d --task variant-b", round))
+	unit := f.SelectTask("variant-b").ListSampledKeys()[0].GetPublicKey()
+	f.AppendRound(2)
+	f.PublishTo(f.mirror)
+	b.openPage(fmt.Sprintf("%s/units/%s?filter=saved", f.url, unit))
+	b.waitForText("main table", fmt.Sprintf("%d (variant-b)", round+1))
+
+	for task, message := range map[string]string{"other": "no task other", "<img src=x>": `"<img src=x>"`} {
+		b.openPage(strings.Replace(f.url, "#", "?task="+url.QueryEscape(task)+"#/", 1))
+		b.waitForText("main [role=alert]", message)
+	}
+}
