@@ -27,7 +27,7 @@ func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
 	}
 	f.PublishTo(f.mirror)
 	b.followLink("Task: default")
-	b.waitForText("main", "variant-b", "25% of the fleet", "0 of 500", "Compare default with", "variant-b (dotted): 60% in round")
+	b.waitForText("main", "variant-b", "25% of the fleet", "0 of 500", "Compare default with", "Dotted: variant-b, 60% in round", "Round 54Round 59")
 	b.waitUntil(`document.querySelector(".plot svg + svg polyline")`)
 
 	b.followLink("variant-b")

@@ -138,6 +138,7 @@ type TaskOverview struct {
 	SampleSize    uint32 `json:"sample_size"`
 	RoundInterval uint32 `json:"round_interval"`
 	ReleasedRound uint64 `json:"released_round"`
+	SummaryCount  uint64 `json:"summary_count"`
 }
 
 func (l *Ledger) describeTask() TaskOverview {
@@ -149,7 +150,7 @@ func (l *Ledger) describeTask() TaskOverview {
 		TaskSpec: *l.snapshot.GetTaskSpec(), Round: state.Round,
 		IsOverdue:   l.snapshot.Manifest != nil && state.Round.Number < l.getNetworkRound(),
 		UpdateCount: updateCount, SampleSize: parameters.SampleSize, RoundInterval: max(1, parameters.RoundInterval),
-		ReleasedRound: state.Release.Released.Round,
+		ReleasedRound: state.Release.Released.Round, SummaryCount: state.SummaryCount,
 	}
 }
 

@@ -55,7 +55,7 @@ function findNearestIndex(points, round) {
 export function createChart(options) {
   const { id, label, points, firstRound, lastRound, formatValue, eventGroups, range = [], minStep = 0, isStepped, emptyText, comparison } = options;
   const comparedPoints = comparison?.points ?? [];
-  if (points.length === 0) return createNote(emptyText);
+  if (points.length === 0) return createNote(comparison ? `${comparison.names[0]}: ${emptyText}` : emptyText);
   const selection = selections.get(id) ?? selections.set(id, {}).get(id);
   // A selected point stays selected when a later sample of the rounds omits it.
   const shown = [selection.hovered, selection.selected].find((point) => point?.round >= firstRound) ?? points.at(-1);
@@ -92,7 +92,8 @@ export function createChart(options) {
   return html.div({ class: "chart" },
     html.p({ class: "readout" }, html.strong({}, formatValue(shown.value)), isStepped ? " since " : " in ", createRoundLink(shown.round, `round ${formatCount(shown.round)}`),
       html.small({}, formatTime(shown.time)), html.small({ class: "point-note" }, compared
-        ? `${comparison.names[0]}. ${comparison.names[1]} (dotted): ${formatValue(compared.value)} in round ${formatCount(compared.round)}` : shown.note)),
+        ? `Solid: ${comparison.names[0]}. Dotted: ${comparison.names[1]}, ${formatValue(compared.value)} in round ${formatCount(compared.round)}`
+        : shown.note)),
     createAxis("value-axis", ticks.map((tick) => formatValue(tick))),
     html.div({
       class: "plot", role: "slider", tabindex: 0, "aria-label": label, "aria-valuemin": 0, "aria-valuemax": points.length - 1,

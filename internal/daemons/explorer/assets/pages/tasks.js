@@ -32,8 +32,10 @@ async function createComparisonCard(overview, requestedName) {
   const others = overview.tasks.map((task) => task.name).filter((other) => other !== name);
   const otherIndex = Math.max(0, others.indexOf(requestedName));
   const names = [name, others[otherIndex]];
+  // The charts start with the later task.
+  const length = Math.min(...overview.tasks.filter((task) => names.includes(task.name)).map((task) => task.summary_count));
   const [series, otherSeries] = await Promise.all(names.map((task) =>
-    allowIncomplete(overview, fetchVersioned(getHistoryVersion(overview), "series", { task }))));
+    allowIncomplete(overview, fetchVersioned(getHistoryVersion(overview), "series", { task, length }))));
   return createCard(["Compare ", createName(name), " with"],
     createTabs("Compared task", others.map((other) => [createName(other), `#/tasks${formatQuery({ compare: other })}`]), otherIndex),
     series && otherSeries ? html.div({ class: "columns" }, createFigures(series, undefined, { names, series: otherSeries })) : createIncompleteNote(),
