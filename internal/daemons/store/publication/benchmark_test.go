@@ -49,6 +49,7 @@ func measureCertification(b *testing.B, storeCount int, behavior hostileBehavior
 
 // BenchmarkTasks runs seven stores in one process, with tasks of 8,650,000 parameters and 1,400 updates of 1bit/8. It
 // reports the processor time of one store from the commit of the updates until all stores have all models.
+// The disks are in memory, so eight tasks need about 65 GB.
 func BenchmarkTasks(b *testing.B) {
 	for _, taskCount := range []int{1, 8} {
 		b.Run(fmt.Sprint("tasks=", taskCount), func(b *testing.B) {
@@ -66,7 +67,7 @@ func BenchmarkTasks(b *testing.B) {
 			cluster.CloseRound()
 			var holderSets []protocol.DepotSet
 			for first := range testcommittee.DepotCount { // As in the write path, an entry depot selects its successors.
-				holders := protocol.DepotSet(testchain.FirstQuorum << first)
+				holders := testchain.FirstQuorum << first
 				holderSets = append(holderSets, (holders|holders>>testcommittee.DepotCount)&testcommittee.AllDepots)
 			}
 			var total time.Duration
