@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -82,13 +83,13 @@ func (m *comparison) compareAttestations(ctx context.Context, routes []route) er
 	for range 1 + 2*committee.GetMaxFaultyCount() {
 		missingCount := committee.GetWeakQuorum() - len(listCounted())
 		result := askWithoutTLS(ctx, c, sources, routes, missingCount, fetchUnlessOverloaded)
-		if len(result.answers) < missingCount {
+		if len(result.Answers) < missingCount {
 			m.recordMissingAttestations(result)
 			return errNeedsTLS
 		}
-		for _, answer := range result.answers {
-			claims = append(claims, &claim{source: answer.source.source, log: answer.value})
-			sources = slices.DeleteFunc(sources, answer.source.hasGroupOf)
+		for _, answer := range result.Answers {
+			claims = append(claims, &claim{source: answer.Source.source, log: answer.Value})
+			sources = slices.DeleteFunc(sources, answer.Source.hasGroupOf)
 		}
 		slices.SortStableFunc(claims, func(a, b *claim) int { return cmp.Compare(b.log.Size, a.log.Size) })
 		head, err := m.fetchCoveringHead(ctx, claims, routes)
@@ -108,7 +109,7 @@ func (m *comparison) compareAttestations(ctx context.Context, routes []route) er
 // askWithoutTLS limits the time by which blocked routes delay the comparison over TLS.
 func askWithoutTLS[Value any](ctx context.Context, c *Client, stores []source, routes []route, answerCount int,
 	ask func(context.Context, routedSource) (Value, error),
-) quorumResult[routedSource, Value] {
+) *hedge.Result[routedSource, Value] {
 	timeout := c.getFailoverTimeout()
 	if slices.Contains(routes, routePlain) {
 		timeout *= plainTimeoutFactor
@@ -119,18 +120,18 @@ func askWithoutTLS[Value any](ctx context.Context, c *Client, stores []source, r
 }
 
 // recordMissingAttestations tells the comparison over TLS about overloaded depots and silent routes.
-func (m *comparison) recordMissingAttestations(result quorumResult[routedSource, protocol.Checkpoint]) {
-	silent := result.overtaken
-	for _, failure := range result.failures {
-		if getResponseCode(failure.err) == protocol.CodeOverloaded {
-			m.overloadCounts[failure.source.depotIndex] = maxFailuresAfterOverload
+func (m *comparison) recordMissingAttestations(result *hedge.Result[routedSource, protocol.Checkpoint]) {
+	silent := result.Open
+	for _, failure := range result.Failures {
+		if getResponseCode(failure.Err) == protocol.CodeOverloaded {
+			m.overloadCounts[failure.Source.depotIndex] = maxFailuresAfterOverload
 			m.plainRefusalCount++
-		} else if !errors.Is(failure.err, errNeedsTLS) {
-			silent = append(silent, failure.source)
+		} else if !errors.Is(failure.Err, errNeedsTLS) {
+			silent = append(silent, failure.Source)
 		}
 	}
 	for _, asked := range silent {
-		m.silentRoutes[asked.route] = len(result.answers) == 0
+		m.silentRoutes[asked.route] = len(result.Answers) == 0
 	}
 }
 
@@ -158,10 +159,10 @@ func (m *comparison) fetchCoveringHead(ctx context.Context, claims []*claim, rou
 			}
 			return head, err
 		})
-	if len(result.answers) == 0 {
+	if len(result.Answers) == 0 {
 		return nil, errNeedsTLS
 	}
-	return result.answers[0].value, nil
+	return result.Answers[0].Value, nil
 }
 
 // examineClaims returns the claims that are prefixes of head, and the larger ones that validators have signed.

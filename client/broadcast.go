@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -122,36 +122,33 @@ func (c *Client) broadcastRequest(ctx context.Context, sources []source, stallTi
 	responses := make([]StoreStatus, len(sources))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var group sync.WaitGroup
-	var mutex sync.Mutex
+	deadline, hasDeadline := ctx.Deadline()
+	needsGrace := hasDeadline && cmp.Or(newRequest().Method, http.MethodGet) != http.MethodGet
 	var accepted []source
 	var graceTimer *notify.ActiveTimer
-	recordAcceptance := func(acceptor source) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		deadline, hasDeadline := ctx.Deadline()
-		if accepted = append(accepted, acceptor); hasDeadline && graceTimer == nil && countGroups(accepted) >= c.GetCommittee().GetQuorum() {
-			graceTimer = notify.StartActiveTimer(max(time.Until(deadline)/2, stallTimeout), cancel)
-		}
-	}
-	for index, source := range sources {
-		response := &responses[index]
-		response.DepotIndex, response.URL = source.depotIndex, source.target.URL
-		if source.depotIndex >= 0 {
-			response.Name = roster[source.depotIndex].Name
-		}
-		group.Go(func() {
-			startTime, request := time.Now(), newRequest()
-			ctx, cancel := notify.WithActiveTimeout(ctx, 4*stallTimeout+time.Duration(request.ContentLength/minBroadcastRate)*time.Second)
+	hedge.Quorum[source, []byte]{
+		Sources: sources, AnswerCount: len(sources),
+		Ask: func(ctx context.Context, asked source) ([]byte, error) {
+			request := newRequest()
+			sendDuration := time.Duration(request.ContentLength/minBroadcastRate) * time.Second
+			ctx, cancel := notify.WithActiveTimeout(ctx, 4*stallTimeout+sendDuration)
 			defer cancel()
-			response.Body, response.Err = c.requestBody(ctx, source, &timeouts{stall: stallTimeout}, request, httpapi.MaxProofSize)
-			response.Latency = time.Since(startTime)
-			if response.Err == nil && cmp.Or(request.Method, http.MethodGet) != http.MethodGet {
-				recordAcceptance(source)
+			return c.requestBody(ctx, asked, &timeouts{stall: stallTimeout}, request, httpapi.MaxProofSize)
+		},
+		OnOutcome: func(ended *hedge.Outcome[source, []byte]) {
+			response := &responses[slices.Index(sources, ended.Source)]
+			response.Body, response.Err, response.Latency = ended.Value, ended.Err, ended.Duration
+			if response.DepotIndex, response.URL = ended.Source.depotIndex, ended.Source.target.URL; response.DepotIndex >= 0 {
+				response.Name = roster[response.DepotIndex].Name
 			}
-		})
-	}
-	if group.Wait(); graceTimer != nil {
+			if ended.Err == nil && needsGrace {
+				if accepted = append(accepted, ended.Source); countGroups(accepted) >= c.GetCommittee().GetQuorum() {
+					graceTimer, needsGrace = notify.StartActiveTimer(max(time.Until(deadline)/2, stallTimeout), cancel), false
+				}
+			}
+		},
+	}.Run(ctx)
+	if graceTimer != nil {
 		graceTimer.Stop()
 	}
 	return responses

@@ -139,14 +139,14 @@ func (c *Client) fetchCheckInHead(ctx context.Context, isInOutage bool) (*candid
 	}
 	sources := c.listCheckInSources(isInOutage)
 	result, needsSync := askOverRoutes(ctx, c, sources, 1, fetch), false
-	for _, failure := range result.failures {
-		if failure.source.route == routeTLS {
-			m.recordFailure(ctx, failure.source.source, failure.err)
-			needsSync = needsSync || !isUnreachable(failure.err)
+	for _, failure := range result.Failures {
+		if failure.Source.route == routeTLS {
+			m.recordFailure(ctx, failure.Source.source, failure.Err)
+			needsSync = needsSync || !isUnreachable(failure.Err)
 		}
 	}
-	if len(result.answers) > 0 {
-		return result.answers[0].value, nil
+	if len(result.Answers) > 0 {
+		return result.Answers[0].Value, nil
 	}
 	if c.routes.endPauses(); needsSync {
 		return nil, nil

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -50,7 +51,7 @@ type comparison struct {
 // It links the heads at the end: a later head is usually the largest, and would need every proof again.
 func (m *comparison) collectHeads(ctx context.Context, sources []source, targetCount int) (err error) {
 	for headCount := len(m.heads) + 1; err == nil && len(m.heads) < headCount && ctx.Err() == nil; {
-		if sources, err = m.fetchHeads(ctx, slices.Clone(sources), targetCount); err == nil {
+		if sources, err = m.fetchHeads(ctx, sources, targetCount); err == nil {
 			headCount = len(m.heads)
 			unlinkedSources := m.listHeadSources()
 			err = m.linkHeads(ctx)
@@ -66,102 +67,81 @@ func (m *comparison) collectHeads(ctx context.Context, sources []source, targetC
 // maxSlowStoreCount is the number of stores of a depot for whose heads a sync waits one after another.
 const maxSlowStoreCount = 2
 
-type headResult struct {
-	source source
-	head   *candidate
-	err    error
-	isSlow bool
-}
+type (
+	headOutcome = hedge.Outcome[source, *candidate]
+	headResult  = hedge.Result[source, *candidate]
+)
 
 // fetchHeads requests as many heads as are missing, and returns the sources that have not answered.
 // Whenever a head is late, it asks two depots more, so two hostile ones cost one hedge delay. Of three
 // requests, one goes to an honest depot. They are late only in relation to the first head, so that
 // overloaded depots get no further handshakes. After maxSlowStoreCount slow failures of a depot, it asks
 // the other stores of that depot at once, so listing many gains it nothing.
-func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount int) ([]source, error) {
-	var requests sync.WaitGroup
-	defer requests.Wait()
+func (m *comparison) fetchHeads(ctx context.Context, sources []source, targetCount int) (_ []source, fatalErr error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c, results := m.client, make(chan headResult, len(idle))
-	var asked, superseded []source
-	slowFailureCounts := map[source]int{}
-	// Among equal heads, that of the preferred source comes first and serves the further requests.
-	preference := append(m.listHeadSources(), idle...)
-	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
-	hedgeTimer, spareCount, refusalCount, hasHead := time.After(hedgeDelay), 0, m.plainRefusalCount, false
+	c, hedgeDelay, refusalCount := m.client, m.client.getDelayedRaceConfig().HedgeDelay, m.plainRefusalCount
+	weakQuorum, missingCount := c.GetCommittee().GetWeakQuorum(), targetCount-len(m.heads)
 	m.plainRefusalCount = 0
-	for len(m.heads) < targetCount {
-		index := slices.IndexFunc(idle, func(next source) bool {
-			return !slices.ContainsFunc(m.listHeadSources(), next.hasGroupOf) && slices.ContainsFunc(asked, next.hasGroupOf) &&
-				slowFailureCounts[next.getGroup()] >= maxSlowStoreCount
-		})
-		if index < 0 && len(m.heads)+countGroups(asked)-spareCount < targetCount {
-			index = slices.IndexFunc(idle, func(next source) bool {
-				return !slices.ContainsFunc(append(m.listHeadSources(), asked...), next.hasGroupOf)
-			})
-		}
-		// The other depots are probably as overloaded, so compareSources asks them after a pause.
-		isDeferred := refusalCount >= c.GetCommittee().GetWeakQuorum() && targetCount == c.GetCommittee().GetWeakQuorum() && c.isDeferrable(ctx, m.heads) && len(m.listOverloadCandidates()) > 0
-		if index >= 0 && !isDeferred {
-			next, limits, ctx := idle[index], *m.limits, c.deferHandshakes(ctx, m.heads)
-			if targetCount == c.GetCommittee().GetWeakQuorum() { // A timeout would add a handshake as well.
+	// Among equal heads, that of the preferred source comes first and serves the further requests.
+	preference, slowFailureCounts := append(m.listHeadSources(), sources...), map[source]int{}
+	hasHead := func(store source) bool { return slices.ContainsFunc(m.listHeadSources(), store.hasGroupOf) }
+	var mutex sync.Mutex // It orders the reads of m in Ask and its changes.
+	result := hedge.Quorum[source, *candidate]{
+		Sources: sources, AnswerCount: missingCount, SpareCount: c.GetCommittee().GetMaxFaultyCount(),
+		AreSiblings: source.hasGroupOf,
+		Ask: func(ctx context.Context, asked source) (*candidate, error) {
+			mutex.Lock()
+			ctx, limits := c.deferHandshakes(ctx, m.heads), *m.limits
+			mutex.Unlock()
+			if targetCount == weakQuorum { // A timeout would add a handshake as well.
 				limits.stall = max(limits.stall, 2*c.getFailoverTimeout())
 			}
-			asked, idle = append(asked, next), slices.Delete(idle, index, index+1)
-			requests.Go(func() {
-				startTime := time.Now()
-				head, err := c.fetchHead(ctx, next, &limits, m.newHeadRequest(next, targetCount))
-				if err == nil {
-					head.requestDuration = time.Since(startTime)
+			return c.fetchHead(ctx, asked, &limits, m.newHeadRequest(asked, targetCount))
+		},
+		CanStart: func(next source, hasRoom bool, result *headResult) bool {
+			if slices.ContainsFunc(result.Open, next.hasGroupOf) {
+				hasRoom = slowFailureCounts[next.getGroup()] >= maxSlowStoreCount
+			}
+			// The other depots are probably as overloaded, so compareSources asks them after a pause.
+			isDeferred := refusalCount >= weakQuorum && targetCount == weakQuorum && c.isDeferrable(ctx, m.heads) &&
+				len(m.listOverloadCandidates()) > 0
+			return hasRoom && !hasHead(next) && !isDeferred
+		},
+		GetHedgeDelay: func(_ source, result *headResult) time.Duration {
+			delay := hedgeDelay * time.Duration(max(1, len(result.Answers)+len(result.Open)-missingCount))
+			if len(result.Answers) > 0 {
+				return max(delay, 3*result.Answers[0].Duration)
+			} else if countGroups(result.Open) >= weakQuorum {
+				return hedge.NoHedge
+			}
+			return delay
+		},
+		OnOutcome: func(ended *headOutcome) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if m.recordFailure(ctx, ended.Source, ended.Err); ended.Err == nil && fatalErr == nil {
+				ended.Value.requestDuration = ended.Duration
+				if fatalErr = m.addHead(ctx, ended.Value); fatalErr != nil {
+					cancel()
+				} else if !hasHead(ended.Source) {
+					ended.Err = ErrStale
 				}
-				results <- headResult{source: next, head: head, err: err, isSlow: time.Since(startTime) >= hedgeDelay}
-			})
-			continue
-		} else if len(asked) == 0 {
-			break
-		}
-		activeTimer := hedgeTimer
-		if !hasHead && countGroups(asked) >= c.GetCommittee().GetWeakQuorum() {
-			activeTimer = nil
-		}
-		select {
-		case <-activeTimer:
-			spareCount += c.GetCommittee().GetMaxFaultyCount()
-			hedgeTimer = time.After(hedgeDelay * time.Duration(spareCount))
-		case result := <-results:
-			if !slices.Contains(asked, result.source) {
-				continue
+			} else if getResponseCode(ended.Err) == protocol.CodeOverloaded {
+				refusalCount++
 			}
-			asked = slices.DeleteFunc(asked, func(other source) bool { return other == result.source })
-			if result.isSlow { // A stale head is a failure as well.
-				slowFailureCounts[result.source.getGroup()]++
+			if ended.Duration >= hedgeDelay {
+				slowFailureCounts[ended.Source.getGroup()]++
 			}
-			if result.err != nil {
-				if m.recordFailure(ctx, result.source, result.err); getResponseCode(result.err) == protocol.CodeOverloaded {
-					refusalCount++
-				}
-				continue
-			} else if err := m.addHead(ctx, result.head); err != nil {
-				return nil, err
-			}
-			if duration := result.head.requestDuration; activeTimer == nil {
-				hedgeTimer = time.After(max(hedgeDelay-duration, 2*duration))
-			}
-			hasHead = true
-			if slices.ContainsFunc(m.listHeadSources(), result.source.hasGroupOf) {
-				superseded = append(superseded, slices.DeleteFunc(slices.Clone(asked), func(other source) bool { return !other.hasGroupOf(result.source) })...)
-				asked = slices.DeleteFunc(asked, result.source.hasGroupOf)
-			}
-		}
-	}
+		},
+	}.Run(ctx)
 	slices.SortFunc(m.heads, func(a, b *candidate) int {
 		return slices.Index(preference, a.source) - slices.Index(preference, b.source)
 	})
-	for _, overtaken := range asked {
+	for _, overtaken := range slices.DeleteFunc(slices.Clone(result.Open), hasHead) {
 		c.sources.demoteSource(overtaken, c.getRoundPeriod())
 	}
-	return slices.Concat(idle, asked, superseded), nil
+	return append(result.Unasked, result.Open...), fatalErr
 }
 
 // newHeadRequest asks for the proof from base together with the head, which saves a request. For a
@@ -237,8 +217,9 @@ func (m *comparison) linkLargestHead(ctx context.Context) error {
 	return nil
 }
 
+// recordFailure ignores a nil err.
 func (m *comparison) recordFailure(ctx context.Context, failed source, err error) {
-	if ctx.Err() != nil {
+	if err == nil || ctx.Err() != nil {
 		return
 	}
 	m.failures = slices.DeleteFunc(m.failures, func(earlier error) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -82,20 +83,13 @@ func (m *comparison) hasAnswered(store source) bool {
 func (m *comparison) fetchAllHeads(ctx context.Context, sources []source, timeout time.Duration) (heads []*candidate) {
 	ctx, cancel := notify.WithActiveTimeout(ctx, timeout)
 	defer cancel()
-	results := make(chan headResult, len(sources))
-	for _, asked := range sources {
-		limits := *m.limits
-		go func() {
-			head, err := m.client.fetchHead(ctx, asked, &limits, m.newHeadRequest(asked, allSourcesCount))
-			results <- headResult{source: asked, head: head, err: err}
-		}()
-	}
-	for range sources {
-		if result := <-results; result.err != nil {
-			m.recordFailure(ctx, result.source, result.err)
-		} else {
-			heads = append(heads, result.head)
-		}
-	}
+	limits := *m.limits
+	heads, _ = hedge.Quorum[source, *candidate]{
+		Sources: sources, AnswerCount: len(sources),
+		Ask: func(ctx context.Context, asked source) (*candidate, error) {
+			return m.client.fetchHead(ctx, asked, &limits, m.newHeadRequest(asked, allSourcesCount))
+		},
+		OnOutcome: func(ended *headOutcome) { m.recordFailure(ctx, ended.Source, ended.Err) },
+	}.Run(ctx).ListValues()
 	return heads
 }

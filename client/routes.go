@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -121,33 +122,37 @@ func (c *Client) getHedgeDelay(asked routedSource) time.Duration {
 	return min(c.getFailoverTimeout(), maxCheckInHedgeDelay)
 }
 
-// askOverRoutes is askUntilQuorum that also records what the result shows about routes and stores. A failure without
+// askOverRoutes runs a hedge.Quorum, and records what the result shows about routes and stores. A failure without
 // TLS counts against a store only if that route has reached another one, and never as invalid data.
 func askOverRoutes[Value any](ctx context.Context, c *Client, sources []routedSource, answerCount int,
 	ask func(context.Context, routedSource) (Value, error),
-) quorumResult[routedSource, Value] {
+) *hedge.Result[routedSource, Value] {
 	// If a fleet left a proven route during a pause of the stores, its connections would then overload them.
 	connectionIndex := slices.IndexFunc(sources, func(next routedSource) bool { return next.route != routeDatagram })
-	getHedgeDelay := func(asked routedSource) time.Duration {
+	getHedgeDelay := func(asked routedSource, _ *hedge.Result[routedSource, Value]) time.Duration {
 		if connectionIndex > 0 && asked == sources[connectionIndex-1] && c.routes.areDatagramsProven() {
 			return min(c.getRoundPeriod(), idleConnectionTimeout)
 		}
 		return c.getHedgeDelay(asked)
 	}
-	result := askUntilQuorum(ctx, c.GetCommittee(), sources, answerCount, getHedgeDelay, ask)
+	result := hedge.Quorum[routedSource, Value]{
+		Sources: sources, Ask: ask, AnswerCount: answerCount, GetHedgeDelay: getHedgeDelay,
+		SpareCount:  min(answerCount, c.GetCommittee().GetMaxFaultyCount()),
+		AreSiblings: func(a, b routedSource) bool { return a.hasGroupOf(b.source) },
+	}.Run(ctx)
 	if ctx.Err() != nil {
 		return result
 	}
 	var hasWorked, hasFailed [routeTLS + 1]bool
-	for _, answer := range result.answers {
-		hasWorked[answer.source.route] = true
+	for _, answer := range result.Answers {
+		hasWorked[answer.Source.route] = true
 	}
-	for _, failure := range result.failures {
-		if hasFailed[failure.source.route] = true; failure.source.route != routeTLS && hasWorked[failure.source.route] {
-			c.sources.penalizeSource(failure.source.source, false, c.getRoundPeriod())
+	for _, failure := range result.Failures {
+		if hasFailed[failure.Source.route] = true; failure.Source.route != routeTLS && hasWorked[failure.Source.route] {
+			c.sources.penalizeSource(failure.Source.source, false, c.getRoundPeriod())
 		}
 	}
-	for _, late := range result.overtaken {
+	for _, late := range result.Open {
 		if hasFailed[late.route] = true; hasWorked[late.route] {
 			c.sources.demoteSource(late.source, c.getRoundPeriod())
 		}

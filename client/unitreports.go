@@ -6,11 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
-	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -30,18 +29,18 @@ func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUn
 		}, httpapi.MaxProofSize)
 	}
 	// A report is not urgent, so only a failure adds a handshake.
-	getHedgeDelay := func(source) time.Duration { return math.MaxInt64 }
-	result := askUntilQuorum(ctx, c.GetCommittee(), sources, c.GetCommittee().GetWeakQuorum(), getHedgeDelay, submit)
-	if len(result.answers) == c.GetCommittee().GetWeakQuorum() {
+	answerCount := c.GetCommittee().GetWeakQuorum()
+	result := hedge.Quorum[source, []byte]{Sources: sources, Ask: submit, AnswerCount: answerCount}.Run(ctx)
+	if len(result.Answers) == answerCount {
 		return nil
 	} else if ctx.Err() != nil {
 		return newCancellationError(ctx, "submit the unit report")
 	}
 	var failures []error
 	var formatErr error
-	for _, failure := range result.failures {
-		failures = append(failures, failure.err)
-		if code := protocol.GetErrorCode(failure.err); code == protocol.CodeMalformed || code == protocol.CodeTooLarge {
+	for _, failure := range result.Failures {
+		failures = append(failures, failure.Err)
+		if code := protocol.GetErrorCode(failure.Err); code == protocol.CodeMalformed || code == protocol.CodeTooLarge {
 			formatErr = ErrReportFormat
 		}
 	}

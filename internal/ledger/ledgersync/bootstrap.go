@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -17,11 +18,7 @@ func (s *sources) findBootstrapStores(ctx context.Context) {
 		return
 	}
 	defer func() { s.nextBootstrapTime = time.Now().Add(bootstrapInterval) }()
-	var validators []remoteSource
-	for _, target := range s.options.BootstrapValidators {
-		validators = append(validators, remoteSource{target.Key, target})
-	}
-	s.bootstrapStores, _ = collectResults(ctx, 0, validators, len(validators), func(ctx context.Context, target transport.Target) (remoteSource, error) {
+	fetchStore := func(ctx context.Context, target transport.Target) (remoteSource, error) {
 		endpoints, err := fetchProof[protocol.Endpoints](ctx, s.client, target, httpapi.PathValidatorEndpoints)
 		if err == nil {
 			err = endpoints.Validate()
@@ -30,7 +27,9 @@ func (s *sources) findBootstrapStores(ctx context.Context) {
 			return remoteSource{}, err
 		}
 		return remoteSource{target.Key, selectStore(endpoints)}, nil
-	}) // A later step asks again.
+	}
+	// A later step asks again after a failure.
+	s.bootstrapStores, _ = hedge.AskAll(ctx, s.options.BootstrapValidators, fetchStore).ListValues()
 }
 
 func selectStore(endpoints *protocol.Endpoints) transport.Target {

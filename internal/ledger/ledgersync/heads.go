@@ -21,7 +21,7 @@ type verifiedHead struct {
 
 // fetchLargestHead compares the heads of three stores, of which one is honest, or of all that answer.
 func (s *sources) fetchLargestHead(ctx context.Context, stores []remoteSource) (*verifiedHead, error) {
-	heads, err := collectResults(ctx, s.getCommittee().GetMaxFaultyCount(), stores, s.getCommittee().GetWeakQuorum(), s.fetchHead)
+	heads, err := collectResults(ctx, s, stores, s.getCommittee().GetWeakQuorum(), s.fetchHead)
 	if len(heads) == 0 {
 		return nil, fmt.Errorf("no store returned a valid head; last error: %w", err)
 	}

@@ -212,7 +212,7 @@ func (l *snapshotLoader) copyObject(ctx context.Context, hash protocol.Hash) ([]
 func (l *snapshotLoader) fetchLargeObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, largeObjectTimeout)
 	defer cancel()
-	bodies, err := collectResults(ctx, l.sources.getCommittee().GetMaxFaultyCount(), l.stores, 1, func(ctx context.Context, target transport.Target) ([]byte, error) {
+	bodies, err := collectResults(ctx, l.sources, l.stores, 1, func(ctx context.Context, target transport.Target) ([]byte, error) {
 		body, err := l.sources.client.Fetch(ctx, target, transport.Request{Path: httpapi.FormatObjectPath(hash)}, protocol.MaxObjectSize)
 		if err != nil {
 			return nil, err

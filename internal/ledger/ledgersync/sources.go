@@ -9,10 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
@@ -120,34 +117,15 @@ func (s *sources) tryTargets(ctx context.Context, remotes []remoteSource, attemp
 	return cmp.Or(ctx.Err(), err)
 }
 
-// collectResults calls fetch for remotes in order, until resultCount calls have succeeded. spareCount
-// additional calls run concurrently, so that as many hostile depots delay nothing. lastErr is the last failure.
-func collectResults[T any](ctx context.Context, spareCount int, remotes []remoteSource, resultCount int,
+// collectResults calls fetch for remotes in order, until resultCount calls have succeeded. f further calls run
+// concurrently, so that hostile depots delay nothing. lastErr is the last failure.
+func collectResults[T any](ctx context.Context, s *sources, remotes []remoteSource, resultCount int,
 	fetch func(context.Context, transport.Target) (T, error),
 ) (results []T, lastErr error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var mutex sync.Mutex
-	var requests errgroup.Group
-	requests.SetLimit(resultCount + spareCount)
-	for _, remote := range remotes {
-		requests.Go(func() error {
-			result, err := fetch(ctx, remote.target)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				lastErr = err
-				return nil
-			}
-			results = append(results, result)
-			if len(results) == resultCount {
-				cancel()
-			}
-			return nil
-		})
-	}
-	_ = requests.Wait() // No function returns an error.
-	return results, lastErr
+	return hedge.Quorum[remoteSource, T]{
+		Sources: remotes, AnswerCount: resultCount, SpareCount: s.getCommittee().GetMaxFaultyCount(),
+		Ask: func(ctx context.Context, remote remoteSource) (T, error) { return fetch(ctx, remote.target) },
+	}.Run(ctx).ListValues()
 }
 
 // fetchSmallBody passes the body of path from one of remotes to accept, until that succeeds.
@@ -245,7 +223,7 @@ func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blo
 		return nil
 	}
 	var validators []remoteSource
-	for _, depot := range s.options.DB.GetRoster() {
+	for _, depot := range s.options.DB.GetRoster().All() {
 		validators = append(validators, remoteSource{depot.ValidatorKey, transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey)})
 	}
 	path := httpapi.FormatFeedPath(start)

@@ -38,7 +38,7 @@ func (s *Syncer) appendStoredBlocks(ctx context.Context) (hasAppended bool, _ er
 		return s.db.GetSize() > size, err
 	}
 	// Hostile validators can withhold their signatures from the checkpoints of committed blocks.
-	chunks, err := collectResults(ctx, s.sources.getCommittee().GetMaxFaultyCount(), stores, 1, func(ctx context.Context, target transport.Target) (chunk []*protocol.CommittedBlock, _ error) {
+	chunks, err := collectResults(ctx, s.sources, stores, 1, func(ctx context.Context, target transport.Target) (chunk []*protocol.CommittedBlock, _ error) {
 		err := s.sources.downloadBlocks(ctx, target, httpapi.FormatCommitsPath(size), size, protocol.MaxLogSize, httpapi.ReadBlock,
 			func(blocks []*protocol.CommittedBlock) error {
 				chunk = blocks
