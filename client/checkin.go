@@ -31,6 +31,7 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 	}
 	var checkInTime protocol.Timestamp
 	var isInOutage bool
+	comparisons := postponement{spreadCount: 1, timeout: c.getFailoverTimeout()}
 	expectsPrefetch := c.isLikelySampledAfterNext(view.GetState())
 	return c.syncUntilRound(ctx, afterRound, func(ctx context.Context, afterRound uint64) (*SyncResult, error) {
 		config, err := c.GetConfig(ctx, view.GetState().Config)
@@ -59,13 +60,19 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		if !isInOutage {
 			c.routes.presumeDatagrams()
 		}
+		startTime, isAfterOutage := time.Now(), isInOutage
 		head, err := c.fetchCheckInHead(ctx, isInOutage)
 		if isInOutage = err != nil; isInOutage {
 			return nil, err
 		}
-		result, err := c.adoptCheckInHead(ctx, head, afterRound)
+		nextTime := c.findNextCheckInTime(checkInTime, period, period/10)
+		result, err := comparisons.adoptUnlessPostponed(ctx, c, head, afterRound, nextTime, isAfterOutage,
+			time.Since(startTime))
 		if err != nil {
 			return nil, err
+		} else if result == nil {
+			checkInTime = nextTime
+			return &SyncResult{}, nil
 		}
 		last := &result.View.Head.Last
 		c.checkInClock.observeBlock(last.Header.Time, time.Now(), last.State.TimeOffset != view.GetState().TimeOffset)
@@ -73,16 +80,17 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 			c.isCheckInClockProvisional.Store(false)
 		}
 		if !isEarly {
-			checkInTime = c.findNextCheckInTime(checkInTime, period)
+			checkInTime = c.findNextCheckInTime(checkInTime, period, period/2)
 		}
 		return result, nil
 	})
 }
 
-// findNextCheckInTime adds periods to checkInTime until it is more than half a period ahead. Deadlines stay on
+// findNextCheckInTime adds periods to checkInTime until it is more than minDelay ahead. Deadlines stay on
 // their grid while rounds stall, so the same offset suits any later round.
-func (c *Client) findNextCheckInTime(checkInTime protocol.Timestamp, period protocol.Milliseconds) protocol.Timestamp {
-	if lateness := protocol.NewMilliseconds(-c.checkInClock.getTimeUntil(checkInTime)) + period/2; lateness >= 0 {
+func (c *Client) findNextCheckInTime(checkInTime protocol.Timestamp, period, minDelay protocol.Milliseconds,
+) protocol.Timestamp {
+	if lateness := protocol.NewMilliseconds(-c.checkInClock.getTimeUntil(checkInTime)) + minDelay; lateness >= 0 {
 		return checkInTime.Add((lateness/period + 1) * period)
 	}
 	return checkInTime
