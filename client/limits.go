@@ -42,6 +42,12 @@ const (
 	// plainTimeoutFactor times the failover timeout lets a returning unit ask every depot by datagram, and then
 	// gives busy stores two timeouts for their plain responses.
 	plainTimeoutFactor = 3
+	// maxStorePause is the silence of a proven datagram route after which a unit presumes a firewall.
+	maxStorePause = 3 * maxFailoverTimeout
+	// After an outage or a slow check-in, one in comparisonSpreadCount idle units compares depots over TLS in each
+	// period. After a failed comparison, one in retrySpreadCount does, or those that time out would keep stores overloaded.
+	comparisonSpreadCount = 4
+	retrySpreadCount      = 16
 	// A blocked route is tried again after 4, 16 and then every 64 round periods.
 	maxRoutePauseQuadruplings = 3
 	// penaltyPeriods is the number of round periods for which a source comes last after a

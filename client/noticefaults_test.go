@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,5 +103,38 @@ func TestReturningUnitReachesTLSDespitePlainFaults(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Blocked datagrams look like paused stores, which must get no connections from the whole fleet.
+func TestFirstCheckInAfterDatagramsAreBlockedIsPrompt(t *testing.T) {
+	const maxDuration, maxLikelySampledDuration = 18 * time.Second, 5 * time.Second
+	var seenLikelySampled, seenOther bool
+	for skippedKeyCount := 0; !seenLikelySampled || !seenOther; skippedKeyCount++ {
+		runUnitAfter(t, protocol.LatestVersion, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
+			u.hasDatagrams.Store(true)
+			u.advanceTime(10 * time.Second) // A block reveals a seed.
+			state := testutil.RequireValue(u.Sync(t.Context())).View.GetState()
+			if state.IsSampledNext(u.key) { // It polls instead.
+				return
+			}
+			isLikelySampled := protocol.ComputeSampleScore(state.RevealedSeed, u.key).Compare(state.NextSampleThreshold) <= 0
+			seenLikelySampled, seenOther = seenLikelySampled || isLikelySampled, seenOther || !isLikelySampled
+			var datagramTime, fallbackTime atomic.Pointer[time.Time]
+			setDatagramFaults(u.network.Stores[:], func([]byte) [][]byte {
+				datagramTime.CompareAndSwap(nil, new(time.Now()))
+				return nil
+			})
+			setFaults(u.network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				fallbackTime.CompareAndSwap(nil, new(time.Now()))
+				honest.ServeHTTP(writer, request)
+			})
+			u.advanceTime(period * 19 / 10)
+			u.requireRound(t, 3)
+			duration := fallbackTime.Load().Sub(*datagramTime.Load())
+			if duration > maxDuration || isLikelySampled && duration > maxLikelySampledDuration {
+				t.Errorf("with isLikelySampled %t, the first request over HTTP follows after %v", isLikelySampled, duration)
+			}
+		})
 	}
 }

@@ -127,11 +127,13 @@ func (c *Client) getHedgeDelay(asked routedSource) time.Duration {
 func askOverRoutes[Value any](ctx context.Context, c *Client, sources []routedSource, answerCount int,
 	ask func(context.Context, routedSource) (Value, error),
 ) *hedge.Result[routedSource, Value] {
-	// If a fleet left a proven route during a pause of the stores, its connections would then overload them.
+	// If a fleet left a proven route during a pause of the stores, its connections would then overload them. A unit
+	// that will probably be sampled has no time for that, and opens connections soon anyway.
 	connectionIndex := slices.IndexFunc(sources, func(next routedSource) bool { return next.route != routeDatagram })
 	getHedgeDelay := func(asked routedSource, _ *hedge.Result[routedSource, Value]) time.Duration {
-		if connectionIndex > 0 && asked == sources[connectionIndex-1] && c.routes.areDatagramsProven() {
-			return min(c.getRoundPeriod(), idleConnectionTimeout)
+		if connectionIndex > 0 && asked == sources[connectionIndex-1] && c.routes.areDatagramsProven() &&
+			!c.isLikelySampledAfterNext(c.GetView().GetState()) {
+			return min(c.getRoundPeriod(), maxStorePause)
 		}
 		return c.getHedgeDelay(asked)
 	}
