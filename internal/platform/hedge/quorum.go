@@ -107,7 +107,8 @@ func (q Quorum[Source, Value]) Run(ctx context.Context) *Result[Source, Value] {
 		case startTime = <-hedgeTimer:
 			spareCount += q.SpareCount
 		case ended := <-outcomes:
-			result.Open = slices.DeleteFunc(result.Open, func(other Source) bool { return other == ended.Source })
+			index := slices.Index(result.Open, ended.Source)
+			result.Open = slices.Delete(result.Open, index, index+1)
 			if hasAnswered(ended.Source) {
 				continue
 			} else if q.OnOutcome != nil {

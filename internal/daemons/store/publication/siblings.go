@@ -2,11 +2,13 @@ package publication
 
 import (
 	"context"
-	"sync"
+	"fmt"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,32 +17,23 @@ import (
 // each other's sums without signatures.
 
 // fetchRunningSums returns the running sums that live siblings send within siblingTimeout.
-func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.DepotSet) (parts []runningsums.Sum) {
+func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.DepotSet) []runningsums.Sum {
 	ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
 	defer cancel()
-	var mutex sync.Mutex
-	var requests sync.WaitGroup
-	for _, store := range a.config.Peers.ListStores(a.self.DepotIndex) {
-		if a.config.Peers.IsSelf(store) || !a.config.Peers.IsLive(store) {
-			continue
+	siblings := slices.DeleteFunc(slices.Clone(a.config.Peers.ListStores(a.self.DepotIndex)), func(store peers.Peer) bool {
+		return a.config.Peers.IsSelf(store) || !a.config.Peers.IsLive(store)
+	})
+	parts, err := hedge.AskAll(ctx, siblings, func(ctx context.Context, store peers.Peer) (runningsums.Sum, error) {
+		body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "running-sums", holders))
+		if err != nil {
+			return runningsums.Sum{}, fmt.Errorf("store %s: %w", store.Name, err)
 		}
-		requests.Go(func() {
-			var part runningsums.Sum
-			body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "running-sums", holders))
-			if err == nil {
-				part, err = runningsums.DecodeSum(body)
-			}
-			if err != nil {
-				a.config.Logger.Debug("running sum of a sibling is unavailable", "store", store.Name, "error", err)
-			} else if len(part.Members) > 0 {
-				mutex.Lock()
-				defer mutex.Unlock()
-				parts = append(parts, part)
-			}
-		})
+		return runningsums.DecodeSum(body)
+	}).ListValues()
+	if err != nil {
+		a.config.Logger.Debug("running sum of a sibling is unavailable", "error", err)
 	}
-	requests.Wait()
-	return parts
+	return slices.DeleteFunc(parts, func(part runningsums.Sum) bool { return len(part.Members) == 0 })
 }
 
 func (a *aggregation) fetchFromSibling(ctx context.Context, store peers.Peer, path string) ([]byte, error) {

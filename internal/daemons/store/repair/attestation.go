@@ -3,9 +3,9 @@ package repair
 import (
 	"context"
 	"path"
-	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -28,28 +28,29 @@ const maxEncodedUintSize = 9
 // queryAttestedRound returns the greatest round of task that five depots attest. It returns as soon
 // as that reaches sufficientRound, so that a silent depot delays nothing.
 func (r *Repairer) queryAttestedRound(ctx context.Context, task protocol.TaskName, sufficientRound uint64) uint64 {
-	var requests sync.WaitGroup
-	defer requests.Wait()
+	committee := r.config.Peers.GetCommittee()
+	return r.queryQuorum(ctx, r.config.Peers.ListAllStores(), committee.GetQuorum(), sufficientRound,
+		func(ctx context.Context, store peers.Peer) uint64 { return r.queryStoredRound(ctx, task, store) })
+}
+
+// queryQuorum returns the greatest value that the answers of depotCount depots reach, as soon as that is sufficientValue.
+func (r *Repairer) queryQuorum(ctx context.Context, stores []peers.Peer, depotCount int, sufficientValue uint64,
+	queryStore func(context.Context, peers.Peer) uint64,
+) (value uint64) {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
-	type answer struct {
-		depotIndex int
-		round      uint64
-	}
-	stores := r.config.Peers.ListAllStores()
-	answers := make(chan answer, len(stores))
-	for _, store := range stores {
-		requests.Go(func() { answers <- answer{store.DepotIndex, r.queryStoredRound(ctx, task, store)} })
-	}
-	var rounds [protocol.MaxDepotCount]uint64
-	var attestedRound uint64
-	committee := r.config.Peers.GetCommittee()
-	for remainingCount := len(stores); remainingCount > 0 && attestedRound < sufficientRound; remainingCount-- {
-		next := <-answers
-		rounds[next.depotIndex] = max(rounds[next.depotIndex], next.round)
-		attestedRound = protocol.SelectGreatest(committee, rounds, committee.GetQuorum())
-	}
-	return attestedRound
+	var values [protocol.MaxDepotCount]uint64
+	hedge.Quorum[peers.Peer, uint64]{
+		Sources: stores, AnswerCount: len(stores),
+		Ask: func(ctx context.Context, store peers.Peer) (uint64, error) { return queryStore(ctx, store), nil },
+		OnOutcome: func(ended *hedge.Outcome[peers.Peer, uint64]) {
+			values[ended.Source.DepotIndex] = max(values[ended.Source.DepotIndex], ended.Value)
+			if value = protocol.SelectGreatest(r.config.Peers.GetCommittee(), values, depotCount); value >= sufficientValue {
+				cancel()
+			}
+		},
+	}.Run(ctx)
+	return value
 }
 
 // queryStoredRound returns zero if store gives no valid answer.

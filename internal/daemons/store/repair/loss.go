@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -149,19 +150,16 @@ func (r *Repairer) queryPresence(ctx context.Context, stores []peers.Peer, id co
 	if !id.isBlob() {
 		path, denials = modelsync.FormatModelFilePath(id.modelFile), append(denials, protocol.CodeNotYetAvailable, protocol.CodeExpired)
 	}
-	answers := make([]presence, len(stores)+1)
-	var requests sync.WaitGroup
-	for index, store := range stores {
-		requests.Go(func() {
-			if _, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Method: http.MethodHead, Path: path}, 0); err == nil {
-				answers[index] = presenceClaimed
-			} else if !slices.Contains(denials, protocol.GetErrorCode(err)) {
-				answers[index] = presenceUnknown
-			}
-		})
-	}
-	requests.Wait()
-	return slices.Max(answers)
+	request := transport.Request{Method: http.MethodHead, Path: path}
+	answers, _ := hedge.AskAll(ctx, stores, func(ctx context.Context, store peers.Peer) (presence, error) {
+		if _, err := r.config.Peers.Fetch(ctx, store, peers.Control, request, 0); err == nil {
+			return presenceClaimed, nil
+		} else if slices.Contains(denials, protocol.GetErrorCode(err)) {
+			return presenceDenied, nil
+		}
+		return presenceUnknown, nil
+	}).ListValues()
+	return slices.Max(append(answers, presenceDenied))
 }
 
 func hashFormerStores(stores []ledgerdb.FormerStore) protocol.Hash {
@@ -253,22 +251,7 @@ func (r *Repairer) queryHeight(ctx context.Context, stores []peers.Peer) uint64 
 
 // queryWeakQuorum returns the greatest value that the answers of f + 1 depots reach, of which one is honest.
 func (r *Repairer) queryWeakQuorum(ctx context.Context, stores []peers.Peer, queryStore func(context.Context, peers.Peer) uint64) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
-	defer cancel()
-	var values [protocol.MaxDepotCount]uint64
-	var mutex sync.Mutex
-	var requests sync.WaitGroup
-	for _, store := range stores {
-		requests.Go(func() {
-			value := queryStore(ctx, store)
-			mutex.Lock()
-			defer mutex.Unlock()
-			values[store.DepotIndex] = max(values[store.DepotIndex], value)
-		})
-	}
-	requests.Wait()
-	committee := r.config.Peers.GetCommittee()
-	return protocol.SelectGreatest(committee, values, committee.GetWeakQuorum())
+	return r.queryQuorum(ctx, stores, r.config.Peers.GetCommittee().GetWeakQuorum(), math.MaxUint64, queryStore)
 }
 
 // isDeletedByEarlierReleases reports whether the state has expired the content. For a blob, this store must
