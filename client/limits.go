@@ -45,7 +45,7 @@ const (
 	// maxStorePause is the silence of a proven datagram route after which a unit presumes a firewall.
 	maxStorePause = 3 * maxFailoverTimeout
 	// After an outage or a slow check-in, one in comparisonSpreadCount idle units compares depots over TLS in each
-	// period. After a failed comparison, one in retrySpreadCount does, or those that time out would keep stores overloaded.
+	// period. After a failed comparison, one in retrySpreadCount does, or those that time out would prolong the overload.
 	comparisonSpreadCount = 4
 	retrySpreadCount      = 16
 	// A blocked route is tried again after 4, 16 and then every 64 round periods.

@@ -108,18 +108,23 @@ func TestReturningUnitReachesTLSDespitePlainFaults(t *testing.T) {
 
 // Blocked datagrams look like paused stores, which must get no connections from the whole fleet.
 func TestFirstCheckInAfterDatagramsAreBlockedIsPrompt(t *testing.T) {
-	const maxDuration, maxLikelySampledDuration = 18 * time.Second, 5 * time.Second
-	var seenLikelySampled, seenOther bool
-	for skippedKeyCount := 0; !seenLikelySampled || !seenOther; skippedKeyCount++ {
-		runUnitAfter(t, protocol.LatestVersion, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
+	for isLikelySampled, maxDuration := range map[bool]time.Duration{false: 18 * time.Second, true: 5 * time.Second} {
+		runUnit(t, protocol.LatestVersion, false, func(t *testing.T, u *runningUnit) {
 			u.hasDatagrams.Store(true)
-			u.advanceTime(10 * time.Second) // A block reveals a seed.
-			state := testutil.RequireValue(u.Sync(t.Context())).View.GetState()
-			if state.IsSampledNext(u.key) { // It polls instead.
-				return
+			waitForCheckIn := func() *protocol.State {
+				for len(u.results) == 0 {
+					u.advanceTime(period / 20)
+				}
+				defer u.checkInAgain(t)
+				return (<-u.results).View.GetState()
 			}
-			isLikelySampled := protocol.ComputeSampleScore(state.RevealedSeed, u.key).Compare(state.NextSampleThreshold) <= 0
-			seenLikelySampled, seenOther = seenLikelySampled || isLikelySampled, seenOther || !isLikelySampled
+			for state := waitForCheckIn(); ; state = waitForCheckIn() {
+				score := protocol.ComputeSampleScore(state.RevealedSeed, u.key)
+				if state.RevealedSeed != (protocol.Hash{}) && !state.IsSampledNext(u.key) &&
+					(score.Compare(state.NextSampleThreshold) <= 0) == isLikelySampled {
+					break
+				}
+			}
 			var datagramTime, fallbackTime atomic.Pointer[time.Time]
 			setDatagramFaults(u.network.Stores[:], func([]byte) [][]byte {
 				datagramTime.CompareAndSwap(nil, new(time.Now()))
@@ -129,10 +134,8 @@ func TestFirstCheckInAfterDatagramsAreBlockedIsPrompt(t *testing.T) {
 				fallbackTime.CompareAndSwap(nil, new(time.Now()))
 				honest.ServeHTTP(writer, request)
 			})
-			u.advanceTime(period * 19 / 10)
-			u.requireRound(t, 3)
-			duration := fallbackTime.Load().Sub(*datagramTime.Load())
-			if duration > maxDuration || isLikelySampled && duration > maxLikelySampledDuration {
+			waitForCheckIn()
+			if duration := fallbackTime.Load().Sub(*datagramTime.Load()); duration > maxDuration {
 				t.Errorf("with isLikelySampled %t, the first request over HTTP follows after %v", isLikelySampled, duration)
 			}
 		})

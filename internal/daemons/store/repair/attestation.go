@@ -33,7 +33,7 @@ func (r *Repairer) queryAttestedRound(ctx context.Context, task protocol.TaskNam
 		func(ctx context.Context, store peers.Peer) uint64 { return r.queryStoredRound(ctx, task, store) })
 }
 
-// queryQuorum returns the greatest value that the answers of depotCount depots reach, as soon as that is sufficientValue.
+// queryQuorum returns the greatest value that depotCount depots reach, at once if that is sufficientValue.
 func (r *Repairer) queryQuorum(ctx context.Context, stores []peers.Peer, depotCount int, sufficientValue uint64,
 	queryStore func(context.Context, peers.Peer) uint64,
 ) (value uint64) {
