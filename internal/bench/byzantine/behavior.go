@@ -103,6 +103,8 @@ const (
 	ConnectionFlood Behavior = "connection_flood"
 	// RequestFlood sends up to 400 requests a second to each store, half of them signed.
 	RequestFlood Behavior = "request_flood"
+	// PrefetchFlood repeats signed prefetches of the whole copy at each store, from every unit of the next sample.
+	PrefetchFlood Behavior = "prefetch_flood"
 )
 
 // The effects of the Conditions that are not malicious. They are counted like behaviors.
@@ -122,7 +124,7 @@ var (
 	// TunedBehaviors would only weaken a mix of DepotBehaviors, with which they take turns, so a fault must name them.
 	TunedBehaviors = []Behavior{ThrottleBarely, StallLast}
 	UnitBehaviors  = []Behavior{
-		CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood,
+		CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood, PrefetchFlood,
 	}
 )
 

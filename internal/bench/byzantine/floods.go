@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"sync"
 
 	"github.com/ciderlane/fedledger/client"
@@ -64,4 +65,21 @@ func (a *attacker) floodRequests(ctx context.Context, view *client.View, depotIn
 		})
 	}
 	workers.Wait()
+}
+
+// floodPrefetches repeats the prefetch of a whole copy from the opening until ctx ends.
+func (a *attacker) floodPrefetches(ctx context.Context, view *client.View, depotIndex int, key *protocol.PrivateKey) {
+	target := a.getTarget(depotIndex)
+	authorization := protocol.AuthorizeDownload(a.Network.ID, key, view.GetRound().Number+1, target.Key)
+	for notify.WaitForDuration(ctx, floodRequestInterval) == nil {
+		response, err := a.http.Send(ctx, target, transport.Request{
+			Path:   httpapi.FormatModelPath(view.GetTrainingFile().Hash),
+			Header: http.Header{httpapi.HeaderSampledUnit: {httpapi.FormatHeaderValue(authorization)}},
+		})
+		if err == nil {
+			a.Activations.record(PrefetchFlood)
+			_, _ = io.Copy(io.Discard, response.Body) // The next request follows in any case.
+			_ = response.Body.Close()
+		}
+	}
 }

@@ -99,6 +99,11 @@ func (a *attacker) attackRound(ctx context.Context, view *client.View) []attempt
 		if slices.Contains(a.Behaviors, ConnectionFlood) {
 			group.Go(func() { a.floodConnections(ctx, view, depotIndex) })
 		}
+		for _, key := range a.Keys {
+			if slices.Contains(a.Behaviors, PrefetchFlood) && view.GetState().IsSampledNext(key.GetPublicKey()) {
+				group.Go(func() { a.floodPrefetches(ctx, view, depotIndex, key) })
+			}
+		}
 		if slices.Contains(a.Behaviors, RequestFlood) {
 			group.Go(func() { a.floodRequests(ctx, view, depotIndex, append(slices.Clip(keys), a.Keys...)[0]) })
 		}

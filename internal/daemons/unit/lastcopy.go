@@ -32,10 +32,10 @@ func (f copyFile) WriteCopy(data []byte) error {
 	return err
 }
 
-// prefetchCopy is training.CopyCache.Prefetch within the monthly limit. It never takes the bytes of the round itself.
+// prefetchCopy is training.CopyCache.Prefetch within the monthly limit.
 func (d *Daemon) prefetchCopy(ctx context.Context) error {
 	file, isDue := d.copies.SelectPrefetchFile()
-	if !isDue || d.client.GetView().GetState().Units == d.refusingRegistry {
+	if !isDue || ctx.Err() != nil || d.client.GetView().GetState().Units == d.refusingRegistry {
 		return nil
 	}
 	config, err := d.client.GetConfig(ctx, file.Config)
@@ -43,7 +43,8 @@ func (d *Daemon) prefetchCopy(ctx context.Context) error {
 		return err
 	}
 	_, size, _ := aggregate.GetFileSizes(&config.Schema)
-	if !d.quota.hasCapacityFor(2*size + config.Schema.GetBlobSize() + maxHedgeBytes + protocolOverheadBytes) {
+	// A prefetch adds to the bytes of a round, so it must not cost this or a later round of the month.
+	if !d.quota.hasCapacityFor(max(2*size+config.Schema.GetBlobSize()+maxHedgeBytes, d.quota.getLaterDaysShare())) {
 		return errMonthlyLimit
 	}
 	if err = d.reserveBytes(size); err == nil {

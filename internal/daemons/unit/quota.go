@@ -3,6 +3,7 @@ package unit
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -106,6 +107,14 @@ func (q *quota) observeTime(now time.Time) {
 // hasCapacityFor reports whether payloadBytes and their overhead fit in the month.
 func (q *quota) hasCapacityFor(payloadBytes int) bool {
 	return q.limit == 0 || q.getUsage().Bytes+uint64(payloadBytes)+protocolOverheadBytes <= q.limit
+}
+
+// getLaterDaysShare returns the part of the limit that an even use leaves for the time from tomorrow to the next month.
+func (q *quota) getLaterDaysShare() int {
+	usage := q.getUsage()
+	end := usage.getNextMonthStart()
+	fraction := float64(end.AddDate(0, 0, -1).Sub(usage.BlockTime.ToTime())) / float64(end.Sub(end.AddDate(0, -1, 0)))
+	return int(min(max(0, fraction)*float64(q.limit), math.MaxInt32))
 }
 
 // reserveBytes counts payloadBytes as used until the step ends, if they fit beside hedgeBytes.

@@ -2,6 +2,7 @@ package wholesystem
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,11 +15,13 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/bench/shaping"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 )
 
@@ -39,6 +42,10 @@ type DaemonReport struct {
 	StartCount int
 	// ReceiptRounds holds the round of each receipt that the daemon's client verified.
 	ReceiptRounds []uint64
+	// LostCopyRounds holds each round before which Options.DaemonLinkMbits has deleted the daemon's copy.
+	LostCopyRounds []uint64
+	// InvalidResponseCount counts the responses that failed its verification.
+	InvalidResponseCount int
 }
 
 // startDaemons runs the unit daemons until stop is called.
@@ -74,6 +81,12 @@ func (s *system) runDaemon(ctx context.Context, daemonIndex, unitIndex int, obse
 	report.StartCount++
 	p := s.newProcess(name, filepath.Join(s.root.Directory, name+"-data"), report.StartCount%2 == 0)
 	host := p.getHost(netip.AddrFrom4([4]byte{127, 2, byte(daemonIndex >> 8), byte(daemonIndex)}))
+	key, stack := devnet.DeriveUnitKey(s.root.Seed, unitIndex), transport.Stack{Dial: host.OpenConnection}
+	if s.options.DaemonLinkMbits > 0 {
+		link := shaping.NewLink(0)
+		link.SetRate(s.options.DaemonLinkMbits)
+		stack = link.WrapStack(stack)
+	}
 	var eventMutex sync.Mutex
 	random := s.newRandom(name+"/faults", p.id)
 	onEvent := func(event client.Event) {
@@ -85,16 +98,27 @@ func (s *system) runDaemon(ctx context.Context, daemonIndex, unitIndex int, obse
 		observe(event)
 		if event.Kind == client.EventReceipt {
 			report.ReceiptRounds = append(report.ReceiptRounds, event.Round)
+		} else if event.Kind == client.EventHead && s.options.DaemonLinkMbits > 0 {
+			state, unitKey := &event.Head.Last.State, key.GetPublicKey()
+			nextRound := state.Round.Number + 1
+			_, err := p.disk.Stat(filepath.Join(p.dataDirectory, "model.safetensors")) // The first one precedes a prefetch.
+			if err == nil && state.IsSampledNext(unitKey) && !state.Round.IsSampled(unitKey) &&
+				!slices.Contains(report.LostCopyRounds, nextRound) {
+				report.LostCopyRounds = append(report.LostCopyRounds, nextRound)
+				_ = p.disk.Remove(filepath.Join(p.dataDirectory, "last-copy.bin")) // It may be missing.
+			}
+		} else if errors.Is(event.Err, client.ErrVerification) {
+			report.InvalidResponseCount++
 		}
 		isBeforeWrite := slices.Contains(eventsBeforeWrites, event.Kind)
-		if daemonIndex > 0 && isBeforeWrite && random.Float64() < crashProbability {
+		if daemonIndex > 0 && s.options.DaemonLinkMbits == 0 && isBeforeWrite && random.Float64() < crashProbability {
 			p.endAtRandom(random)
 		}
 	}
 	err = p.start(func(ctx context.Context, log *os.File) error {
 		instance, err := unit.New(unit.Config{
-			Network: network, FS: p.disk, Directory: p.dataDirectory, Key: devnet.DeriveUnitKey(s.root.Seed, unitIndex),
-			Trainer: randomTrainer{}, DialContext: host.OpenConnection, DialDatagram: host.OpenConnection,
+			Network: network, FS: p.disk, Directory: p.dataDirectory, Key: key,
+			Trainer: randomTrainer{}, DialContext: stack.Dial, DialDatagram: host.OpenConnection,
 			Observer: onEvent,
 			Logger:   slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 		})

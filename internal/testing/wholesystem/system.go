@@ -50,6 +50,9 @@ type Options struct {
 	// DaemonCount real unit daemons take part beside the fleet, on cellular links. All but the first are
 	// stopped, killed or lose power about every third round.
 	DaemonCount int
+	// DaemonLinkMbits, unless zero, limits the link of each daemon. Instead of crashing, a daemon then loses its
+	// copy of the model when it learns in an unsampled round that the next one samples it.
+	DaemonLinkMbits float64
 }
 
 // Result is the report of the scenario, whose promise check includes the unit daemons.

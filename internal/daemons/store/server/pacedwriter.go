@@ -116,7 +116,7 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 		spec.UnitSize, w.unsentSize = int(w.unitSize.Add(int64(totalSize))), w.unsentSize+totalSize
 	}
 	if class == flow.ClassPrefetch && spec.UnitSize-totalSize >= w.maxEarlierSize {
-		spec.Class = flow.ClassBackground
+		spec.Class, w.class = flow.ClassBackground, flow.ClassBackground
 	}
 	// A sampled unit waits at several depots, and the others at only one.
 	if class == flow.ClassDownload {
