@@ -28,7 +28,7 @@ import (
 )
 
 // limitedServer serves clients that all have one address. The path /unit authenticates its request,
-// /wait is parked forever, and /large has a body of 64 KiB. The query parameter size sets that of any other.
+// /wait is an endless long poll, and /large has a body of 64 KiB. The query parameter size sets that of any other.
 type limitedServer struct {
 	t       *testing.T
 	network memnet.Network
@@ -50,7 +50,7 @@ func startLimitedServer(t *testing.T) *limitedServer {
 		case "/large":
 			body = make([]byte, 64<<10)
 		case "/wait":
-			ParkRequest(writer, request, "", func(ctx context.Context) { <-ctx.Done() })
+			_ = RunLongPoll(request, func() { <-request.Context().Done() })
 			return
 		}
 		_, _ = io.Copy(io.Discard, request.Body)
@@ -277,7 +277,7 @@ func TestHeadersCountAgainstTheMemoryLimit(t *testing.T) {
 	const memoryLimit, fieldCount = 2 << 20, 2000
 	heavyRequest := "GET /wait HTTP/1.1\r\nHost: store\r\n" + strings.Repeat("abc:\r\n", fieldCount)
 	for name, request := range map[string]string{
-		"parked": heavyRequest + "\r\n", "unfinished": heavyRequest, "pipelined": "GET / HTTP/1.1\r\nHost: store\r\n\r\n" + heavyRequest + "\r\n",
+		"waiting": heavyRequest + "\r\n", "unfinished": heavyRequest, "pipelined": "GET / HTTP/1.1\r\nHost: store\r\n\r\n" + heavyRequest + "\r\n",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			server := startLimitedServer(t)
@@ -441,7 +441,7 @@ func TestNewConnectionsWaitInsteadOfEvictingEachOther(t *testing.T) {
 	})
 }
 
-func TestParkedPollsYieldTheirProtectionToTransfers(t *testing.T) {
+func TestLongPollsYieldTheirProtectionToTransfers(t *testing.T) {
 	table := newConnectionTable(8)
 	for index := range byte(7) {
 		connection := newAddressedConnection(table, index)

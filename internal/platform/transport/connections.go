@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/platform/admission"
@@ -26,7 +25,7 @@ type connectionOwner struct {
 type connectionState int
 
 const (
-	// stateWaiting is that of a new connection and of a parked request.
+	// stateWaiting is that of a new connection and of a long poll.
 	stateWaiting connectionState = iota
 	stateServing
 	stateIdle
@@ -41,7 +40,7 @@ type connectionQueue struct {
 
 func (q *connectionQueue) countConnections() int { return q.idle.Len() + q.busy.Len() }
 
-// getList counts the parked poll of a unit as idle. Such polls would otherwise fill the share of the units
+// getList counts the long poll of a unit as idle. Such polls would otherwise fill the share of the units
 // for a whole round, and leave their transfers unprotected.
 func (q *connectionQueue) getList(connection *serverConnection) *list.List {
 	if connection.state == stateIdle || connection.state == stateWaiting && !connection.isAnonymous() {
@@ -71,7 +70,6 @@ type addressBucket struct {
 	// anonymous is guarded by the mutex of the table, and throttledCount by that of its addressThrottle.
 	anonymous                                       connectionQueue
 	throttledCount                                  int
-	resumeSlots                                     *semaphore.Weighted
 	responseLimiter, handshakeLimiter, plainLimiter *rate.Limiter
 	// hasPeer is set once a peer has authenticated from one of the addresses.
 	hasPeer atomic.Bool
@@ -115,7 +113,6 @@ func newConnectionTable(maxConnections int) *connectionTable {
 	table.signedBodies.isSigned = true
 	for index := range table.buckets {
 		bucket := &table.buckets[index]
-		bucket.resumeSlots = semaphore.NewWeighted(resumeSlotsPerBucket)
 		bucket.responseLimiter = rate.NewLimiter(responseBytesPerSecond, responseBurstSize)
 		bucket.handshakeLimiter = rate.NewLimiter(handshakesPerSecond, handshakeBurstCount)
 		bucket.plainLimiter = rate.NewLimiter(plainConnectionsPerSecond, plainConnectionBurstCount)

@@ -51,8 +51,6 @@ const (
 	connectionSharesPerPeerKey = 16
 	// addressBucketCount is the number of queues into which source addresses are hashed.
 	addressBucketCount = 256
-	// resumeSlotsPerBucket limits the parked requests of those addresses that prepare a response at once.
-	resumeSlotsPerBucket = 4
 	// maxTrackedBytes limits the request and response buffers that wait for their clients. A
 	// buffer below minTrackedBufferSize costs less than its connection, and is not counted.
 	maxTrackedBytes      = 128 << 20
@@ -76,7 +74,7 @@ const (
 	minAnonymousMemoryLimit = 256 << 20
 	// connectionMemorySize is the measured memory of a connection with typicalHeaderSize bytes of handshake
 	// and header. A running handler adds handlerMemorySize.
-	connectionMemorySize = 40 << 10
+	connectionMemorySize = 44 << 10
 	typicalHeaderSize    = 2 << 10
 	handlerMemorySize    = 64 << 10
 	// memoryPerHeaderByte is the size of a parsed header of empty fields, per byte on the wire.

@@ -69,7 +69,8 @@ type (
 // requestState is what Serve knows about a request.
 type requestState struct {
 	connection *serverConnection
-	parking    *parkingListener
+	// connections counts those that Serve waits for.
+	connections *sync.WaitGroup
 	// body is nil if the request has no body, and peerKey is zero if the client is no peer.
 	body    *stallReader
 	peerKey protocol.PublicKey
@@ -97,6 +98,23 @@ func ProtectConnection(request *http.Request, unit protocol.PublicKey) {
 	}
 }
 
+// RunLongPoll calls wait. Meanwhile the connection of request counts as an idle one for memory and eviction. An
+// anonymous request then needs another admission, because the polls of a round all end at once.
+func RunLongPoll(request *http.Request, wait func()) error {
+	connection := getRequestState(request).connection
+	if connection == nil {
+		wait()
+		return nil
+	}
+	connection.setState(stateWaiting)
+	wait()
+	defer connection.setState(stateServing)
+	if connection.isAuthenticated.Load() {
+		return nil
+	}
+	return connection.admitRequest()
+}
+
 // Serve serves listener until ctx is done, which also cancels the context of every request.
 // It closes listener, and returns after all handlers have returned.
 func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerOptions) error {
@@ -117,17 +135,16 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var connections sync.WaitGroup
-	parking := &parkingListener{ctx: ctx, address: listener.Addr(), connections: &connections, returned: make(chan net.Conn)}
-	parking.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		options.serveRequest(writer, request, parking)
-	})
-	wrappedListener, err := wrapListener(&limitedListener{Listener: listener, table: table, isPeerOnly: options.IsPeerOnly}, &options, parking)
+	limited := &limitedListener{Listener: listener, table: table, isPeerOnly: options.IsPeerOnly}
+	wrappedListener, err := wrapListener(ctx, limited, &options, &connections)
 	if err != nil {
 		return err
 	}
-	server := newHTTPServer(ctx, parking.handler, options.Logger, &connections)
+	server := newHTTPServer(ctx, &options, &connections)
 	var shutdown sync.WaitGroup
-	shutdown.Go(func() { _ = server.Serve(parking) }) // It fails only when ctx ends.
+	if sniffing, isSniffing := wrappedListener.(*sniffingListener); isSniffing {
+		shutdown.Go(func() { _ = server.Serve(sniffedListener{sniffing}) }) // It fails only when ctx ends.
+	}
 	shutdown.Go(func() {
 		<-ctx.Done()
 		shutdownContext, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
@@ -147,7 +164,8 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	return fmt.Errorf("serve %s: %w", listener.Addr(), err)
 }
 
-func wrapListener(listener *limitedListener, options *ServerOptions, parking *parkingListener) (net.Listener, error) {
+func wrapListener(ctx context.Context, listener *limitedListener, options *ServerOptions, connections *sync.WaitGroup,
+) (net.Listener, error) {
 	if options.Key == nil {
 		return listener, nil
 	}
@@ -156,24 +174,27 @@ func wrapListener(listener *limitedListener, options *ServerOptions, parking *pa
 		return nil, err
 	}
 	if len(options.PlainPaths) > 0 {
-		return &sniffingListener{limitedListener: listener, config: config, parking: parking}, nil
+		return &sniffingListener{listener, ctx, config, connections, make(chan net.Conn)}, nil
 	}
 	return tls.NewListener(listener, config), nil
 }
 
-func newHTTPServer(ctx context.Context, handler http.Handler, logger *slog.Logger, connections *sync.WaitGroup) *http.Server {
+func newHTTPServer(ctx context.Context, options *ServerOptions, connections *sync.WaitGroup) *http.Server {
 	// Shutdown waits for a connection that has not sent a request, so those are closed with ctx.
 	// unusedConnections maps each to the function that cancels this.
 	var unusedConnections sync.Map
+	handler := func(writer http.ResponseWriter, request *http.Request) {
+		options.serveRequest(writer, request, connections)
+	}
 	return &http.Server{
 		// ReadTimeout ends the bodies that net/http reads without a handler. A stallReader replaces it.
 		ReadTimeout:                  requestHeaderTimeout + defaultStallTimeout,
 		DisableGeneralOptionsHandler: true,
-		Handler:                      handler,
+		Handler:                      http.HandlerFunc(handler),
 		ReadHeaderTimeout:            requestHeaderTimeout,
 		IdleTimeout:                  serverIdleTimeout,
 		MaxHeaderBytes:               httpapi.MaxHeaderSize,
-		ErrorLog:                     slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ErrorLog:                     slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
 		ConnContext:                  addConnection,
 		ConnState: func(connection net.Conn, state http.ConnState) {
@@ -193,37 +214,32 @@ func newHTTPServer(ctx context.Context, handler http.Handler, logger *slog.Logge
 	}
 }
 
+// addConnection returns the context of the requests on connection. It ends with an eviction, which net/http does not
+// notice behind a pipelined request.
 func addConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, connectionContextKey{}, connection)
+	socket := findSocket(connection)
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(socket.lifetime, cancel)
+	return context.WithValue(ctx, connectionContextKey{}, socket)
 }
 
-// findSocket returns the connection below TLS and parking.
+// findSocket returns the connection below TLS.
 func findSocket(connection net.Conn) *serverConnection {
-	switch connection := connection.(type) {
-	case *parkedConnection:
-		return connection.socket
-	case *tls.Conn:
-		return connection.NetConn().(*serverConnection)
-	default:
-		return connection.(*serverConnection)
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
 	}
+	return connection.(*serverConnection)
 }
 
-func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.Request, parking *parkingListener) {
+func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.Request, connections *sync.WaitGroup) {
 	defer o.logPanic(request)
-	state := requestState{parking: parking, logger: o.Logger}
-	connection := request.Context().Value(connectionContextKey{}).(net.Conn)
-	_, isResumed := writer.(*parkedWriter)
-	if parked, isParked := connection.(*parkedConnection); isParked {
-		request.TLS = parked.tlsState
-	}
-	state.connection = findSocket(connection)
-	// The admission of a handshake or a check-in covers the first request, and parkingListener admits a resumed one.
-	isAdmitted := o.Key != nil && !state.connection.hasReadRequest.Load() || isResumed
+	state := requestState{connections: connections, logger: o.Logger}
+	state.connection = request.Context().Value(connectionContextKey{}).(*serverConnection)
+	// The admission of a handshake or a check-in covers the first request.
+	isAdmitted := o.Key != nil && !state.connection.hasReadRequest.Load()
 	needsAdmission := state.connection.setState(stateServing) && !isAdmitted
 	state.connection.allowance.addBytes(-requestOverheadSize)
 	if request.Body != http.NoBody {
-		state.connection.hasReadBody.Store(true)
 		state.body = newStallReader(writer, request)
 	}
 	if o.Key != nil && request.TLS == nil && !o.isPlainPath(request.URL.Path) {

@@ -22,7 +22,7 @@ type serverConnection struct {
 	allowance   readAllowance
 	// hasWriteDeadline is true while a deadline set by the caller replaces the stall timeout.
 	hasWriteDeadline, isHandshakeAdmitted atomic.Bool
-	hasReadBody, hasReadRequest           atomic.Bool
+	hasReadRequest                        atomic.Bool
 	// isHelloUnanswered holds from the first byte of a handshake to the first write.
 	isHelloUnanswered atomic.Bool
 	// isAuthenticated holds from the authentication of a request to the next idle state, and for a peer.

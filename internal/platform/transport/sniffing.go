@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -11,11 +12,24 @@ import (
 const tlsHandshakeRecordType = 22
 
 // sniffingListener accepts TLS and plain HTTP on one port. Its Accept returns only errors: each connection
-// reaches the server through parking, once its first bytes have shown the protocol.
+// reaches the server through sniffedListener, once its first bytes have shown the protocol.
 type sniffingListener struct {
 	*limitedListener
-	config  *tls.Config
-	parking *parkingListener
+	ctx         context.Context
+	config      *tls.Config
+	connections *sync.WaitGroup
+	sniffed     chan net.Conn
+}
+
+type sniffedListener struct{ *sniffingListener }
+
+func (l sniffedListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.sniffed:
+		return connection, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
 }
 
 func (l *sniffingListener) Accept() (net.Conn, error) {
@@ -24,7 +38,7 @@ func (l *sniffingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.parking.connections.Go(func() {
+		l.connections.Go(func() {
 			if socket := accepted.(*serverConnection); !l.deliverConnection(socket) {
 				_ = socket.Close() // It has sent no request.
 			}
@@ -33,7 +47,7 @@ func (l *sniffingListener) Accept() (net.Conn, error) {
 }
 
 func (l *sniffingListener) deliverConnection(socket *serverConnection) (isDelivered bool) {
-	defer context.AfterFunc(l.parking.ctx, func() { _ = socket.Close() })()
+	defer context.AfterFunc(l.ctx, func() { _ = socket.Close() })()
 	_ = socket.SetReadDeadline(time.Now().Add(requestHeaderTimeout)) // A closed socket also fails the read.
 	prefix := make([]byte, sniffedSize)
 	size, _ := socket.Read(prefix)
@@ -41,11 +55,20 @@ func (l *sniffingListener) deliverConnection(socket *serverConnection) (isDelive
 		return false
 	}
 	socket.unread = prefix[:size]
+	var connection net.Conn = socket
+	// A connection that waits here, or is refused, has no state in crypto/tls and net/http yet.
 	if prefix[0] == tlsHandshakeRecordType {
-		socket.isHelloUnanswered.Store(true)
-		// A connection that waits here, or is refused, has no state in crypto/tls and net/http yet.
-		return socket.admitHandshake(socket.unread) == nil &&
-			l.parking.returnConnection(l.parking.ctx, tls.Server(socket, l.config))
+		if socket.isHelloUnanswered.Store(true); socket.admitHandshake(socket.unread) != nil {
+			return false
+		}
+		connection = tls.Server(socket, l.config)
+	} else if socket.admitPlainConnection() != nil {
+		return false
 	}
-	return socket.admitPlainConnection() == nil && l.parking.returnConnection(l.parking.ctx, socket)
+	select {
+	case l.sniffed <- connection:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
 }

@@ -64,8 +64,8 @@ func ServeStream(writer http.ResponseWriter, request *http.Request, serve func(i
 	if request.Header.Get("Upgrade") != streamProtocol || state.body != nil {
 		return protocol.Errorf(protocol.CodeMalformed, "path requires an Upgrade to %s", streamProtocol)
 	}
-	state.parking.connections.Add(1) // Hijack removes the connection from this count.
-	defer state.parking.connections.Done()
+	state.connections.Add(1) // Hijack removes the connection from this count.
+	defer state.connections.Done()
 	hijacked, _, err := http.NewResponseController(writer).Hijack() // The client sends nothing before the response.
 	if err != nil {
 		return err

@@ -277,13 +277,9 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 	const pollCount = 8_000
 	f := newLedgerFixture(b)
 	var waiting sync.WaitGroup
-	var seenPolls sync.Map
 	options := transport.ServerOptions{Key: f.StoreKeys[0], Handler: http.HandlerFunc(
 		func(writer http.ResponseWriter, request *http.Request) {
-			// A parked poll passes through the handlers again when it resumes.
-			if _, isResumed := seenPolls.LoadOrStore(request.RemoteAddr+request.RequestURI, true); !isResumed {
-				waiting.Done()
-			}
+			waiting.Done()
 			f.mux.ServeHTTP(writer, request)
 		})}
 	listener := testutil.RequireValue(transport.Stack{}.OpenListener(b.Context(), "127.0.0.1:0"))

@@ -36,11 +36,10 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
-		if deadline, _ := ctx.Deadline(); h.parkLongPoll(writer, request, afterRound, deadline) {
-			return nil
+		if err := h.waitForOpening(ctx, request, afterRound); err != nil {
+			return err
 		}
-		head = h.mirror.WaitForRound(ctx, afterRound)
-		if head.GetState().Round.Number <= afterRound {
+		if head = h.mirror.GetHead(); head.GetState().Round.Number <= afterRound {
 			cacheControl = transport.CacheNever // A cached timeout would end the next poll at once.
 		}
 	}
@@ -58,23 +57,16 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 	return nil
 }
 
-// parkLongPoll reports whether the server repeats request, without a wait, once the poll has ended.
-func (h *LedgerHandlers) parkLongPoll(writer http.ResponseWriter, request *http.Request, afterRound uint64, deadline time.Time) bool {
-	if time.Until(deadline) <= 0 {
-		return false
-	}
+// waitForOpening returns once ctx has ended, or a round after afterRound has opened and the store admits request.
+func (h *LedgerHandlers) waitForOpening(ctx context.Context, request *http.Request, afterRound uint64) error {
 	unit, isSampled := h.openings.authenticateUnit(h.mirror.GetSnapshot(), request.Header, afterRound)
 	if isSampled {
 		transport.ProtectConnection(request, unit)
+	} else if ctx.Err() != nil || h.mirror.GetHead().GetState().Round.Number > afterRound {
+		return nil
 	}
-	query := request.URL.Query()
-	query.Set(httpapi.QueryWaitSeconds, "0")
-	mustWait := isSampled || h.mirror.GetHead().GetState().Round.Number <= afterRound
-	return mustWait && transport.ParkRequest(writer, request, query.Encode(), func(ctx context.Context) {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
-		defer cancel()
-		h.mirror.WaitForRound(ctx, afterRound)
-		if isSampled {
+	return transport.RunLongPoll(request, func() {
+		if h.mirror.WaitForRound(ctx, afterRound); isSampled {
 			h.openings.waitForAdmission(ctx, unit, func() bool { return h.waitForOpenRound(ctx, unit) })
 		}
 	})

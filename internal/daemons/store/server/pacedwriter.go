@@ -202,7 +202,7 @@ func (w *pacedWriter) FlushError() error {
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
-// Hijack serves transport.ParkRequest, whose later response gets a pacedWriter of its own.
+// Hijack serves transport.ServeStream.
 func (w *pacedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	connection, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
 	w.isHijacked = err == nil
