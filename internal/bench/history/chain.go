@@ -16,10 +16,8 @@ type chainBlock struct {
 	state   *state
 	// createdAfter is a time before which this block cannot have been committed.
 	createdAfter time.Time
-	// blobsRequiredFrom and modelsRequiredFrom are the first rounds that stores must serve after the block.
-	blobsRequiredFrom, modelsRequiredFrom uint64
-	// voidBlobsRequiredFrom is a further limit for the blobs of void rounds.
-	voidBlobsRequiredFrom uint64
+	// views holds the view of each task by index.
+	views []*taskView
 }
 
 // assembleChain merges the blocks of all stores, and reports whether they form a chain to check.
@@ -39,6 +37,9 @@ func (c *checker) assembleChain() bool {
 		if current.state = decodeBody[state](c, current.Header.State); current.state == nil {
 			return false
 		}
+		if !c.decodeViews(current) {
+			return false
+		}
 		if height > 0 {
 			c.checkBlockCopies(current, copiesByHeight[height])
 		} else if current.Header.Parent != c.networkID || current.Header.Validators != genesisValidators {
@@ -51,6 +52,21 @@ func (c *checker) assembleChain() bool {
 		c.reportf(RuleRecord, "no honest store served block 0 and its state")
 	}
 	return len(c.chain) > 0
+}
+
+// decodeViews sets the views of current, and reports whether the record has their objects.
+func (c *checker) decodeViews(current *chainBlock) bool {
+	var err error
+	if count := len(c.chain); count > 0 && c.chain[count-1].Header.State == current.Header.State {
+		for _, view := range c.chain[count-1].views {
+			current.views = append(current.views, new(*view))
+		}
+	} else if current.views, err = loadViews(current.state, func(hash digest, value any) error {
+		return decodingMode.Unmarshal(c.record.Bodies[hash], value)
+	}); err != nil {
+		c.reportf(RuleRecord, "no honest store served the objects of the tasks of block %d: %v", current.Header.Height, err)
+	}
+	return err == nil
 }
 
 // readGenesis sets the network ID, and returns the hash of the first validator set.
@@ -186,7 +202,7 @@ func (c *checker) checkServedLedger() {
 		}
 	}
 	for _, event := range c.events[KindStoreSummary] {
-		if expected := c.findSummary(event.Round); event.Failure == "" && expected != nil && event.Hash != hashValue(expected) {
+		if expected := c.findTask(event.Task).findSummary(event.Round); event.Failure == "" && expected != nil && event.Hash != hashValue(expected) {
 			c.reportf(RuleOutcome, "%s served a summary of round %d that differs from the committed one", event.Client, event.Round)
 		}
 	}

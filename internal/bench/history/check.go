@@ -12,7 +12,7 @@
 // A file is a CBOR sequence: the format version, then one [Event] map per event. Times of different
 // files are compared, so the recording machines need synchronized clocks.
 //
-// The checker verifies who signed a proposal, but not its effect: it takes the units, keys and
+// The checker verifies who signed a proposal, but not its effect: it takes the units, keys, tasks and
 // parameters of a round from the state that five validators signed.
 package history
 
@@ -99,10 +99,10 @@ type checker struct {
 	networkID digest
 	offers    map[envelope]*Event // The first offer of each envelope.
 
-	chain               []*chainBlock // By height.
-	rounds              map[uint64]*roundHistory
-	summaries           []*summary
-	replays             map[digest]uint64 // The latest closed round that committed each blob.
+	chain               []*chainBlock  // By height.
+	tasks               []*taskHistory // By index.
+	configs             map[digest]*config
+	unitLists           map[digest]*[]publicKey
 	validatorSets       map[digest]*validatorSet
 	rosters             map[digest]*roster
 	authorities         authorities
@@ -118,8 +118,8 @@ func Check(record *Record) Result {
 		record:              record,
 		events:              record.groupEventsByKind(),
 		offers:              map[envelope]*Event{},
-		rounds:              map[uint64]*roundHistory{},
-		replays:             map[digest]uint64{},
+		configs:             map[digest]*config{},
+		unitLists:           map[digest]*[]publicKey{},
 		validatorSets:       map[digest]*validatorSet{},
 		rosters:             map[digest]*roster{},
 		authorities:         authorities{delegates: map[publicKey]*delegate{}},
@@ -167,6 +167,8 @@ func decodeBody[T any](c *checker, hash digest) *T {
 	}
 	return value
 }
+
+func (c *checker) decodeConfig(hash digest) *config { return decodeCachedBody(c, c.configs, hash) }
 
 // decodeCachedBody is decodeBody for objects that many blocks share.
 func decodeCachedBody[T any](c *checker, cache map[digest]*T, hash digest) *T {

@@ -97,7 +97,7 @@ func (c *checker) findReceiptDefect(event *Event, saved *receipt) string {
 	if header.Height >= uint64(len(c.chain)) {
 		return "" // checkCheckpoint reports it unless it was issued during or after the final probe.
 	}
-	history := c.rounds[envelope.Round]
+	history := c.findRound(envelope)
 	if c.chain[header.Height].hash != hashLeaf(header) || history == nil {
 		return "its block is not in the chain"
 	}
@@ -121,7 +121,7 @@ func (c *checker) checkClosings() {
 			continue
 		}
 		c.Coverage.ClosingCount++
-		history := c.rounds[offered.Round]
+		history := c.findRound(*offered)
 		if history == nil {
 			continue
 		}
@@ -140,16 +140,22 @@ func (c *checker) checkClosings() {
 func (c *checker) checkDownloads() {
 	releaseFiles := map[uint64][]digest{}
 	for _, block := range c.chain {
-		state := getField[release](block.state.Extension, stateReleaseKey)
-		for _, model := range []roundModel{state.Candidate.Model, state.Released} {
-			releaseFiles[model.Round] = model.Model.listFiles()
+		for _, view := range block.views {
+			state := getField[release](view.Extension, stateReleaseKey)
+			for _, model := range []roundModel{state.Candidate.Model, state.Released} {
+				if !slices.Contains(releaseFiles[model.Round], model.Model.Model) {
+					releaseFiles[model.Round] = append(releaseFiles[model.Round], model.Model.listFiles()...)
+				}
+			}
 		}
 	}
 	for _, event := range c.events[KindDownload] {
-		if history := c.rounds[event.Round]; history != nil {
-			c.Coverage.DownloadCount++
-			ditheredCopies := getField[[]digest](history.BaseModel.Extension, ditheredHashesKey)
-			if !slices.Contains(slices.Concat(history.BaseModel.listFiles(), ditheredCopies, releaseFiles[event.Round]), event.Hash) {
+		rounds, files := c.listRounds(event.Round), releaseFiles[event.Round]
+		for _, history := range rounds {
+			files = slices.Concat(files, history.BaseModel.listFiles(), getField[[]digest](history.BaseModel.Extension, ditheredHashesKey))
+		}
+		if len(rounds) > 0 {
+			if c.Coverage.DownloadCount++; !slices.Contains(files, event.Hash) {
 				c.reportf(RuleDownload, "%s accepted a file with hash %x as the candidate or base model of round %d", event.Client, event.Hash, event.Round)
 			}
 		}

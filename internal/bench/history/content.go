@@ -27,10 +27,12 @@ func (c *checker) checkReplicas() {
 	var probedBlobs []blobID
 	lastAnswers := map[blobID]*[depotCount]*Event{}
 	for _, event := range c.events[KindStoreBlob] {
-		history := c.rounds[event.Round]
-		if history == nil || history.updates[event.Key] == nil {
+		rounds := c.listRounds(event.Round)
+		index := slices.IndexFunc(rounds, func(history *roundHistory) bool { return history.updates[event.Key] != nil })
+		if index < 0 {
 			continue
 		}
+		history := rounds[index]
 		if event.Failure == "" {
 			c.Coverage.ReplicaCount++
 			if event.Hash != history.updates[event.Key].Signed.Envelope.Blob {
@@ -68,7 +70,7 @@ func (c *checker) checkModelFiles() {
 		if event.Failure == "" && event.Hash != event.Key {
 			c.reportf(RuleContent, "%s served other bytes than the model file %x", event.Client, event.Key)
 		}
-		if event.Failure != "" && c.isFinal(event) && !isDecided[id] && event.Round >= c.getBlockAfter(event).modelsRequiredFrom {
+		if event.Failure != "" && c.isFinal(event) && !isDecided[id] && event.Round >= c.getBlockAfter(event).getView(c.findTask(event.Task)).modelsRequiredFrom {
 			c.reportf(RuleContent, "%s did not serve the retained model file %x of round %d: %s", event.Client, event.Key, event.Round, event.Failure)
 		}
 		isDecided[id] = true
@@ -77,10 +79,12 @@ func (c *checker) checkModelFiles() {
 
 // recomputeRounds recomputes the norms of every recorded blob, and each model whose inputs are all recorded.
 func (c *checker) recomputeRounds() {
-	for _, number := range slices.Sorted(maps.Keys(c.rounds)) {
-		history := c.rounds[number]
-		if sum, isComplete := c.sumIncludedBlobs(history); isComplete && history.certifiedModel != nil {
-			c.recomputeModel(history, sum)
+	for _, task := range c.tasks {
+		for _, number := range slices.Sorted(maps.Keys(task.rounds)) {
+			history := task.rounds[number]
+			if sum, isComplete := c.sumIncludedBlobs(history); isComplete && history.certifiedModel != nil {
+				c.recomputeModel(history, sum)
+			}
 		}
 	}
 }

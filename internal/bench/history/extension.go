@@ -136,3 +136,23 @@ func (v release) MarshalCBOR() ([]byte, error) { return encodeExtensible(plainRe
 func (v *release) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainRelease)(v), 9)
 }
+
+type plainManifest manifest
+
+func (v manifest) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible(plainManifest(v), v.Extension)
+}
+
+func (v *manifest) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainManifest)(v), 10)
+}
+
+type plainModelStatement modelStatement
+
+func (v modelStatement) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible(plainModelStatement(v), v.Extension)
+}
+
+func (v *modelStatement) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainModelStatement)(v), 3)
+}

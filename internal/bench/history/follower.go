@@ -18,6 +18,7 @@ type follower struct {
 	store         Store
 	size          uint64 // The blocks below this height are recorded with their objects.
 	state         state
+	views         []*taskView
 	servedObjects map[digest]bool
 }
 
@@ -75,7 +76,7 @@ func (f *follower) readBlockObjects(ctx context.Context, body []byte) error {
 	if err := decodingMode.Unmarshal(body, &committed); err != nil {
 		return err
 	}
-	header, after := committed.Block.Header, f.state
+	header, after, views := committed.Block.Header, f.state, f.views
 	if header.Height != f.size {
 		return fmt.Errorf("the store served height %d instead", header.Height)
 	}
@@ -83,8 +84,15 @@ func (f *follower) readBlockObjects(ctx context.Context, body []byte) error {
 		if err := f.readObject(ctx, header.State, &after); err != nil {
 			return err
 		}
+		var err error
+		if views, err = loadViews(&after, func(hash digest, value any) error { return f.readObject(ctx, hash, value) }); err != nil {
+			return err
+		}
 	}
-	hashes := []digest{header.Validators, after.Config, after.Roster, after.Round.Manifest}
+	hashes := []digest{header.Validators, after.Roster}
+	for _, view := range views {
+		hashes = append(hashes, view.Config, view.Round.Manifest, view.spec.Units)
+	}
 	if after.Units != f.state.Units {
 		var units cbor.RawMessage
 		if err := f.readObject(ctx, after.Units, &units); err != nil {
@@ -100,21 +108,31 @@ func (f *follower) readBlockObjects(ctx context.Context, body []byte) error {
 		}
 	}
 	var content []*contentFile
-	for hash := after.LastSummary; hash != f.state.LastSummary; {
-		var finished summary
-		if err := f.readSummary(ctx, hash, &finished); err != nil {
-			return err
+	for index, view := range views {
+		var knownHash digest
+		if index < len(f.views) {
+			knownHash = f.views[index].LastSummary
 		}
-		if finished.Manifest != (digest{}) {
-			var err error
-			if content, err = f.readContentList(ctx, &finished); err != nil {
+		for hash := view.LastSummary; hash != knownHash; {
+			var finished summary
+			if err := f.readSummary(ctx, view.spec.Name, hash, &finished); err != nil {
 				return err
 			}
+			if finished.Manifest != (digest{}) {
+				files, err := f.readContentList(ctx, &finished)
+				if err != nil {
+					return err
+				}
+				for _, file := range files {
+					file.taskIndex, file.event.Task = index, view.spec.Name
+				}
+				content = append(content, files...)
+			}
+			hash = finished.Previous
 		}
-		hash = finished.Previous
 	}
-	f.state = after
-	f.prober.publishBlock(header.Height, &after, content)
+	f.state, f.views = after, views
+	f.prober.publishBlock(header.Height, views, content)
 	return nil
 }
 
@@ -131,12 +149,16 @@ func (f *follower) readObject(ctx context.Context, hash digest, value any) error
 }
 
 // readSummary reads a summary by its hash, and again by its first and last round number.
-func (f *follower) readSummary(ctx context.Context, hash digest, value *summary) error {
+func (f *follower) readSummary(ctx context.Context, task string, hash digest, value *summary) error {
 	if err := f.readObject(ctx, hash, value); err != nil {
 		return err
 	}
+	prefix := "/v1"
+	if task != "" {
+		prefix += "/tasks/" + task
+	}
 	for _, number := range slices.Compact([]uint64{value.FirstRound, value.Round}) {
-		if _, err := f.prober.probePath(ctx, f.store, fmt.Sprintf("/v1/rounds/%d", number), Event{Kind: KindStoreSummary, Round: number}); err != nil {
+		if _, err := f.prober.probePath(ctx, f.store, fmt.Sprintf("%s/rounds/%d", prefix, number), Event{Kind: KindStoreSummary, Round: number, Task: task}); err != nil {
 			return err
 		}
 	}

@@ -36,13 +36,13 @@ type Prober struct {
 	mutex           sync.Mutex
 	contents        []*contentFile // The retained files of the finished rounds.
 	knownModelFiles map[digest]bool
-	latest          *state // Of the highest recorded block.
-	size            uint64 // Of the log that ends with that block.
+	latest          []*taskView // Of the highest recorded block.
+	size            uint64      // Of the log that ends with that block.
 }
 
 // NewProber returns a prober of the given stores, none of which may be Byzantine.
 func NewProber(client *http.Client, recorder *Recorder, stores []Store) *Prober {
-	return &Prober{client: client, recorder: recorder, stores: stores, knownModelFiles: map[digest]bool{}, latest: new(state)}
+	return &Prober{client: client, recorder: recorder, stores: stores, knownModelFiles: map[digest]bool{}}
 }
 
 // Run follows the ledger of every store, and reads the content of each finished round from one of
@@ -218,7 +218,7 @@ func (p *Prober) readLogSize(ctx context.Context, store Store) (uint64, error) {
 }
 
 // publishBlock shares the effects of a block with the content probes, if no other store served it before.
-func (p *Prober) publishBlock(height uint64, after *state, content []*contentFile) {
+func (p *Prober) publishBlock(height uint64, after []*taskView, content []*contentFile) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if height < p.size {

@@ -15,9 +15,10 @@ const allDepots = 1<<depotCount - 1
 
 // contentFile is a blob or model file that some depots must serve.
 type contentFile struct {
-	event   Event // The kind, round and key of its probes.
-	holders uint8
-	isVoid  bool // For a blob, the outcome of its round.
+	event     Event // The kind, round and key of its probes.
+	taskIndex int
+	holders   uint8
+	isVoid    bool // For a blob, the outcome of its round.
 	// pending is the set of holders that have yet to serve it. Before the final probe, one suffices.
 	pending uint8
 	// answered is the set of holders with a recorded result in the final probe.
@@ -101,7 +102,8 @@ func (p *Prober) recordUnprobedReplicas() {
 	}
 }
 
-func (f *contentFile) isExpired(latest *state) bool {
+func (f *contentFile) isExpired(views []*taskView) bool {
+	latest := views[f.taskIndex]
 	if f.event.Kind == KindStoreBlob {
 		return f.event.Round < latest.BlobsRetainedFrom || f.isVoid && f.event.Round < getField[uint64](latest.Extension, voidBlobsRetainedFromKey)
 	}

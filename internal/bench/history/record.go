@@ -78,6 +78,7 @@ type Event struct {
 	IsFinal     bool          `cbor:"12,keyasint,omitzero"` // The probe was made after all faults had ended.
 	IsHonest    bool          `cbor:"13,keyasint,omitzero"` // The offer is that of an uncompromised unit.
 	ClockOffset time.Duration `cbor:"14,keyasint,omitzero"`
+	Task        string        `cbor:"15,keyasint,omitzero"` // That of a probed summary or model file; empty for the default task.
 }
 
 // Recorder appends events to a file. It does not buffer, so a killed process loses no event.

@@ -120,8 +120,8 @@ func decodeAction[T any](history *roundHistory, key int) *T {
 
 // checkRelease checks that only the committed scores or a proposal change the released model when
 // the round of history ends. It returns the model to which training returns, or nil.
-func (c *checker) checkRelease(history *roundHistory, before, after *state) (returned *modelHashes) {
-	finished := c.findSummary(history.Number)
+func (c *checker) checkRelease(history *roundHistory, before, after *state, initialModel modelHashes) (returned *modelHashes) {
+	finished := history.task.findSummary(history.Number)
 	if after.Version == 1 || finished == nil {
 		return nil
 	}
@@ -140,8 +140,8 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 	}
 	if history.hasModelProposal() {
 		expected.applyProposals(history, after)
-	} else if old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
-		expectedDecision = expected.applyScores(history, c.chain[0].state.Round.BaseModel)
+	} else if history.Phase != phaseIdle && old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
+		expectedDecision = expected.applyScores(history, initialModel)
 	}
 	if expected.Released.Round < old.Released.Round || expected.IsHeld && (!old.IsHeld || expected.Released != old.Released) {
 		expected.OverrideRound = history.Number

@@ -7,8 +7,8 @@ const voidBlobsRetainedFromKey = 12
 
 // findWindowStart returns the number of the length-th latest finished round that isCounted
 // selects, or 0 if there are fewer.
-func (c *checker) findWindowStart(length uint64, isCounted func(*summary) bool) uint64 {
-	for _, finished := range slices.Backward(c.summaries) {
+func (t *taskHistory) findWindowStart(length uint64, isCounted func(*summary) bool) uint64 {
+	for _, finished := range slices.Backward(t.summaries) {
 		if !isCounted(finished) {
 			continue
 		}
@@ -22,25 +22,34 @@ func (c *checker) findWindowStart(length uint64, isCounted func(*summary) bool) 
 }
 
 // findReplayStart returns the start of the replay window of the round that opens with number.
-func (c *checker) findReplayStart(number uint64, length uint32) uint64 {
+func (t *taskHistory) findReplayStart(number uint64, length uint32) uint64 {
 	if length == 0 {
 		return number
 	}
-	return c.findWindowStart(uint64(length), func(finished *summary) bool { return finished.Version == 1 || finished.Reason != "skipped" })
+	return t.findWindowStart(uint64(length), func(finished *summary) bool { return finished.Version == 1 || finished.Reason != "skipped" })
 }
 
 // checkRetention checks the expiry that the state of a block declares. It then derives the
 // rounds that stores owe, for which the rules of version 3 hold in every version.
-func (c *checker) checkRetention(parent, current *chainBlock) {
+func (c *checker) checkRetention(task *taskHistory, parent *taskView, block *chainBlock) {
+	current := block.views[task.index]
+	// Every round number of the network counts for a task that has ended.
+	var laterCount uint64
+	if current.hasEnded() {
+		laterCount = block.state.Round.Number - current.Round.Number
+	}
 	check := func(name string, length, before, after, requiredFrom uint64) uint64 {
 		expected := before
-		if length > 0 {
+		if length > 0 && length <= laterCount {
+			expected, requiredFrom = current.Round.Number, current.Round.Number
+		} else if length > 0 {
+			length -= laterCount
 			isAggregated := func(finished *summary) bool { return finished.Outcome == outcomeAggregated }
-			expected = max(before, c.findWindowStart(length, func(finished *summary) bool { return finished.Version == 1 || isAggregated(finished) }))
-			requiredFrom = max(requiredFrom, min(after, c.findWindowStart(length, isAggregated)))
+			expected = max(before, task.findWindowStart(length, func(finished *summary) bool { return finished.Version == 1 || isAggregated(finished) }))
+			requiredFrom = max(requiredFrom, min(after, task.findWindowStart(length, isAggregated)))
 		}
 		if after != expected {
-			c.reportf(RuleRetention, "block %d retains %s from round %d, expected %d", current.Header.Height, name, after, expected)
+			c.reportf(RuleRetention, "block %d retains %s from round %d, expected %d", block.Header.Height, name, after, expected)
 		}
 		return requiredFrom
 	}
@@ -62,18 +71,28 @@ func (c *checker) checkRetention(parent, current *chainBlock) {
 			}
 			return finished.Version > 1 && isVoid(finished)
 		}
-		if start := c.findWindowStart(length, isCounted); start > after.BlobsRetainedFrom {
+		if start := task.findWindowStart(length, isCounted); start > after.BlobsRetainedFrom {
 			expected = max(expected, start)
 		}
-		voidRequiredFrom = max(voidRequiredFrom, min(max(after.BlobsRetainedFrom, expected), c.findWindowStart(length, hasUpdates)))
+		voidRequiredFrom = max(voidRequiredFrom, min(max(after.BlobsRetainedFrom, expected), task.findWindowStart(length, hasUpdates)))
 	}
 	if actual := getField[uint64](after.Extension, voidBlobsRetainedFromKey); actual != expected {
-		c.reportf(RuleRetention, "block %d retains the blobs of void rounds from round %d, expected %d", current.Header.Height, actual, expected)
+		c.reportf(RuleRetention, "block %d retains the blobs of void rounds from round %d, expected %d", block.Header.Height, actual, expected)
 	}
 	current.voidBlobsRequiredFrom = voidRequiredFrom
 }
 
 // requiresBlobs reports whether stores must serve the blobs of history after b.
 func (b *chainBlock) requiresBlobs(history *roundHistory) bool {
-	return history.Number >= b.blobsRequiredFrom && (history.certifiedModel != nil || history.Number >= b.voidBlobsRequiredFrom)
+	view := b.getView(history.task)
+	isVoid := history.certifiedModel == nil && !history.needsModel() || history.actions[actionAbandonRound]
+	return history.Number >= view.blobsRequiredFrom && (!isVoid || history.Number >= view.voidBlobsRequiredFrom)
+}
+
+// getView returns the view of task, which requires all content if b precedes the task.
+func (b *chainBlock) getView(task *taskHistory) *taskView {
+	if task.index < len(b.views) {
+		return b.views[task.index]
+	}
+	return &taskView{}
 }

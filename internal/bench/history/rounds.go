@@ -1,19 +1,22 @@
 package history
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"maps"
 	"slices"
 	"sort"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 // roundHistory is what the blocks say about one round, by the checker's own rules.
 type roundHistory struct {
 	round      // As it opened.
+	task       *taskHistory
 	version    uint64
 	configHash digest
 	config     *config
-	storeKeys  [depotCount]publicKey
 	sample     []publicKey // Ascending.
 	updates    map[publicKey]*availabilityCertificate
 	exclusions map[publicKey]exclusion
@@ -28,59 +31,127 @@ type roundHistory struct {
 	manifest       *manifest // As the ledger committed it.
 }
 
+// needsModel reports whether the round is closed and has no outcome yet.
+func (h *roundHistory) needsModel() bool {
+	return h.cutoffHeight != 0 && !h.actions[actionAbandonRound] && h.certifiedModel == nil &&
+		len(h.updates) >= int(h.config.Parameters.MinUpdates)
+}
+
 // replayRounds applies the round rules to every block. After a violation it continues from the
 // committed state. It returns false if the record lacks an object that it needs.
 func (c *checker) replayRounds() bool {
 	for height := 1; height < len(c.chain); height++ {
-		before, current := c.chain[height-1].state, c.chain[height]
-		depots := decodeCachedBody(c, c.rosters, before.Roster)
-		if depots == nil || !c.replayBlock(before, current) {
+		parent, current := c.chain[height-1], c.chain[height]
+		depots := decodeCachedBody(c, c.rosters, parent.state.Roster)
+		if depots == nil || !c.replayBlock(parent, current, depots) {
 			return false
 		}
-		c.checkSeeds(before, current, depots)
-		c.checkProposals(before, current, depots)
-		c.checkRetention(c.chain[height-1], current)
+		c.checkSeeds(parent.state, current, depots)
+		c.checkProposals(parent.state, current, depots)
 	}
 	return true
 }
 
-func (c *checker) replayBlock(before *state, current *chainBlock) bool {
-	after := current.state
-	opensRound := after.Round.Number != before.Round.Number
-	summaries, isComplete := c.readNewSummaries(before, after)
-	if !isComplete {
+func (c *checker) replayBlock(parent, current *chainBlock, depots *roster) bool {
+	if len(current.views) < len(parent.views) {
+		c.reportf(RuleOutcome, "block %d drops a task from the directory", current.Header.Height)
 		return false
 	}
-	if before.Round.Phase == phaseGenesis {
-		return c.openRound(before, current, summaries)
-	}
-	history := c.rounds[before.Round.Number]
-	isCutoff := before.Round.Phase == phaseOpen && current.Header.TimeMs >= history.DeadlineMs
-	c.replayEntries(history, current, isCutoff)
-
-	if before.Round.Phase == phaseOpen {
-		isClosed := opensRound || after.Round.Phase != phaseOpen
-		if isClosed != (isCutoff || history.actions[actionAbandonRound]) {
-			c.reportf(RuleCutoff, "block %d has time %d and round %d has deadline %d, but the block's effect is closed=%t",
-				current.Header.Height, current.Header.TimeMs, history.Number, history.DeadlineMs, isClosed)
+	before, summaries := slices.Clone(parent.views), make([][]*summary, len(current.views))
+	for index, after := range current.views {
+		if index == len(c.tasks) {
+			c.tasks = append(c.tasks, &taskHistory{
+				index: index, name: after.spec.Name, rounds: map[uint64]*roundHistory{}, replays: map[digest]uint64{},
+			})
 		}
-		manifestHash := after.Round.Manifest
-		if len(summaries) > 0 {
-			manifestHash = summaries[0].Manifest
+		if index == len(before) {
+			before = append(before, newInitialView(after))
 		}
-		if isClosed && !c.closeRound(history, current.Header, manifestHash) {
+		var isComplete bool
+		if summaries[index], isComplete = c.readNewSummaries(c.tasks[index], before[index].state, after.state); !isComplete {
 			return false
 		}
 	}
-	c.checkOutcome(history, current, summaries)
-	if !opensRound {
-		return true
+	network := parent.state.Round
+	isCutoff := network.Phase == phaseOpen && current.Header.TimeMs >= network.DeadlineMs
+	c.replayEntries(parent, current, depots, isCutoff)
+	if network.Phase == phaseOpen && !c.closeRounds(parent, current, summaries, isCutoff) {
+		return false
 	}
-	return c.openRound(before, current, summaries[min(1, len(summaries)):])
+	isOpening, samples := current.state.Round.Number != network.Number, map[int][]publicKey{}
+	mayWait := c.checkOpening(parent, current)
+	if isOpening {
+		if samples = c.deriveSamples(parent, current); samples == nil {
+			return false
+		}
+		c.checkSchedule(parent.state, current)
+	}
+	for index, task := range c.tasks[:len(current.views)] {
+		history, skipped := task.rounds[before[index].Round.Number], summaries[index]
+		if history != nil && history.Phase != phaseIdle {
+			c.checkOutcome(history, current, skipped, mayWait)
+			skipped = skipped[min(1, len(skipped)):]
+		}
+		if after := current.views[index]; after.Round.Number != before[index].Round.Number {
+			if !c.openRound(task, before[index].state, after, samples[index], skipped) {
+				return false
+			}
+		} else if isOpening && history != nil && history.Phase == phaseIdle && !before[index].hasEnded() {
+			c.reportf(RuleOutcome, "block %d opens a round without the idle task %q", current.Header.Height, task.name)
+		}
+		c.checkRetention(task, before[index], current)
+	}
+	return true
+}
+
+// closeRounds checks that a block in the open phase closes the rounds of all tasks exactly if that is due.
+func (c *checker) closeRounds(parent, current *chainBlock, summaries [][]*summary, isCutoff bool) bool {
+	network := parent.state.Round
+	rounds := c.listRounds(network.Number)
+	isAbandoned := slices.ContainsFunc(rounds, func(h *roundHistory) bool { return h.actions[actionAbandonRound] }) &&
+		!slices.ContainsFunc(rounds, func(h *roundHistory) bool { return h.Phase == phaseOpen && !h.actions[actionAbandonRound] })
+	isClosed := current.state.Round.Number != network.Number || current.state.Round.Phase != phaseOpen
+	if isClosed != (isCutoff || isAbandoned) {
+		c.reportf(RuleCutoff, "block %d has time %d and round %d has deadline %d, but the block's effect is closed=%t",
+			current.Header.Height, current.Header.TimeMs, network.Number, network.DeadlineMs, isClosed)
+	}
+	if isClosed && !isCutoff && slices.ContainsFunc(current.Entries, func(entry entry) bool { return entry.Update != nil }) {
+		c.reportf(RuleCutoff, "block %d commits an update at or after the cutoff of round %d", current.Header.Height, network.Number)
+	}
+	for _, history := range rounds {
+		index := history.task.index
+		manifestHash := current.views[index].Round.Manifest
+		if len(summaries[index]) > 0 {
+			manifestHash = summaries[index][0].Manifest
+		}
+		if isClosed && history.Phase == phaseOpen && !c.closeRound(history, current.Header, manifestHash) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkOpening checks that a round opens without a task only after the aggregation timeout. It reports whether the
+// block may leave the outcomes of the tasks to a later one.
+func (c *checker) checkOpening(parent, current *chainBlock) (mayWait bool) {
+	rounds := c.listRounds(parent.state.Round.Number)
+	index := slices.IndexFunc(rounds, (*roundHistory).needsModel)
+	if current.state.Round.Number == parent.state.Round.Number {
+		return current.state.Round.Phase == phaseOpen || index >= 0
+	}
+	if index >= 0 {
+		parameters := c.decodeConfig(parent.state.Config).Parameters
+		timeoutMs := cmp.Or(getField[int64](parameters.Extension, aggregationTimeoutKey),
+			max(5000, (parameters.RoundPeriodMs-parameters.MinRoundDurationMs)*3/4))
+		if len(current.views) == 1 || current.Header.TimeMs < rounds[index].manifest.CutoffTimeMs+timeoutMs {
+			c.reportf(RuleOutcome, "block %d opens a round before the aggregation timeout of task %q", current.Header.Height, rounds[index].task.name)
+		}
+	}
+	return false
 }
 
 // readNewSummaries returns the summaries that a block appends, and checks that they continue the round numbers.
-func (c *checker) readNewSummaries(before, after *state) (summaries []*summary, isComplete bool) {
+func (c *checker) readNewSummaries(task *taskHistory, before, after *state) (summaries []*summary, isComplete bool) {
 	for hash := after.LastSummary; hash != before.LastSummary; hash = summaries[0].Previous {
 		previous := decodeBody[summary](c, hash)
 		if previous == nil {
@@ -99,49 +170,69 @@ func (c *checker) readNewSummaries(before, after *state) (summaries []*summary, 
 	if after.Round.Number != nextNumber {
 		c.reportf(RuleOutcome, "round %d is current, but the first round without an outcome is %d", after.Round.Number, nextNumber)
 	}
-	c.summaries = append(c.summaries, summaries...)
+	task.summaries = append(task.summaries, summaries...)
 	return summaries, true
 }
 
-func (c *checker) findSummary(number uint64) *summary {
-	index := sort.Search(len(c.summaries), func(index int) bool { return c.summaries[index].Round >= number })
-	if index == len(c.summaries) {
+func (t *taskHistory) findSummary(number uint64) *summary {
+	index := sort.Search(len(t.summaries), func(index int) bool { return t.summaries[index].Round >= number })
+	if index == len(t.summaries) {
 		return nil
 	}
-	return c.summaries[index]
+	return t.summaries[index]
 }
 
-func (c *checker) replayEntries(history *roundHistory, current *chainBlock, isCutoff bool) {
+func (c *checker) replayEntries(parent, current *chainBlock, depots *roster, isCutoff bool) {
+	var storeKeys [depotCount]publicKey
+	for index, depot := range depots {
+		storeKeys[index] = depot.StoreKey
+	}
+	findCurrentRound := func(e extension, taskKey int) *roundHistory {
+		task := c.findTask(getField[string](e, taskKey))
+		return task.rounds[parent.views[min(task.index, len(parent.views)-1)].Round.Number]
+	}
 	for _, entry := range current.Entries {
 		switch {
 		case entry.Update != nil:
-			if isCutoff || history.cutoffHeight != 0 || history.actions[actionAbandonRound] {
-				c.reportf(RuleCutoff, "block %d commits an update at or after the cutoff of round %d", current.Header.Height, history.Number)
+			history := findCurrentRound(entry.Update.Signed.Envelope.Extension, envelopeTaskKey)
+			if isCutoff || history == nil || history.cutoffHeight != 0 {
+				c.reportf(RuleCutoff, "block %d commits an update at or after the cutoff of round %d", current.Header.Height, parent.state.Round.Number)
 			}
-			c.replayUpdate(history, entry.Update)
+			if history != nil {
+				c.replayUpdate(history, entry.Update, parent, storeKeys)
+			}
 		case entry.Model != nil:
 			statement := entry.Model.Statement
-			err := entry.Model.Attestations.verifySignatures(history.storeKeys, buildMessage("model", c.networkID, statement), modelQuorumSize)
+			err := entry.Model.Attestations.verifySignatures(storeKeys, buildMessage("model", c.networkID, statement), modelQuorumSize)
 			if err != nil {
-				c.reportf(RuleModel, "model certificate of round %d: %v", history.Number, err)
+				c.reportf(RuleModel, "model certificate of round %d: %v", statement.Round, err)
 			}
-			if history.manifest == nil || statement.Round != history.Number || statement.Manifest != hashValue(history.manifest) {
-				c.reportf(RuleModel, "the model certificate in block %d is not for the manifest of round %d", current.Header.Height, history.Number)
+			history := findCurrentRound(statement.Extension, statementTaskKey)
+			if history == nil || history.manifest == nil || statement.Round != history.Number || statement.Manifest != hashValue(history.manifest) {
+				c.reportf(RuleModel, "the model certificate in block %d is not for the manifest of round %d", current.Header.Height, statement.Round)
 			}
-			history.certifiedModel = &statement.Model
+			if history != nil {
+				history.certifiedModel = &statement.Model
+			}
 		case entry.Proposal != nil:
-			for action, body := range entry.Proposal.Proposal.Action {
-				if history.actions[action], history.actionBodies[action] = true, body; action == actionReplaceModel {
-					delete(history.actionBodies, actionRollBack)
-				} else if action == actionRollBack || action == actionForceRelease {
-					history.releaseActions = append(history.releaseActions, releaseAction{action, decodeAction[roundModel](history, action)})
-				}
+			if history := findCurrentRound(entry.Proposal.Proposal.Extension, proposalTaskKey); history != nil {
+				history.addActions(entry.Proposal.Proposal.Action)
 			}
 		}
 	}
 }
 
-func (c *checker) replayUpdate(history *roundHistory, update *availabilityCertificate) {
+func (h *roundHistory) addActions(actions map[int]cbor.RawMessage) {
+	for action, body := range actions {
+		if h.actions[action], h.actionBodies[action] = true, body; action == actionReplaceModel {
+			delete(h.actionBodies, actionRollBack)
+		} else if action == actionRollBack || action == actionForceRelease {
+			h.releaseActions = append(h.releaseActions, releaseAction{action, decodeAction[roundModel](h, action)})
+		}
+	}
+}
+
+func (c *checker) replayUpdate(history *roundHistory, update *availabilityCertificate, parent *chainBlock, storeKeys [depotCount]publicKey) {
 	envelope := update.Signed.Envelope
 	_, isSampled := slices.BinarySearchFunc(history.sample, envelope.Unit, compareKeys)
 	var defect string
@@ -156,7 +247,7 @@ func (c *checker) replayUpdate(history *roundHistory, update *availabilityCertif
 		defect = "the unit's signature is invalid"
 	default:
 		message := buildMessage("attestation", c.networkID, []any{envelope, update.SquaredNorms})
-		if err := update.Attestations.verifySignatures(history.storeKeys, message, writeQuorum); err != nil {
+		if err := update.Attestations.verifySignatures(storeKeys, message, writeQuorum); err != nil {
 			defect = err.Error()
 		}
 	}
@@ -165,10 +256,16 @@ func (c *checker) replayUpdate(history *roundHistory, update *availabilityCertif
 	}
 	history.updates[envelope.Unit] = update
 
+	var earlier uint64
+	for index, view := range parent.views {
+		if number := c.tasks[index].replays[envelope.Blob]; number >= view.Round.ReplayStart && !view.hasEnded() {
+			earlier = max(earlier, number)
+		}
+	}
 	group := slices.IndexFunc(update.SquaredNorms, func(norm uint64) bool { return norm > maxSquaredNorm })
 	if group >= 0 {
 		history.exclusions[envelope.Unit] = exclusion{Unit: envelope.Unit, Rule: "l2_bound", Group: uint8(group), Value: update.SquaredNorms[group]}
-	} else if earlier, isReplay := c.replays[envelope.Blob]; isReplay && earlier >= history.ReplayStart {
+	} else if earlier > 0 {
 		history.exclusions[envelope.Unit] = exclusion{Unit: envelope.Unit, Rule: "replayed_content", Value: earlier}
 	}
 }
@@ -185,6 +282,9 @@ func (c *checker) closeRound(history *roundHistory, cutoff header, manifestHash 
 		BaseModel: history.BaseModel, Config: history.configHash, Sample: history.sample,
 		Exclusions: actual.Exclusions, BoundUsage: actual.BoundUsage,
 	}
+	if name := history.task.name; name != "" {
+		expected.Extension = extension(encode(map[int]string{statementTaskKey: name}))
+	}
 	var expectedExclusions []exclusion
 	for _, key := range slices.SortedFunc(maps.Keys(history.updates), compareKeys) {
 		update := history.updates[key]
@@ -193,7 +293,7 @@ func (c *checker) closeRound(history *roundHistory, cutoff header, manifestHash 
 			Unit: key, Blob: envelope.Blob, Loss: envelope.Loss, SquaredNorms: update.SquaredNorms, Holders: update.Attestations.Signers,
 			Extension: copyScore(envelope.Extension),
 		})
-		c.replays[envelope.Blob] = history.Number
+		history.task.replays[envelope.Blob] = history.Number
 		if excluded, isExcluded := history.exclusions[key]; isExcluded {
 			expectedExclusions = append(expectedExclusions, excluded)
 			if offer := c.offers[envelope]; offer != nil && offer.IsHonest {
@@ -213,7 +313,7 @@ func (c *checker) closeRound(history *roundHistory, cutoff header, manifestHash 
 }
 
 // checkOutcome checks that a block records the outcome of the current round exactly if one is due.
-func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summaries []*summary) {
+func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summaries []*summary, mayWait bool) {
 	type outcome struct {
 		Outcome, Reason               string
 		Round                         uint64
@@ -222,6 +322,8 @@ func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summa
 	}
 	expected := outcome{outcomeVoid, "", history.Number, len(history.updates), 0, history.BaseModel}
 	switch {
+	case mayWait:
+		expected = outcome{}
 	case history.actions[actionAbandonRound]:
 		expected.Reason = "abandoned"
 	case history.cutoffHeight != 0 && len(history.updates) < int(history.config.Parameters.MinUpdates):
@@ -245,53 +347,58 @@ func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summa
 	}
 }
 
-func (c *checker) openRound(before *state, current *chainBlock, skipped []*summary) bool {
-	after := current.state
-	config, depots := decodeBody[config](c, after.Config), decodeBody[roster](c, after.Roster)
-	units := c.decodeActiveUnits(after.Units)
-	if config == nil || depots == nil || units == nil {
+// openRound starts the round of task in after. sample is nil if the task has no draw.
+func (c *checker) openRound(task *taskHistory, before *state, after *taskView, sample []publicKey, skipped []*summary) bool {
+	config := c.decodeConfig(after.Config)
+	if config == nil {
 		return false
 	}
 	history := &roundHistory{
-		round: after.Round, version: after.Version, configHash: after.Config, config: config,
-		sample:  c.deriveSample(before, after, units, int(config.Parameters.SampleSize)),
+		round: after.Round, task: task, version: after.Version, configHash: after.Config, config: config, sample: sample,
 		updates: map[publicKey]*availabilityCertificate{}, exclusions: map[publicKey]exclusion{}, actions: map[int]bool{},
 		actionBodies: map[int][]byte{},
-	}
-	for index, depot := range depots {
-		history.storeKeys[index] = depot.StoreKey
 	}
 	for _, summary := range skipped {
 		if summary.Outcome != outcomeVoid || summary.Reason != "skipped" {
 			c.reportf(RuleOutcome, "round %d never opened, but has outcome %q and reason %q", summary.Round, summary.Outcome, summary.Reason)
 		}
 	}
-	previous := c.rounds[before.Round.Number]
-	c.checkSchedule(previous, history, current.Header.TimeMs)
-	if previous != nil {
-		c.checkContinuity(previous, history, c.checkRelease(previous, before, after))
+	isActive, isIdle := after.spec.Status == "active", after.Round.Phase == phaseIdle
+	interval := max(1, getField[uint32](config.Parameters.Extension, roundIntervalKey))
+	if isDue := isActive && min(getField[uint32](before.Extension, keyIdleRounds), interval-1) == 0; isIdle == isDue {
+		c.reportf(RuleOutcome, "task %q has the status %s and the phase %s in round %d", task.name, after.spec.Status, after.Round.Phase, history.Number)
 	}
-	c.rounds[history.Number] = history
+	start := max(before.Round.ReplayStart, task.findReplayStart(history.Number, config.Parameters.ReplayWindow))
+	if isIdle {
+		start = max(start, history.Number-min(history.Number, maxReplayWindow))
+	}
+	if history.ReplayStart != start {
+		c.reportf(RuleExclusion, "round %d has replay_start %d, expected %d", history.Number, history.ReplayStart, start)
+	}
+	if previous := task.rounds[before.Round.Number]; previous != nil {
+		initialModel := cmp.Or(after.spec.Initial.Model, c.chain[0].state.Round.BaseModel)
+		c.checkContinuity(previous, history, c.checkRelease(previous, before, after.state, initialModel))
+	} else if task.index > 0 && history.BaseModel != after.spec.Initial.Model {
+		c.reportf(RuleModel, "the first base model of task %q is not its initial model", task.name)
+	}
+	task.rounds[history.Number] = history
 	return true
 }
 
-// checkSchedule checks the number, deadline and replay window of a round. previous is nil for the first.
-func (c *checker) checkSchedule(previous, next *roundHistory, openTimeMs int64) {
-	parameters := next.config.Parameters
-	periodMs, anchorMs, old := max(parameters.RoundPeriodMs, 1), openTimeMs, round{}
-	if previous != nil {
-		old, anchorMs = previous.round, previous.DeadlineMs
-		if previous.config.Parameters.RoundPeriodMs != periodMs {
+// checkSchedule checks the number and deadline of the round that current opens. deriveSamples has decoded its config.
+func (c *checker) checkSchedule(before *state, current *chainBlock) {
+	next, openTimeMs, parameters := current.state.Round, current.Header.TimeMs, c.decodeConfig(current.state.Config).Parameters
+	periodMs, anchorMs := max(parameters.RoundPeriodMs, 1), openTimeMs
+	if before.Round.Phase != phaseGenesis {
+		anchorMs = before.Round.DeadlineMs
+		if c.decodeConfig(before.Config).Parameters.RoundPeriodMs != periodMs {
 			anchorMs = min(anchorMs, openTimeMs)
 		}
 	}
 	periodCount := max(1, (openTimeMs+parameters.MinRoundDurationMs-anchorMs+periodMs-1)/periodMs)
-	number, deadlineMs := old.Number+uint64(periodCount), anchorMs+periodCount*periodMs
+	number, deadlineMs := before.Round.Number+uint64(periodCount), anchorMs+periodCount*periodMs
 	if next.Number != number || next.DeadlineMs != deadlineMs {
 		c.reportf(RuleCutoff, "round %d has deadline %d, but the grid gives round %d and deadline %d", next.Number, next.DeadlineMs, number, deadlineMs)
-	}
-	if start := max(old.ReplayStart, c.findReplayStart(number, parameters.ReplayWindow)); next.ReplayStart != start {
-		c.reportf(RuleExclusion, "round %d has replay_start %d, expected %d", next.Number, next.ReplayStart, start)
 	}
 }
 
@@ -301,7 +408,8 @@ func (c *checker) checkContinuity(previous, next *roundHistory, returned *modelH
 	if previous.actions[actionReplaceModel] {
 		return
 	}
-	if next.configHash != previous.configHash && !previous.actions[actionChangeParameters] && !previous.actions[actionSetEncoding] && next.version == previous.version {
+	isChanged := next.configHash != previous.configHash && (next.task.index == 0 || hashOwnConfig(*next.config) != hashOwnConfig(*previous.config))
+	if isChanged && !previous.actions[actionChangeParameters] && !previous.actions[actionSetEncoding] && next.version == previous.version {
 		c.reportf(RuleExclusion, "the config of round %d differs from that of round %d without a proposal", next.Number, previous.Number)
 	}
 	expected := previous.BaseModel

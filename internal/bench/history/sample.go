@@ -2,6 +2,7 @@ package history
 
 import (
 	"crypto/sha256"
+	"maps"
 	"slices"
 )
 
@@ -11,11 +12,22 @@ const (
 	keyNextSampleThreshold = 8
 )
 
-// deriveSample returns the sample of the round that opens in after, whose registry is units. It checks
-// that this is the announced one, and that after announces the next one correctly.
-func (c *checker) deriveSample(before, after *state, units *unitRegistry, sampleSize int) []publicKey {
+// deriveSamples returns the sample of each task by index in the round that current opens, or nil if the record lacks an
+// object. It checks that these are the announced ones, and that current announces the next ones correctly.
+func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey {
+	before, after := parent.state, current.state
+	config, units, set := c.decodeConfig(after.Config), c.decodeActiveUnits(after.Units), getField[taskSet](after.Extension, keyTasks)
+	if config == nil || units == nil {
+		return nil
+	}
+	sampleSize := int(config.Parameters.SampleSize)
 	if after.Version > 1 {
-		_, expected := drawSample(units.Active, getField[digest](after.Extension, keyNextSeed), sampleSize)
+		nextSeed := getField[digest](after.Extension, keyNextSeed)
+		_, remaining := c.drawTaskSamples(units.Active, nextSeed, set.NextSample, current.views)
+		if current.views[0].spec.Status != "active" || getField[uint32](after.Extension, keyIdleRounds) > 0 {
+			remaining = nil
+		}
+		_, expected := drawSample(remaining, nextSeed, sampleSize)
 		if actual := getField[digest](after.Extension, keyNextSampleThreshold); actual != expected {
 			c.reportf(RuleManifest, "round %d announces the sample threshold %x, expected %x", after.Round.Number, actual, expected)
 		}
@@ -26,11 +38,17 @@ func (c *checker) deriveSample(before, after *state, units *unitRegistry, sample
 	} else if drawnUnits = c.decodeActiveUnits(before.Units); drawnUnits == nil {
 		return nil
 	}
-	sample, _ := drawSample(drawnUnits.Active, seed, sampleSize)
-	return slices.DeleteFunc(sample, func(key publicKey) bool {
-		_, isActive := slices.BinarySearchFunc(units.Active, key, func(active unit, key publicKey) int { return compareKeys(active.Key, key) })
-		return !isActive
-	})
+	taskSamples, remaining := c.drawTaskSamples(drawnUnits.Active, seed, set.Sample, current.views)
+	samples := map[int][]publicKey{}
+	maps.Copy(samples, taskSamples)
+	samples[0], _ = drawSample(remaining, seed, sampleSize)
+	for index, sample := range samples {
+		samples[index] = slices.DeleteFunc(sample, func(key publicKey) bool {
+			_, isActive := slices.BinarySearchFunc(units.Active, key, func(active unit, key publicKey) int { return compareKeys(active.Key, key) })
+			return !isActive || current.views[index].Round.Phase == phaseIdle
+		})
+	}
+	return samples
 }
 
 // drawSample returns the keys of the sampleSize units with the lowest scores, ascending by key, and

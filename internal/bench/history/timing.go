@@ -20,8 +20,8 @@ func (c *checker) boundBlockCreationTimes() {
 		parent, current := c.chain[height-1], c.chain[height]
 		current.createdAfter = parent.createdAfter
 		// A time of 1 ms after the parent's is valid under any clock.
-		if history := c.rounds[parent.state.Round.Number]; history != nil && current.Header.TimeMs > parent.Header.TimeMs+1 {
-			maxClockSkew := time.Duration(history.config.Parameters.MaxClockSkewMs) * time.Millisecond
+		if height > 1 && current.Header.TimeMs > parent.Header.TimeMs+1 {
+			maxClockSkew := time.Duration(c.decodeConfig(parent.state.Config).Parameters.MaxClockSkewMs) * time.Millisecond
 			wallTime := time.UnixMilli(current.Header.TimeMs - getField[int64](parent.state.Extension, stateTimeOffsetKey))
 			current.createdAfter = selectLater(current.createdAfter, wallTime.Add(-maxClockSkew-maxClockOffset-clockTolerance))
 		}

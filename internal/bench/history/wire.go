@@ -171,10 +171,11 @@ type availabilityCertificate struct {
 }
 
 type modelStatement struct {
-	_        struct{} `cbor:",toarray"`
-	Round    uint64
-	Manifest digest
-	Model    modelHashes
+	_         struct{} `cbor:",toarray"`
+	Round     uint64
+	Manifest  digest
+	Model     modelHashes
+	Extension extension
 }
 
 type modelCertificate struct {
@@ -271,6 +272,7 @@ type manifest struct {
 	Updates                      []committedUpdate
 	Exclusions                   []exclusion
 	BoundUsage                   cbor.RawMessage
+	Extension                    extension
 }
 
 type summary struct {

@@ -63,6 +63,8 @@ type blockTrial struct {
 type blockMutator struct {
 	*testhistory.History
 	random *rand.Rand
+	// hasTasks makes most entries those of a random task.
+	hasTasks bool
 	// script has the blocks up to scriptHeight, and the trials between them.
 	script       bytes.Buffer
 	scriptHeight uint64
@@ -110,12 +112,18 @@ func (m *blockMutator) drawEndpointsChange() protocol.Entry {
 
 // drawEntry returns an entry that is valid in some phase of the current round.
 func (m *blockMutator) drawEntry(time protocol.Timestamp) (entry protocol.Entry) {
-	snapshot := m.Chain.GetSnapshot()
+	task := m.Ledger
+	if m.hasTasks {
+		task = m.SelectTask(drawElement(m.random, m.Chain.GetSnapshot().ListTaskNames()))
+	}
+	snapshot := task.GetView()
 	switch kind := m.random.IntN(12); {
 	case kind < 3 && len(snapshot.Sample) > 0:
-		entry = drawElement(m.random, m.CertifyUpdates(len(snapshot.Sample)))
+		entry = drawElement(m.random, task.CertifyUpdates(len(snapshot.Sample)))
 	case kind == 3:
-		entry = m.CertifyModel(testchain.DeriveModel(snapshot.State.Round.Number))
+		entry = task.CertifyModel(testchain.DeriveModel(snapshot.State.Round.Number))
+	case m.hasTasks && kind < 11:
+		entry = m.DrawTaskProposal(m.random, func(*protocol.Config) protocol.ModelHashes { return testchain.DeriveModel(0) })
 	case kind == 4:
 		entry = m.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: snapshot.State.Round.Number}})
 	case kind < 7:
@@ -177,15 +185,21 @@ func nonNil[T any](pointer *T) any {
 	return pointer
 }
 
-// Most histories reach version 5.
+// Most histories reach version 5. Each one runs a second time with tasks.
 func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 	const stepCount, trialsPerStep = 100, 12
-	for seed := range *mutationSeedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for index := range 2 * *mutationSeedCount {
+		seed, hasTasks := index/2, index%2 == 1
+		t.Run(fmt.Sprint(seed, hasTasks), func(t *testing.T) {
 			t.Parallel()
 			version, config := []uint64{4, 3, 5, 1, 4, 2}[seed%6], testchain.NewConfig(8)
 			config.Schema.Tensors[0].Shape = []uint32{2500}
-			m := &blockMutator{History: testhistory.New(testchain.Options{Version: version, UnitCount: 12, Config: config}), random: rand.New(rand.NewPCG(seed, 1))}
+			options := testchain.Options{Version: version, UnitCount: 12, Config: config}
+			if hasTasks {
+				options.Version, options.UnitCount, config.Parameters.SampleSize = protocol.Version5-seed%2, 30, 3
+				config.Parameters.MinUpdates = 1
+			}
+			m := &blockMutator{History: testhistory.New(options), hasTasks: hasTasks, random: rand.New(rand.NewPCG(seed, 1))}
 			m.AddKeys(delegateKey)
 			m.AppendRound(testhistory.Round{
 				IsEmpty: true, Proposals: []protocol.Action{{SetDelegate: &protocol.SetDelegate{Key: delegateKey.GetPublicKey(), SwapsPerDay: 2}}},
@@ -212,7 +226,7 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 				}
 			}
 			testutil.RequireEqual(t, "number of distinct verdicts", len(counts), 3)
-			t.Logf("final version %d, verdicts %v", m.Chain.GetSnapshot().State.Version, counts)
+			t.Logf("final version %d, tasks %v, verdicts %v", m.Chain.GetSnapshot().State.Version, m.Chain.GetSnapshot().ListTaskNames(), counts)
 		})
 	}
 }

@@ -13,6 +13,7 @@ from fedledger_audit.errors import AuditError, UnavailableError, VerificationErr
 from fedledger_audit.ledger_records import ArchiveIndex, Head, HeaderProof, Summary
 from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
 from fedledger_audit.sources import ATTEMPT_COUNT, RETRY_DELAY_SECONDS, TIMEOUT_FACTOR, Sources
+from fedledger_audit.task_records import DEFAULT_TASK, format_task_path
 from fedledger_audit.transfer import (
     URL_PREFIXES,
     Budget,
@@ -65,6 +66,16 @@ class TimedIndex:
 
 
 @dataclass(frozen=True)
+class TaskIndex:
+    LATEST_VERSION = 5
+
+    version: U64
+    index: Index
+    writer_time: I64
+    task: str
+
+
+@dataclass(frozen=True)
 class Segment:
     headers: tuple[HeaderProof, ...]
     ranges: tuple[bytes, ...]
@@ -75,11 +86,17 @@ def decode_file(value_type: Any, data: bytes) -> object:  # noqa: ANN401
     return decode(value_type, data[:-32])
 
 
-def decode_index(data: bytes) -> Index:
-    is_timed = data[1:2] > encode(Index.LATEST_VERSION)  # The version follows the array's head.
-    value: Any = decode_file(TimedIndex if is_timed else Index, data)
-    index: Index = value.index if is_timed else value
-    return index
+def decode_index(data: bytes) -> tuple[Index, str]:
+    """Returns the index and the task of the archive."""
+    version = data[1:2]  # It follows the array's head.
+    value: Any
+    if version <= encode(Index.LATEST_VERSION):
+        value = decode_file(Index, data)
+        return value, DEFAULT_TASK
+    value = decode_file(
+        TimedIndex if version <= encode(TimedIndex.LATEST_VERSION) else TaskIndex, data
+    )
+    return value.index, getattr(value, "task", DEFAULT_TASK)
 
 
 class ContinuousArchive(Sources):
@@ -90,7 +107,7 @@ class ContinuousArchive(Sources):
         self.location = location
         self.files = Sources.from_mirrors([location], network_id)
         self.load_file = functools.lru_cache(CACHED_FILE_COUNT)(self._fetch_file)
-        self.index = self.files.fetch_value("/v1/index", MAX_RECORD_SIZE, decode_index)
+        self.index, self.task = self.files.fetch_value("/v1/index", MAX_RECORD_SIZE, decode_index)
         self.subtrees: dict[tuple[int, int], bytes] = {
             (s.start, s.end): s.root for s in self.index.before + self.index.after
         }
@@ -99,7 +116,9 @@ class ContinuousArchive(Sources):
 
     def read_path(self, location: str, path: str, max_size: int) -> bytes:
         """Requires that the blobs of a round are read once, in the order of its manifest."""
-        match path.split("/")[2:]:
+        match (
+            path.removeprefix(format_task_path(self.task, "/v1")).removeprefix("/v1").split("/")[1:]
+        ):
             case ["head"]:
                 return encode(self.index.head)
             case ["summaries", start, end]:
@@ -154,15 +173,16 @@ class ContinuousArchive(Sources):
     def _fetch_file(self, value_type: Any, path: str, max_size: int) -> Any:  # noqa: ANN401
         return self.files.fetch_value(path, max_size, functools.partial(decode_file, value_type))
 
-    def _get_element(self, element_type: Any, kind: str, length: int, index: int) -> Any:  # noqa: ANN401
-        path = f"/v1/{kind}/{index // length}"
+    def _get_element(self, element_type: Any, directory: str, length: int, index: int) -> Any:  # noqa: ANN401
+        path = f"{directory}/{index // length}"
         elements = self.load_file(tuple[element_type, ...], path, MAX_RECORD_SIZE)
         if index % length >= len(elements):
             raise UnavailableError(f"{self.location}{path} is older than the index")
         return elements[index % length]
 
     def _get_summary(self, index: int) -> Summary:
-        summary: Summary = self._get_element(Summary, "pages", PAGE_LENGTH, index)
+        directory = format_task_path(self.task, "/v1/pages")
+        summary: Summary = self._get_element(Summary, directory, PAGE_LENGTH, index)
         return summary
 
     def _find_header(self, height: int) -> tuple[Segment, int]:
@@ -170,7 +190,7 @@ class ContinuousArchive(Sources):
         open_height = 0
         if height > 0:
             index = bisect_right(
-                range(self.index.head.last.state.summary_count),
+                range(self.index.end_index),
                 min(height, self.index.last_height - 1),
                 key=lambda index: self._get_summary(index).height,
             )
@@ -197,7 +217,7 @@ class ContinuousArchive(Sources):
             split = start + get_left_size(end - start)
             return hash_node(self._compute_root(start, split), self._compute_root(split, end))
         position = 2 * (end - 1) - (end - 1).bit_count() + (end - start).bit_length() - 1
-        root: bytes = self._get_element(Hash, "tiles", TILE_LENGTH, position)
+        root: bytes = self._get_element(Hash, "/v1/tiles", TILE_LENGTH, position)
         return root
 
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from fedledger_audit.archive import ContinuousArchive, open_archive
-from fedledger_audit.chain import Chain, RoundResult, start_chain
+from fedledger_audit.chain import start_chain
 from fedledger_audit.content import fetch_model_files, verify_content
 from fedledger_audit.derived_files import DerivedFiles
 from fedledger_audit.errors import (
@@ -18,24 +18,22 @@ from fedledger_audit.errors import (
     require,
     require_equal,
 )
-from fedledger_audit.genesis_records import ZERO, Config, GenesisFile
-from fedledger_audit.governance import Governor
+from fedledger_audit.genesis_records import Config, GenesisFile
 from fedledger_audit.ledger_records import (
     Block,
     HeaderProof,
-    Manifest,
     State,
     Summary,
-    VoidRangePage,
 )
 from fedledger_audit.log import Log
 from fedledger_audit.merkle import extend_frontier, extract_frontier, hash_header, hash_value
 from fedledger_audit.model import Layout
-from fedledger_audit.proposal_records import Governance, RollBack, RoundModel, SignedProposal
+from fedledger_audit.proposal_records import RollBack, RoundModel, SignedProposal
 from fedledger_audit.reader import MIN_HEAD_COUNT, Reader
-from fedledger_audit.rounds import UpdateSet, draw_sample
+from fedledger_audit.restore import restore_chain
 from fedledger_audit.sources import Sources
-from fedledger_audit.units import load_units
+from fedledger_audit.task_records import DEFAULT_TASK
+from fedledger_audit.tasks import RoundResult
 from fedledger_audit.versions import hash_schema
 from fedledger_audit.windows import is_counted_void_round
 
@@ -47,6 +45,7 @@ class Options:
     is_ledger_only: bool = False
     first_round: int | None = None
     last_round: int | None = None
+    task: str = DEFAULT_TASK
 
 
 def has_expired_blobs(state: State, summary: Summary) -> bool:
@@ -79,15 +78,18 @@ class Auditor:
         self.derived_files = DerivedFiles(self.reader) if options.is_archive else None
 
     def _open_reader(self, log: Log) -> Reader:
+        task = self.options.task
         if self.options.is_archive:
-            return Reader(open_archive(self.options.locations[0], log.network_id), log)
+            return Reader(open_archive(self.options.locations[0], log.network_id), log, task)
         if self.options.locations:
-            return Reader(Sources.from_mirrors(self.options.locations, log.network_id), log)
+            return Reader(Sources.from_mirrors(self.options.locations, log.network_id), log, task)
         roster = tuple(self.genesis.depots)
-        reader = Reader(Sources.from_roster(roster), log)
-        while reader.state.roster != hash_value(roster):  # Each repetition has a later head.
-            roster = reader.fetch_roster(reader.state.roster)
-            reader = Reader(Sources.from_roster(roster), reader.log, reader.head)
+        reader = Reader(Sources.from_roster(roster), log, task)
+        while reader.head.last.state.roster != hash_value(
+            roster
+        ):  # Each repetition has a later head.
+            roster = reader.fetch_roster(reader.head.last.state.roster)
+            reader = Reader(Sources.from_roster(roster), reader.log, task, reader.head)
         if reader.head_count < MIN_HEAD_COUNT:
             raise UnavailableError(
                 f"{reader.head_count} of the required {MIN_HEAD_COUNT} depots served a valid head; "
@@ -125,8 +127,10 @@ class Auditor:
 
     def _select_indexes(self) -> Sequence[int]:
         options, reader = self.options, self.reader
-        indexes: Sequence[int] = range(reader.state.summary_count)
-        if options.is_archive:
+        indexes: Sequence[int]
+        if not options.is_archive:
+            indexes = range(reader.state.summary_count)
+        else:
             indexes, is_whole_ledger = reader.fetch_archive_indexes()
             self.is_whole_ledger &= is_whole_ledger
             if not indexes and reader.state.summary_count:
@@ -152,15 +156,18 @@ class Auditor:
         return indexes
 
     def _find_finished_round(self, index: int) -> Summary:
-        """Returns the summary at index, or the one before it if it covers skipped numbers."""
+        """Returns the summary at index, or the one before it if it has no blocks of its own."""
         summary = self.reader.get_summary(index)
-        is_skipped = summary.reason == "skipped" and index > 0
+        is_skipped = summary.open_height == summary.height and index > 0
         return self.reader.get_summary(index - 1) if is_skipped else summary
 
     def _replay_round(self, summary: Summary) -> dict[int, RoundResult]:
         """Applies the block that opens the round, unless it is the last applied, and the rest."""
-        if summary.index == 0:
-            self._apply_blocks(1)
+        if summary.index == 0:  # That of an added task has the blocks of the round that added it.
+            if summary.open_height > 1:
+                self._restore_chain(summary.open_height)
+            else:
+                self._apply_blocks(1)
         elif self.chain.header.height != summary.open_height:
             previous = self._find_finished_round(summary.index - 1)
             self._restore_chain(previous.open_height)
@@ -177,7 +184,13 @@ class Auditor:
             extend_frontier(self.frontier, self.chain.header.height, hash_header(self.chain.header))
             try:
                 finished = self.chain.apply_block(block)
-                results.update({result.summary.index: result for result in finished})
+                results.update(
+                    {
+                        result.summary.index: result
+                        for result in finished
+                        if result.summary.task == self.options.task
+                    }
+                )
                 self._check_rollbacks(block)
                 if self.derived_files:
                     self.derived_files.check_block(self.chain, finished)
@@ -189,7 +202,9 @@ class Auditor:
 
     def _check_rollbacks(self, block: Block) -> None:
         for entry in block.entries:
-            action = entry.proposal.action if isinstance(entry, SignedProposal) else None
+            if not isinstance(entry, SignedProposal) or entry.proposal.task != self.options.task:
+                continue
+            action = entry.proposal.action
             if isinstance(action, RollBack):
                 expected = self._find_rollback_target(action.round)
                 require_equal(action.model, expected.model, "the rollback model")
@@ -199,12 +214,14 @@ class Auditor:
 
     def _find_rollback_target(self, round_number: int) -> RollBack:
         target, config = self._find_round_model(round_number), self.genesis.config
-        if round_number > 0:
+        if round_number > 0 or self.options.task:
             config = self.reader.fetch_object(Config, target.config)
         return RollBack(round_number, target.model, hash_schema(config.schema))
 
     def _find_round_model(self, round_number: int) -> RoundModel:
         """Returns the model after a round. The initial model counts as round 0."""
+        if round_number == 0 and self.options.task:
+            return self.reader.directory.tasks[self.reader.task_index].initial
         if round_number == 0:
             return RoundModel(0, self.genesis.model, hash_value(self.genesis.config))
         indexes = range(self.reader.state.summary_count)
@@ -218,42 +235,10 @@ class Auditor:
         return proof, extract_frontier(height, self.reader.checkpoint.size, proof.proof)
 
     def _restore_chain(self, height: int) -> None:
-        reader = self.reader
         proof, self.frontier = self._fetch_frontier(height)
-        state = proof.state
-        require_equal(state.round.open_height, height, "the opening height of the starting point")
-        governor = Governor(
-            reader.fetch_object(Config, state.config),
-            reader.fetch_roster(state.roster),
-            load_units(reader.fetch_encoded_object, state.units),
-            reader.fetch_object(Governance, state.governance),
-        )
-        sample_units = governor.units
-        if state.sample_units != ZERO:
-            sample_units = load_units(reader.fetch_encoded_object, state.sample_units)
-        sample, _ = draw_sample(state.round.seed, sample_units, governor)
-        update_set = UpdateSet(state.round, sample, governor, self._collect_replays(state))
-        validators = reader.log.get_validators(height + 1)
-        self.chain = Chain(self.genesis_file, proof.header, state, validators, update_set)
-        self.chain.void_ranges.restore_pages(
-            state, lambda digest: reader.fetch_object(VoidRangePage, digest)
-        )
+        self.chain = restore_chain(self.reader, self.genesis_file, proof)
         if self.derived_files:
             self.derived_files.check_starting_point(self.chain)
-
-    def _collect_replays(self, state: State) -> dict[bytes, int]:
-        replays: dict[bytes, int] = {}
-        digest, index = state.last_summary, state.summary_count
-        round_number = state.round.number - 1
-        while index > 0 and round_number >= state.round.replay_start:
-            index -= 1
-            summary = self.reader.get_summary(index)
-            require_equal(hash_value(summary), digest, f"the hash of summary {index}")
-            if summary.committed_count:  # An archive omits the other manifests of the window.
-                for update in self.reader.fetch_object(Manifest, summary.manifest).updates:
-                    replays.setdefault(update.blob, summary.round)
-            digest, round_number = summary.previous, summary.first_round - 1
-        return replays
 
     def _verify_round(self, result: RoundResult, served_summary: Summary) -> str:
         require_equal(served_summary, result.summary, "the served summary")
@@ -297,7 +282,7 @@ class Auditor:
         reader = self.latest_reader
         if not is_expired(reader.state) and not self.options.is_archive:
             with suppress(UnavailableError, FaultyCopyError):
-                self.latest_reader = Reader(reader.sources, reader.log, reader.head)
+                self.latest_reader = Reader(reader.sources, reader.log, reader.task, reader.head)
         return is_expired(self.latest_reader.state)
 
     def _may_be_kept(self, summary: Summary) -> bool:

@@ -7,9 +7,8 @@ from fedledger_audit.codec import DEPOT_COUNT, has_extension
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.genesis_records import (
     ZERO,
-    Config,
     GenesisFile,
-    ModelHashes,
+    Parameters,
     Retention,
     UnitRegistry,
     ValidatorSet,
@@ -20,66 +19,61 @@ from fedledger_audit.ledger_records import (
     Block,
     Entry,
     Header,
-    Manifest,
     ModelCertificate,
     Round,
     State,
     Summary,
+    TaskTable,
 )
 from fedledger_audit.merkle import compute_root, hash_bytes, hash_header, hash_value
 from fedledger_audit.proposal_records import (
-    NO_CANDIDATE,
     AbandonRound,
+    AddTask,
     Governance,
-    Release,
+    HoldRelease,
     ReplaceModel,
     RollBack,
     RoundModel,
+    SetEncoding,
+    SetTaskStatus,
     SetTimeOffset,
     SignedProposal,
 )
 from fedledger_audit.release import (
-    ReleaseRule,
-    compute_interval,
-    count_min_scoring_rounds,
-    start_recovery,
     start_release,
 )
 from fedledger_audit.rounds import (
-    UpdateSet,
-    compute_median_loss,
     compute_unit_gaps,
-    draw_sample,
-    list_included,
 )
+from fedledger_audit.samples import Samples, check_capacity, draw_samples
 from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
+from fedledger_audit.task_records import (
+    TASK_FIELDS,
+    TaskDirectory,
+    TaskStates,
+    extract_default_task,
+)
+from fedledger_audit.task_set import TaskSet
+from fedledger_audit.tasks import RoundResult, Task, copy_network_parameters
 from fedledger_audit.units import UnitHasher
-from fedledger_audit.validation import check_range
-from fedledger_audit.versions import check_version_rules, merge_action
-from fedledger_audit.windows import VoidRanges, scale_retention
+from fedledger_audit.validation import check_encoding_version, check_range
+from fedledger_audit.versions import check_version_rules, merge_action, upgrade_config
 
 MODEL_THRESHOLD = 3
 MAX_DEMOTED_DEPOTS = 2
 MAX_TIME_MS = 253_402_300_799_999
-
-
-@dataclass(frozen=True)
-class RoundResult:
-    """A recomputed summary. Skipped round numbers have no manifest."""
-
-    summary: Summary
-    manifest: Manifest | None
-    config: Config
+MIN_DEFAULT_TIMEOUT_MS = 5000
+ModelAction = (
+    Parameters | SetEncoding | RollBack | ReplaceModel | HoldRelease | RoundModel | Retention
+)
 
 
 @dataclass
 class BlockEffects:
     """What the entries of one block have done so far."""
 
-    is_cutoff: bool
+    is_closing: bool
     has_update: bool = False
-    is_abandoned: bool = False
-    certified_model: ModelHashes | None = None
 
 
 class Chain:
@@ -90,21 +84,20 @@ class Chain:
 
     def __init__(
         self,
-        file: GenesisFile,
+        network_id: bytes,
         header: Header,
         state: State,
         validators: ValidatorSet,
-        update_set: UpdateSet,
+        governor: Governor,
+        task_set: TaskSet,
     ) -> None:
-        self.network_id = file.network_id
-        self.initial_model = file.genesis.model.model
+        self.network_id = network_id
         self.header = header
         self.state = state
         self.validators = validators
-        self.update_set = update_set
-        self.governor = update_set.governor
-        self.manifest: Manifest | None = None
-        self.void_ranges = VoidRanges()
+        self.governor = governor
+        self.task_set = task_set
+        self.update_count = 0
         self.unit_hasher = UnitHasher()
 
     def apply_block(self, block: Block) -> list[RoundResult]:
@@ -114,28 +107,39 @@ class Chain:
         require_equal(header.parent, hash_header(self.header), "header.parent")
         check_range(header.time_ms, self.header.time_ms + 1, MAX_TIME_MS, "header.time_ms")
         check_range(header.proposer, 0, DEPOT_COUNT - 1, "header.proposer")
-        current = self.state.round
-        effects = BlockEffects(current.phase == "open" and header.time_ms >= current.deadline_ms)
+        old = self.state.round
+        effects = BlockEffects(old.phase == "open" and header.time_ms >= old.deadline_ms)
         for entry in entries:
             self._apply_entry(entry, header, effects)
         if self.state.version > 1:
             self._reveal_seed(header)
-        closed_manifest = None
-        if effects.is_cutoff or (effects.is_abandoned and current.phase == "open"):
-            self.manifest = self.update_set.close_round(header, self.state.version)
-            closed_manifest = self.manifest
-            closed = replace(current, phase="aggregating", manifest=hash_value(self.manifest))
-            self.state = replace(self.state, round=closed)
-        results = self._record_outcome(header, effects)
-        self._record_closing(current.number, closed_manifest)
+        manifests, results = [], []
+        if effects.is_closing:
+            manifests = [
+                task.close_round(header, self.state.version) for task in self._list_tasks("open")
+            ]
+            self.state = replace(self.state, round=replace(old, phase="aggregating"))
+        if self._is_opening(header):
+            results = self._open_round(header)
+        elif self.state.version == 1:
+            require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
+        self.state = replace(self.state, closed_round=0, unit_gaps=None)
+        if self.state.version > 3 and (
+            effects.is_closing or self.state.round.number > old.number + 1
+        ):
+            gaps = compute_unit_gaps(manifests) if effects.is_closing else None
+            self.state = replace(self.state, closed_round=old.number, unit_gaps=gaps)
         self._finish_block(header)
         return results
 
-    def _record_closing(self, old_number: int, manifest: Manifest | None) -> None:
-        self.state = replace(self.state, closed_round=0, unit_gaps=None)
-        if self.state.version > 3 and (manifest or self.state.round.number > old_number + 1):
-            gaps = compute_unit_gaps(manifest) if manifest else None
-            self.state = replace(self.state, closed_round=old_number, unit_gaps=gaps)
+    def _list_tasks(self, phase: str) -> list[Task]:
+        """Returns the tasks that have phase in the round of the network."""
+        expected = self.state.round.number, phase
+        tasks = self.task_set.list_started()
+        return [t for t in tasks if (t.state.round.number, t.state.round.phase) == expected]
+
+    def _list_store_keys(self) -> list[bytes]:
+        return [depot.store_key for depot in self.governor.roster]
 
     def _verify_seed_proof(self, header: Header) -> bytes:
         seed = self.state.round.seed if self.state.next_seed == ZERO else self.state.next_seed
@@ -167,220 +171,175 @@ class Chain:
             require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
 
     def _apply_entry(self, entry: Entry, header: Header, effects: BlockEffects) -> None:
-        current = self.state.round
-        is_finished = effects.is_abandoned or effects.certified_model is not None
         require(self.state.version > 1 or not has_extension(entry), "an entry needs version 2")
+        tasks = self.task_set.tasks
         match entry:
             case AvailabilityCertificate():
-                is_open = current.phase == "open" and not effects.is_cutoff and not is_finished
+                envelope = entry.envelope.envelope
+                task = tasks[self.task_set.find_index(envelope.task)]
+                is_open = task.state.round.phase == "open" and not effects.is_closing
                 require(is_open, "the block has an update after the cutoff")
-                self.update_set.add_update(entry, self.network_id)
+                task.update_set.verify_certificate(entry, self.network_id, self._list_store_keys())
+                replayed_round = max(other.replays.get(envelope.blob, 0) for other in tasks)
+                task.update_set.add_update(entry, replayed_round)
                 if self.state.version > 1:
-                    vrf.check_key_strength(entry.envelope.envelope.unit)
+                    vrf.check_key_strength(envelope.unit)
                 effects.has_update = True
+                self.update_count += 1
             case ModelCertificate():
-                is_expected = current.phase == "aggregating" and not is_finished
-                require(is_expected, "the block certifies a model outside the aggregating phase")
-                self._verify_model_certificate(entry)
-                effects.certified_model = entry.statement.model
+                self._certify_model(tasks[self.task_set.find_index(entry.statement.task)], entry)
             case SignedProposal():
                 self.governor.authorize_proposal(
-                    entry, self.network_id, current.number, header.time_ms
+                    entry, self.network_id, self.state.round.number, header.time_ms
                 )
                 check_version_rules(entry.proposal, self.state.version)
                 self._verify_staging(entry)
-                action = merge_action(entry.proposal, self.governor.next_config)
-                if isinstance(action, AbandonRound):
-                    require(
-                        action.round == current.number != 0, "the abandoned round is not current"
-                    )
-                    require(
-                        not is_finished and not effects.has_update,
-                        "an abandonment follows an update, a model or another abandonment",
-                    )
-                    effects.is_abandoned = True
-                elif isinstance(action, SetTimeOffset):
-                    require(self.state.version > 1, "a time offset needs version 2")
-                    min_offset = self.state.time_offset_ms + 1
-                    check_range(action.offset_ms, min_offset, header.time_ms, "the time offset")
-                    self.state = replace(self.state, time_offset_ms=action.offset_ms)
-                elif isinstance(action, Retention):
-                    self.state = replace(self.state, retention=action)
-                    if self.state.version > 1:
-                        period = self.governor.next_config.parameters.round_period_ms
-                        self.state = replace(self.state, retention_period_ms=period)
-                else:
-                    self.governor.apply_action(action, self.state, header.time_ms)
+                requested_count = sum(draw.size for draw in self.task_set.list_requested_draws())
+                self._apply_proposal(entry, header.time_ms, effects)
+                draws = self.task_set.list_requested_draws()
+                if sum(draw.size for draw in draws) > requested_count and any(
+                    draw.index for draw in draws
+                ):
+                    check_capacity(self.governor.next_active, draws)
+
+    def _apply_proposal(self, signed: SignedProposal, time_ms: int, effects: BlockEffects) -> None:
+        proposal, action, task_set = signed.proposal, signed.proposal.action, self.task_set
+        if isinstance(action, AddTask):
+            task_set.add_task(proposal.task, action, self.state, self.governor)
+            return
+        index = task_set.find_index(proposal.task)
+        is_removed = task_set.next_specs[index].status == "removed"
+        require(
+            not is_removed or isinstance(action, Retention | AbandonRound), "the task is removed"
+        )
+        if isinstance(action, ModelAction):
+            task = task_set.tasks[index]
+            task.apply_action(merge_action(proposal, task.next_config), self.state)
+        elif isinstance(action, SetTaskStatus):
+            task_set.set_status(index, action.status)
+        elif isinstance(action, AbandonRound):
+            require(not task_set.has_ended(index), "the task is removed")
+            self._abandon_round(task_set.tasks[index], action, effects)
+        else:
+            require(index == 0, "the proposal names a task, but concerns the network")
+            if isinstance(action, SetTimeOffset):
+                require(self.state.version > 1, "a time offset needs version 2")
+                min_offset = self.state.time_offset_ms + 1
+                check_range(action.offset_ms, min_offset, time_ms, "the time offset")
+                self.state = replace(self.state, time_offset_ms=action.offset_ms)
+            else:
+                self.governor.apply_action(action, self.state, time_ms)
+
+    def _abandon_round(self, task: Task, action: AbandonRound, effects: BlockEffects) -> None:
+        require(action.round == task.state.round.number != 0, "the abandoned round is not current")
+        require(
+            not (task.is_abandoned or task.certified_model or effects.has_update),
+            "an abandonment follows an update, a model or another abandonment",
+        )
+        task.is_abandoned = True
+        if task.state.round.phase == "aggregating":
+            task.set_phase("finished")
+        if (self.state.round.number, self.state.round.phase) == (action.round, "open"):
+            effects.is_closing |= all(other.is_abandoned for other in self._list_tasks("open"))
 
     def _verify_staging(self, signed: SignedProposal) -> None:
-        installs_model = isinstance(signed.proposal.action, RollBack | ReplaceModel)
+        installs_model = isinstance(signed.proposal.action, RollBack | ReplaceModel | AddTask)
         require_equal(
             signed.attestations is not None,
             installs_model and self.state.version > 1,
             "the presence of the proposal's attestations",
         )
         if signed.attestations is not None:
-            keys = [depot.store_key for depot in self.governor.roster]
+            keys = self._list_store_keys()
             message = build_message("staging", self.network_id, hash_value(signed.proposal))
             verify_multi_signature(keys, message, signed.attestations, QUORUM, "the staged model")
 
-    def _verify_model_certificate(self, certificate: ModelCertificate) -> None:
-        statement = certificate.statement
-        require_equal(statement.round, self.state.round.number, "the certified round")
-        require_equal(statement.manifest, self.state.round.manifest, "the certified manifest")
-        message = build_message("model", self.network_id, statement)
-        keys = [depot.store_key for depot in self.governor.roster]
+    def _certify_model(self, task: Task, certificate: ModelCertificate) -> None:
+        statement, current = certificate.statement, task.state.round
+        is_expected = current.phase == "aggregating"
+        require(is_expected, "the block certifies a model outside the aggregating phase")
+        check_encoding_version(statement, self.state.version)
+        require_equal(statement.round, current.number, "the certified round")
+        require_equal(statement.manifest, current.manifest, "the certified manifest")
+        message, keys = build_message("model", self.network_id, statement), self._list_store_keys()
         verify_multi_signature(
             keys, message, certificate.attestations, MODEL_THRESHOLD, "the model certificate"
         )
+        task.certified_model = statement.model
+        task.set_phase("finished")
 
-    def _record_outcome(self, header: Header, effects: BlockEffects) -> list[RoundResult]:
-        old, config, manifest = self.state.round, self.governor.config, self.manifest
-        if old.phase == "genesis":
-            self._open_round(header, None)
-            return []
-        if effects.is_abandoned:
-            reason = "abandoned"
-        elif effects.is_cutoff and len(self.update_set.updates) < config.parameters.min_updates:
-            reason = "too_few_updates"
-        elif effects.certified_model is not None:
-            reason = ""
-        else:
-            if self.state.version == 1:
-                require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
-            return []
-        assert manifest is not None
-        included = [] if reason else list_included(manifest.updates, manifest.exclusions)
-        summary = Summary(
-            version=manifest.version,
-            index=self.state.summary_count,
-            first_round=old.number,
-            round=old.number,
-            outcome="void" if reason else "aggregated",
-            reason=reason,
-            sampled_count=old.sampled_count,
-            committed_count=len(manifest.updates),
-            included_count=len(included),
-            median_loss=compute_median_loss(included),
-            manifest=old.manifest,
-            model=effects.certified_model or old.base_model,
-            config=manifest.config,
-            open_height=old.open_height,
-            height=header.height,
-            time_ms=header.time_ms,
-            previous=self.state.last_summary,
-            time_offset_ms=self.state.time_offset_ms,
+    def _is_opening(self, header: Header) -> bool:
+        awaited = [task.manifest for task in self._list_tasks("aggregating") if task.manifest]
+        if self.state.round.phase == "open" or not awaited:
+            return self.state.round.phase != "open"
+        can_continue = any(
+            spec.status == "active" and task.state.round.phase != "aggregating"
+            for spec, task in zip(self.task_set.next_specs, self.task_set.tasks, strict=True)
         )
-        summary = self._advance_release(summary, manifest)
-        self._open_round(header, summary)
-        results = [RoundResult(summary, manifest, config)]
-        if self.state.round.number > old.number + 1:
-            results.append(RoundResult(self._summarize_skipped(summary), None, config))
-        last = results[-1].summary
-        self.state = replace(
-            self.state, summary_count=last.index + 1, last_summary=hash_value(last)
+        parameters = self.task_set.tasks[0].config.parameters
+        slack_ms = parameters.round_period_ms - parameters.min_round_duration_ms
+        timeout_ms = parameters.aggregation_timeout_ms or max(
+            MIN_DEFAULT_TIMEOUT_MS, slack_ms * 3 // 4
         )
-        return results
+        return can_continue and header.time_ms >= awaited[0].cutoff_time_ms + timeout_ms
 
-    def _advance_release(self, summary: Summary, manifest: Manifest) -> Summary:
-        if self.state.release is None:
-            return summary
-        governor = self.governor
-        parameters = governor.config.parameters
-        counts = len(governor.units.active), summary.sampled_count
-        interval = compute_interval(parameters.release_interval, *counts)
-        released, version = self.state.release.released, self.state.version
-        is_initial = released.round == 0 or (
-            version > 2 and released.model.model == self.initial_model
-        )
-        rule = ReleaseRule(
-            self.state.release,
-            interval,
-            count_min_scoring_rounds(*counts),
-            version,
-            is_trained=parameters.pretrained or not is_initial,
-        )
-        summary = rule.finish_round(summary, manifest, governor.release_actions)
-        self.state = replace(self.state, release=rule.state)
-        return summary
+    def _finish_tasks(self, header: Header) -> dict[int, Summary]:
+        """Returns the result of finish_round by index, for each task that leaves its round."""
+        finished = {}
+        for index, task in enumerate(self.task_set.tasks):
+            if task.state.round.phase != "aggregating" and not self.task_set.has_ended(index):
+                draw = self.task_set.build_draw(index, 0)
+                keys = (unit.key for unit in self.governor.units.active)
+                unit_count = draw.spec.unit_count or len(draw.select_eligible(keys))
+                finished[index] = task.finish_round(header, self.state, unit_count)
+        return finished
 
-    def _open_release(
-        self, initial: Release, finished: Summary | None, *, is_replaced: bool
-    ) -> None:
-        release, opened = self.state.release or initial, self.state.round
-        if is_replaced:
-            release = replace(release, candidate=NO_CANDIDATE, age=0, replaced_round=opened.number)
-        if finished and finished.decision and finished.decision.effect == "returned":
-            opened = replace(opened, base_model=release.released.model)
-        self.state = replace(self.state, round=opened, release=release)
-
-    def _summarize_skipped(self, finished: Summary) -> Summary:
-        return replace(
-            finished,
-            index=finished.index + 1,
-            first_round=finished.round + 1,
-            round=self.state.round.number - 1,
-            outcome="void",
-            reason="skipped",
-            sampled_count=0,
-            committed_count=0,
-            included_count=0,
-            median_loss=0,
-            manifest=ZERO,
-            open_height=finished.height,
-            previous=hash_value(finished),
-            decision=None,
-            released=None,
-        )
-
-    def _announce_sample(
-        self, new_seed: bytes, old_units: UnitRegistry
-    ) -> tuple[bytes, UnitRegistry]:
-        """Returns the seed and the units of the opening round, and announces the next sample."""
-        units = self.governor.units
+    def _draw_samples(self, new_seed: bytes, old_units: UnitRegistry) -> tuple[bytes, Samples]:
+        """Returns the seed and the samples of the opening round, and announces the next ones."""
+        units, (draws, next_draws) = self.governor.units, self.task_set.advance_intervals()
         if self.state.version == 1:
-            return new_seed, units
+            return new_seed, draw_samples(new_seed, units, draws)
         seed, next_seed, sample_units = self.state.next_seed, new_seed, old_units
         if seed == ZERO:
             seed, next_seed, sample_units = new_seed, hash_bytes(new_seed), units
+        samples = draw_samples(seed, sample_units, draws)
+        announced, table = draw_samples(next_seed, units, next_draws), None
+        if self.task_set.is_recorded:
+            directory = self.task_set.hash_next_directory()
+            table = TaskTable(directory, ZERO, samples.tasks, announced.tasks, (), ())
         self.state = replace(
             self.state,
             next_seed=next_seed,
-            next_sample_threshold=draw_sample(next_seed, units, self.governor)[1],
+            next_sample_threshold=announced.threshold,
             sample_units=ZERO if sample_units == units else self.state.units,
+            tasks=table,
         )
-        return seed, sample_units
+        return seed, samples
 
-    def _open_round(self, header: Header, finished: Summary | None) -> None:
-        model = finished.model if finished else self.state.round.base_model
-        old, previous = self.state.round, self.governor
+    def _open_round(self, header: Header) -> list[RoundResult]:
+        old, previous, tasks = self.state.round, self.governor, self.task_set.tasks
+        finished = self._finish_tasks(header)
         seed = (
             self._verify_seed_proof(header) if self.state.version == 1 else self.state.revealed_seed
         )
         self._demote_silent_depot()
         self.governor = previous.build_successor()
         version = self.governor.activate_upgrade(previous.roster) or self.state.version
-        if self.state.release and (self.state.version, version) == (2, 3):
-            self.state = replace(self.state, release=start_recovery(self.state.release))
+        if (self.state.version, version) == (1, 2):
+            tasks[0].next_config = upgrade_config(tasks[0].next_config)
+            tasks[0].enter_version_2(finished[0], len(previous.units.active))
         self.state = replace(
             self.state, version=version, revealed_seed=ZERO, revealed_seed_priority=0
         )
-        parameters = self.governor.config.parameters
-        period = parameters.round_period_ms
-        anchor = old.deadline_ms
+        config = tasks[0].next_config if 0 in finished else tasks[0].config
+        period, anchor = config.parameters.round_period_ms, old.deadline_ms
         if old.phase == "genesis":
             anchor = header.time_ms
-        elif period != previous.config.parameters.round_period_ms:
+        elif period != tasks[0].config.parameters.round_period_ms:
             anchor = min(anchor, header.time_ms)
-        earliest_deadline = header.time_ms + parameters.min_round_duration_ms
+        earliest_deadline = header.time_ms + config.parameters.min_round_duration_ms
         period_count = max(1, (earliest_deadline - anchor + period - 1) // period)
-        seed, sample_units = self._announce_sample(seed, previous.units)
-        sample, threshold = draw_sample(seed, sample_units, self.governor)
-        if finished:
-            self.void_ranges.record_outcome(finished, old.number + period_count)
-        replay_start = self.void_ranges.find_window_start(
-            old.number + period_count, parameters.replay_window, counts_void=True
-        )
+        seed, samples = self._draw_samples(seed, previous.units)
         opened = Round(
             number=old.number + period_count,
             phase="open",
@@ -388,60 +347,68 @@ class Chain:
             open_time_ms=header.time_ms,
             deadline_ms=anchor + period_count * period,
             seed=seed,
-            sample_threshold=threshold,
-            sampled_count=len(sample),
-            base_model=previous.pending_model or model,
-            replay_start=max(old.replay_start, replay_start),
+            sample_threshold=ZERO,
+            sampled_count=0,
+            base_model=old.base_model,
+            replay_start=0,
             manifest=ZERO,
         )
-        self.state = replace(self.state, round=opened)
-        self.state = scale_retention(self.state, previous.config.parameters.round_period_ms, period)
-        if version > 1:
-            result = RoundModel(old.number, model, self.state.config)
-            if target := previous.release_actions.rollback:
-                config_hash = hash_value(self.governor.config)
-                result = RoundModel(target.round, target.model, config_hash)
-            interval = compute_interval(0, len(previous.units.active), old.sampled_count)
-            initial = start_release(result, max(1, interval // 4))
-            initial = replace(initial, replaced_round=old.number, override_round=old.number)
-            self._open_release(initial, finished, is_replaced=previous.release_actions.is_replaced)
-        self.update_set = UpdateSet(
-            self.state.round, sample, self.governor, self.update_set.replays
-        )
-        self.manifest = None
+        results, active_keys = [], self.governor.next_active.keys()
+        for index, summary in finished.items():
+            task, sample = tasks[index], samples.keys.get(index)
+            results += task.record_summaries(summary, opened.number)
+            task.next_config = copy_network_parameters(task.next_config, config)
+            own = replace(opened, sample_threshold=ZERO if index else samples.threshold)
+            task.open_round(summary, own, sample and sample & active_keys, version)
+        self.task_set.specs = tuple(self.task_set.next_specs)
+        self.state, self.update_count = replace(self.state, round=opened), 0
         keys = tuple(depot.validator_key for depot in self.governor.roster)
         if keys != self.validators.keys:
             self.validators = ValidatorSet(self.validators.epoch + 1, header.height, keys)
+        return results
+
+    def _seal_tasks(self) -> None:
+        """Sets the fields of the state that follow from the tasks."""
+        task_set, network, table = self.task_set, self.state.round, self.state.tasks
+        tasks = task_set.list_started()
+        for index, task in enumerate(tasks):
+            task.seal_state(self.state, has_ended=task_set.has_ended(index))
+            if task_set.has_ended(index):
+                task.replays = {}
+        if table:
+            pairs = zip(tasks, task_set.specs, strict=True)
+            releases = [t.state.release for t, spec in pairs if spec.status != "removed"]
+            digests = [hash_value((r.released, r.candidate.model)) for r in releases if r]
+            table = replace(
+                table,
+                states=hash_value(TaskStates(tuple(hash_value(task.state) for task in tasks[1:]))),
+                overdue=tuple(i for i, task in enumerate(tasks) if task.is_overdue(network)),
+                release_tags=tuple(int.from_bytes(digest[:2]) for digest in digests),
+            )
+        own = tasks[0].state
+        merged = replace(own.round, phase=network.phase)
+        if own.round.number != network.number:
+            merged = replace(
+                network, base_model=own.round.base_model, replay_start=own.round.replay_start
+            )
+        fields = {name: getattr(own, name) for name in TASK_FIELDS}
+        fields["round"] = merged
+        default_round = None if merged == own.round else own.round
+        self.state = replace(self.state, tasks=table, default_round=default_round, **fields)
 
     def _finish_block(self, header: Header) -> None:
-        state, governor = self.state, self.governor
-
-        def advance_retention(first_round: int, round_count: int) -> int:
-            if round_count == 0:
-                return first_round
-            find_start = self.void_ranges.find_window_start
-            return max(first_round, find_start(state.round.number, round_count, counts_void=False))
-
-        blobs_from = advance_retention(state.blobs_retained_from, state.retention.blob_rounds)
-        void_start = self.void_ranges.find_void_start(
-            state.retention.blob_rounds, blobs_from, state.version
-        )
+        self._seal_tasks()
+        governor, task_set = self.governor, self.task_set
+        next_hashes = hash_value(task_set.tasks[0].next_config), task_set.hash_next_directory()
         self.state = replace(
-            state,
-            config=hash_value(governor.config),
+            self.state,
             roster=hash_value(tuple(governor.roster)),
-            units=self.unit_hasher.hash_units(governor.units, state.version),
-            governance=hash_value(governor.build_governance()),
-            void_ranges=self.void_ranges.compute_hash(),
-            blobs_retained_from=blobs_from,
-            void_blobs_retained_from=max(state.void_blobs_retained_from, void_start),
-            models_retained_from=advance_retention(
-                state.models_retained_from, state.retention.model_rounds
-            ),
+            units=self.unit_hasher.hash_units(governor.units, self.state.version),
+            governance=hash_value(governor.build_governance(*next_hashes)),
         )
         require_equal(header.version, self.state.version, "header.version")
         require_equal(header.state, hash_value(self.state), "header.state")
-        require_equal(header.update_count, len(self.update_set.updates), "header.update_count")
+        require_equal(header.update_count, self.update_count, "header.update_count")
         require_equal(header.epoch, self.validators.epoch, "header.epoch")
         require_equal(header.validators, hash_value(self.validators), "header.validators")
         self.header = header
@@ -484,7 +451,9 @@ def start_chain(file: GenesisFile) -> Chain:
         epoch=0,
         validators=hash_value(validators),
     )
-    governor = Governor(genesis.config, genesis.depots, units, governance)
-    chain = Chain(file, header, state, validators, UpdateSet(first, set(), governor, {}))
+    task = Task(extract_default_task(state), genesis.config, genesis.model.model)
+    task_set = TaskSet(TaskDirectory(), [task], is_recorded=False)
+    governor = Governor(genesis.depots, units, governance)
+    chain = Chain(network_id, header, state, validators, governor, task_set)
     chain.unit_hasher = unit_hasher
     return chain

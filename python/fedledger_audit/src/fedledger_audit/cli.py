@@ -8,9 +8,10 @@ from dataclasses import asdict
 from pathlib import Path
 
 from fedledger_audit.audit import Auditor, Options
-from fedledger_audit.chain import RoundResult
 from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import AuditError, UnavailableError
+from fedledger_audit.task_records import DEFAULT_TASK, TASK_NAME_PATTERN
+from fedledger_audit.tasks import RoundResult
 from fedledger_audit.transfer import URL_PREFIXES
 from fedledger_audit.validation import parse_genesis_file
 
@@ -44,6 +45,12 @@ def parse_round(text: str) -> int:
     return int(text)
 
 
+def parse_task(text: str) -> str:
+    if not TASK_NAME_PATTERN.fullmatch(text):
+        raise argparse.ArgumentTypeError(f"{text!r} is not a task name")
+    return text
+
+
 def parse_arguments(argv: Sequence[str] | None) -> tuple[bytes, Options]:
     """Returns the content of the genesis file and the options, or exits with code 2."""
     parser = argparse.ArgumentParser(
@@ -68,6 +75,9 @@ def parse_arguments(argv: Sequence[str] | None) -> tuple[bytes, Options]:
         help="read from this store or mirror (repeatable; default: all depots)",
     )
     source.add_argument("--archive", metavar="DIR", help="audit an archive's directory or URL")
+    parser.add_argument(
+        "--task", type=parse_task, default="default", metavar="NAME", help="audit the task NAME"
+    )
     parser.add_argument("--ledger-only", action="store_true", help="skip blobs and model files")
     parser.add_argument("--round", type=parse_round, metavar="R", help="select only round R")
     parser.add_argument("--first-round", type=parse_round, metavar="R", help="select from round R")
@@ -97,6 +107,7 @@ def parse_arguments(argv: Sequence[str] | None) -> tuple[bytes, Options]:
         is_ledger_only=arguments.ledger_only,
         first_round=arguments.round or first_round,
         last_round=arguments.round or last_round,
+        task=DEFAULT_TASK if arguments.task == "default" else arguments.task,
     )
 
 
@@ -106,6 +117,7 @@ def describe_round(result: RoundResult, content: str) -> dict[str, object]:
         "median_loss": float(str(decode_float(result.summary.median_loss))),
         "exclusions": [asdict(exclusion) for exclusion in exclusions],
         "content": content,
+        "task": result.summary.task or "default",
     }
 
 

@@ -33,6 +33,7 @@ class Kind(enum.Enum):
     FLOAT = enum.auto()
     DEPOT_SET = enum.auto()
     UNION = enum.auto()
+    NULLABLE = enum.auto()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -46,6 +47,7 @@ class Extension:
 
 
 U8 = Annotated[int, range(1 << 8)]
+U16 = Annotated[int, range(1 << 16)]
 U32 = Annotated[int, range(1 << 32)]
 U64 = Annotated[int, range(1 << 64)]
 I64 = Annotated[int, range(-(1 << 63), 1 << 63)]
@@ -87,7 +89,7 @@ def decode_json(value_type: type[T], data: bytes) -> T:
 def _split_annotation(annotation: object) -> tuple[Any, tuple[object, ...]]:
     if get_origin(annotation) is Annotated:
         base, *constraints = get_args(annotation)
-        if NoneType in get_args(base):  # None stands for an absent field of an extension.
+        if NoneType in get_args(base):  # None is null, or an absent field of an extension.
             base, inner_constraints = _split_annotation(get_args(base)[0])
             constraints += inner_constraints
         return base, tuple(constraints)
@@ -131,10 +133,11 @@ def _build_extension(value: Any) -> dict[int, object]:
 
 
 def _check_version(structure: type, version: object, path: str) -> None:
+    first_version = getattr(structure, "FIRST_VERSION", 1)
     latest_version = getattr(structure, "LATEST_VERSION", LATEST_VERSION)
     require(
-        version in range(1, latest_version + 1),
-        f"the format version of {path} is {version}, expected 1 to {latest_version}; "
+        version in range(first_version, latest_version + 1),
+        f"the format version of {path} is {version}, expected {first_version} to {latest_version}; "
         f"version N needs release 0.N or later",
     )
 
@@ -165,11 +168,15 @@ def _read_item(stream: io.BytesIO, depth: int) -> object:
             return {read_bytes(1)[0]: _read_item(stream, depth + 1) for _ in range(argument)}
         case 7 if argument in (20, 21):
             return argument == 21
+        case 7 if argument == 22:
+            return None
     raise VerificationError(f"CBOR major type {major_type} with argument {argument} is not allowed")
 
 
 def _build_value(annotation: object, item: Any, path: str) -> Any:
     base, constraints = _split_annotation(annotation)
+    if item is None and Kind.NULLABLE in constraints:
+        return None
     if Kind.UNION in constraints:
         require(type(item) is dict and len(item) == 1, f"{path} is not a union")
         ((key, member),) = item.items()

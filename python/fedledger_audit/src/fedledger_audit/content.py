@@ -4,7 +4,6 @@ import numpy as np
 
 from fedledger_audit.aggregation_rules import compute_bound_reduction
 from fedledger_audit.archive import ContinuousArchive
-from fedledger_audit.chain import RoundResult
 from fedledger_audit.encodings import compute_slice_byte
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.frozen_base import FrozenBaseReader
@@ -14,6 +13,7 @@ from fedledger_audit.merkle import hash_bytes
 from fedledger_audit.model import Layout
 from fedledger_audit.reader import Reader
 from fedledger_audit.rounds import list_included
+from fedledger_audit.tasks import RoundResult
 
 FILE_NAMES = ("model", "8-bit copy", "optimizer state")
 

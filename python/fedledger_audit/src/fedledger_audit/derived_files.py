@@ -3,13 +3,15 @@
 from collections.abc import Iterable
 
 from fedledger_audit.archive import ContinuousArchive
-from fedledger_audit.chain import Chain, RoundResult
-from fedledger_audit.codec import encode
+from fedledger_audit.chain import Chain
+from fedledger_audit.codec import decode, encode
 from fedledger_audit.errors import require_equal
 from fedledger_audit.genesis_records import ZERO
 from fedledger_audit.ledger_records import Summary
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.reader import Reader
+from fedledger_audit.reader import MAX_RECORD_SIZE, Reader
+from fedledger_audit.task_records import format_task_path
+from fedledger_audit.tasks import RoundResult
 from fedledger_audit.validation import parse_genesis_file
 
 MAX_GENESIS_SIZE = 1 << 28
@@ -26,18 +28,26 @@ class DerivedFiles:
 
     def check_head(self, *, covers_first_round: bool) -> None:
         """Checks the files that belong to no round."""
-        reader, state = self.reader, self.reader.state
+        reader, state, network = self.reader, self.reader.state, self.reader.head.last.state
 
         def verify_genesis(data: bytes) -> None:
             network_id = parse_genesis_file(data).network_id
             require_equal(network_id, reader.log.network_id, "the network ID")
 
         reader.sources.fetch_value("/v1/genesis", MAX_GENESIS_SIZE, verify_genesis)
-        self._check_objects((state.roster, state.config))
+        self._check_objects((network.roster, state.config))
+        if network.tasks and state.summary_count:
+            self._check_objects([state.last_summary])
+        if self.is_export and (count := network.summary_count):
+
+            def verify_last_summary(data: bytes) -> None:
+                hashes = [hash_value(summary) for summary in decode(tuple[Summary, ...], data)]
+                require_equal(hashes, [network.last_summary], "the hash of the last summary")
+
+            path = f"/v1/summaries/{count - 1}/{count}"
+            reader.sources.fetch_value(path, MAX_RECORD_SIZE, verify_last_summary)
         if count := state.summary_count:
-            self._check_value(
-                f"/v1/summaries/{count - 1}/{count}", (reader.get_summary(count - 1),)
-            )
+            reader.get_summary(count - 1)
         if not self.is_export and count and covers_first_round:
             reader.get_summary(0)  # This reads every earlier page.
 
@@ -54,18 +64,29 @@ class DerivedFiles:
         created_hashes = named_hashes - self.known_hashes
         for result in results:
             created_hashes |= {hash_value(result.summary), result.summary.manifest}
-            created_hashes.update(chain.void_ranges.created_hashes)
+            task = chain.task_set.tasks[chain.task_set.find_index(result.summary.task)]
+            created_hashes.update(task.void_ranges.created_hashes)
         self._check_objects(sorted(created_hashes - {ZERO}))
         self.known_hashes = named_hashes
 
     def check_summary(self, summary: Summary) -> None:
         if summary.reason != "skipped":
-            self._check_value(f"/v1/rounds/{summary.round}", summary)
+            self._check_value(
+                format_task_path(summary.task, f"/v1/rounds/{summary.round}"), summary
+            )
 
     def _list_named_objects(self, chain: Chain) -> set[bytes]:
         state, header = chain.state, chain.header
-        hashes = {state.config, state.roster, state.units, state.governance, state.round.manifest}
-        hashes |= {header.validators, hash_value(chain.governor.next_config)}
+        hashes = {state.roster, state.units, state.governance, header.validators}
+        hashes |= {
+            chain.task_set.hash_next_directory(),
+            state.tasks.states if state.tasks else ZERO,
+        }
+        hashes |= chain.task_set.added_hashes
+        for task in chain.task_set.list_started():
+            own = task.state
+            hashes |= {own.config, own.round.manifest, own.pending_changes}
+            hashes |= {hash_value(task.next_config), hash_value(own) if own.task else ZERO}
         hashes.update(chain.unit_hasher.page_hashes.values())
         if self.is_export or header.height == 0:  # Segments hold the other states.
             hashes.add(header.state)

@@ -102,6 +102,8 @@ class Parameters:
     min_bound_ratio: Annotated[F32, Extension(10)] = 0
     coordinate_limit: Annotated[F32, Extension(11)] = 0
     dithered_copies: Annotated[bool, Extension(12)] = False
+    round_interval: Annotated[U32, Extension(13)] = 0
+    aggregation_timeout_ms: Annotated[I64, Extension(14)] = 0
 
 
 @dataclass(frozen=True)

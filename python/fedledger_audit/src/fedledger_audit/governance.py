@@ -7,11 +7,8 @@ from fedledger_audit.codec import DEPOT_COUNT
 from fedledger_audit.errors import VerificationError, require, require_equal
 from fedledger_audit.genesis_records import (
     ZERO,
-    Config,
     Depot,
     Endpoints,
-    ModelHashes,
-    Parameters,
     Roster,
     Unit,
     UnitRegistry,
@@ -23,16 +20,11 @@ from fedledger_audit.proposal_records import (
     Delegate,
     EnrollUnits,
     Governance,
-    HoldRelease,
     PendingUpgrade,
     Proposal,
     ReplaceDepot,
-    ReplaceModel,
     RevokeUnits,
-    RollBack,
-    RoundModel,
     SetDelegate,
-    SetEncoding,
     SetEndpoints,
     SignedProposal,
     SupportUpgrade,
@@ -40,12 +32,10 @@ from fedledger_audit.proposal_records import (
     Upgrade,
     WaitingUnit,
 )
-from fedledger_audit.release import ReleaseActions
 from fedledger_audit.signatures import QUORUM, build_message, verify_signature
 from fedledger_audit.validation import (
     MAX_UNIT_COUNT,
     check_ascending,
-    check_config,
     check_distinct,
     check_encoding_version,
     check_endpoints,
@@ -53,7 +43,6 @@ from fedledger_audit.validation import (
     check_roster,
     check_unit,
 )
-from fedledger_audit.versions import hash_schema, set_encoding, upgrade_config
 
 MAX_MESSAGE_SIZE = 1_047_552
 MAX_UNITS_PER_PROPOSAL = 5000
@@ -66,19 +55,10 @@ UNIT_OVERHEAD_SIZE = 37
 DAY_MS = 86_400_000
 
 
-def _check_retained_model(number: int, state: State, subject: str) -> None:
-    is_released = state.release is not None and number == state.release.released.round
-    first_round = 0 if is_released else state.models_retained_from
-    check_range(number, first_round, state.round.number - 1, subject)
-
-
 class Governor:
-    """Holds the governed objects during one round, and the changes for the next round."""
+    """Holds the depots, units and delegates during one round, and their next changes."""
 
-    def __init__(
-        self, config: Config, roster: Roster, units: UnitRegistry, governance: Governance
-    ) -> None:
-        self.config = self.next_config = config
+    def __init__(self, roster: Roster, units: UnitRegistry, governance: Governance) -> None:
         self.roster, self.next_roster = list(roster), list(roster)
         self.units = units
         self.next_active = {unit.key: unit for unit in units.active}
@@ -88,16 +68,18 @@ class Governor:
         self.depot_sequences = list(governance.depot_sequences)
         self.delegates = {delegate.key: delegate for delegate in governance.delegates}
         self.upgrade = governance.upgrade
-        self.pending_model: ModelHashes | None = None
-        self.release_actions = ReleaseActions()
-        self.explicitly_forced: RoundModel | None = None
         self.replaced_depots: set[int] = set()
         self.endpoint_changes: Counter[int] = Counter()
 
-    def build_governance(self) -> Governance:
+    def build_governance(self, next_config: bytes = ZERO, next_tasks: bytes = ZERO) -> Governance:
         sequences, delegates = tuple(self.depot_sequences), tuple(self.delegates.values())
-        config_hash, waiting = hash_value(self.next_config), tuple(self.waiting.values())
-        return Governance(self.sequence, sequences, delegates, config_hash, self.upgrade, waiting)
+        waiting = tuple(self.waiting.values())
+        return Governance(
+            self.sequence, sequences, delegates, next_config, self.upgrade, waiting, next_tasks
+        )
+
+    def has_unit(self, key: bytes) -> bool:
+        return key in self.next_active or key in self.next_revoked or key in self.waiting
 
     def build_successor(self) -> "Governor":
         """Returns the governor of the next round, in which the changes are in force."""
@@ -117,7 +99,7 @@ class Governor:
         )
         governance = replace(self.build_governance(), delegates=delegates, waiting_units=waiting)
         units = UnitRegistry(active, revoked)
-        return Governor(self.next_config, tuple(self.next_roster), units, governance)
+        return Governor(tuple(self.next_roster), units, governance)
 
     def activate_upgrade(self, previous_roster: list[Depot]) -> int | None:
         """Returns the version that takes effect with the round of this governor, if any."""
@@ -130,8 +112,6 @@ class Governor:
         if supporters.bit_count() < QUORUM:
             self.upgrade = replace(self.upgrade, supporters=supporters)
             return None
-        if version == 2:
-            self.config = self.next_config = upgrade_config(self.config)
         self.upgrade = None
         return version
 
@@ -196,41 +176,15 @@ class Governor:
         require_equal(proposal.base_endpoints, hash_value(overwritten), "the base endpoints")
 
     def apply_action(self, action: Action, state: State, time_ms: int) -> None:
-        """Applies any action but Retention and AbandonRound, which belong to the chain."""
+        """Applies an action that concerns the depots, the units, the delegates or the version."""
         match action:
             case EnrollUnits(units):
                 self._enroll_units(units, state.version > 1)
                 self._check_unit_limits(state.version)
             case RevokeUnits(keys):
                 self._revoke_units(keys, state.version > 1)
-            case Parameters():
-                self.next_config = Config(action, self.next_config.schema)
-                check_config(self.next_config)
-            case SetEncoding():
-                self.next_config = set_encoding(self.next_config, action)
-                check_config(self.next_config)
             case ReplaceDepot(index, depot):
                 self._replace_depot(index, depot)
-            case RollBack(number, model, schema):
-                _check_retained_model(number, state, "the rollback round")
-                require_equal(schema, hash_schema(self.next_config.schema), "the rollback schema")
-                self.pending_model, self.release_actions.rollback = model, action
-                if state.version > 3:
-                    self.release_actions.forced = self.explicitly_forced
-                release = state.release
-                if release and number < (self.release_actions.forced or release.released).round:
-                    config_hash = hash_value(self.next_config)
-                    self.release_actions.forced = RoundModel(number, model, config_hash)
-            case ReplaceModel(config, model):
-                check_config(config)
-                self.next_config, self.pending_model = config, model
-                self.release_actions.is_replaced, self.release_actions.rollback = True, None
-            case HoldRelease(held):
-                require(state.round.number > 0, "a hold precedes round 1")
-                self.release_actions.held = held
-            case RoundModel(number):
-                _check_retained_model(number, state, "the released round")
-                self.release_actions.forced = self.explicitly_forced = action
             case SetDelegate(key, swaps_per_day):
                 self._set_delegate(key, swaps_per_day)
             case SwapUnit():

@@ -10,6 +10,7 @@ from fedledger_audit.codec import (
     F32,
     I64,
     U8,
+    U16,
     U32,
     U64,
     DepotSet,
@@ -37,6 +38,7 @@ class Envelope:
     blob: Hash
     loss: F32
     score: Annotated[U8, Extension(1)] = 0
+    task: Annotated[str, Extension(2)] = ""
 
 
 @dataclass(frozen=True)
@@ -57,6 +59,7 @@ class ModelStatement:
     round: U64
     manifest: Hash
     model: ModelHashes
+    task: Annotated[str, Extension(1)] = ""
 
 
 @dataclass(frozen=True)
@@ -132,6 +135,24 @@ class Checkpoint:
 
 
 @dataclass(frozen=True)
+class TaskSample:
+    indexes: tuple[U16, ...]
+    limits: tuple[U32, ...]
+
+
+@dataclass(frozen=True)
+class TaskTable:
+    """The type TaskSet."""
+
+    directory: Hash
+    states: Hash
+    sample: TaskSample
+    next_sample: TaskSample
+    overdue: tuple[U16, ...]
+    release_tags: tuple[U16, ...]
+
+
+@dataclass(frozen=True)
 class State:
     version: U64
     round: Round
@@ -157,6 +178,12 @@ class State:
     closed_round: Annotated[U64, Extension(13)] = 0
     unit_gaps: Annotated[Checkpoint | None, Extension(14)] = None
     demoted_depots: Annotated[DepotSet, Extension(15)] = 0
+    tasks: Annotated[TaskTable | None, Extension(16)] = None
+    default_round: Annotated[Round | None, Extension(17)] = None
+    task: Annotated[str, Extension(18)] = ""
+    next_config: Annotated[Hash, Extension(19)] = ZERO
+    pending_changes: Annotated[Hash, Extension(20)] = ZERO
+    idle_rounds: Annotated[U32, Extension(21)] = 0
 
 
 @dataclass(frozen=True)
@@ -209,6 +236,7 @@ class Manifest:
     updates: tuple[CommittedUpdate, ...]
     exclusions: tuple[Exclusion, ...]
     bound_usage: tuple[BoundUsage, ...]
+    task: Annotated[str, Extension(1)] = ""
 
 
 @dataclass(frozen=True)
@@ -233,6 +261,7 @@ class Summary:
     time_offset_ms: Annotated[I64, Extension(1)] = 0
     decision: Annotated[Decision | None, Extension(2)] = None
     released: Annotated[RoundModel | None, Extension(3)] = None
+    task: Annotated[str, Extension(4)] = ""
 
 
 @dataclass(frozen=True)
@@ -277,3 +306,4 @@ class ArchiveIndex:
     has_unfinished_round: Annotated[bool, Extension(1)] = False
     checksum: Annotated[Hash, Extension(2)] = ZERO
     writer_time_ms: Annotated[I64, Extension(3)] = 0
+    task: Annotated[str, Extension(4)] = ""

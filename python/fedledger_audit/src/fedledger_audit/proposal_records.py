@@ -164,6 +164,20 @@ class SetEncoding:
     encoding: str
 
 
+@dataclass(frozen=True)
+class AddTask:
+    config: Config
+    model: ModelHashes
+    source: Annotated[str | None, Kind.NULLABLE]
+    bucket_count: U32
+    units: tuple[Key, ...]
+
+
+@dataclass(frozen=True)
+class SetTaskStatus:
+    status: str
+
+
 Action = Annotated[
     EnrollUnits
     | RevokeUnits
@@ -181,7 +195,9 @@ Action = Annotated[
     | SetTimeOffset
     | HoldRelease
     | RoundModel
-    | SetEncoding,
+    | SetEncoding
+    | AddTask
+    | SetTaskStatus,
     Kind.UNION,
 ]
 
@@ -201,6 +217,7 @@ class Proposal:
     base: Annotated[ConfigBase | None, Extension(1)] = None
     expiry_time_ms: Annotated[I64, Extension(2)] = 0
     base_endpoints: Annotated[Hash, Extension(3)] = ZERO
+    task: Annotated[str, Extension(4)] = ""
 
 
 @dataclass(frozen=True)
@@ -247,3 +264,4 @@ class Governance:
     next_config: Hash
     upgrade: Annotated[PendingUpgrade | None, Extension(1)] = None
     waiting_units: Annotated[tuple[WaitingUnit, ...], Extension(2)] = ()
+    next_tasks: Annotated[Hash, Extension(3)] = ZERO

@@ -3,13 +3,13 @@
 import logging
 import time
 from collections.abc import Iterator, Sequence
-from functools import partial, reduce
+from functools import cached_property, partial, reduce
 from itertools import islice
 from typing import Any, TypeVar
 
 from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.codec import decode, decode_json
-from fedledger_audit.errors import UnavailableError, require, require_equal
+from fedledger_audit.errors import UnavailableError, UsageError, require, require_equal
 from fedledger_audit.genesis_records import ZERO, FrozenBase, Roster
 from fedledger_audit.ledger_records import (
     ArchiveIndex,
@@ -17,12 +17,19 @@ from fedledger_audit.ledger_records import (
     CommittedBlock,
     Head,
     HeaderProof,
+    State,
     Summary,
     Transition,
 )
 from fedledger_audit.log import Log, verify_header_proof
 from fedledger_audit.merkle import extract_frontier, hash_bytes, hash_header, hash_node, hash_value
 from fedledger_audit.sources import Sources
+from fedledger_audit.task_records import (
+    TaskDirectory,
+    format_task_path,
+    load_directory,
+    load_task_state,
+)
 
 MIN_HEAD_COUNT = 3  # One of three depots is honest, so two cannot hide rounds with an old head.
 MAX_CURRENT_HEAD_AGE_MS = 10_000  # Twice the interval of the blocks of an idle network.
@@ -51,11 +58,17 @@ def is_old(head: Head) -> bool:
 
 
 class Reader:
-    """Fetches the heads of all sources on construction, and reads the log of the largest."""
+    """Fetches the heads of all sources on construction, and reads the log of the largest.
 
-    def __init__(self, sources: Sources, log: Log, known_head: Head | None = None) -> None:
+    state and the summaries are those of task.
+    """
+
+    def __init__(
+        self, sources: Sources, log: Log, task: str, known_head: Head | None = None
+    ) -> None:
         self.sources = sources
         self.log = log
+        self.task = task
         min_count = MIN_HEAD_COUNT if sources.is_roster else 1
         heads = sources.fetch_values(
             "/v1/head", MAX_RECORD_SIZE, self._verify_head, len(sources.groups), min_count
@@ -66,11 +79,31 @@ class Reader:
         heads += [known_head] if known_head else []
         self.head = max(heads, key=lambda head: head.checkpoint.checkpoint.size)
         self.checkpoint = self.head.checkpoint.checkpoint
-        self.state = self.head.last.state
         self.verified_bases: set[FrozenBase] = set()
         self.pages: dict[int, tuple[Summary, ...]] = {}
         for head in {head.checkpoint.checkpoint: head for head in heads}.values():
             self._compare_head(head)
+
+    @cached_property
+    def directory(self) -> TaskDirectory:
+        return load_directory(self.head.last.state, self.fetch_encoded_object)
+
+    @cached_property
+    def task_index(self) -> int:
+        names = [spec.name for spec in self.directory.tasks]
+        if self.task not in names:
+            raise UsageError(
+                f"the network has no task {self.task}; it has {[n or 'default' for n in names]}"
+            )
+        return names.index(self.task)
+
+    @cached_property
+    def state(self) -> State:
+        return load_task_state(self.head.last.state, self.task_index, self.fetch_encoded_object)
+
+    def _check_archived_task(self, task: str) -> None:
+        if task != self.task:
+            raise UsageError(f"the archive holds task {task or 'default'}; select that with --task")
 
     def _compare_head(self, head: Head) -> None:
         """Requires that the log of head is a prefix of that of self.head."""
@@ -99,6 +132,7 @@ class Reader:
     def fetch_archive_indexes(self) -> tuple[Sequence[int], bool]:
         """Returns the summary indexes of the archive, and whether it has the whole ledger."""
         if isinstance(self.sources, ContinuousArchive):
+            self._check_archived_task(self.sources.task)
             start, end = self.sources.index.start_index, self.sources.index.end_index
             require(end <= self.state.summary_count, "the archive lists summaries after its head")
             return range(start, end), False
@@ -109,8 +143,11 @@ class Reader:
         writer_times = [index.writer_time_ms] if index.writer_time_ms else []
         version = ArchiveIndex.LATEST_VERSION if writer_times else 1
         require_equal(index.version, version, "the format version of the archive")
-        checksum = hash_value((index.has_unfinished_round, *bounds, *writer_times))
+        checksum = hash_value(
+            (index.has_unfinished_round, *bounds, *writer_times, *filter(None, [index.task]))
+        )
         require(index.checksum in (ZERO, checksum), "the index of the archive is damaged")
+        self._check_archived_task(index.task)
         indexes: list[int] = []
         for span in index.summaries:
             is_ascending = not indexes or indexes[-1] < span.start
@@ -189,7 +226,8 @@ class Reader:
                 require_equal(hash_value(summary), link, f"the hash of summary {summary.index}")
             return page
 
-        return self.sources.fetch_value(f"/v1/summaries/{start}/{end}", MAX_RECORD_SIZE, verify)
+        path = format_task_path(self.task, f"/v1/summaries/{start}/{end}")
+        return self.sources.fetch_value(path, MAX_RECORD_SIZE, verify)
 
     def _fetch_summary_hash(self, served: Summary) -> bytes:
         """Returns the logged hash at the index of served. An archive may lack the later pages."""
@@ -200,7 +238,8 @@ class Reader:
             require(
                 served.height < self.checkpoint.size, f"summary {served.index} is beyond the log"
             )
-            state = self.fetch_header_proof(served.height).state
+            network = self.fetch_header_proof(served.height).state
+            state = load_task_state(network, self.task_index, self.fetch_encoded_object)
         if state.summary_count == end + 1:  # The same block also recorded skipped round numbers.
             return self.fetch_object(Summary, state.last_summary).previous
         require_equal(state.summary_count, end, f"the summary count at height {served.height}")

@@ -1,7 +1,7 @@
 """The section "Released model" of protocol.md."""
 
 from collections import Counter
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 from fedledger_audit.ledger_records import Manifest, Summary
 from fedledger_audit.proposal_records import (
@@ -9,10 +9,10 @@ from fedledger_audit.proposal_records import (
     Candidate,
     Decision,
     Release,
-    RollBack,
     RoundModel,
     Tally,
 )
+from fedledger_audit.task_records import ReleaseActions
 
 SMALL_LEVELS = (2, 5, 10, 20, 35, 50, 70, 100, 150, 250, 500)
 LEVELS = (*(-level for level in reversed(SMALL_LEVELS)), 0, *SMALL_LEVELS, 1000, 2000)
@@ -23,16 +23,6 @@ MIN_SUMMED_LEVEL = -20
 USUAL_SCORING_ROUNDS = 8
 MIN_TALLY_SIZE = 300
 RECOVERY_ROUNDS = 40
-
-
-@dataclass
-class ReleaseActions:
-    """The proposals of one round that affect the release rule."""
-
-    held: bool | None = None
-    forced: RoundModel | None = None
-    rollback: RollBack | None = None
-    is_replaced: bool = False
 
 
 def start_release(model: RoundModel, download_rounds: int = 0) -> Release:
@@ -95,14 +85,19 @@ class ReleaseRule:
         self.scoring_rounds = max(min(self.phase_rounds, USUAL_SCORING_ROUNDS), min_scoring_rounds)
 
     def finish_round(
-        self, summary: Summary, manifest: Manifest, actions: ReleaseActions
+        self, summary: Summary, manifest: Manifest | None, actions: ReleaseActions
     ) -> Summary:
-        """Returns summary with the decision and the newly released model, if any."""
+        """Returns summary with the decision and the newly released model, if any.
+
+        An idle round has no manifest.
+        """
         previous, was_held = self.state.released, self.state.held
-        if actions.held is not None:
-            self.state = replace(self.state, held=actions.held)
-        if not (actions.rollback or actions.forced or actions.is_replaced):
+        if actions.hold:
+            self.state = replace(self.state, held=actions.hold.held)
+        has_action = actions.rollback or actions.forced or actions.is_replaced
+        if manifest is None or not has_action:
             self.state = replace(self.state, download_rounds=max(0, self.state.download_rounds - 1))
+        if manifest is not None and not has_action:
             if summary.outcome == "aggregated" or self.state.candidate.download_rounds == 0:
                 summary = replace(summary, decision=self._advance_candidate(manifest))
             if summary.outcome == "aggregated":

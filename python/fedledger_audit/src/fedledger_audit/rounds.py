@@ -1,4 +1,4 @@
-"""The sample, updates, exclusions and manifest of one round."""
+"""The updates, exclusions and manifest of one round."""
 
 import math
 from collections.abc import Iterable, Sequence
@@ -6,8 +6,7 @@ from itertools import pairwise
 
 from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.genesis_records import ZERO, UnitRegistry
-from fedledger_audit.governance import Governor
+from fedledger_audit.genesis_records import ZERO, Config
 from fedledger_audit.ledger_records import (
     AvailabilityCertificate,
     BoundUsage,
@@ -18,20 +17,12 @@ from fedledger_audit.ledger_records import (
     Manifest,
     Round,
 )
-from fedledger_audit.merkle import compute_root, hash_bytes, hash_leaf, hash_value
+from fedledger_audit.merkle import compute_root, hash_leaf, hash_value
 from fedledger_audit.release import MAX_SCORE
 from fedledger_audit.signatures import build_message, verify_multi_signature, verify_signature
 
 MAX_SQUARED_NORM = 1 << 32
 CLIPPED_SQUARED_NORM = MAX_SQUARED_NORM // 16 * 15
-
-
-def draw_sample(seed: bytes, units: UnitRegistry, governor: Governor) -> tuple[set[bytes], bytes]:
-    """Returns the keys drawn from units that are active in governor, and the sample threshold."""
-    scores = sorted((hash_bytes(seed + unit.key), unit.key) for unit in units.active)
-    drawn = dict(scores[: governor.config.parameters.sample_size])
-    active_keys = {unit.key for unit in governor.units.active}
-    return active_keys.intersection(drawn.values()), max(drawn, default=ZERO)
 
 
 def get_lower_median(sorted_values: Sequence[int]) -> int:
@@ -51,20 +42,17 @@ def compute_median_loss(updates: Iterable[CommittedUpdate]) -> int:
 
 
 class UpdateSet:
-    """The committed updates of one round. replays maps a blob hash to its latest closed round."""
+    """The committed updates of one task in one round."""
 
-    def __init__(
-        self, current: Round, sample: set[bytes], governor: Governor, replays: dict[bytes, int]
-    ) -> None:
+    def __init__(self, current: Round, sample: set[bytes], config: Config) -> None:
         self.round = current
-        self.governor = governor
-        self.replays = {blob: n for blob, n in replays.items() if n >= current.replay_start}
+        self.config = config
         self.sample = sample
         self.updates: dict[bytes, CommittedUpdate] = {}
         self.exclusions: dict[bytes, Exclusion] = {}
 
-    def add_update(self, certificate: AvailabilityCertificate, network_id: bytes) -> None:
-        self._verify_certificate(certificate, network_id)
+    def add_update(self, certificate: AvailabilityCertificate, replayed_round: int) -> None:
+        """replayed_round is the latest round of a replay window that has the blob, or 0."""
         envelope, norms = certificate.envelope.envelope, certificate.squared_norms
         unit, holders = envelope.unit, certificate.attestations.signers
         self.updates[unit] = CommittedUpdate(
@@ -73,19 +61,15 @@ class UpdateSet:
         groups = [group for group, norm in enumerate(norms) if norm > MAX_SQUARED_NORM]
         if groups:
             self.exclusions[unit] = Exclusion(unit, "l2_bound", groups[0], norms[groups[0]])
-        elif envelope.blob in self.replays:
-            self.exclusions[unit] = Exclusion(
-                unit, "replayed_content", 0, self.replays[envelope.blob]
-            )
+        elif replayed_round:
+            self.exclusions[unit] = Exclusion(unit, "replayed_content", 0, replayed_round)
 
-    def close_round(self, header: Header, version: int) -> Manifest:
-        """Returns the manifest, and adds its blobs to replays."""
+    def build_manifest(self, header: Header, version: int, task: str) -> Manifest:
         updates = tuple(self.updates[unit] for unit in sorted(self.updates))
         exclusions = tuple(self.exclusions[unit] for unit in sorted(self.exclusions))
-        self.replays.update((update.blob, self.round.number) for update in updates)
         included = list_included(updates, exclusions)
         bound_usage = []
-        for group in range(len(self.governor.config.schema.groups)):
+        for group in range(len(self.config.schema.groups)):
             norms = sorted(update.squared_norms[group] for update in included)
             clipped_count = sum(norm >= CLIPPED_SQUARED_NORM for norm in norms)
             bound_usage.append(BoundUsage(get_lower_median(norms), clipped_count))
@@ -95,16 +79,19 @@ class UpdateSet:
             cutoff_height=header.height,
             cutoff_time_ms=header.time_ms,
             base_model=self.round.base_model,
-            config=hash_value(self.governor.config),
+            config=hash_value(self.config),
             sample=tuple(sorted(self.sample)),
             updates=updates,
             exclusions=exclusions,
             bound_usage=tuple(bound_usage),
+            task=task,
         )
 
-    def _verify_certificate(self, certificate: AvailabilityCertificate, network_id: bytes) -> None:
+    def verify_certificate(
+        self, certificate: AvailabilityCertificate, network_id: bytes, store_keys: Sequence[bytes]
+    ) -> None:
         envelope, norms = certificate.envelope.envelope, certificate.squared_norms
-        config, attestations = self.governor.config, certificate.attestations
+        config, attestations = self.config, certificate.attestations
         subject = f"the update of unit {envelope.unit.hex()}"
         require_equal(envelope.round, self.round.number, f"the round of {subject}")
         require_equal(
@@ -120,12 +107,17 @@ class UpdateSet:
         quorum = config.parameters.write_quorum
         require_equal(attestations.signers.bit_count(), quorum, f"the holder count of {subject}")
         message = build_message("attestation", network_id, (envelope, norms))
-        keys = [depot.store_key for depot in self.governor.roster]
-        verify_multi_signature(keys, message, attestations, quorum, f"the attestation of {subject}")
+        verify_multi_signature(
+            store_keys, message, attestations, quorum, f"the attestation of {subject}"
+        )
 
 
-def compute_unit_gaps(manifest: Manifest) -> Checkpoint:
+def compute_unit_gaps(manifests: Iterable[Manifest]) -> Checkpoint:
     """Returns the tree of the ranges between the units that have updates."""
-    bounds = [ZERO, *(update.unit for update in manifest.updates), ZERO]
+    bounds = [
+        ZERO,
+        *sorted(update.unit for manifest in manifests for update in manifest.updates),
+        ZERO,
+    ]
     leaves = [hash_leaf(lower + upper) for lower, upper in pairwise(bounds)]
     return Checkpoint(len(leaves), compute_root(leaves))

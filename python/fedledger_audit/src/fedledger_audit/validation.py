@@ -139,6 +139,10 @@ def check_encoding_version(value: object, version: int) -> None:
         isinstance(model, ModelHashes) and model.dithered != NO_DITHERED_COPIES
     )
     require(version > 2 or not is_dithered, "dithered copies need version 3")
+    has_schedule = isinstance(parameters, Parameters) and (
+        parameters.round_interval or parameters.aggregation_timeout_ms
+    )
+    require(version > 4 or not has_schedule, "a round interval or a timeout needs version 5")
     has_base = isinstance(model, ModelHashes) and model.frozen_base != ZERO
     require(version > 4 or not has_base, "a frozen base needs version 5")
     if isinstance(config, Config):
@@ -165,6 +169,8 @@ def check_config(config: Config) -> None:
         ("view_timeout_ms", 10, 60_000),
         ("max_clock_skew_ms", 1, period // 20),
         ("repair_delay_ms", 100, 2_592_000_000),
+        ("round_interval", 0, 100_000),
+        ("aggregation_timeout_ms", 0, 604_800_000),
     ):
         check_range(getattr(parameters, name), minimum, maximum, name)
     require_equal(len(parameters.l2_bounds), len(config.schema.groups), "the count of l2_bounds")

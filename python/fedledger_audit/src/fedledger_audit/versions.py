@@ -9,14 +9,17 @@ from fedledger_audit.genesis_records import ZERO, Config, Parameters, Schema
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.proposal_records import (
     Action,
+    AddTask,
     EnrollUnits,
     Proposal,
     ReplaceDepot,
     ReplaceModel,
     SetDelegate,
     SetEncoding,
+    SetTaskStatus,
     SwapUnit,
 )
+from fedledger_audit.validation import check_encoding_version
 from fedledger_audit.vrf import check_key_strength
 
 # The actions with the keys 1 to 13.
@@ -48,6 +51,10 @@ def check_version_rules(proposal: Proposal, version: int) -> None:
     require(proposal.version <= version, "the proposal's version is not in force")
     require(proposal.version > 3 or not proposal.expiry_time_ms, "an expiry time needs version 4")
     require(proposal.version > 3 or proposal.base_endpoints == ZERO, "the base needs version 4")
+    has_task = proposal.task or isinstance(action, AddTask | SetTaskStatus)
+    require(proposal.version > 4 or not has_task, "a task needs version 5")
+    if proposal.base:
+        check_encoding_version(proposal.base.parameters, proposal.version)
     if proposal.version == 1:
         is_version_1 = isinstance(action, VERSION_1_ACTIONS) and not has_extension(proposal)
         require(is_version_1, "the proposal needs version 2")

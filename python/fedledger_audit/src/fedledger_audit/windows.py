@@ -1,11 +1,12 @@
 """The section "Windows" of protocol.md."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 
 from fedledger_audit.genesis_records import ZERO, Retention
 from fedledger_audit.ledger_records import State, Summary, VoidRange, VoidRangePage
 from fedledger_audit.merkle import hash_value
+from fedledger_audit.task_records import TaskState
 
 MAX_RANGES_PER_PAGE = 256
 
@@ -15,7 +16,7 @@ class VoidRanges:
 
     def __init__(self) -> None:
         self.pages: list[VoidRangePage] = []
-        # The hashes of the pages that the last record_outcome created.
+        # The hashes of the pages that the last record_summaries created.
         self.created_hashes: list[bytes] = []
 
     def restore_pages(self, state: State, fetch_page: Callable[[bytes], VoidRangePage]) -> None:
@@ -43,14 +44,16 @@ class VoidRanges:
         self.pages.append(replace(page, ranges=(*page.ranges, added)))
         self.created_hashes.append(self.compute_hash())
 
-    def record_outcome(self, finished: Summary, opened_number: int) -> None:
-        """Records a finished round and the numbers that are skipped after it."""
+    def record_summaries(self, summaries: Iterable[Summary]) -> None:
+        """Records the summaries of one block."""
         self.created_hashes = []
-        if finished.version > 1 and finished.outcome == "void":
-            has_updates = finished.version > 2 and is_counted_void_round(finished)
-            self.add_range(VoidRange(finished.round, finished.round, False, has_updates))
-        if finished.version > 1 and opened_number > finished.round + 1:
-            self.add_range(VoidRange(finished.round + 1, opened_number - 1, True))
+        for summary in summaries:
+            if summary.version > 1 and summary.outcome == "void":
+                has_updates = summary.version > 2 and is_counted_void_round(summary)
+                is_skipped = summary.reason == "skipped"
+                self.add_range(
+                    VoidRange(summary.first_round, summary.round, is_skipped, has_updates)
+                )
 
     def compute_hash(self) -> bytes:
         return hash_value(self.pages[-1]) if self.pages else ZERO
@@ -82,10 +85,10 @@ def is_counted_void_round(summary: Summary) -> bool:
     return summary.committed_count > 0 and (summary.version < 4 or summary.reason != "abandoned")
 
 
-def scale_retention(state: State, previous_period_ms: int, period_ms: int) -> State:
+def scale_retention(state: TaskState, previous_period_ms: int, period_ms: int) -> TaskState:
     """Returns the state with the retention of a round that opens with period_ms."""
     reference_ms = state.retention_period_ms or previous_period_ms
-    if state.version == 1 or period_ms == reference_ms:
+    if period_ms == reference_ms:
         return state
 
     def scale_rounds(count: int) -> int:
