@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -96,6 +97,21 @@ func BenchmarkSampleOfAMillionUnits(b *testing.B) {
 	fixture := testchain.NewFixture(testchain.Options{UnitCount: 2, ExtraUnitCount: 999_998, Config: testchain.NewConfig(30_000)})
 	ledger, _ := chain.New(fixture.Network)
 	ledger.Commit(ledger.Build(nil, testchain.StartTime, 0, fixture.ValidatorKeys[0]))
+	measureSampling(b, fixture, ledger)
+}
+
+// BenchmarkSixteenSamplesOfAMillionUnits is the same for 16 tasks, each of which samples 30,000 of all units.
+func BenchmarkSixteenSamplesOfAMillionUnits(b *testing.B) {
+	fixture := testchain.NewFixture(testchain.Options{UnitCount: 2, ExtraUnitCount: 999_998, Config: testchain.NewConfig(30_000)})
+	ledger := testchain.NewLedger(fixture)
+	for index := range protocol.MaxTaskCount - 1 {
+		ledger.AppendNext(ledger.SignAddTask(protocol.TaskName(fmt.Sprint(index)), newAddTask(30_000, 0)))
+	}
+	ledger.AppendCutoff()
+	measureSampling(b, fixture, ledger.Chain)
+}
+
+func measureSampling(b *testing.B, fixture *testchain.Fixture, ledger *chain.Chain) {
 	durations := map[string]time.Duration{}
 	measureBlock := func(metric string, blockTime protocol.Timestamp) *chain.Result {
 		startTime := time.Now()

@@ -29,8 +29,9 @@ type Result struct {
 	Manifest *protocol.Manifest
 	// Summaries holds the outcome of a finished round of that task, and then any skipped range.
 	Summaries []protocol.Summary
-	// Manifests and AllSummaries hold those of all tasks.
+	// Manifests, ManifestHashes and AllSummaries hold those of all tasks.
 	Manifests            []*protocol.Manifest
+	ManifestHashes       []protocol.Hash
 	AllSummaries         []protocol.Summary
 	HasClosedRound       bool
 	HasOpenedRound       bool

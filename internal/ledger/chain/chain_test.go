@@ -212,8 +212,9 @@ func TestProposerCannotForgeSignaturesOrSeed(t *testing.T) {
 
 // FuzzVerifyBlock checks that no block panics the chain, and that only the recorded state
 // follows from the entries of an accepted block.
-func FuzzVerifyBlock(f *testing.F) {
-	ledger := newRandomLedger(1)
+func FuzzVerifyBlock(f *testing.F) { fuzzBlocks(f, newRandomLedger(1)) }
+
+func fuzzBlocks(f *testing.F, ledger *testchain.Ledger) {
 	for _, block := range ledger.Blocks {
 		f.Add(protocol.Encode(&block.Block))
 	}

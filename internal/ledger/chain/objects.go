@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
@@ -151,7 +152,7 @@ func restoreTask(view *protocol.State, roundNumber uint64, source ObjectSource) 
 			return nil, err
 		}
 		restored.sample = restored.manifest.Sample
-	case current.Phase != protocol.PhaseOpen && current.Phase != protocol.PhaseIdle && roundNumber > 0:
+	case !slices.Contains([]protocol.Phase{protocol.PhaseGenesis, protocol.PhaseOpen, protocol.PhaseIdle}, current.Phase):
 		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "task %s has phase %q when round %d opens",
 			view.Task, current.Phase, roundNumber)
 	}

@@ -100,6 +100,7 @@ func (b *blockBuilder) closeRound() {
 		task.manifest = round.BuildManifest(&view, &next.Header, task.sample, groupCount, round.SelectUpdates(b.chain.updates, view.Task))
 		task.state.Round.Phase, task.state.Round.Manifest = phase, b.addObject(task.manifest)
 		b.result.Manifests = append(b.result.Manifests, task.manifest)
+		b.result.ManifestHashes = append(b.result.ManifestHashes, task.state.Round.Manifest)
 	}
 	next.State.Round.Phase, b.result.HasClosedRound = protocol.PhaseAggregating, true
 }

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -345,4 +346,69 @@ func checkAbsenceProofs(t *testing.T, ledger *testchain.Ledger, result *chain.Re
 		}
 		testutil.RequireEqual(t, "absence is proven", err == nil, !hasUpdate)
 	}
+}
+
+func newRandomTaskLedger() *testchain.Ledger {
+	ledger, _, _ := newExperiment()
+	for random := rand.New(rand.NewPCG(1, 0)); len(ledger.Blocks) < 60 || len(ledger.GetView().State.Tasks.Overdue) == 0; {
+		appendRandomTaskBlock(ledger, random)
+	}
+	return ledger
+}
+
+func FuzzVerifyBlockWithTasks(f *testing.F) { fuzzBlocks(f, newRandomTaskLedger()) }
+
+// Colluding validators can sign any state, so no object of a starting point may cause a panic. The input replaces one
+// object, and the hashes that lead to it are computed again.
+func FuzzRestoreWithTasks(f *testing.F) {
+	ledger := newRandomTaskLedger()
+	opening := ledger.Results[ledger.Chain.GetSnapshot().State.Round.OpenHeight].Snapshot
+	statesHash := opening.State.Tasks.States
+	hashes := append([]protocol.Hash{opening.Header.State, opening.State.Tasks.Directory, statesHash},
+		testutil.RequireValue(chain.LoadObject[protocol.TaskStates](ledger.GetObject, statesHash)).States...)
+	for index, hash := range hashes {
+		f.Add(uint8(index), ledger.Objects[hash])
+		for _, texts := range [][2]string{{"aa", "ax"}, {"dopen", "kaggregating"}, {"kaggregating", "dopen"}, {"dopen", "ggenesis"}} {
+			// Each is an encoded text string, whose first byte holds its length.
+			f.Add(uint8(index), bytes.ReplaceAll(ledger.Objects[hash], []byte(texts[0]), []byte(texts[1])))
+		}
+	}
+	f.Fuzz(func(_ *testing.T, index uint8, data []byte) {
+		forged, header := map[protocol.Hash][]byte{}, opening.Header
+		for oldHash, parents := hashes[int(index)%len(hashes)], []protocol.Hash{statesHash, header.State}; ; {
+			newHash := protocol.HashBytes(data)
+			forged[newHash] = data
+			position := slices.IndexFunc(parents, func(hash protocol.Hash) bool { return bytes.Contains(ledger.Objects[hash], oldHash[:]) })
+			if position < 0 {
+				header.State = newHash
+				break
+			}
+			data, oldHash = bytes.ReplaceAll(ledger.Objects[parents[position]], oldHash[:], newHash[:]), parents[position]
+		}
+		source := func(hash protocol.Hash) ([]byte, error) {
+			if object, isForged := forged[hash]; isForged {
+				return object, nil
+			}
+			return ledger.GetObject(hash)
+		}
+		restored, err := chain.Restore(ledger.Network, &header, source)
+		if err != nil {
+			return
+		}
+		for _, unit := range opening.Units.Active {
+			_, _, _ = restored.GetSnapshot().State.FindSampledTask(unit.Key, source) // It may fail.
+			restored.GetSnapshot().FindNextSampledTask(unit.Key)
+		}
+		for _, delay := range []protocol.Timestamp{1, 30_000, 30_000} {
+			snapshot := restored.GetSnapshot()
+			var entries []protocol.Entry
+			for _, view := range snapshot.ListTasks() {
+				view.GetReleaseInterval()
+			}
+			for _, block := range ledger.Blocks[opening.Header.Height+1:] {
+				entries = append(entries, block.Block.Entries...)
+			}
+			restored.Commit(restored.Build(entries, snapshot.Header.Time+delay, 0, ledger.ValidatorKeys[0]))
+		}
+	})
 }

@@ -69,6 +69,8 @@ func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.U
 		view, err := state.LoadTask(spec.Name, source)
 		if err != nil {
 			return nil, nil, err
+		} else if view.Task != spec.Name {
+			return nil, nil, protocol.Errorf(protocol.CodeInvalidBlock, "state of task %s names task %.64q", spec.Name, view.Task)
 		}
 		views[index], task.Retention = view, view.Retention
 		if task.Config, err = loadConfig(source, view.Config, roster); err != nil {

@@ -134,10 +134,7 @@ func (b *Batch) indexClosing(result *chain.Result) {
 		return
 	}
 	if result.HasClosedRound {
-		record := closingRecord{Height: height, FirstRound: state.ClosedRound}
-		for _, manifest := range result.Manifests {
-			record.Manifests = append(record.Manifests, protocol.HashValue(manifest))
-		}
+		record := closingRecord{Height: height, FirstRound: state.ClosedRound, Manifests: result.ManifestHashes}
 		b.setValue(tableClosing.buildKey(nil, state.ClosedRound), &record)
 	}
 	if lastRound := state.Round.Number - 1; lastRound > state.ClosedRound {

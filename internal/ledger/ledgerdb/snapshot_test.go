@@ -23,7 +23,7 @@ func appendSnapshot(t *testing.T, db *DB, ledger *testchain.Ledger, height int) 
 		return data, db.PutObject(chain.Object{Hash: hash, Data: data})
 	}))
 	batch := db.NewBatch()
-	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), ledger.Results[height].Summaries)
+	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), ledger.Results[height].AllSummaries)
 	testutil.RequireNoError(t, batch.Commit())
 }
 

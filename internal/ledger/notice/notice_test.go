@@ -2,6 +2,7 @@ package notice_test
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -203,4 +204,29 @@ func BenchmarkComputeTokens(b *testing.B) {
 	for b.Loop() {
 		notice.ComputeTokens(protocol.Hash{}, store, unit, protocol.Hash{})
 	}
+}
+
+func TestNoticeOfSixteenTasksFitsOneDatagram(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 200, Config: testchain.NewConfig(3)}))
+	for index := range protocol.MaxTaskCount - 1 {
+		action := protocol.AddTask{Config: *testchain.NewConfig(3), Model: testchain.DeriveModel(0)}
+		action.Config.Parameters.ReleaseInterval, action.Config.Parameters.RoundInterval = 4, uint32(index/12*3)
+		ledger.AppendNext(ledger.SignAddTask(protocol.TaskName(fmt.Sprint("task-", index)), action))
+	}
+	var sizes []int
+	for baseSize := appendRounds(ledger, 2); len(sizes) < 40; {
+		headSize := appendRounds(ledger, 1)
+		built, dictionary := buildNotice(ledger, baseSize, headSize)
+		compressed := built.Compress(dictionary)
+		part := testutil.RequireValue(protocol.Decode[notice.Part](
+			notice.FormatPart(notice.Nonce{}, headSize, compressed, 0, notice.MaxDatagramSize)))
+		if len(part.Data) < len(compressed) {
+			t.Errorf("notice has %d bytes, of which %d fit the datagram", len(compressed), len(part.Data))
+		}
+		restored := testutil.RequireValue(notice.Decompress(compressed, dictionary))
+		testutil.RequireEqual(t, "notice", protocol.Encode(restored), protocol.Encode(built))
+		baseSize, sizes = headSize, append(sizes, len(compressed))
+	}
+	slices.Sort(sizes)
+	t.Logf("median %d bytes, at most %d", sizes[len(sizes)/2], sizes[len(sizes)-1])
 }
