@@ -70,7 +70,8 @@ func (c *Client) GetConfig(ctx context.Context, hash protocol.Hash) (*protocol.C
 	}
 	used, older := &cachedConfig{hash: hash}, slices.Insert(slices.Clone(cached.older), 0, cachedConfig{hash: cached.hash, config: cached.config})
 	if index := slices.IndexFunc(older, func(other cachedConfig) bool { return other.hash == hash }); index >= 0 {
-		used.config, older = older[index].config, slices.Delete(older, index, index+1)
+		used.config = older[index].config
+		older = slices.Delete(older, index, index+1)
 	} else if config, err := fetchObject[protocol.Config](ctx, c, c.sources.listForRead(), hash, maxConfigSize); err != nil {
 		return nil, err
 	} else if err := config.Validate(c.GetCommittee()); err != nil {
