@@ -57,8 +57,9 @@ const (
 const (
 	// maxBatchSize is the size from which a batch takes no further entry.
 	maxBatchSize = 512 << 10
-	// batchesPerBlockInterval limits the batches to one validator per min_block_interval.
-	batchesPerBlockInterval = 3
+	// batchesPerBlockInterval limits the batches to one validator per min_block_interval. In a burst, an entry waits
+	// half of that gap on average; journal/receipt-stages.md has its cost.
+	batchesPerBlockInterval = 10
 	// submissionDuration is the time for which a request takes further batches. Only its response shows
 	// that the connection works.
 	submissionDuration = stallTimeout / 2
