@@ -49,6 +49,8 @@ const (
 	NeverForward Behavior = "never_forward"
 	// NeverAttest reads a replica and never answers.
 	NeverAttest Behavior = "never_attest"
+	// AttestBarely acknowledges a replica at once, and attests it just before its entry store would duplicate it.
+	AttestBarely Behavior = "attest_barely"
 	// WrongBytes offers a unit's envelope with corrupt content.
 	WrongBytes Behavior = "wrong_bytes"
 	// SlowSend and SlowRead move 640 bytes a second, which never stalls.
@@ -122,7 +124,7 @@ var (
 		StallLate, EndlessQueue, NeverCertify, StallPublication, StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
 	}
 	// TunedBehaviors would only weaken a mix of DepotBehaviors, with which they take turns, so a fault must name them.
-	TunedBehaviors = []Behavior{ThrottleBarely, StallLast}
+	TunedBehaviors = []Behavior{AttestBarely, ThrottleBarely, StallLast}
 	UnitBehaviors  = []Behavior{
 		CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood, PrefetchFlood,
 	}

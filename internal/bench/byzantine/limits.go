@@ -20,6 +20,8 @@ const (
 	// ThrottleBarely exceeds the rates that a unit accepts by barelyFactor. It accepts any download of acceptedDuration.
 	barelyFactor     = 1.1
 	acceptedDuration = 1500 * time.Millisecond
+	// attestationDelay is nine tenths of the lag that an entry store allows every replica.
+	attestationDelay = 225 * time.Millisecond
 	// endlessChunkSize is the size of one write of an endless response.
 	endlessChunkSize = 32 << 10
 )

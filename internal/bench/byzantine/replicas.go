@@ -88,7 +88,8 @@ func (s *holderStream) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		offer := s.trackOffer(&message, func(*protocol.Envelope) Behavior {
-			return s.store.selectBehavior(s.store.offerCount.Add(1), Discard, NeverAttest, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
+			return s.store.selectBehavior(s.store.offerCount.Add(1),
+				Discard, NeverAttest, AttestBarely, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
 		})
 		if offer == nil || s.applyBehavior(offer, &message) {
 			s.unread.Reset()
@@ -107,7 +108,7 @@ func (s *holderStream) applyBehavior(offer *hostileOffer, message *replication.M
 		offer.segmentCount = int(message.SegmentIndex) + 1
 	}
 	switch offer.behavior {
-	case Throttle:
+	case Throttle, AttestBarely:
 		return true
 	case SlowRead:
 		return notify.WaitForDuration(s.ctx, computeDelay(len(message.Payload), slowChunkSize)) == nil
@@ -157,7 +158,8 @@ func (s *holderStream) sendReport(report *replication.Report) {
 	_, _ = s.Conn.Write(replication.AppendReport(nil, report)) // The next read fails as well.
 }
 
-// Write delays the reports of a throttled offer. Taking its bytes at once costs the sender the most.
+// Write delays the reports of a throttled offer, and the attestation of AttestBarely.
+// Taking its bytes at once costs the sender the most.
 func (s *holderStream) Write(data []byte) (int, error) {
 	if !s.isUpgraded || len(s.store.conditions.Load().Behaviors) == 0 {
 		s.isUpgraded = true
@@ -174,6 +176,8 @@ func (s *holderStream) Write(data []byte) (int, error) {
 		}
 		if offer != nil && offer.behavior == Throttle {
 			time.AfterFunc(computeDelay(size, s.store.getChunkSize(Throttle))-time.Since(offer.startTime), func() { s.sendReport(report) })
+		} else if offer != nil && offer.behavior == AttestBarely && report.Attestation != nil {
+			time.AfterFunc(attestationDelay, func() { s.sendReport(report) })
 		} else {
 			s.sendReport(report)
 		}

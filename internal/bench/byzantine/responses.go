@@ -32,8 +32,8 @@ func (s *store) selectReadBehavior(path string) Behavior {
 		return Discard
 	case strings.HasSuffix(path, "/attestations"):
 		return s.selectBehavior(s.streamCount.Add(1), append(candidates, WrongSums)...)
-	case strings.HasPrefix(path, "/v1/models/") && slices.ContainsFunc(TunedBehaviors, s.isEnabled):
-		return s.selectBehavior(s.readCount.Add(1), TunedBehaviors...) // No unit avoids a depot that seems timely.
+	case strings.HasPrefix(path, "/v1/models/") && (s.isEnabled(ThrottleBarely) || s.isEnabled(StallLast)):
+		return s.selectBehavior(s.readCount.Add(1), ThrottleBarely, StallLast) // No unit avoids a timely depot.
 	case strings.HasPrefix(path, "/v1/models/"):
 		candidates = append(candidates, StallLate, EndlessQueue)
 	case path == datagramPath || path == httpapi.PathHead || strings.HasPrefix(path, "/v1/receipts/"):

@@ -27,7 +27,8 @@ type holder struct {
 	timelyAttestationTime time.Time
 	// attestedSize is the number of bytes that it has attested in time, in this round and after wasteTime.
 	attestedSize int
-	// isSlow is set while delay exceeds that of the fastest holder without waste by maxExtraDelay.
+	// isSlow is set while delay exceeds that of the fastest holder without waste by maxExtraDelay, or lag that of
+	// an honest one. The latter shows a holder that acknowledges at once, and attests just before it is overtaken.
 	isSlow bool
 	// needsAnswer is set from a refusal to the next round, in which refusals then waste no bytes.
 	needsAnswer bool

@@ -240,9 +240,14 @@ func (r *Replication) Advance(now time.Time) {
 	for depotIndex := range r.holders {
 		other := &r.holders[depotIndex]
 		other.lag, other.delay = other.lag-other.lag/decayStepCount, other.delay-other.delay/decayStepCount
-		lags[depotIndex], delays[depotIndex], other.isSlow = other.lag, other.delay, other.delay > lowestDelay+maxExtraDelay
+		lags[depotIndex], delays[depotIndex] = other.lag, other.delay
 	}
-	maxLag, maxDelay := minOvertakingLag+2*r.getHonestBound(lags), r.getHonestBound(delays)
+	normalLag := r.getHonestBound(lags)
+	for depotIndex := range r.holders {
+		other := &r.holders[depotIndex]
+		other.isSlow = other.delay > lowestDelay+maxExtraDelay || other.lag > normalLag+maxExtraDelay
+	}
+	maxLag, maxDelay := minOvertakingLag+2*normalLag, r.getHonestBound(delays)
 	for _, job := range r.jobs {
 		r.changeJob(now, job, func() { r.markOvertakenReplica(now, job, maxLag, maxDelay) })
 	}

@@ -210,6 +210,23 @@ func TestFaultyHoldersWasteABoundedPartOfTheLink(t *testing.T) {
 	}
 }
 
+// Such holders acknowledge at once and are never overtaken, so only their average lag shows them.
+func TestHoldersThatAttestJustInTimeAreAvoided(t *testing.T) {
+	const jobCount = 1000
+	for _, extraDelay := range []time.Duration{100 * time.Millisecond, minOvertakingLag * 9 / 10} {
+		d := newReplicationDriver()
+		d.depots[1].resultDelay += extraDelay
+		d.depots[2].resultDelay += extraDelay
+		d.runJobs(jobCount)
+		counts := d.listOfferCounts()
+		maxMeanDelay := extraDelay * time.Duration(counts[1]+counts[2]) / jobCount
+		if d.certifiedCount != jobCount || maxMeanDelay > maxExtraDelay {
+			t.Errorf("extra delay %v: %d jobs were certified with the offers %v, expected %d and a mean delay below %v",
+				extraDelay, d.certifiedCount, counts, jobCount, maxExtraDelay)
+		}
+	}
+}
+
 // Jobs avoid an honest depot after its restart, so the admission then depends on one of two hostile ones.
 func TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne(t *testing.T) {
 	const jobCount = 200
