@@ -103,10 +103,10 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 		for _, entry := range network.CertifyUpdates(8) {
 			testutil.RequireNoError(t, submitter.Submit(entry))
 			expectedSize += len(protocol.AppendFrame(nil, protocol.Encode(&entry)))
-			time.Sleep(interval / 40)
+			time.Sleep(interval / 100)
 			testutil.RequireEqual(t, "batches during the burst", readCount.Load(), 1)
 		}
-		time.Sleep(interval / 4)
+		time.Sleep(interval / 10)
 		testutil.RequireEqual(t, "requests after the burst", requestCount.Load(), 1)
 		testutil.RequireEqual(t, "batches after the burst", readCount.Load(), 2)
 		testutil.RequireEqual(t, "submitted bytes", receivedSize.Load(), int64(expectedSize))
