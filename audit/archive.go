@@ -119,7 +119,10 @@ func (s *source) recordHeadFiles(ctx context.Context) error {
 	hashes := []protocol.Hash{state.Roster, s.view.GetState().Config}
 	if state.HasTasks() {
 		_, err := state.LoadTask(s.task.GetName(), s.newObjectSource(ctx))
-		errs, hashes = append(errs, err), append(hashes, state.Tasks.Directory, cmp.Or(s.view.GetState().LastSummary, state.Config))
+		errs, hashes = append(errs, err), append(hashes, state.Tasks.Directory)
+		if hash := s.view.GetState().LastSummary; hash != (protocol.Hash{}) {
+			hashes = append(hashes, hash)
+		}
 	}
 	for _, hash := range hashes {
 		_, err := s.fetchObject(ctx, hash)
@@ -216,7 +219,8 @@ func fetchArchiveIndex(ctx context.Context, source *source, summaryCount uint64)
 
 func checkArchivedTask(archived, selected protocol.TaskName) error {
 	if archived != selected {
-		return fmt.Errorf("%w: the archive holds task %s, but task %s is selected", ErrInvalidOptions, archived, selected)
+		return fmt.Errorf("%w: the archive holds task %s, but task %s is selected", ErrInvalidOptions, archived,
+			selected)
 	}
 	return nil
 }
@@ -347,8 +351,10 @@ func FindArchivedSummary(ctx context.Context, lightClient *client.Client, round 
 }
 
 // FindArchivedTaskSummary is FindArchivedSummary for the archive of task.
-func FindArchivedTaskSummary(ctx context.Context, task *client.Task, round uint64) (summary *protocol.Summary, hasExpired bool, err error) {
-	a := newAuditor(task.Client, Options{Task: task.GetName(), IsArchive: true, IsLedgerOnly: true, FirstRound: round, LastRound: round})
+func FindArchivedTaskSummary(ctx context.Context, task *client.Task, round uint64,
+) (summary *protocol.Summary, hasExpired bool, err error) {
+	a := newAuditor(task.Client, Options{Task: task.GetName(), IsArchive: true, IsLedgerOnly: true, FirstRound: round,
+		LastRound: round})
 	_, err = a.execute(ctx, func(ctx context.Context) error {
 		selected, err := a.selectRounds(ctx, a.source.summaries, &a.options)
 		if err == nil {

@@ -96,7 +96,8 @@ func newAuditor(lightClient *client.Client, options Options) *auditor {
 	if options.getLocalTime == nil {
 		options.getLocalTime = time.Now
 	}
-	a := &auditor{options: options, source: &source{client: lightClient, task: lightClient.SelectTask(options.Task), isArchive: options.IsArchive}}
+	a := &auditor{options: options, source: &source{client: lightClient, task: lightClient.SelectTask(options.Task),
+		isArchive: options.IsArchive}}
 	a.replayer = &replayer{source: a.source}
 	a.content = &contentAuditor{source: a.source, onBlob: a.countBlob, skipsModelDownloads: options.SkipsModelDownloads}
 	if options.FindsSuspects {
@@ -188,10 +189,13 @@ func (a *auditor) setView(ctx context.Context, networkView *client.View) error {
 		return fmt.Errorf("state of task %s: %w", a.options.Task, err)
 	}
 	a.source.view, a.source.viewTime, a.source.writerTime = view, a.options.getLocalTime(), 0
-	a.source.networkView, a.source.directory, a.source.summaries = networkView, directory, newSummaryLog(a.source, view.GetState())
+	a.source.networkView, a.source.directory = networkView, directory
+	a.source.summaries = newSummaryLog(a.source, view.GetState())
 	a.report.Checkpoint, a.report.Task = view.Head.Checkpoint.Checkpoint, a.options.Task
 	if networkView.GetState().HasTasks() {
-		a.report.OtherTasks = slices.DeleteFunc(directory.ListLiveTasks(), func(name protocol.TaskName) bool { return name == a.options.Task })
+		a.report.OtherTasks = slices.DeleteFunc(directory.ListLiveTasks(), func(name protocol.TaskName) bool {
+			return name == a.options.Task
+		})
 	}
 	return nil
 }

@@ -273,7 +273,8 @@ func (p *appender) writeHeadFiles(ctx context.Context, index *archive.Index) err
 		if err := p.writePages(ctx, summaries, index.EndIndex); err != nil {
 			return err
 		}
-		summaries = newSummaryLog(&source{client: p.source.client, view: p.source.view}, p.source.networkView.GetState())
+		summaries = newSummaryLog(&source{client: p.source.client, view: p.source.view},
+			p.source.networkView.GetState())
 	}
 	if err := p.writePages(ctx, summaries, index.Head.Last.State.SummaryCount); err != nil {
 		return err

@@ -32,7 +32,8 @@ func newStep(summary *protocol.Summary, isSelected bool) step {
 func planSteps(ctx context.Context, summaries *summaryLog, selected []*protocol.Summary, height uint64, hasTail bool) ([]step, error) {
 	var steps []step
 	addStep := func(next step, summaryIndex uint64) error {
-		isAddition := summaryIndex == 0 && next.summary != nil && next.summary.Task != protocol.DefaultTask && next.summary.Reason == protocol.ReasonSkipped
+		isAddition := summaryIndex == 0 && next.summary != nil && next.summary.Task != protocol.DefaultTask &&
+			next.summary.Reason == protocol.ReasonSkipped
 		if next.openHeight != height && !isAddition {
 			previous, err := summaries.findPreviousRound(ctx, summaryIndex)
 			if err != nil {

@@ -162,7 +162,8 @@ func (p *progressFile) resetDirectory(directory string) error {
 		}
 	}
 	if strings.HasPrefix(filepath.Base(p.path), "task-") {
-		if err := (&progressFile{path: filepath.Join(directory, progressFileName), record: p.record}).save(); err != nil {
+		defaultFile := &progressFile{path: filepath.Join(directory, progressFileName), record: p.record}
+		if err := defaultFile.save(); err != nil {
 			return err
 		}
 	}

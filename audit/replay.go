@@ -134,7 +134,8 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 	r.frontier = r.frontier.AppendLeaf(parent.BlockHash, parent.Header.Height)
 	r.lastSummaries = own.Summaries
 
-	for _, record := range governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State, parent.Roster) {
+	for _, record := range governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State,
+		parent.Roster) {
 		if !record.IsPerTask || record.Task == r.source.task.GetName() {
 			replayed.proposals = append(replayed.proposals, record)
 		}

@@ -46,12 +46,13 @@ func TestAuditOfOneTaskDownloadsNoContentOfAnother(t *testing.T) {
 		}
 	}
 	for task, expectedCount := range map[protocol.TaskName]uint64{protocol.DefaultTask: 16, "second": 6} {
-		result := runAudit(t, history, Options{Task: task}, history.StartServer(t, func(path string, body []byte) []byte {
-			if owner, isContent := owners[path]; isContent && owner != task {
-				t.Errorf("audit of task %s requested %s of task %s", task, path, owner)
-			}
-			return body
-		}))
+		result := runAudit(t, history, Options{Task: task},
+			history.StartServer(t, func(path string, body []byte) []byte {
+				if owner, isContent := owners[path]; isContent && owner != task {
+					t.Errorf("audit of task %s requested %s of task %s", task, path, owner)
+				}
+				return body
+			}))
 		result.requireRounds(t, listLastRounds(history.ListTaskSummaries(task))...)
 		testutil.RequireEqual(t, "blob count", result.BlobCount, expectedCount)
 	}
@@ -59,7 +60,8 @@ func TestAuditOfOneTaskDownloadsNoContentOfAnother(t *testing.T) {
 
 func TestWrongModelFailsOnlyTheAuditOfItsTask(t *testing.T) {
 	history := newTwoTaskHistory()
-	history.AppendRound(testhistory.Round{EditedTask: "second", EditModel: func(hashes *protocol.ModelHashes) { hashes.Optimizer[0] ^= 1 }})
+	history.AppendRound(testhistory.Round{EditedTask: "second",
+		EditModel: func(hashes *protocol.ModelHashes) { hashes.Optimizer[0] ^= 1 }})
 	url := history.StartServer(t, nil)
 	runAudit(t, history, Options{}, url).requireRounds(t, 1, 2, 3)
 	runAudit(t, history, Options{Task: "second"}, url).requireClass(t, client.ErrVerification)
@@ -109,13 +111,14 @@ func TestFollowingPassesAnOverdueRoundAndEndsWithARemovedTask(t *testing.T) {
 	history.AppendRound(delayed)
 	history.AppendNext(history.SelectTask("second").SignTaskStatus(protocol.TaskRemoved))
 	pendingRounds := []testhistory.Round{delayed, {}, {}}
-	lightClient := openClient(t, history, client.Options{Mirrors: []string{history.StartServer(t, func(path string, body []byte) []byte {
-		if path == httpapi.PathHead && len(pendingRounds) > 0 {
-			history.AppendRound(pendingRounds[0])
-			pendingRounds = pendingRounds[1:]
-		}
-		return body
-	})}})
+	lightClient := openClient(t, history, client.Options{Mirrors: []string{history.StartServer(t,
+		func(path string, body []byte) []byte {
+			if path == httpapi.PathHead && len(pendingRounds) > 0 {
+				history.AppendRound(pendingRounds[0])
+				pendingRounds = pendingRounds[1:]
+			}
+			return body
+		})}})
 	defer lightClient.Close()
 	report, err := Follow(t.Context(), lightClient, addTestClock(Options{Task: "second"}))
 	testutil.RequireNoError(t, err)
@@ -132,11 +135,14 @@ func TestEveryTaskOfARandomHistoryPassesLiveAndInArchives(t *testing.T) {
 				rounds := listLastRounds(history.ListTaskSummaries(task))
 				runAudit(t, history, Options{Task: task}, url).requireRounds(t, rounds...)
 				archived := Options{Task: task, IsArchive: true}
-				runAudit(t, history, archived, createArchive(t, history, Options{Task: task})).requireRounds(t, rounds...)
+				runAudit(t, history, archived, createArchive(t, history, Options{Task: task})).requireRounds(t,
+					rounds...)
 				archived.IsLedgerOnly = true
 				for _, position := range []int{0, len(rounds) / 2} {
-					selection := Options{Task: task, IsLedgerOnly: true, FirstRound: rounds[position], LastRound: rounds[position]}
-					runAudit(t, history, archived, createArchive(t, history, selection)).requireRounds(t, rounds[position])
+					selection := Options{Task: task, IsLedgerOnly: true, FirstRound: rounds[position],
+						LastRound: rounds[position]}
+					runAudit(t, history, archived, createArchive(t, history, selection)).requireRounds(t,
+						rounds[position])
 					continuous := newArchiveDirectory(t)
 					appendToArchive(t, history, continuous, selection).requireRounds(t, rounds[position])
 					selection.LastRound = rounds[len(rounds)-1]
@@ -146,4 +152,21 @@ func TestEveryTaskOfARandomHistoryPassesLiveAndInArchives(t *testing.T) {
 			}
 		})
 	}
+}
+
+// chain.Restore asks for one object at a time, so each request for a summary would cost a round trip.
+func TestSelectedRoundReadsTheReplayWindowsOfOtherTasksInPages(t *testing.T) {
+	history := newTwoTaskHistory()
+	history.AppendRounds(12)
+	summaryPaths := map[string]bool{}
+	for _, summary := range history.Summaries {
+		summaryPaths[httpapi.FormatObjectPath(protocol.HashValue(&summary))] = true
+	}
+	url := history.StartServer(t, func(path string, body []byte) []byte {
+		if summaryPaths[path] {
+			t.Errorf("audit requested the summary %s as an object", path)
+		}
+		return body
+	})
+	runAudit(t, history, Options{Task: "second", FirstRound: 12, LastRound: 12}, url).requireRounds(t, 12)
 }

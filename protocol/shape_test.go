@@ -35,7 +35,8 @@ var receivedFormats = []decodedFormat{
 	describeFormat[Transition](), describeFormat[[]Summary](), describeFormat[Manifest](), describeFormat[Config](),
 	describeFormat[Roster](), describeFormat[Governance](), describeFormat[UnitRegistry](), describeFormat[VoidRangePage](),
 	describeFormat[UploadAuthorization](), describeFormat[DownloadAuthorization](),
-	describeFormat[State](), describeFormat[TaskDirectory](), describeFormat[TaskStates](), describeFormat[PendingChanges](),
+	describeFormat[State](), describeFormat[TaskDirectory](), describeFormat[TaskStates](),
+	describeFormat[PendingChanges](),
 }
 
 // fillValue sets every field of value at random. An integer is 1 if isVersionValid, because any may be a version.

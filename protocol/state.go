@@ -143,7 +143,8 @@ func (s *State) HasExpiredBlobs(summary *Summary) bool {
 func (s *State) HasNextSample() bool { return s.NextSeed != Hash{} }
 
 // IsSampledNext reports whether unit, provided that it is active, is in the announced sample. Only
-// a revocation or a new sample_size makes the sample of the next round differ from it.
+// a revocation, or a proposal that changes which tasks draw how many units, makes
+// the sample of the next round differ from it.
 func (s *State) IsSampledNext(unit PublicKey) bool {
 	return s.HasNextSample() && ComputeSampleScore(s.NextSeed, unit).Compare(s.NextSampleThreshold) <= 0
 }

@@ -28,7 +28,7 @@ func ParseTaskName(text string) (TaskName, error) {
 		return DefaultTask, nil
 	case !taskNamePattern.MatchString(text):
 		return "", Errorf(CodeInvalidValue,
-			"task name is %.64q, expected 1 to 32 lower-case letters, digits, '-' or '_', with a letter or digit first", text)
+			"task name is %.64q, expected 1 to 32 of a-z, 0-9, '-' and '_', with a letter or digit first", text)
 	default:
 		return TaskName(text), nil
 	}
@@ -165,7 +165,8 @@ func (s *State) LoadTask(name TaskName, source ObjectSource) (*State, error) {
 		if err != nil {
 			return nil, err
 		} else if index == 0 || index > len(states.States) {
-			return nil, Errorf(CodeInvalidBlock, "task %s has index %d, expected 1 to %d", name, index, len(states.States))
+			return nil, Errorf(CodeInvalidBlock, "task %s has index %d, expected 1 to %d", name, index,
+				len(states.States))
 		}
 		if task, err = LoadObject[State](source, states.States[index-1]); err != nil {
 			return nil, err
@@ -245,7 +246,8 @@ type SetTaskStatus struct {
 // IsPerTask reports whether a concerns the task Proposal.Task instead of the network.
 func (a *Action) IsPerTask() bool {
 	return a.IsChangingConfig() || a.SetEncoding != nil || a.RollBackModel != nil || a.HoldRelease != nil ||
-		a.ForceRelease != nil || a.SetRetention != nil || a.AbandonRound != nil || a.AddTask != nil || a.SetTaskStatus != nil
+		a.ForceRelease != nil || a.SetRetention != nil || a.AbandonRound != nil || a.AddTask != nil ||
+		a.SetTaskStatus != nil
 }
 
 // WithNetworkParameters returns c with those parameters of network that all tasks share. It returns c itself if they
@@ -253,8 +255,9 @@ func (a *Action) IsPerTask() bool {
 func (c *Config) WithNetworkParameters(network *Parameters) *Config {
 	merged := *c
 	p := &merged.Parameters
-	p.RoundPeriod, p.MinRoundDuration, p.WriteQuorum = network.RoundPeriod, network.MinRoundDuration, network.WriteQuorum
-	p.MinBlockInterval, p.ViewTimeout, p.MaxClockSkew = network.MinBlockInterval, network.ViewTimeout, network.MaxClockSkew
+	p.RoundPeriod, p.MinRoundDuration = network.RoundPeriod, network.MinRoundDuration
+	p.WriteQuorum, p.MinBlockInterval = network.WriteQuorum, network.MinBlockInterval
+	p.ViewTimeout, p.MaxClockSkew = network.ViewTimeout, network.MaxClockSkew
 	p.RepairDelay, p.AggregationTimeout = network.RepairDelay, network.AggregationTimeout
 	p.TimeZone, p.HasPrivateStopNames = network.TimeZone, network.HasPrivateStopNames
 	if HashValue(p) == HashValue(&c.Parameters) {

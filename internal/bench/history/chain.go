@@ -64,7 +64,8 @@ func (c *checker) decodeViews(current *chainBlock) bool {
 	} else if current.views, err = loadViews(current.state, func(hash digest, value any) error {
 		return decodingMode.Unmarshal(c.record.Bodies[hash], value)
 	}); err != nil {
-		c.reportf(RuleRecord, "no honest store served the objects of the tasks of block %d: %v", current.Header.Height, err)
+		c.reportf(RuleRecord, "no honest store served the objects of the tasks of block %d: %v",
+			current.Header.Height, err)
 	}
 	return err == nil
 }
@@ -202,7 +203,8 @@ func (c *checker) checkServedLedger() {
 		}
 	}
 	for _, event := range c.events[KindStoreSummary] {
-		if expected := c.findTask(event.Task).findSummary(event.Round); event.Failure == "" && expected != nil && event.Hash != hashValue(expected) {
+		if expected := c.findTask(event.Task).findSummary(event.Round); event.Failure == "" && expected != nil &&
+			event.Hash != hashValue(expected) {
 			c.reportf(RuleOutcome, "%s served a summary of round %d that differs from the committed one", event.Client, event.Round)
 		}
 	}

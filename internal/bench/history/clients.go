@@ -152,7 +152,8 @@ func (c *checker) checkDownloads() {
 	for _, event := range c.events[KindDownload] {
 		rounds, files := c.listRounds(event.Round), releaseFiles[event.Round]
 		for _, history := range rounds {
-			files = slices.Concat(files, history.BaseModel.listFiles(), getField[[]digest](history.BaseModel.Extension, ditheredHashesKey))
+			files = slices.Concat(files, history.BaseModel.listFiles(),
+				getField[[]digest](history.BaseModel.Extension, ditheredHashesKey))
 		}
 		if len(rounds) > 0 {
 			if c.Coverage.DownloadCount++; !slices.Contains(files, event.Hash) {

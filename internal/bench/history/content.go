@@ -70,7 +70,8 @@ func (c *checker) checkModelFiles() {
 		if event.Failure == "" && event.Hash != event.Key {
 			c.reportf(RuleContent, "%s served other bytes than the model file %x", event.Client, event.Key)
 		}
-		if event.Failure != "" && c.isFinal(event) && !isDecided[id] && event.Round >= c.getBlockAfter(event).getView(c.findTask(event.Task)).modelsRequiredFrom {
+		if event.Failure != "" && c.isFinal(event) && !isDecided[id] &&
+			event.Round >= c.getBlockAfter(event).getView(c.findTask(event.Task)).modelsRequiredFrom {
 			c.reportf(RuleContent, "%s did not serve the retained model file %x of round %d: %s", event.Client, event.Key, event.Round, event.Failure)
 		}
 		isDecided[id] = true

@@ -85,7 +85,9 @@ func (f *follower) readBlockObjects(ctx context.Context, body []byte) error {
 			return err
 		}
 		var err error
-		if views, err = loadViews(&after, func(hash digest, value any) error { return f.readObject(ctx, hash, value) }); err != nil {
+		if views, err = loadViews(&after, func(hash digest, value any) error {
+			return f.readObject(ctx, hash, value)
+		}); err != nil {
 			return err
 		}
 	}
@@ -158,7 +160,8 @@ func (f *follower) readSummary(ctx context.Context, task string, hash digest, va
 		prefix += "/tasks/" + task
 	}
 	for _, number := range slices.Compact([]uint64{value.FirstRound, value.Round}) {
-		if _, err := f.prober.probePath(ctx, f.store, fmt.Sprintf("%s/rounds/%d", prefix, number), Event{Kind: KindStoreSummary, Round: number, Task: task}); err != nil {
+		if _, err := f.prober.probePath(ctx, f.store, fmt.Sprintf("%s/rounds/%d", prefix, number),
+			Event{Kind: KindStoreSummary, Round: number, Task: task}); err != nil {
 			return err
 		}
 	}

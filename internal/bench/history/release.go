@@ -120,7 +120,8 @@ func decodeAction[T any](history *roundHistory, key int) *T {
 
 // checkRelease checks that only the committed scores or a proposal change the released model when
 // the round of history ends. It returns the model to which training returns, or nil.
-func (c *checker) checkRelease(history *roundHistory, before, after *state, initialModel modelHashes) (returned *modelHashes) {
+func (c *checker) checkRelease(history *roundHistory, before, after *state, initialModel modelHashes,
+) (returned *modelHashes) {
 	finished := history.task.findSummary(history.Number)
 	if after.Version == 1 || finished == nil {
 		return nil

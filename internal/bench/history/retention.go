@@ -26,7 +26,9 @@ func (t *taskHistory) findReplayStart(number uint64, length uint32) uint64 {
 	if length == 0 {
 		return number
 	}
-	return t.findWindowStart(uint64(length), func(finished *summary) bool { return finished.Version == 1 || finished.Reason != "skipped" })
+	return t.findWindowStart(uint64(length), func(finished *summary) bool {
+		return finished.Version == 1 || finished.Reason != "skipped"
+	})
 }
 
 // checkRetention checks the expiry that the state of a block declares. It then derives the
@@ -45,11 +47,14 @@ func (c *checker) checkRetention(task *taskHistory, parent *taskView, block *cha
 		} else if length > 0 {
 			length -= laterCount
 			isAggregated := func(finished *summary) bool { return finished.Outcome == outcomeAggregated }
-			expected = max(before, task.findWindowStart(length, func(finished *summary) bool { return finished.Version == 1 || isAggregated(finished) }))
+			expected = max(before, task.findWindowStart(length, func(finished *summary) bool {
+				return finished.Version == 1 || isAggregated(finished)
+			}))
 			requiredFrom = max(requiredFrom, min(after, task.findWindowStart(length, isAggregated)))
 		}
 		if after != expected {
-			c.reportf(RuleRetention, "block %d retains %s from round %d, expected %d", block.Header.Height, name, after, expected)
+			c.reportf(RuleRetention, "block %d retains %s from round %d, expected %d", block.Header.Height, name,
+				after, expected)
 		}
 		return requiredFrom
 	}
@@ -74,10 +79,12 @@ func (c *checker) checkRetention(task *taskHistory, parent *taskView, block *cha
 		if start := task.findWindowStart(length, isCounted); start > after.BlobsRetainedFrom {
 			expected = max(expected, start)
 		}
-		voidRequiredFrom = max(voidRequiredFrom, min(max(after.BlobsRetainedFrom, expected), task.findWindowStart(length, hasUpdates)))
+		voidRequiredFrom = max(voidRequiredFrom,
+			min(max(after.BlobsRetainedFrom, expected), task.findWindowStart(length, hasUpdates)))
 	}
 	if actual := getField[uint64](after.Extension, voidBlobsRetainedFromKey); actual != expected {
-		c.reportf(RuleRetention, "block %d retains the blobs of void rounds from round %d, expected %d", block.Header.Height, actual, expected)
+		c.reportf(RuleRetention, "block %d retains the blobs of void rounds from round %d, expected %d",
+			block.Header.Height, actual, expected)
 	}
 	current.voidBlobsRequiredFrom = voidRequiredFrom
 }

@@ -68,7 +68,8 @@ func (c *checker) replayBlock(parent, current *chainBlock, depots *roster) bool 
 			before = append(before, newInitialView(after))
 		}
 		var isComplete bool
-		if summaries[index], isComplete = c.readNewSummaries(c.tasks[index], before[index].state, after.state); !isComplete {
+		if summaries[index], isComplete = c.readNewSummaries(c.tasks[index], before[index].state,
+			after.state); !isComplete {
 			return false
 		}
 	}
@@ -109,14 +110,19 @@ func (c *checker) closeRounds(parent, current *chainBlock, summaries [][]*summar
 	network := parent.state.Round
 	rounds := c.listRounds(network.Number)
 	isAbandoned := slices.ContainsFunc(rounds, func(h *roundHistory) bool { return h.actions[actionAbandonRound] }) &&
-		!slices.ContainsFunc(rounds, func(h *roundHistory) bool { return h.Phase == phaseOpen && !h.actions[actionAbandonRound] })
+		!slices.ContainsFunc(rounds, func(h *roundHistory) bool {
+			return h.Phase == phaseOpen && !h.actions[actionAbandonRound]
+		})
 	isClosed := current.state.Round.Number != network.Number || current.state.Round.Phase != phaseOpen
 	if isClosed != (isCutoff || isAbandoned) {
 		c.reportf(RuleCutoff, "block %d has time %d and round %d has deadline %d, but the block's effect is closed=%t",
 			current.Header.Height, current.Header.TimeMs, network.Number, network.DeadlineMs, isClosed)
 	}
-	if isClosed && !isCutoff && slices.ContainsFunc(current.Entries, func(entry entry) bool { return entry.Update != nil }) {
-		c.reportf(RuleCutoff, "block %d commits an update at or after the cutoff of round %d", current.Header.Height, network.Number)
+	if isClosed && !isCutoff && slices.ContainsFunc(current.Entries, func(entry entry) bool {
+		return entry.Update != nil
+	}) {
+		c.reportf(RuleCutoff, "block %d commits an update at or after the cutoff of round %d", current.Header.Height,
+			network.Number)
 	}
 	for _, history := range rounds {
 		index := history.task.index
@@ -144,7 +150,8 @@ func (c *checker) checkOpening(parent, current *chainBlock) (mayWait bool) {
 		timeoutMs := cmp.Or(getField[int64](parameters.Extension, aggregationTimeoutKey),
 			max(5000, (parameters.RoundPeriodMs-parameters.MinRoundDurationMs)*3/4))
 		if len(current.views) == 1 || current.Header.TimeMs < rounds[index].manifest.CutoffTimeMs+timeoutMs {
-			c.reportf(RuleOutcome, "block %d opens a round before the aggregation timeout of task %q", current.Header.Height, rounds[index].task.name)
+			c.reportf(RuleOutcome, "block %d opens a round before the aggregation timeout of task %q",
+				current.Header.Height, rounds[index].task.name)
 		}
 	}
 	return false
@@ -196,20 +203,24 @@ func (c *checker) replayEntries(parent, current *chainBlock, depots *roster, isC
 		case entry.Update != nil:
 			history := findCurrentRound(entry.Update.Signed.Envelope.Extension, envelopeTaskKey)
 			if isCutoff || history == nil || history.cutoffHeight != 0 {
-				c.reportf(RuleCutoff, "block %d commits an update at or after the cutoff of round %d", current.Header.Height, parent.state.Round.Number)
+				c.reportf(RuleCutoff, "block %d commits an update at or after the cutoff of round %d",
+					current.Header.Height, parent.state.Round.Number)
 			}
 			if history != nil {
 				c.replayUpdate(history, entry.Update, parent, storeKeys)
 			}
 		case entry.Model != nil:
 			statement := entry.Model.Statement
-			err := entry.Model.Attestations.verifySignatures(storeKeys, buildMessage("model", c.networkID, statement), modelQuorumSize)
+			err := entry.Model.Attestations.verifySignatures(storeKeys, buildMessage("model", c.networkID, statement),
+				modelQuorumSize)
 			if err != nil {
 				c.reportf(RuleModel, "model certificate of round %d: %v", statement.Round, err)
 			}
 			history := findCurrentRound(statement.Extension, statementTaskKey)
-			if history == nil || history.manifest == nil || statement.Round != history.Number || statement.Manifest != hashValue(history.manifest) {
-				c.reportf(RuleModel, "the model certificate in block %d is not for the manifest of round %d", current.Header.Height, statement.Round)
+			if history == nil || history.manifest == nil || statement.Round != history.Number ||
+				statement.Manifest != hashValue(history.manifest) {
+				c.reportf(RuleModel, "the model certificate in block %d is not for the manifest of round %d",
+					current.Header.Height, statement.Round)
 			}
 			if history != nil {
 				history.certifiedModel = &statement.Model
@@ -232,7 +243,8 @@ func (h *roundHistory) addActions(actions map[int]cbor.RawMessage) {
 	}
 }
 
-func (c *checker) replayUpdate(history *roundHistory, update *availabilityCertificate, parent *chainBlock, storeKeys [depotCount]publicKey) {
+func (c *checker) replayUpdate(history *roundHistory, update *availabilityCertificate, parent *chainBlock,
+	storeKeys [depotCount]publicKey) {
 	envelope := update.Signed.Envelope
 	_, isSampled := slices.BinarySearchFunc(history.sample, envelope.Unit, compareKeys)
 	var defect string
@@ -348,13 +360,15 @@ func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summa
 }
 
 // openRound starts the round of task in after. sample is nil if the task has no draw.
-func (c *checker) openRound(task *taskHistory, before *state, after *taskView, sample []publicKey, skipped []*summary) bool {
+func (c *checker) openRound(task *taskHistory, before *state, after *taskView, sample []publicKey, skipped []*summary,
+) bool {
 	config := c.decodeConfig(after.Config)
 	if config == nil {
 		return false
 	}
 	history := &roundHistory{
-		round: after.Round, task: task, version: after.Version, configHash: after.Config, config: config, sample: sample,
+		round: after.Round, task: task, version: after.Version, configHash: after.Config, config: config,
+		sample:  sample,
 		updates: map[publicKey]*availabilityCertificate{}, exclusions: map[publicKey]exclusion{}, actions: map[int]bool{},
 		actionBodies: map[int][]byte{},
 	}
@@ -366,14 +380,16 @@ func (c *checker) openRound(task *taskHistory, before *state, after *taskView, s
 	isActive, isIdle := after.spec.Status == "active", after.Round.Phase == phaseIdle
 	interval := max(1, getField[uint32](config.Parameters.Extension, roundIntervalKey))
 	if isDue := isActive && min(getField[uint32](before.Extension, keyIdleRounds), interval-1) == 0; isIdle == isDue {
-		c.reportf(RuleOutcome, "task %q has the status %s and the phase %s in round %d", task.name, after.spec.Status, after.Round.Phase, history.Number)
+		c.reportf(RuleOutcome, "task %q has the status %s and the phase %s in round %d", task.name, after.spec.Status,
+			after.Round.Phase, history.Number)
 	}
 	start := max(before.Round.ReplayStart, task.findReplayStart(history.Number, config.Parameters.ReplayWindow))
 	if isIdle {
 		start = max(start, history.Number-min(history.Number, maxReplayWindow))
 	}
 	if history.ReplayStart != start {
-		c.reportf(RuleExclusion, "round %d has replay_start %d, expected %d", history.Number, history.ReplayStart, start)
+		c.reportf(RuleExclusion, "round %d has replay_start %d, expected %d", history.Number, history.ReplayStart,
+			start)
 	}
 	if previous := task.rounds[before.Round.Number]; previous != nil {
 		initialModel := cmp.Or(after.spec.Initial.Model, c.chain[0].state.Round.BaseModel)
@@ -387,7 +403,8 @@ func (c *checker) openRound(task *taskHistory, before *state, after *taskView, s
 
 // checkSchedule checks the number and deadline of the round that current opens. deriveSamples has decoded its config.
 func (c *checker) checkSchedule(before *state, current *chainBlock) {
-	next, openTimeMs, parameters := current.state.Round, current.Header.TimeMs, c.decodeConfig(current.state.Config).Parameters
+	next, openTimeMs, parameters := current.state.Round, current.Header.TimeMs,
+		c.decodeConfig(current.state.Config).Parameters
 	periodMs, anchorMs := max(parameters.RoundPeriodMs, 1), openTimeMs
 	if before.Round.Phase != phaseGenesis {
 		anchorMs = before.Round.DeadlineMs
@@ -408,8 +425,10 @@ func (c *checker) checkContinuity(previous, next *roundHistory, returned *modelH
 	if previous.actions[actionReplaceModel] {
 		return
 	}
-	isChanged := next.configHash != previous.configHash && (next.task.index == 0 || hashOwnConfig(*next.config) != hashOwnConfig(*previous.config))
-	if isChanged && !previous.actions[actionChangeParameters] && !previous.actions[actionSetEncoding] && next.version == previous.version {
+	isChanged := next.configHash != previous.configHash &&
+		(next.task.index == 0 || hashOwnConfig(*next.config) != hashOwnConfig(*previous.config))
+	if isChanged && !previous.actions[actionChangeParameters] && !previous.actions[actionSetEncoding] &&
+		next.version == previous.version {
 		c.reportf(RuleExclusion, "the config of round %d differs from that of round %d without a proposal", next.Number, previous.Number)
 	}
 	expected := previous.BaseModel

@@ -16,7 +16,8 @@ const (
 // object. It checks that these are the announced ones, and that current announces the next ones correctly.
 func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey {
 	before, after := parent.state, current.state
-	config, units, set := c.decodeConfig(after.Config), c.decodeActiveUnits(after.Units), getField[taskSet](after.Extension, keyTasks)
+	config, units, set := c.decodeConfig(after.Config), c.decodeActiveUnits(after.Units),
+		getField[taskSet](after.Extension, keyTasks)
 	if config == nil || units == nil {
 		return nil
 	}
@@ -44,7 +45,9 @@ func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey
 	samples[0], _ = drawSample(remaining, seed, sampleSize)
 	for index, sample := range samples {
 		samples[index] = slices.DeleteFunc(sample, func(key publicKey) bool {
-			_, isActive := slices.BinarySearchFunc(units.Active, key, func(active unit, key publicKey) int { return compareKeys(active.Key, key) })
+			_, isActive := slices.BinarySearchFunc(units.Active, key, func(active unit, key publicKey) int {
+				return compareKeys(active.Key, key)
+			})
 			return !isActive || current.views[index].Round.Phase == phaseIdle
 		})
 	}

@@ -192,7 +192,8 @@ func (c *checker) drawTaskSamples(units []unit, seed digest, served taskSample, 
 		slices.SortFunc(samples[index], compareKeys)
 	}
 	if !slices.Equal(limits, served.Limits) {
-		c.reportf(RuleManifest, "the tasks %v have the sample limits %v, expected %v", served.Indexes, served.Limits, limits)
+		c.reportf(RuleManifest, "the tasks %v have the sample limits %v, expected %v", served.Indexes, served.Limits,
+			limits)
 	}
 	for position, unit := range units {
 		if !isTaken[position] {

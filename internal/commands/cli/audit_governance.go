@@ -34,6 +34,7 @@ func listLaterProposals(command *cobra.Command, lightClient *client.Client, last
 	}
 	return slices.DeleteFunc(records, func(record client.ProposalRecord) bool {
 		return record.IsPerTask && record.Task != last.Task ||
-			record.Round < view.GetRound().Number && (record.Action != "roll_back_model" || *record.TargetRound >= last.Round)
+			record.Round < view.GetRound().Number &&
+				(record.Action != "roll_back_model" || *record.TargetRound >= last.Round)
 	})
 }

@@ -102,7 +102,8 @@ func BenchmarkSampleOfAMillionUnits(b *testing.B) {
 
 // BenchmarkSixteenSamplesOfAMillionUnits is the same for 16 tasks, each of which samples 30,000 of all units.
 func BenchmarkSixteenSamplesOfAMillionUnits(b *testing.B) {
-	fixture := testchain.NewFixture(testchain.Options{UnitCount: 2, ExtraUnitCount: 999_998, Config: testchain.NewConfig(30_000)})
+	fixture := testchain.NewFixture(testchain.Options{UnitCount: 2, ExtraUnitCount: 999_998,
+		Config: testchain.NewConfig(30_000)})
 	ledger := testchain.NewLedger(fixture)
 	for index := range protocol.MaxTaskCount - 1 {
 		ledger.AppendNext(ledger.SignAddTask(protocol.TaskName(fmt.Sprint(index)), newAddTask(30_000, 0)))

@@ -55,7 +55,8 @@ type Chain struct {
 }
 
 func newChain(snapshot *Snapshot) *Chain {
-	c := &Chain{snapshot: snapshot, updateCounts: map[protocol.TaskName]uint32{}, hasUpdate: map[protocol.PublicKey]bool{}}
+	c := &Chain{snapshot: snapshot, updateCounts: map[protocol.TaskName]uint32{},
+		hasUpdate: map[protocol.PublicKey]bool{}}
 	c.advanceReplayWindows()
 	return c
 }

@@ -152,7 +152,8 @@ func restoreTask(view *protocol.State, roundNumber uint64, source ObjectSource) 
 			return nil, err
 		}
 		restored.sample = restored.manifest.Sample
-	case !slices.Contains([]protocol.Phase{protocol.PhaseGenesis, protocol.PhaseOpen, protocol.PhaseIdle}, current.Phase):
+	case !slices.Contains([]protocol.Phase{protocol.PhaseGenesis, protocol.PhaseOpen, protocol.PhaseIdle},
+		current.Phase):
 		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "task %s has phase %q when round %d opens",
 			view.Task, current.Phase, roundNumber)
 	}

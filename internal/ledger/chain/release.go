@@ -107,10 +107,10 @@ func (b *blockBuilder) openRelease(task *task, finished *protocol.Summary, actio
 	}
 }
 
-// startRelease releases lastModel, the last of version 1, or the target of a rollback in its last round.
-func (b *blockBuilder) startRelease(state *protocol.Release, lastModel protocol.ModelHashes, target *protocol.RollBack) {
+// startRelease releases the last model of version 1, or the target of a rollback in its last round.
+func (b *blockBuilder) startRelease(state *protocol.Release, last protocol.ModelHashes, target *protocol.RollBack) {
 	parent := b.chain.snapshot
-	model := protocol.RoundModel{Round: parent.State.Round.Number, Model: lastModel, Config: parent.State.Config}
+	model := protocol.RoundModel{Round: parent.State.Round.Number, Model: last, Config: parent.State.Config}
 	if target != nil {
 		model = protocol.RoundModel{Round: target.Round, Model: target.Model, Config: b.next.Governance.NextConfig}
 	}

@@ -97,7 +97,8 @@ func (b *blockBuilder) closeRound() {
 		}
 		view, groupCount := next.State, len(next.governed.GetTask(index).Config.Schema.Groups)
 		view.SetTaskFields(&task.state)
-		task.manifest = round.BuildManifest(&view, &next.Header, task.sample, groupCount, round.SelectUpdates(b.chain.updates, view.Task))
+		task.manifest = round.BuildManifest(&view, &next.Header, task.sample, groupCount,
+			round.SelectUpdates(b.chain.updates, view.Task))
 		task.state.Round.Phase, task.state.Round.Manifest = phase, b.addObject(task.manifest)
 		b.result.Manifests = append(b.result.Manifests, task.manifest)
 		b.result.ManifestHashes = append(b.result.ManifestHashes, task.state.Round.Manifest)
@@ -214,11 +215,12 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 
 // openTask records the summaries of the task with index, and moves it to the network's new round. finished is the
 // result of finishRound, and previous the governed state of that round.
-func (b *blockBuilder) openTask(index int, finished *protocol.Summary, previous *governance.Task, samples *round.Samples) {
+func (b *blockBuilder) openTask(index int, finished *protocol.Summary, previous *governance.Task,
+	samples *round.Samples) {
 	task, opened := b.editTask(index), b.next.State.Round
 	skipped := protocol.Summary{
-		FirstRound: finished.Round + 1, Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonSkipped, Model: finished.Model,
-		OpenHeight: opened.OpenHeight,
+		FirstRound: finished.Round + 1, Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonSkipped,
+		Model: finished.Model, OpenHeight: opened.OpenHeight,
 	}
 	if finished.Reason == protocol.ReasonSkipped {
 		skipped = *finished
@@ -239,7 +241,8 @@ func (b *blockBuilder) openTask(index int, finished *protocol.Summary, previous 
 	opened.ReplayStart = task.advanceWindow(task.state.Round.ReplayStart, opened.Number, replayWindow, true)
 	if !isDrawn {
 		// Each idle round has a summary, which Restore would otherwise have to follow back without limit.
-		opened.Phase, opened.ReplayStart = protocol.PhaseIdle, max(opened.ReplayStart, opened.Number-min(opened.Number, protocol.MaxReplayWindow))
+		opened.Phase = protocol.PhaseIdle
+		opened.ReplayStart = max(opened.ReplayStart, opened.Number-min(opened.Number, protocol.MaxReplayWindow))
 	} else if index == 0 {
 		opened.SampleThreshold = samples.Threshold
 	}

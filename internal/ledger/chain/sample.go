@@ -25,12 +25,15 @@ func (d *drawnSample) redraw(seed protocol.Hash, units *protocol.UnitRegistry, d
 	}) {
 		return d
 	}
-	return &drawnSample{seed, units, draws, sync.OnceValue(func() *round.Samples { return round.DrawSamples(seed, units.Active, draws) })}
+	return &drawnSample{seed, units, draws, sync.OnceValue(func() *round.Samples {
+		return round.DrawSamples(seed, units.Active, draws)
+	})}
 }
 
 // planDraws returns the draws of the round that opens next and of the one after it, and the State.IdleRounds of each
 // task between them. An overdue task has a draw too, so that its delay changes no announced sample.
-func (s *Snapshot) planDraws(getConfig func(*governance.Task) *protocol.Config) (current, announced []round.Draw, idleRounds []uint32) {
+func (s *Snapshot) planDraws(getConfig func(*governance.Task) *protocol.Config,
+) (current, announced []round.Draw, idleRounds []uint32) {
 	idleRounds = make([]uint32, len(s.governed.Next.Tasks.Tasks))
 	current = s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
 		parameters, remaining := &getConfig(task).Parameters, uint32(0)
@@ -106,12 +109,14 @@ func (s *Snapshot) restoreSamples(source ObjectSource) (err error) {
 			return err
 		}
 	}
-	samples := round.DrawSamples(s.State.Round.Seed, sampleUnits.Active, s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
-		if s.tasks[index].state.Round.Phase == protocol.PhaseOpen || slices.Contains(s.State.Tasks.Sample.Indexes, uint16(index)) {
+	draws := s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
+		isOpen := s.tasks[index].state.Round.Phase == protocol.PhaseOpen
+		if isOpen || slices.Contains(s.State.Tasks.Sample.Indexes, uint16(index)) {
 			return task.Config.Parameters.SampleSize
 		}
 		return 0
-	}))
+	})
+	samples := round.DrawSamples(s.State.Round.Seed, sampleUnits.Active, draws)
 	for index, task := range s.tasks {
 		if current := &task.state.Round; current.Phase == protocol.PhaseOpen {
 			task.sample = keepActiveUnits(samples.Keys[uint16(index)], s.Units)
@@ -155,7 +160,8 @@ func (s *Snapshot) FindSampledTask(unit protocol.PublicKey) (name protocol.TaskN
 
 // FindNextSampledTask returns the task whose announced sample holds unit, provided that unit is active.
 func (s *Snapshot) FindNextSampledTask(unit protocol.PublicKey) (name protocol.TaskName, isSampled bool) {
-	index, _ := s.State.Tasks.NextSample.FindTask(s.State.NextSeed, unit, func(index int) (bool, error) { // Fails only with this.
+	// FindTask returns only the errors of its callback.
+	index, _ := s.State.Tasks.NextSample.FindTask(s.State.NextSeed, unit, func(index int) (bool, error) {
 		return index < len(s.tasks) && s.isEligible(index, unit), nil
 	})
 	return s.tasks[index].state.Task, index > 0 || s.State.IsSampledNext(unit)

@@ -82,11 +82,13 @@ func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
 	if task != nil {
 		current = &task.state.Round
 		if envelope.Round == current.Number && envelope.Task != task.state.Task {
-			return protocol.Errorf(protocol.CodeNotSampled, "unit %s is sampled for task %s in round %d, not for task %.64q",
+			return protocol.Errorf(protocol.CodeNotSampled,
+				"unit %s is sampled for task %s in round %d, not for task %.64q",
 				envelope.Unit, task.state.Task, current.Number, envelope.Task)
 		}
 	}
-	if err := round.CheckEnvelope(current, s.Units, task != nil, envelope); err != nil || s.State.Version == protocol.Version1 {
+	if err := round.CheckEnvelope(current, s.Units, task != nil, envelope); err != nil ||
+		s.State.Version == protocol.Version1 {
 		return err
 	}
 	return envelope.Unit.CheckSignerStrength() // Version 1 enrolled any key.

@@ -11,7 +11,8 @@ func (s *Snapshot) CheckStaging(proposal *protocol.SignedProposal) error {
 
 // CheckStagingSignatures is the part of CheckStaging that also holds after proposal has committed.
 func (s *Snapshot) CheckStagingSignatures(proposal *protocol.SignedProposal) error {
-	return s.governed.CheckSignatures(s.newContext(&proposal.Proposal, s.Header.Time), proposal, s.GetCommittee().GetWeakQuorum())
+	return s.governed.CheckSignatures(s.newContext(&proposal.Proposal, s.Header.Time), proposal,
+		s.GetCommittee().GetWeakQuorum())
 }
 
 // ComputeLastValidRound returns an upper bound for the round in which proposal can commit. proposal has

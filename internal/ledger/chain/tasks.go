@@ -69,7 +69,8 @@ func (s *Snapshot) buildView(index int) *Snapshot {
 		return s
 	}
 	view, task := *s, s.tasks[index]
-	view.root, view.taskIndex, view.Sample, view.Manifest, view.CertifiedModel = s, index, task.sample, task.manifest, task.model
+	view.root, view.taskIndex = s, index
+	view.Sample, view.Manifest, view.CertifiedModel = task.sample, task.manifest, task.model
 	view.State.SetTaskFields(&task.state)
 	view.setGovernance(s.governed.SelectTask(index))
 	return &view
@@ -102,7 +103,8 @@ func (s *Snapshot) GetNextTaskDirectory() *protocol.TaskDirectory { return s.gov
 // ListAddedTasks returns the config and the model of each task that starts when the next round opens.
 func (s *Snapshot) ListAddedTasks() (added []*protocol.AddTask) {
 	for index, specs := len(s.tasks), s.governed.Next.Tasks.Tasks; index < len(specs); index++ {
-		added = append(added, &protocol.AddTask{Config: *s.governed.GetTask(index).Config, Model: specs[index].Initial.Model})
+		added = append(added, &protocol.AddTask{Config: *s.governed.GetTask(index).Config,
+			Model: specs[index].Initial.Model})
 	}
 	return added
 }
@@ -177,8 +179,9 @@ func (b *blockBuilder) sealTasks(parent *Snapshot) {
 	next.State.SetTaskFields(own)
 	if own.Round.Number != network.Number {
 		next.State.Round = protocol.Round{
-			Number: network.Number, OpenHeight: network.OpenHeight, OpenTime: network.OpenTime, Deadline: network.Deadline,
-			Seed: network.Seed, BaseModel: own.Round.BaseModel, ReplayStart: own.Round.ReplayStart,
+			Number: network.Number, OpenHeight: network.OpenHeight, OpenTime: network.OpenTime,
+			Deadline: network.Deadline, Seed: network.Seed,
+			BaseModel: own.Round.BaseModel, ReplayStart: own.Round.ReplayStart,
 		}
 	}
 	if next.State.Round.Phase = network.Phase; next.State.Round != own.Round {

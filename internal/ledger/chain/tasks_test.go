@@ -17,7 +17,8 @@ import (
 const halfOfBuckets = protocol.BucketCount / 2
 
 func newAddTask(sampleSize int, bucketCount uint32) protocol.AddTask {
-	return protocol.AddTask{Config: *testchain.NewConfig(sampleSize), Model: testchain.DeriveModel(1000), BucketCount: bucketCount}
+	return protocol.AddTask{Config: *testchain.NewConfig(sampleSize), Model: testchain.DeriveModel(1000),
+		BucketCount: bucketCount}
 }
 
 // newExperiment returns a ledger of 60 units in whose open round 2 the tasks default, a and b each sample 5.
@@ -127,7 +128,8 @@ func TestVoidAndAbandonedRoundsConcernOneTask(t *testing.T) {
 	testutil.RequireEqual(t, "closed", ledger.AppendNext(abandonment).HasClosedRound, false)
 	ledger.AppendNext(slices.Concat(first.CertifyUpdates(2), second.CertifyUpdates(2))...)
 	ledger.AppendCutoff()
-	testchain.RequireCode(t, checkNextEntry(ledger, first.CertifyModel(testchain.DeriveModel(1))), protocol.CodeRoundClosed)
+	testchain.RequireCode(t, checkNextEntry(ledger, first.CertifyModel(testchain.DeriveModel(1))),
+		protocol.CodeRoundClosed)
 	testutil.RequireEqual(t, "outcomes", listOutcomes(ledger.AppendNext(second.CertifyModel(testchain.DeriveModel(2)))),
 		[]string{"default 2-2 voidtoo_few_updates", "a 2-2 voidabandoned", "b 2-2 aggregated"})
 }
@@ -146,14 +148,17 @@ func TestRoundIntervalPauseAndRemoval(t *testing.T) {
 			ledger.AppendNext(ledger.SignTaskStatus(protocol.TaskActive))
 		}
 		ledger.AppendRound(2)
-		sampledCounts = append(sampledCounts, [3]int{len(ledger.GetView().Sample), len(first.GetView().Sample), len(second.GetView().Sample)})
+		sampledCounts = append(sampledCounts, [3]int{len(ledger.GetView().Sample), len(first.GetView().Sample),
+			len(second.GetView().Sample)})
 	}
 	testutil.RequireEqual(t, "sampled counts", sampledCounts,
 		[][3]int{{0, 5, 5}, {0, 0, 5}, {5, 0, 0}, {5, 5, 0}, {5, 0, 0}, {5, 0, 0}, {5, 5, 0}})
 	removed := &second.GetView().State
-	testutil.RequireEqual(t, "round and first retained round", []uint64{removed.Round.Number, removed.BlobsRetainedFrom}, []uint64{5, 5})
+	testutil.RequireEqual(t, "round and first retained round",
+		[]uint64{removed.Round.Number, removed.BlobsRetainedFrom}, []uint64{5, 5})
 	ledger.AppendNext(ledger.SignAddTask("c", newAddTask(5, halfOfBuckets)))
-	testutil.RequireEqual(t, "first bucket", ledger.GetView().GetNextTaskDirectory().Tasks[3].FirstBucket, uint32(halfOfBuckets))
+	testutil.RequireEqual(t, "first bucket", ledger.GetView().GetNextTaskDirectory().Tasks[3].FirstBucket,
+		uint32(halfOfBuckets))
 }
 
 func TestInvalidTaskProposalsAreRefused(t *testing.T) {
@@ -198,11 +203,14 @@ func TestInvalidTaskProposalsAreRefused(t *testing.T) {
 	for index := range protocol.MaxTaskCount - 3 {
 		ledger.AppendNext(ledger.SignAddTask(protocol.TaskName(fmt.Sprint(index)), newAddTask(2, 0)))
 	}
-	testchain.RequireCode(t, checkNextEntry(ledger, ledger.SignAddTask("c", newAddTask(2, 0))), protocol.CodeInvalidValue)
+	testchain.RequireCode(t, checkNextEntry(ledger, ledger.SignAddTask("c", newAddTask(2, 0))),
+		protocol.CodeInvalidValue)
 
-	old := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: protocol.Version4, Config: testchain.NewConfig(2)}))
+	old := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: protocol.Version4,
+		Config: testchain.NewConfig(2)}))
 	old.AppendNext()
-	testchain.RequireCode(t, checkNextEntry(old, old.SignAddTask("c", newAddTask(2, 0))), protocol.CodeUnsupportedVersion)
+	testchain.RequireCode(t, checkNextEntry(old, old.SignAddTask("c", newAddTask(2, 0))),
+		protocol.CodeUnsupportedVersion)
 	old.AppendUpgrade()
 	old.AppendRound(2)
 	testutil.RequireNoError(t, checkNextEntry(old, old.SignAddTask("c", newAddTask(2, 0))))
@@ -247,7 +255,8 @@ func checkLightClientView(t *testing.T, ledger *testchain.Ledger, result *chain.
 		nextConfig := testutil.RequireValue(ledger.GetObject(loaded.GetNextConfig(root.Governance)))
 		testutil.RequireEqual(t, "next config", nextConfig, protocol.Encode(view.GetNextSettings().Config))
 		if view.GetTaskSpec().Status != protocol.TaskRemoved {
-			testutil.RequireEqual(t, "tag", root.State.GetReleaseTag(directory, loaded.Task), loaded.Release.ComputeTag())
+			testutil.RequireEqual(t, "tag", root.State.GetReleaseTag(directory, loaded.Task),
+				loaded.Release.ComputeTag())
 		}
 		if loaded.Round.Number < root.State.Round.Number {
 			continue
@@ -278,7 +287,8 @@ func checkAnnouncement(t *testing.T, ledger *testchain.Ledger, parent *chain.Sna
 		announced, isAnnounced := parent.FindNextSampledTask(unit.Key)
 		testutil.RequireEqual(t, "announcement", []any{announced, isAnnounced, nil}, []any{expected, isExpected, err})
 		isOpen := result.Snapshot.SelectTask(expected).State.Round.Phase == protocol.PhaseOpen
-		if name, isSampled := result.Snapshot.FindSampledTask(unit.Key); isSampled != (isExpected && isOpen) || isSampled && name != expected {
+		if name, isSampled := result.Snapshot.FindSampledTask(unit.Key); isSampled != (isExpected && isOpen) ||
+			isSampled && name != expected {
 			t.Fatalf("unit has task %s, %t; announced was %s, %t", name, isSampled, expected, isExpected)
 		}
 	}
@@ -288,7 +298,8 @@ func TestRandomTaskHistoriesKeepTheirInvariants(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 40, Config: testchain.NewConfig(4)}))
+		ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 40,
+			Config: testchain.NewConfig(4)}))
 		var restored *chain.Chain
 		var lastOpening *chain.Snapshot
 		nextRounds, pendingUpdates := map[protocol.TaskName]uint64{}, map[protocol.TaskName]uint32{}
@@ -316,7 +327,8 @@ func TestRandomTaskHistoriesKeepTheirInvariants(t *testing.T) {
 				continue
 			}
 			for _, view := range result.Snapshot.ListTasks() {
-				testutil.RequireEqual(t, "round after the summaries", view.State.Round.Number, max(1, nextRounds[view.State.Task]))
+				testutil.RequireEqual(t, "round after the summaries", view.State.Round.Number,
+					max(1, nextRounds[view.State.Task]))
 				counts[string(view.State.Round.Phase)]++
 			}
 			if lastOpening != nil && lastOpening.State.Governance == result.Snapshot.State.Governance &&
@@ -328,7 +340,8 @@ func TestRandomTaskHistoriesKeepTheirInvariants(t *testing.T) {
 			lastOpening = result.Snapshot
 		}
 	}
-	for _, name := range []string{"aggregated", "voidskipped", "voidabandoned", "voidtoo_few_updates", "aggregating", "idle", "announced"} {
+	for _, name := range []string{"aggregated", "voidskipped", "voidabandoned", "voidtoo_few_updates", "aggregating",
+		"idle", "announced"} {
 		if counts[name] < 5 {
 			t.Errorf("case %s occurred %d times, expected at least 5", name, counts[name])
 		}
@@ -339,7 +352,9 @@ func checkAbsenceProofs(t *testing.T, ledger *testchain.Ledger, result *chain.Re
 	size, round := result.Block.Header.Height+1, result.Snapshot.State.ClosedRound
 	closing, gaps := ledger.GetHeaderProof(size-1, size), checkpoint.NewGapTree(result.Manifests...)
 	for _, unit := range ledger.Network.Genesis.Units {
-		hasUpdate := slices.ContainsFunc(result.Manifests, func(m *protocol.Manifest) bool { return m.FindUpdate(unit.Key) != nil })
+		hasUpdate := slices.ContainsFunc(result.Manifests, func(m *protocol.Manifest) bool {
+			return m.FindUpdate(unit.Key) != nil
+		})
 		proof, err := checkpoint.ProveAbsence(closing, gaps, unit.Key)
 		if err == nil {
 			_, err = checkpoint.VerifyAbsence(proof, round, unit.Key, ledger.Log.GetCheckpoint())
@@ -350,7 +365,8 @@ func checkAbsenceProofs(t *testing.T, ledger *testchain.Ledger, result *chain.Re
 
 func newRandomTaskLedger() *testchain.Ledger {
 	ledger, _, _ := newExperiment()
-	for random := rand.New(rand.NewPCG(1, 0)); len(ledger.Blocks) < 60 || len(ledger.GetView().State.Tasks.Overdue) == 0; {
+	for random := rand.New(rand.NewPCG(1, 0)); len(ledger.Blocks) < 60 ||
+		len(ledger.GetView().State.Tasks.Overdue) == 0; {
 		appendRandomTaskBlock(ledger, random)
 	}
 	return ledger
@@ -368,7 +384,8 @@ func FuzzRestoreWithTasks(f *testing.F) {
 		testutil.RequireValue(chain.LoadObject[protocol.TaskStates](ledger.GetObject, statesHash)).States...)
 	for index, hash := range hashes {
 		f.Add(uint8(index), ledger.Objects[hash])
-		for _, texts := range [][2]string{{"aa", "ax"}, {"dopen", "kaggregating"}, {"kaggregating", "dopen"}, {"dopen", "ggenesis"}} {
+		for _, texts := range [][2]string{{"aa", "ax"}, {"dopen", "kaggregating"}, {"kaggregating", "dopen"},
+			{"dopen", "ggenesis"}} {
 			// Each is an encoded text string, whose first byte holds its length.
 			f.Add(uint8(index), bytes.ReplaceAll(ledger.Objects[hash], []byte(texts[0]), []byte(texts[1])))
 		}
@@ -378,12 +395,15 @@ func FuzzRestoreWithTasks(f *testing.F) {
 		for oldHash, parents := hashes[int(index)%len(hashes)], []protocol.Hash{statesHash, header.State}; ; {
 			newHash := protocol.HashBytes(data)
 			forged[newHash] = data
-			position := slices.IndexFunc(parents, func(hash protocol.Hash) bool { return bytes.Contains(ledger.Objects[hash], oldHash[:]) })
+			position := slices.IndexFunc(parents, func(hash protocol.Hash) bool {
+				return bytes.Contains(ledger.Objects[hash], oldHash[:])
+			})
 			if position < 0 {
 				header.State = newHash
 				break
 			}
-			data, oldHash = bytes.ReplaceAll(ledger.Objects[parents[position]], oldHash[:], newHash[:]), parents[position]
+			data, oldHash = bytes.ReplaceAll(ledger.Objects[parents[position]], oldHash[:], newHash[:]),
+				parents[position]
 		}
 		source := func(hash protocol.Hash) ([]byte, error) {
 			if object, isForged := forged[hash]; isForged {

@@ -122,7 +122,8 @@ func (b *blockBuilder) scaleRetention(index int, previousPeriod protocol.Millise
 		return
 	}
 	state.RetentionPeriod = min(referencePeriod, period)
-	b.next.setGovernance(b.next.governed.WithRetention(index, round.ScaleRetention(governed.Retention, referencePeriod, period)))
+	b.next.setGovernance(b.next.governed.WithRetention(index,
+		round.ScaleRetention(governed.Retention, referencePeriod, period)))
 }
 
 // CountAggregatedRounds returns how many finished rounds from firstRound, which is retained,

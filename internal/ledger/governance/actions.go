@@ -57,7 +57,8 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 		return s.requestUpgrade(context, action.Upgrade.Version)
 	default:
 		if roundNumber := action.AbandonRound.Round; roundNumber != context.TaskRoundNumber || roundNumber == 0 {
-			return protocol.Errorf(protocol.CodeInvalidValue, "round %d cannot be abandoned; the current round is %d", roundNumber, context.TaskRoundNumber)
+			return protocol.Errorf(protocol.CodeInvalidValue, "round %d cannot be abandoned; the current round is %d",
+				roundNumber, context.TaskRoundNumber)
 		}
 		return nil
 	}
@@ -72,7 +73,8 @@ func (s *State) changeConfig(proposal *protocol.Proposal) error {
 		s.Record.NextConfig = protocol.HashValue(&config)
 	} else if config.WithNetworkParameters(&s.Next.Config.Parameters) != &config {
 		return protocol.Errorf(protocol.CodeInvalidValue,
-			"proposal of task %s changes a parameter that all tasks share; propose that for the default task", proposal.Task)
+			"proposal of task %s changes a parameter that all tasks share; propose that for the default task",
+			proposal.Task)
 	}
 	s.Next.Config = &config
 	return config.Validate(s.Next.Roster.GetCommittee())
@@ -95,7 +97,8 @@ func (s *State) rollBackModel(context Context, action *protocol.RollBack) error 
 		releasedRound = forced.Round
 	}
 	if action.Round < releasedRound {
-		s.ReleaseActions.Forced = &protocol.RoundModel{Round: action.Round, Model: action.Model, Config: protocol.HashValue(s.Next.Config)}
+		s.ReleaseActions.Forced = &protocol.RoundModel{Round: action.Round, Model: action.Model,
+			Config: protocol.HashValue(s.Next.Config)}
 	}
 	return nil
 }

@@ -6,7 +6,8 @@ import "github.com/ciderlane/fedledger/protocol"
 func checkRetainedModel(context Context, actionName string, roundNumber uint64) error {
 	switch {
 	case roundNumber >= context.TaskRoundNumber:
-		return protocol.Errorf(protocol.CodeInvalidValue, "%s target is round %d, expected a round before %d", actionName, roundNumber, context.TaskRoundNumber)
+		return protocol.Errorf(protocol.CodeInvalidValue, "%s target is round %d, expected a round before %d",
+			actionName, roundNumber, context.TaskRoundNumber)
 	case roundNumber < context.ModelsRetainedFrom && (context.Version == protocol.Version1 || roundNumber != context.ReleasedRound):
 		return protocol.Errorf(protocol.CodeExpired, "model of round %d has expired; models are retained from round %d", roundNumber, context.ModelsRetainedFrom)
 	default:

@@ -25,7 +25,8 @@ func (s *State) checkAttestations(context Context, signed *protocol.SignedPropos
 	case signed.Attestations == nil:
 		return nil
 	case !isRequired:
-		return protocol.Errorf(protocol.CodeInvalidValue, "proposal has attestations, which only a replacement, rollback or new task has, from protocol version 2")
+		return protocol.Errorf(protocol.CodeInvalidValue,
+			"proposal has attestations, which only a replacement, rollback or new task has, from protocol version 2")
 	}
 	message := signed.Proposal.BuildStagingMessage(context.NetworkID)
 	if err := signed.Attestations.Verify(s.Current.Roster.GetStoreKeys(), message, s.GetCommittee().GetQuorum()); err != nil {

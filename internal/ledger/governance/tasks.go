@@ -49,7 +49,8 @@ func (s *State) WithRetention(index int, retention protocol.Retention) *State {
 
 // LoadState returns the governed state after a block that opens a round, and the view of each task. roster and units
 // are those of state. Colluding validators can sign any object, so it checks what could otherwise cause a panic.
-func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.UnitRegistry, source protocol.ObjectSource,
+func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.UnitRegistry,
+	source protocol.ObjectSource,
 ) (*State, []*protocol.State, error) {
 	source = protocol.CacheObjects(source) // Each view needs the directory and the TaskStates.
 	record, recordErr := protocol.LoadObject[protocol.Governance](source, state.Governance)
@@ -59,7 +60,8 @@ func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.U
 	}
 	if len(directory.Tasks) == 0 || len(directory.Tasks) > protocol.MaxTaskDirectoryLength ||
 		directory.Tasks[0].Name != protocol.DefaultTask || len(directory.ListLiveTasks()) > protocol.MaxTaskCount {
-		return nil, nil, protocol.Errorf(protocol.CodeInvalidBlock, "task directory %s is invalid", state.Tasks.Directory)
+		return nil, nil, protocol.Errorf(protocol.CodeInvalidBlock, "task directory %s is invalid",
+			state.Tasks.Directory)
 	}
 	settings := Settings{Roster: roster, Units: units, Tasks: directory}
 	loaded := &State{Current: settings, Next: settings, Record: record, tasks: make([]Task, len(directory.Tasks))}
@@ -70,7 +72,8 @@ func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.U
 		if err != nil {
 			return nil, nil, err
 		} else if view.Task != spec.Name {
-			return nil, nil, protocol.Errorf(protocol.CodeInvalidBlock, "state of task %s names task %.64q", spec.Name, view.Task)
+			return nil, nil, protocol.Errorf(protocol.CodeInvalidBlock, "state of task %s names task %.64q",
+				spec.Name, view.Task)
 		}
 		views[index], task.Retention = view, view.Retention
 		if task.Config, err = loadConfig(source, view.Config, roster); err != nil {
@@ -128,7 +131,8 @@ func (s *State) openTasks(keepsRound func(taskIndex int) bool) {
 func (s *State) findProposalTask(proposal *protocol.Proposal) (int, error) {
 	action := &proposal.Action
 	if !action.IsPerTask() && proposal.Task != protocol.DefaultTask {
-		return 0, protocol.Errorf(protocol.CodeInvalidValue, "proposal names task %.64q, but concerns the network", proposal.Task)
+		return 0, protocol.Errorf(protocol.CodeInvalidValue, "proposal names task %.64q, but concerns the network",
+			proposal.Task)
 	} else if action.AddTask != nil {
 		return 0, nil
 	}
@@ -138,7 +142,8 @@ func (s *State) findProposalTask(proposal *protocol.Proposal) (int, error) {
 		return 0, protocol.Errorf(protocol.CodeInvalidValue, "%v", err)
 	case index >= len(s.Current.Tasks.Tasks):
 		return 0, protocol.Errorf(protocol.CodeRoundNotOpen, "task %s starts when the next round opens", proposal.Task)
-	case s.Next.Tasks.Tasks[index].Status == protocol.TaskRemoved && action.SetRetention == nil && action.AbandonRound == nil:
+	case s.Next.Tasks.Tasks[index].Status == protocol.TaskRemoved && action.SetRetention == nil &&
+		action.AbandonRound == nil:
 		return 0, protocol.Errorf(protocol.CodeInvalidValue, "task %s is removed", proposal.Task)
 	default:
 		return index, nil
@@ -160,20 +165,26 @@ func (s *State) addTask(name protocol.TaskName, action *protocol.AddTask) (err e
 	}
 	switch {
 	case len(directory.ListLiveTasks()) >= protocol.MaxTaskCount:
-		return protocol.Errorf(protocol.CodeInvalidValue, "the network already has %d tasks; remove one first", protocol.MaxTaskCount)
+		return protocol.Errorf(protocol.CodeInvalidValue, "the network already has %d tasks; remove one first",
+			protocol.MaxTaskCount)
 	case len(directory.Tasks) >= protocol.MaxTaskDirectoryLength:
-		return protocol.Errorf(protocol.CodeInvalidValue, "the network has had %d tasks, which is the limit", len(directory.Tasks))
+		return protocol.Errorf(protocol.CodeInvalidValue, "the network has had %d tasks, which is the limit",
+			len(directory.Tasks))
 	case len(action.Units) > protocol.MaxTaskListLength:
-		return protocol.Errorf(protocol.CodeInvalidValue, "task lists %d units, limit is %d", len(action.Units), protocol.MaxTaskListLength)
+		return protocol.Errorf(protocol.CodeInvalidValue, "task lists %d units, limit is %d", len(action.Units),
+			protocol.MaxTaskListLength)
 	case len(action.Units) > 0 && action.BucketCount > 0:
-		return protocol.Errorf(protocol.CodeInvalidValue, "task has a fraction and a list of units, expected at most one")
+		return protocol.Errorf(protocol.CodeInvalidValue,
+			"task has a fraction and a list of units, expected at most one")
 	}
-	if err := cmp.Or(config.Validate(s.Next.Roster.GetCommittee()), s.checkSource(action), s.checkUnitList(action.Units)); err != nil {
+	if err := cmp.Or(config.Validate(s.Next.Roster.GetCommittee()), s.checkSource(action),
+		s.checkUnitList(action.Units)); err != nil {
 		return err
 	}
 	spec := protocol.TaskSpec{
 		Name: name, Status: protocol.TaskActive, Source: action.Source, BucketCount: action.BucketCount,
-		UnitCount: uint32(len(action.Units)), Initial: protocol.RoundModel{Model: action.Model, Config: protocol.HashValue(config)},
+		UnitCount: uint32(len(action.Units)),
+		Initial:   protocol.RoundModel{Model: action.Model, Config: protocol.HashValue(config)},
 	}
 	if spec.FirstBucket, err = allocateBuckets(directory, action.BucketCount); err != nil {
 		return err
@@ -182,7 +193,8 @@ func (s *State) addTask(name protocol.TaskName, action *protocol.AddTask) (err e
 		spec.Units, spec.UnitPages = protocol.HashUnitList(action.Units, protocol.HashValue)
 	}
 	s.setNextTasks(append(slices.Clip(directory.Tasks), spec))
-	s.tasks = append(slices.Clip(s.tasks), Task{Config: config, NextConfig: config, Initial: config, Retention: s.Retention, Keys: action.Units})
+	s.tasks = append(slices.Clip(s.tasks), Task{Config: config, NextConfig: config, Initial: config,
+		Retention: s.Retention, Keys: action.Units})
 	return nil
 }
 
@@ -223,7 +235,8 @@ func allocateBuckets(directory *protocol.TaskDirectory, bucketCount uint32) (sta
 		}
 		start = spec.FirstBucket + spec.BucketCount
 	}
-	return 0, protocol.Errorf(protocol.CodeInvalidValue, "task has the fraction %.5f of the units, but the largest free fraction is %.5f",
+	return 0, protocol.Errorf(protocol.CodeInvalidValue,
+		"task has the fraction %.5f of the units, but the largest free fraction is %.5f",
 		float64(bucketCount)/protocol.BucketCount, float64(largestCount)/protocol.BucketCount)
 }
 
@@ -231,7 +244,8 @@ func (s *State) setTaskStatus(status protocol.TaskStatus) error {
 	tasks := slices.Clone(s.Next.Tasks.Tasks)
 	switch spec := &tasks[s.taskIndex]; {
 	case status != protocol.TaskActive && status != protocol.TaskPaused && status != protocol.TaskRemoved:
-		return protocol.Errorf(protocol.CodeInvalidValue, "task status is %.64q, expected active, paused or removed", status)
+		return protocol.Errorf(protocol.CodeInvalidValue, "task status is %.64q, expected active, paused or removed",
+			status)
 	case status == spec.Status:
 		return protocol.Errorf(protocol.CodeInvalidValue, "task %s is already %s", spec.Name, status)
 	case status == protocol.TaskRemoved && s.taskIndex == 0:
@@ -268,7 +282,8 @@ func (s *State) checkCapacity(previous *State) error {
 		return count
 	}
 	draws := s.ListDraws(getNextSize)
-	if countRequested(draws) <= countRequested(previous.ListDraws(getNextSize)) || len(draws) == 1 && draws[0].TaskIndex == 0 {
+	isDefaultAlone := len(draws) == 1 && draws[0].TaskIndex == 0
+	if isDefaultAlone || countRequested(draws) <= countRequested(previous.ListDraws(getNextSize)) {
 		return nil
 	}
 	return round.CheckCapacity(s.Next.Units.Active, draws)

@@ -105,7 +105,8 @@ func (db *DB) ListManifests(round uint64) ([]*protocol.Manifest, error) {
 	return manifests, err
 }
 
-func (db *DB) loadClosing(round uint64, state *protocol.State) (record *closingRecord, manifests []*protocol.Manifest, err error) {
+func (db *DB) loadClosing(round uint64, state *protocol.State,
+) (record *closingRecord, manifests []*protocol.Manifest, err error) {
 	isInGap := db.watchRoundInGap(round)
 	_, upper := tableClosing.getBounds()
 	err = db.scanForward(tableClosing.buildKey(nil, round), upper, 1, func(_, data []byte) (err error) {

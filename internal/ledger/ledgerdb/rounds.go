@@ -29,18 +29,20 @@ func (t TaskDB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 	}
 	size, hadGap := t.db.GetSize(), t.db.GetGap() != nil
 	var summaries []protocol.Summary
-	err := t.db.scanForward(tableSummary.buildTaskKey(t.task, nil, start), tableSummary.buildTaskKey(t.task, nil, end), math.MaxInt, func(_, data []byte) error {
-		summary, err := decodeStored[protocol.Summary](data)
-		if err == nil && summary.Height < size && summary.Index == start+uint64(len(summaries)) {
-			summaries = append(summaries, *summary)
-		}
-		return err
-	})
+	err := t.db.scanForward(tableSummary.buildTaskKey(t.task, nil, start),
+		tableSummary.buildTaskKey(t.task, nil, end), math.MaxInt, func(_, data []byte) error {
+			summary, err := decodeStored[protocol.Summary](data)
+			if err == nil && summary.Height < size && summary.Index == start+uint64(len(summaries)) {
+				summaries = append(summaries, *summary)
+			}
+			return err
+		})
 	if err != nil {
 		return nil, err
 	}
 	if missingIndex := start + uint64(len(summaries)); missingIndex < end {
-		return nil, describeMissing(pebble.ErrNotFound, hadGap || t.db.GetGap() != nil, "summary with index %d", missingIndex)
+		return nil, describeMissing(pebble.ErrNotFound, hadGap || t.db.GetGap() != nil, "summary with index %d",
+			missingIndex)
 	}
 	return summaries, nil
 }
@@ -48,12 +50,14 @@ func (t TaskDB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 // ListEncodedSummaries is ListSummaries without decoding, for summaries that a checkpoint covers.
 func (t TaskDB) ListEncodedSummaries(start, end uint64) ([]cbor.RawMessage, error) {
 	summaries, hadGap := []cbor.RawMessage{}, t.db.GetGap() != nil
-	err := t.db.scanForward(tableSummary.buildTaskKey(t.task, nil, start), tableSummary.buildTaskKey(t.task, nil, end), math.MaxInt, func(_, data []byte) error {
-		summaries = append(summaries, bytes.Clone(data))
-		return nil
-	})
+	err := t.db.scanForward(tableSummary.buildTaskKey(t.task, nil, start),
+		tableSummary.buildTaskKey(t.task, nil, end), math.MaxInt, func(_, data []byte) error {
+			summaries = append(summaries, bytes.Clone(data))
+			return nil
+		})
 	if err == nil && start+uint64(len(summaries)) < end {
-		return nil, describeMissing(pebble.ErrNotFound, hadGap || t.db.GetGap() != nil, "complete range of summaries from %d to %d", start, end)
+		return nil, describeMissing(pebble.ErrNotFound, hadGap || t.db.GetGap() != nil,
+			"complete range of summaries from %d to %d", start, end)
 	}
 	return summaries, err
 }

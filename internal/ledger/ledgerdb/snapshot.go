@@ -77,5 +77,6 @@ func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, sum
 		b.setValue(tableTransitionProof.buildKey(nil, transition.Validators.Epoch), transition)
 	}
 	b.index.size = height
-	b.AppendBlock(&chain.Result{Block: &snapshot.Block.Block, Snapshot: restored, AllSummaries: summaries}, &snapshot.Block.Certificate)
+	b.AppendBlock(&chain.Result{Block: &snapshot.Block.Block, Snapshot: restored, AllSummaries: summaries},
+		&snapshot.Block.Certificate)
 }

@@ -31,7 +31,8 @@ func checkClosedRounds(t *testing.T, db *DB, ledger *testchain.Ledger) {
 		}
 		requireEncoding(t, manifests, err, expected)
 		closing, unit := testutil.RequireValue(db.FindClosing(round, state)), protocol.PublicKey{1}
-		proof := testutil.RequireValue(checkpoint.ProveAbsence(ledger.GetHeaderProof(closing.Height, size), closing.Gaps, unit))
+		proof := testutil.RequireValue(checkpoint.ProveAbsence(ledger.GetHeaderProof(closing.Height, size),
+			closing.Gaps, unit))
 		isProven := testutil.RequireValue(checkpoint.VerifyAbsence(proof, round, unit, ledger.Log.GetCheckpoint()))
 		testutil.RequireEqual(t, "absence is proven", isProven, true)
 	}
@@ -61,7 +62,8 @@ func TestReadsOfTasksAreCompleteOrFail(t *testing.T) {
 
 		appendSnapshot(t, db, ledger, int(ledger.Results[len(ledger.Results)*3/4].Snapshot.State.Round.OpenHeight))
 		testutil.RequireNoError(t, appendBlocks(db, ledger, len(ledger.Blocks)))
-		testutil.RequireEqual(t, "restored block", testutil.RequireValue(db.LoadChain()).GetSnapshot().BlockHash, ledger.GetView().BlockHash)
+		testutil.RequireEqual(t, "restored block", testutil.RequireValue(db.LoadChain()).GetSnapshot().BlockHash,
+			ledger.GetView().BlockHash)
 		for checkClosedRounds(t, db, ledger); db.GetGap() != nil; {
 			height, batch := db.GetGap().Start, db.NewBatch()
 			batch.FillGap(ledger.Results[height-1].Snapshot, ledger.Results[height], &ledger.Blocks[height].Certificate)

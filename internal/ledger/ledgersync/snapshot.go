@@ -165,7 +165,8 @@ func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.S
 }
 
 // copySummaries stores the summaries with indexes start to end-1 as objects. The last has lastHash.
-func (l *snapshotLoader) copySummaries(ctx context.Context, task protocol.TaskName, lastHash protocol.Hash, start, end uint64) error {
+func (l *snapshotLoader) copySummaries(ctx context.Context, task protocol.TaskName, lastHash protocol.Hash, start,
+	end uint64) error {
 	path := httpapi.FormatTaskPath(task, httpapi.FormatSummariesPath(start, end))
 	return l.sources.fetchSmallBody(ctx, l.stores, path, func(body []byte) error {
 		summaries, err := protocol.Decode[[]protocol.Summary](body)

@@ -207,7 +207,8 @@ func BenchmarkComputeTokens(b *testing.B) {
 }
 
 func TestNoticeOfSixteenTasksFitsOneDatagram(t *testing.T) {
-	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 200, Config: testchain.NewConfig(3)}))
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 200,
+		Config: testchain.NewConfig(3)}))
 	for index := range protocol.MaxTaskCount - 1 {
 		action := protocol.AddTask{Config: *testchain.NewConfig(3), Model: testchain.DeriveModel(0)}
 		action.Config.Parameters.ReleaseInterval, action.Config.Parameters.RoundInterval = 4, uint32(index/12*3)

@@ -68,8 +68,10 @@ func ApplyBoundRules(certificate *protocol.AvailabilityCertificate, replays ...*
 	}
 	var exclusion *protocol.Exclusion
 	for _, index := range replays {
-		if earlierRound, isReplayed := index.findRound(envelope.Blob); isReplayed && (exclusion == nil || earlierRound > exclusion.Value) {
-			exclusion = &protocol.Exclusion{Unit: envelope.Unit, Rule: protocol.RuleReplayedContent, Value: earlierRound}
+		if earlierRound, isReplayed := index.findRound(envelope.Blob); isReplayed &&
+			(exclusion == nil || earlierRound > exclusion.Value) {
+			exclusion = &protocol.Exclusion{Unit: envelope.Unit, Rule: protocol.RuleReplayedContent,
+				Value: earlierRound}
 		}
 	}
 	return exclusion

@@ -36,7 +36,9 @@ func SortDraws(draws []Draw) {
 // findBuckets returns the range of activeUnits that is eligible for a task without a list.
 func findBuckets(spec *protocol.TaskSpec, activeUnits []protocol.Unit) (start, end int) {
 	findBucket := func(bucket uint32) int {
-		return sort.Search(len(activeUnits), func(index int) bool { return activeUnits[index].Key.GetBucket() >= bucket })
+		return sort.Search(len(activeUnits), func(index int) bool {
+			return activeUnits[index].Key.GetBucket() >= bucket
+		})
 	}
 	start = findBucket(spec.FirstBucket)
 	return start, max(start, findBucket(spec.FirstBucket+cmp.Or(spec.BucketCount, protocol.BucketCount)))
@@ -162,7 +164,8 @@ func CheckCapacity(activeUnits []protocol.Unit, draws []Draw) error {
 		}
 		if eligibleCount := sharedCounts[position]; eligibleCount-takenCounts[position] < int(draw.SampleSize) {
 			return protocol.Errorf(protocol.CodeInvalidValue,
-				"task %s has sample_size %d, but %d eligible units, of which other tasks may sample %d; lower a sample_size first",
+				"task %s has sample_size %d, but %d eligible units, of which other tasks may sample %d; "+
+					"lower a sample_size first",
 				draw.Spec.Name, draw.SampleSize, eligibleCount, min(eligibleCount, takenCounts[position]))
 		}
 		for later := position + 1; later < len(draws); later++ {

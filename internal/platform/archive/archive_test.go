@@ -104,5 +104,6 @@ func TestLargeSegmentIsReadOnce(t *testing.T) {
 	for _, path := range []string{"/v1/blocks/2/4", "/v1/blocks/4/6"} {
 		testutil.RequireValue(r.buildResponse(t.Context(), path))
 	}
-	testutil.RequireEqual(t, "read counts", readCounts, map[string]int{formatPagePath(protocol.DefaultTask, 0): 1, formatSegmentPath(1): 1})
+	testutil.RequireEqual(t, "read counts", readCounts,
+		map[string]int{formatPagePath(protocol.DefaultTask, 0): 1, formatSegmentPath(1): 1})
 }

@@ -131,7 +131,8 @@ func decodeFile[T any](path string, data []byte) (*T, error) {
 
 func encodeIndex(index *Index) []byte {
 	if index.Task != protocol.DefaultTask {
-		return encodeFile(&taskIndex{Version: taskIndexVersion, Index: *index, WriterTime: index.WriterTime, Task: index.Task})
+		return encodeFile(&taskIndex{Version: taskIndexVersion, Index: *index, WriterTime: index.WriterTime,
+			Task: index.Task})
 	} else if index.WriterTime == 0 {
 		return encodeFile(index)
 	}

@@ -70,14 +70,17 @@ func (r *reader) buildResponse(ctx context.Context, path string) ([]byte, error)
 	case path == httpapi.PathHead:
 		return protocol.Encode(&index.Head), nil
 	case path == PathRounds:
-		return fmt.Appendf(nil, `{"version":1,"network_id":"%s","task":"%s","summaries":[{"start":%d,"end":%d}],"continuous":true,"writer_time_ms":%d}`,
+		return fmt.Appendf(nil, `{"version":1,"network_id":"%s","task":"%s",`+
+			`"summaries":[{"start":%d,"end":%d}],"continuous":true,"writer_time_ms":%d}`,
 			index.NetworkID, index.Task, index.StartIndex, index.EndIndex, index.WriterTime), nil
 	case isMatch("/v1/consistency/%d/%d") && 0 < first && first < second && second == size:
 		return encodeResult(log.proveConsistency(first, second))
 	case isMatch("/v1/summaries/%d/%d") && second-first <= httpapi.MaxSummariesPerRequest:
 		return encodeResult(r.listSummaries(ctx, task, first, second))
 	case isMatch("/v1/rounds/%d"):
-		return encodeResult(r.findSummary(ctx, task, func(summary *protocol.Summary) bool { return summary.Round >= first }))
+		return encodeResult(r.findSummary(ctx, task, func(summary *protocol.Summary) bool {
+			return summary.Round >= first
+		}))
 	case isMatch("/v1/headers/%d/%d") && first < second && second == size:
 		segment, position, err := r.findHeader(ctx, first)
 		if err != nil {
@@ -117,7 +120,8 @@ func (r *reader) getSummary(ctx context.Context, task protocol.TaskName, index u
 	return &page[index%PageLength], nil
 }
 
-func (r *reader) listSummaries(ctx context.Context, task protocol.TaskName, start, end uint64) (summaries []*protocol.Summary, err error) {
+func (r *reader) listSummaries(ctx context.Context, task protocol.TaskName, start, end uint64,
+) (summaries []*protocol.Summary, err error) {
 	summaries = make([]*protocol.Summary, end-start)
 	for position := 0; err == nil && position < len(summaries); position++ {
 		summaries[position], err = r.getSummary(ctx, task, start+uint64(position))
@@ -126,7 +130,8 @@ func (r *reader) listSummaries(ctx context.Context, task protocol.TaskName, star
 }
 
 // findSummary returns the first summary that matches, by binary search.
-func (r *reader) findSummary(ctx context.Context, task protocol.TaskName, isMatch func(*protocol.Summary) bool) (found *protocol.Summary, err error) {
+func (r *reader) findSummary(ctx context.Context, task protocol.TaskName, isMatch func(*protocol.Summary) bool,
+) (found *protocol.Summary, err error) {
 	count := r.index.Head.Last.State.SummaryCount
 	if task != protocol.DefaultTask {
 		count = r.index.EndIndex
@@ -151,7 +156,9 @@ func (r *reader) findSummary(ctx context.Context, task protocol.TaskName, isMatc
 func (r *reader) findHeader(ctx context.Context, height uint64) (segment Segment, position int, err error) {
 	summary := &protocol.Summary{} // Block 1 belongs to no round.
 	if height > 0 {
-		summary, err = r.findSummary(ctx, r.index.Task, func(summary *protocol.Summary) bool { return summary.Height > min(height, r.index.LastHeight-1) })
+		summary, err = r.findSummary(ctx, r.index.Task, func(summary *protocol.Summary) bool {
+			return summary.Height > min(height, r.index.LastHeight-1)
+		})
 	}
 	if err == nil {
 		segment, err = loadFile[Segment](ctx, r, formatSegmentPath(summary.OpenHeight), maxSegmentSize)

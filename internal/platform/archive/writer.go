@@ -48,8 +48,10 @@ type Addition struct {
 }
 
 // OpenWriter opens the archive in directory, which the caller has locked. task and isLedgerOnly apply to a new archive.
-func OpenWriter(directory *Directory, networkID protocol.Hash, task protocol.TaskName, isLedgerOnly bool) (*Writer, error) {
-	w := &Writer{directory: directory, index: Index{Version: formatVersion, NetworkID: networkID, IsLedgerOnly: isLedgerOnly, Task: task}}
+func OpenWriter(directory *Directory, networkID protocol.Hash, task protocol.TaskName, isLedgerOnly bool,
+) (*Writer, error) {
+	w := &Writer{directory: directory, index: Index{Version: formatVersion, NetworkID: networkID,
+		IsLedgerOnly: isLedgerOnly, Task: task}}
 	data, err := durable.ReadFile(directory.FS, directory.GetFilePath(PathIndex), maxRecordSize)
 	if err == nil {
 		var index *Index
@@ -83,7 +85,8 @@ func (w *Writer) GetHeadTime() protocol.Timestamp {
 // WritePage writes the page that starts with the first of summaries. The pages must reach a head
 // before it is passed to Commit.
 func (w *Writer) WritePage(summaries []*protocol.Summary) error {
-	return w.directory.WriteFile(formatPagePath(summaries[0].Task, summaries[0].Index/PageLength), encodeFile(summaries))
+	return w.directory.WriteFile(formatPagePath(summaries[0].Task, summaries[0].Index/PageLength),
+		encodeFile(summaries))
 }
 
 // Commit durably adds a round. After an error or a crash, the archive has it in full or not at all.

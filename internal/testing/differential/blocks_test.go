@@ -123,7 +123,9 @@ func (m *blockMutator) drawEntry(time protocol.Timestamp) (entry protocol.Entry)
 	case kind == 3:
 		entry = task.CertifyModel(testchain.DeriveModel(snapshot.State.Round.Number))
 	case m.hasTasks && kind < 11:
-		entry = m.DrawTaskProposal(m.random, func(*protocol.Config) protocol.ModelHashes { return testchain.DeriveModel(0) })
+		entry = m.DrawTaskProposal(m.random, func(*protocol.Config) protocol.ModelHashes {
+			return testchain.DeriveModel(0)
+		})
 	case kind == 4:
 		entry = m.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: snapshot.State.Round.Number}})
 	case kind < 7:
@@ -199,7 +201,8 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 				options.Version, options.UnitCount, config.Parameters.SampleSize = protocol.Version5-seed%2, 30, 3
 				config.Parameters.MinUpdates = 1
 			}
-			m := &blockMutator{History: testhistory.New(options), hasTasks: hasTasks, random: rand.New(rand.NewPCG(seed, 1))}
+			m := &blockMutator{History: testhistory.New(options), hasTasks: hasTasks,
+				random: rand.New(rand.NewPCG(seed, 1))}
 			m.AddKeys(delegateKey)
 			m.AppendRound(testhistory.Round{
 				IsEmpty: true, Proposals: []protocol.Action{{SetDelegate: &protocol.SetDelegate{Key: delegateKey.GetPublicKey(), SwapsPerDay: 2}}},
@@ -226,7 +229,8 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 				}
 			}
 			testutil.RequireEqual(t, "number of distinct verdicts", len(counts), 3)
-			t.Logf("final version %d, tasks %v, verdicts %v", m.Chain.GetSnapshot().State.Version, m.Chain.GetSnapshot().ListTaskNames(), counts)
+			t.Logf("final version %d, tasks %v, verdicts %v", m.Chain.GetSnapshot().State.Version,
+				m.Chain.GetSnapshot().ListTaskNames(), counts)
 		})
 	}
 }

@@ -15,7 +15,8 @@ import (
 )
 
 // compareAuditors requires that both auditors report the same rounds and content of task at location, and returns them.
-func compareAuditors(t *testing.T, history *testhistory.History, goURL, pythonURL string, options audit.Options) (rounds []string) {
+func compareAuditors(t *testing.T, history *testhistory.History, goURL, pythonURL string, options audit.Options,
+) (rounds []string) {
 	t.Helper()
 	options.OnRound = func(round audit.RoundReport) { rounds = append(rounds, fmt.Sprint(round.Round, round.Content)) }
 	testutil.RequireValue(audit.Run(t.Context(), openReader(t, history, goURL), options))
@@ -51,9 +52,11 @@ func TestExternalAuditorsAgreeOnEveryTask(t *testing.T) {
 			url := history.StartServer(t, nil)
 			for position, task := range history.Chain.GetSnapshot().ListTaskNames() {
 				summaries := history.ListTaskSummaries(task)
-				testutil.RequireEqual(t, "summary count", len(compareAuditors(t, history, url, url, audit.Options{Task: task})), len(summaries))
+				testutil.RequireEqual(t, "summary count",
+					len(compareAuditors(t, history, url, url, audit.Options{Task: task})), len(summaries))
 				selection := audit.Options{
-					Task: task, IsLedgerOnly: true, FirstRound: summaries[len(summaries)/2*(position%2)].Round, LastRound: summaries[len(summaries)-1].Round,
+					Task: task, IsLedgerOnly: true, FirstRound: summaries[len(summaries)/2*(position%2)].Round,
+					LastRound: summaries[len(summaries)-1].Round,
 				}
 				directory, writeArchive := t.TempDir(), audit.Export
 				if (int(seed)+position/2)%2 == 0 {
@@ -62,7 +65,8 @@ func TestExternalAuditorsAgreeOnEveryTask(t *testing.T) {
 				testutil.RequireValue(writeArchive(t.Context(), openReader(t, history, url), directory, selection))
 				goURL, goPaths := serveDirectory(t, directory)
 				pythonURL, pythonPaths := serveDirectory(t, directory)
-				compareAuditors(t, history, goURL, pythonURL, audit.Options{Task: task, IsArchive: true, IsLedgerOnly: true})
+				compareAuditors(t, history, goURL, pythonURL,
+					audit.Options{Task: task, IsArchive: true, IsLedgerOnly: true})
 				for path := range goPaths.Range {
 					// Only the sync of the Go client follows the summaries of the default task.
 					isOwn := task == protocol.DefaultTask || !strings.HasPrefix(path.(string), "/v1/pages/")

@@ -22,7 +22,8 @@ func newTaskFixture() *testchain.Fixture {
 // startTaskWorkload adds the tasks "fast" and "slow" and submits the entries of all tasks. "slow" gets no model.
 func (w *world) startTaskWorkload() {
 	names := []protocol.TaskName{protocol.DefaultTask, "fast", "slow"}
-	attestations := protocol.MultiSignature{Signers: testchain.FirstQuorum, Signatures: make([]protocol.Signature, testcommittee.Quorum)}
+	attestations := protocol.MultiSignature{Signers: testchain.FirstQuorum,
+		Signatures: make([]protocol.Signature, testcommittee.Quorum)}
 	signer := testchain.NewLedger(w.fixture)
 	w.repeatEvent(viewTimeout/4, func() bool {
 		root, name := w.checker.getSnapshot(), drawElement(w, names...)
@@ -41,7 +42,8 @@ func (w *world) startTaskWorkload() {
 		case name != "slow":
 			entry.Model = &protocol.ModelCertificate{Attestations: attestations}
 			statement := &entry.Model.Statement
-			statement.Round, statement.Manifest, statement.Task = view.State.Round.Number, view.State.Round.Manifest, name
+			statement.Round, statement.Manifest, statement.Task = view.State.Round.Number, view.State.Round.Manifest,
+				name
 		default:
 			return true
 		}
@@ -55,7 +57,9 @@ func (w *world) startTaskWorkload() {
 func TestNextRoundOpensAtTheAggregationTimeout(t *testing.T) {
 	runScenarioOnFixture(t, newTaskFixture(), func(w *world) {
 		w.startTaskWorkload()
-		w.runUntil("a task is overdue", 10*roundPeriod, func() bool { return len(w.checker.getSnapshot().State.Tasks.Overdue) > 0 })
+		w.runUntil("a task is overdue", 10*roundPeriod, func() bool {
+			return len(w.checker.getSnapshot().State.Tasks.Overdue) > 0
+		})
 		if root := w.checker.getSnapshot(); w.err == nil {
 			delay := time.Duration(root.State.Round.OpenTime-root.ListTasks()[root.State.Tasks.Overdue[0]].Manifest.CutoffTime) * time.Millisecond
 			if delay < aggregationTimeout || delay > aggregationTimeout+viewTimeout/2 {
@@ -75,15 +79,17 @@ func TestTasksProgressAfterRandomFaults(t *testing.T) {
 			w.waitForProgress(progressTimeout)
 		}
 		height := len(w.checker.results)
-		w.runUntil("the fast task aggregates a round while another is overdue", progressTimeout+6*roundPeriod, func() bool {
-			for ; height < len(w.checker.results); height++ {
-				result := w.checker.results[height].SelectTask("fast")
-				if result != nil && len(result.Summaries) > 0 && result.Summaries[0].IncludedCount > 0 && len(result.Snapshot.State.Tasks.Overdue) > 0 {
-					return true
+		w.runUntil("the fast task aggregates a round while another is overdue", progressTimeout+6*roundPeriod,
+			func() bool {
+				for ; height < len(w.checker.results); height++ {
+					result := w.checker.results[height].SelectTask("fast")
+					if result != nil && len(result.Summaries) > 0 && result.Summaries[0].IncludedCount > 0 &&
+						len(result.Snapshot.State.Tasks.Overdue) > 0 {
+						return true
+					}
 				}
-			}
-			return false
-		})
+				return false
+			})
 		if w.err != nil {
 			t.Errorf("seed %d: %v", seed, w.err)
 		}

@@ -42,7 +42,8 @@ type SharedChain struct {
 // NewLedger returns a ledger at height 0.
 func NewLedger(fixture *Fixture) *Ledger {
 	ledger := &Ledger{SharedChain: &SharedChain{
-		Fixture: fixture, Objects: map[protocol.Hash][]byte{}, privateKeys: map[protocol.PublicKey]*protocol.PrivateKey{},
+		Fixture: fixture, Objects: map[protocol.Hash][]byte{},
+		privateKeys: map[protocol.PublicKey]*protocol.PrivateKey{},
 	}}
 	ledger.AddKeys(slices.Concat(fixture.OperatorKeys[:], fixture.ValidatorKeys[:], fixture.StoreKeys[:], fixture.UnitKeys)...)
 	var result *chain.Result

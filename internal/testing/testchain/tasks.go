@@ -47,29 +47,34 @@ func DeriveTaskModel(task protocol.TaskName, round uint64) protocol.ModelHashes 
 
 // DrawTaskProposal returns a random proposal, which may be invalid, about a random task or unit. newModel returns a
 // model for a config.
-func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Config) protocol.ModelHashes) protocol.Entry {
+func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Config) protocol.ModelHashes,
+) protocol.Entry {
 	root := l.Chain.GetSnapshot()
 	names := root.ListTaskNames()
 	task := l.SelectTask(names[random.IntN(len(names))])
 	view := task.GetView()
 	config, target := *view.GetNextSettings().Config, view.State.Release.Released
 	parameters, units := &config.Parameters, l.Network.Genesis.Units
-	if summary, err := protocol.LoadObject[protocol.Summary](l.GetObject, view.State.LastSummary); err == nil && random.IntN(3) > 0 {
+	if summary, err := protocol.LoadObject[protocol.Summary](l.GetObject, view.State.LastSummary); err == nil &&
+		random.IntN(3) > 0 {
 		target = protocol.RoundModel{Round: summary.Round, Model: summary.Model, Config: summary.Config}
 	}
 	var action protocol.Action
 	switch random.IntN(13) {
 	case 0, 1:
-		added := protocol.AddTask{Config: config, Model: newModel(&config), BucketCount: random.Uint32N(3) * protocol.BucketCount / 5}
+		added := protocol.AddTask{Config: config, Model: newModel(&config),
+			BucketCount: random.Uint32N(3) * protocol.BucketCount / 5}
 		if random.IntN(2) == 0 {
 			added.Source = &task.Task
 		}
-		for index := random.IntN(2 * len(units)); added.BucketCount == 0 && index < len(units); index += 1 + random.IntN(3) {
+		for index := random.IntN(2 * len(units)); added.BucketCount == 0 &&
+			index < len(units); index += 1 + random.IntN(3) {
 			added.Units = append(added.Units, units[index].Key)
 		}
 		return l.SignAddTask(protocol.TaskName(fmt.Sprint("task-", root.Header.Height)), added)
 	case 2, 3:
-		statuses := []protocol.TaskStatus{protocol.TaskActive, protocol.TaskActive, protocol.TaskPaused, protocol.TaskRemoved}
+		statuses := []protocol.TaskStatus{protocol.TaskActive, protocol.TaskActive, protocol.TaskPaused,
+			protocol.TaskRemoved}
 		return task.SignTaskStatus(statuses[random.IntN(len(statuses))])
 	case 4, 5:
 		parameters.SampleSize, parameters.RoundInterval = 2+random.Uint32N(6), random.Uint32N(4)
@@ -80,7 +85,8 @@ func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Con
 		}
 		action.ChangeParameters = parameters
 	case 6:
-		action.RollBackModel = &protocol.RollBack{Round: target.Round, Model: target.Model, Schema: config.Schema.HashWithoutEncodings()}
+		action.RollBackModel = &protocol.RollBack{Round: target.Round, Model: target.Model,
+			Schema: config.Schema.HashWithoutEncodings()}
 	case 7:
 		action.ForceRelease = &target
 	case 8:

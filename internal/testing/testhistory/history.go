@@ -44,7 +44,8 @@ func New(options testchain.Options) *History {
 	if options.Config == nil {
 		options.UnitCount, options.Config = 12, testchain.NewConfig(8)
 	}
-	h := &History{content: map[string][]byte{}, blobTasks: map[string]protocol.TaskName{}, versions: map[protocol.Hash]*aggregate.Files{}}
+	h := &History{content: map[string][]byte{}, blobTasks: map[string]protocol.TaskName{},
+		versions: map[protocol.Hash]*aggregate.Files{}}
 	options.Model = h.AddZeroModel(&options.Config.Schema)
 	h.Ledger = testchain.NewLedger(testchain.NewFixture(options))
 	h.AppendNext()
@@ -154,7 +155,8 @@ func (h *History) computeModel(view *chain.Snapshot, round *Round) protocol.Mode
 			panic(err)
 		}
 	}
-	hashes := h.addVersion(testutil.RequireValue(aggregate.ComputeNextModel(view.Config, manifest.Round, &base, sum, manifest.ListIncludedUpdates())))
+	hashes := h.addVersion(testutil.RequireValue(aggregate.ComputeNextModel(view.Config, manifest.Round, &base, sum,
+		manifest.ListIncludedUpdates())))
 	if round.EditModel != nil && manifest.Task == round.EditedTask {
 		round.EditModel(&hashes)
 	}
@@ -179,7 +181,8 @@ func (h *History) appendUpdates(task *testchain.Ledger, round *Round) {
 		}
 		path := httpapi.FormatBlobPath(roundNumber, key.GetPublicKey())
 		h.content[path], h.blobTasks[path] = blob, task.Task
-		entries[position] = task.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms, testchain.FirstQuorum<<(position%3))
+		entries[position] = task.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms,
+			testchain.FirstQuorum<<(position%3))
 		if round.Score != protocol.ScoreAbsent {
 			entries[position] = h.AddScore(entries[position], round.Score)
 		}

@@ -99,7 +99,9 @@ func (h *History) GetResponse(path string) []byte {
 	case isMatch("/v1/summaries/%d/%d") && second <= uint64(len(summaries)):
 		return protocol.Encode(summaries[first:second])
 	case isMatch("/v1/rounds/%d") && len(summaries) > 0 && first <= summaries[len(summaries)-1].Round:
-		return protocol.Encode(summaries[slices.IndexFunc(summaries, func(s protocol.Summary) bool { return s.Round >= first })])
+		return protocol.Encode(summaries[slices.IndexFunc(summaries, func(s protocol.Summary) bool {
+			return s.Round >= first
+		})])
 	case isMatch("/v1/blocks/%d/%d") && second <= size:
 		var frames []byte
 		for _, block := range h.Blocks[first:second] {

@@ -38,7 +38,9 @@ func NewRandomTaskHistory(seed uint64, roundCount int) *History {
 	var delayedTasks []protocol.TaskName
 	for range roundCount {
 		for range random.IntN(4) {
-			entry := h.DrawTaskProposal(random, func(config *protocol.Config) protocol.ModelHashes { return h.AddZeroModel(&config.Schema) })
+			entry := h.DrawTaskProposal(random, func(config *protocol.Config) protocol.ModelHashes {
+				return h.AddZeroModel(&config.Schema)
+			})
 			if h.Chain.CheckEntry(&entry, h.Chain.GetSnapshot().Header.Time+1) == nil {
 				h.AppendNext(entry)
 			}
