@@ -93,7 +93,7 @@ func (o *observer) fetchRound(ctx context.Context, summary *protocol.Summary) (*
 				rounds[index] = devnet.FinishedRound{Summary: *taskSummary, Manifest: &protocol.Manifest{}}
 				return nil
 			}
-			round, err := devnet.FetchFinishedRound(ctx, o.reader, taskSummary)
+			round, err := devnet.FetchFinishedRound(ctx, task, taskSummary)
 			rounds[index] = *round
 			return err
 		})

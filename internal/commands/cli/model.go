@@ -139,7 +139,7 @@ func downloadModel(
 	case round != nil:
 		model, err = lightClient.GetRoundModel(ctx, *round)
 		if errors.Is(err, client.ErrUnavailable) && *round < result.View.GetRound().Number && command.Flags().Changed("store") {
-			if summary, _, findErr := audit.FindArchivedSummary(ctx, lightClient.Client, *round); findErr == nil {
+			if summary, _, findErr := audit.FindArchivedTaskSummary(ctx, lightClient, *round); findErr == nil {
 				model, err = protocol.RoundModel{Round: *round, Model: summary.Model, Config: summary.Config}, nil
 			}
 		}
@@ -162,7 +162,7 @@ func downloadModel(
 	err = download(downloaded.file)
 	// An archive keeps its models after the retention.
 	if errors.Is(err, client.ErrExpired) && command.Flags().Changed("store") && model.Round > 0 {
-		if _, hasExpired, findErr := audit.FindArchivedSummary(ctx, lightClient.Client, model.Round); findErr == nil && !hasExpired {
+		if _, hasExpired, findErr := audit.FindArchivedTaskSummary(ctx, lightClient, model.Round); findErr == nil && !hasExpired {
 			err = fmt.Errorf("%w: the archive has round %d, but lacks its model file %s", client.ErrUnavailable, model.Round, downloaded.file.Hash)
 		}
 	}

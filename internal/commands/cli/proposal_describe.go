@@ -92,7 +92,7 @@ func formatExpiry(proposal *protocol.Proposal) string {
 
 // printProposal writes file with the names of its signers and the parameters that change.
 func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, file *proposalFile, isJSON bool) error {
-	file.Readiness = l.fetchReadiness(ctx, &file.Proposal.Action)
+	file.Readiness = l.fetchReadiness(ctx, &file.Proposal)
 	if isJSON {
 		return writeJSON(writer, file)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -190,6 +191,24 @@ func (l *governedLedger) countEligibleUnits(name protocol.TaskName) (count int) 
 		}
 	}
 	return count
+}
+
+// fetchTaskReadiness returns the largest count of the task with name and of its sources, whose trainers also run it.
+func (l *governedLedger) fetchTaskReadiness(ctx context.Context, name protocol.TaskName, source *protocol.TaskName,
+) (*client.FleetReadiness, error) {
+	readiness, err := l.client.GetTaskReadiness(ctx, name)
+	if err != nil || source == nil {
+		return readiness, err
+	}
+	index, err := l.state.Next.Tasks.FindTask(*source)
+	if err != nil {
+		return nil, err
+	}
+	inherited, err := l.fetchTaskReadiness(ctx, *source, l.state.Next.Tasks.Tasks[index].Source)
+	if err == nil && readiness.ReadyCount >= inherited.ReadyCount {
+		return readiness, nil
+	}
+	return inherited, err
 }
 
 // printTaskAddition writes everything of action that a signature covers.

@@ -66,19 +66,23 @@ func printReleases(writer io.Writer, stores []storeOutput) error {
 	return rows.flush()
 }
 
-// readinessOutput accompanies an upgrade or a new architecture. Without enough depots, it has Error
+// readinessOutput accompanies an upgrade, a task or a new architecture. Without enough depots, it has Error
 // instead of the counts.
 type readinessOutput struct {
 	*client.FleetReadiness
 	Architecture protocol.Architecture `json:"architecture,omitempty"`
 	Error        string                `json:"error,omitempty"`
+	addedTask    *protocol.AddTask
 }
 
-// fetchReadiness returns nil unless action asks for the next protocol version or another architecture.
-func (l *governedLedger) fetchReadiness(ctx context.Context, action *protocol.Action) *readinessOutput {
+// fetchReadiness returns nil unless proposal asks for the next protocol version, a task or another architecture.
+func (l *governedLedger) fetchReadiness(ctx context.Context, proposal *protocol.Proposal) *readinessOutput {
 	var output readinessOutput
 	var err error
-	switch {
+	switch action := &proposal.Action; {
+	case action.AddTask != nil:
+		output.addedTask = action.AddTask
+		output.FleetReadiness, err = l.fetchTaskReadiness(ctx, proposal.Task, action.AddTask.Source)
 	case action.Upgrade != nil && action.Upgrade.Version == l.view.GetState().Version+1:
 		output.FleetReadiness, err = l.client.GetFleetReadiness(ctx, action.Upgrade.Version)
 	case action.ReplaceModel != nil && action.ReplaceModel.Config.Schema.GetArchitecture() != l.state.Current.Config.Schema.GetArchitecture():
@@ -99,7 +103,7 @@ func (l *governedLedger) checkUpgradeReadiness(ctx context.Context, action *prot
 	if action.Upgrade == nil || action.Upgrade.Version < protocol.Version4 {
 		return nil
 	}
-	readiness := l.fetchReadiness(ctx, action)
+	readiness := l.fetchReadiness(ctx, &protocol.Proposal{Action: *action})
 	if readiness == nil {
 		return nil
 	}
@@ -141,8 +145,10 @@ func (l *governedLedger) printOutdatedDepots(ctx context.Context, writer io.Writ
 }
 
 func (l *governedLedger) printReadiness(writer io.Writer, readiness *readinessOutput) {
-	consequence := "would stop training"
-	if readiness.Architecture != "" {
+	consequence, parameters := "would stop training", &l.state.Next.Config.Parameters
+	if readiness.addedTask != nil {
+		consequence, parameters = "have no trainer for the task", &readiness.addedTask.Config.Parameters
+	} else if readiness.Architecture != "" {
 		consequence = "have not declared it and may stop training"
 		printLine(writer, "the architecture changes to %s", readiness.Architecture)
 	}
@@ -150,7 +156,7 @@ func (l *governedLedger) printReadiness(writer io.Writer, readiness *readinessOu
 		printLine(writer, "warning: the readiness of the fleet is unknown: %s", readiness.Error)
 		return
 	}
-	readyCount, parameters := uint64(readiness.ReadyCount), &l.state.Next.Config.Parameters
+	readyCount := uint64(readiness.ReadyCount)
 	seenCount, activeCount := readyCount+uint64(readiness.NotReadyCount), uint64(len(l.state.Next.Units.Active))
 	printLine(writer, "%d of %d recently seen units are ready (%d%%); %d %s, and %d were not seen in the last %d rounds",
 		readyCount, seenCount, 100*readyCount/max(seenCount, 1), readiness.NotReadyCount, consequence, activeCount-min(seenCount, activeCount), httpapi.RecentRoundCount)

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -185,15 +186,21 @@ func (l *launcher) runNetwork(ctx context.Context) error {
 		return err
 	}
 	defer reader.Close()
+	if err := l.addTasks(ctx, reader); err != nil {
+		return err
+	}
 	summaries, err := l.watchRounds(ctx, reader, startTime)
 	StopProcesses(fleetProcesses)
 	if err != nil {
 		return err
 	}
-	if err := l.auditRounds(ctx, reader, summaries); err != nil {
-		return err
+	for _, name := range slices.Sorted(maps.Keys(summaries)) {
+		if err := l.auditRounds(ctx, reader, summaries[name]); err != nil {
+			return err
+		}
 	}
-	return l.saveModel(ctx, reader, &summaries[len(summaries)-1])
+	trained := summaries[protocol.DefaultTask]
+	return l.saveModel(ctx, reader, &trained[len(trained)-1])
 }
 
 func (l *launcher) printIntroduction(store Node) {

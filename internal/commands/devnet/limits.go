@@ -3,6 +3,8 @@ package devnet
 import "time"
 
 const (
+	// proposalPollInterval is the pause between the submission of a task and the check for its commit.
+	proposalPollInterval = 100 * time.Millisecond
 	// minPort and maxPort bound the reserved ports. An outgoing connection can take an ephemeral
 	// port while its daemon restarts, and some hosts start those at 16384. Browsers refuse 10080.
 	minPort = 10100

@@ -28,7 +28,7 @@ type FinishedRound struct {
 
 // FetchFinishedRound downloads the new model, the opening state and the manifest of the
 // round of summary, which was not skipped. It waits while the network is unreachable.
-func FetchFinishedRound(ctx context.Context, reader *client.Client, summary *protocol.Summary) (*FinishedRound, error) {
+func FetchFinishedRound(ctx context.Context, reader *client.Task, summary *protocol.Summary) (*FinishedRound, error) {
 	round := &FinishedRound{Summary: *summary}
 	return round, client.RetryWhileUnavailable(ctx, func() error {
 		if summary.Outcome == protocol.OutcomeAggregated && round.ModelTime.IsZero() {
@@ -48,34 +48,39 @@ func FetchFinishedRound(ctx context.Context, reader *client.Client, summary *pro
 	})
 }
 
-// watchRounds prints every outcome. It returns the summaries of the rounds that opened after
-// startTime, once isTrainingComplete accepts them.
-func (l *launcher) watchRounds(ctx context.Context, reader *client.Client, startTime time.Time) (trained []protocol.Summary, err error) {
-	startTimestamp := protocol.NewTimestamp(startTime)
-	err = FollowRounds(ctx, reader, func(result *client.SyncResult) (bool, error) {
-		for _, summary := range result.Summaries {
-			if summary.Time < startTimestamp {
+// watchRounds prints every outcome. It returns the summaries of each task for the rounds that opened after
+// startTime, once isTrainingComplete accepts those of the task "default".
+func (l *launcher) watchRounds(ctx context.Context, reader *client.Client, startTime time.Time,
+) (map[protocol.TaskName][]protocol.Summary, error) {
+	startTimestamp, readers := protocol.NewTimestamp(startTime), &taskReaders{client: reader}
+	trained := map[protocol.TaskName][]protocol.Summary{}
+	isComplete := func() bool {
+		return l.RoundCount > 0 && isTrainingComplete(trained[protocol.DefaultTask], l.RoundCount)
+	}
+	return trained, FollowRounds(ctx, reader, func(result *client.SyncResult) (bool, error) {
+		summaries, err := readers.listNewSummaries(ctx, result.View)
+		for _, summary := range summaries {
+			if summary.Time < startTimestamp || summary.Task == protocol.DefaultTask && isComplete() {
 				continue
 			}
 			if summary.Reason == protocol.ReasonSkipped {
-				l.PrintLine("round %s  skipped: the network was stopped, or the previous round finished late", formatRoundRange(summary.FirstRound, summary.Round))
+				if !result.View.GetState().HasTasks() { // An idle task also skips its numbers.
+					l.PrintLine("round %s  skipped: the network was stopped, or the previous round finished late", formatRoundRange(summary.FirstRound, summary.Round))
+				}
 				continue
 			}
-			round, err := FetchFinishedRound(ctx, reader, &summary)
+			round, err := FetchFinishedRound(ctx, reader.SelectTask(summary.Task), &summary)
 			if err != nil {
 				return false, err
 			}
 			isResumed := round.Opening.Round.OpenTime < startTimestamp
 			l.printRound(round, isResumed)
 			if l.RoundCount > 0 && !isResumed {
-				if trained = append(trained, summary); isTrainingComplete(trained, l.RoundCount) {
-					return true, nil
-				}
+				trained[summary.Task] = append(trained[summary.Task], summary)
 			}
 		}
-		return false, nil
+		return isComplete(), err
 	})
-	return trained, err
 }
 
 // isTrainingComplete reports whether trained has roundCount rounds, and a model or maxVoidRoundCount rounds.
@@ -104,6 +109,9 @@ func (l *launcher) printRound(round *FinishedRound, isResumed bool) {
 		}
 		fields = append(fields, fmt.Sprintf("publication %.2fs", round.ModelTime.Sub(opening.Deadline.ToTime()).Seconds()))
 		fields = append(fields, formatExclusions(round.Manifest.Exclusions, l.network.Genesis.Units))
+	}
+	if round.Opening.HasTasks() {
+		fields = slices.Insert(fields, 0, fmt.Sprint("task ", summary.Task))
 	}
 	if isResumed {
 		fields = append(fields, "(opened in the previous run)")
@@ -137,8 +145,11 @@ func formatExclusions(exclusions []protocol.Exclusion, units []protocol.Unit) st
 // auditRounds audits the rounds of summaries, and fails if all of them are void.
 func (l *launcher) auditRounds(ctx context.Context, reader *client.Client, summaries []protocol.Summary) error {
 	firstRound, lastRound := summaries[0].Round, summaries[len(summaries)-1].Round
-	modelCount := 0
-	report, err := audit.Run(ctx, reader, audit.Options{FirstRound: firstRound, LastRound: lastRound, OnRound: func(round audit.RoundReport) {
+	modelCount, task, subject := 0, summaries[0].Task, formatRoundRange(firstRound, lastRound)
+	if task != protocol.DefaultTask {
+		subject += fmt.Sprint(" of task ", task)
+	}
+	report, err := audit.Run(ctx, reader, audit.Options{Task: task, FirstRound: firstRound, LastRound: lastRound, OnRound: func(round audit.RoundReport) {
 		if round.Outcome == protocol.OutcomeAggregated && round.Content == audit.ContentVerified {
 			modelCount++
 		}
@@ -147,7 +158,7 @@ func (l *launcher) auditRounds(ctx context.Context, reader *client.Client, summa
 		return fmt.Errorf("audit: %w", err)
 	}
 	l.PrintLine("audit passed for rounds %s: %d blocks, %d signatures and %d updates verified, %d of %d models recomputed bit for bit",
-		formatRoundRange(firstRound, lastRound), report.BlockCount, report.SignatureCount, report.BlobCount, modelCount, len(summaries))
+		subject, report.BlockCount, report.SignatureCount, report.BlobCount, modelCount, len(summaries))
 	if modelCount == 0 {
 		return errors.New("no round produced a model; the logs of the units in " + l.Directory + " name the cause")
 	}

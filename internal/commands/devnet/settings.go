@@ -53,6 +53,7 @@ type Settings struct {
 	FrozenPatterns       []string      `json:"frozen_patterns,omitempty"`
 	TrainedPatterns      []string      `json:"trained_patterns,omitempty"`
 	LookupPatterns       []string      `json:"lookup_patterns,omitempty"`
+	TaskNames            []string      `json:"task_names,omitempty"`
 	EncodingName         string        `json:"encoding,omitempty"`
 
 	// TrainerDirectory is the working directory in which the devnet was created.
@@ -113,7 +114,10 @@ func (s *Settings) Complete() (err error) {
 		return fmt.Errorf("--dropout is %v, expected at least 0 and less than 1", s.DropoutFraction)
 	}
 	const maxFullySampledUnitCount, defaultMinUpdates = 200, 500
-	unitCount := uint32(s.countUnits())
+	if err := s.validateTasks(); err != nil {
+		return err
+	}
+	unitCount := uint32(s.countUnits() / s.countTasks())
 	if s.SampleSize == 0 {
 		s.SampleSize = min(max(unitCount*85/100, min(unitCount, maxFullySampledUnitCount)), protocol.MaxSampleSize)
 	}
@@ -140,7 +144,7 @@ func (s *Settings) chooseRoundPeriod(coreCount int) time.Duration {
 		// costPerTrainerCommand allows for an interpreter that imports PyTorch.
 		costPerTrainerCommand = 12 * time.Second
 	)
-	period := basePeriod + time.Duration(s.SampleSize)*costPerSampledUnit/time.Duration(coreCount)
+	period := basePeriod + time.Duration(int(s.SampleSize)*s.countTasks())*costPerSampledUnit/time.Duration(coreCount)
 	if s.TrainerCommand != "" {
 		period += costPerTrainerCommand * time.Duration((s.UnitProcessCount+coreCount-1)/coreCount)
 	}
