@@ -71,7 +71,7 @@ var mutations = []mutation{
 	{
 		name: "retained_blobs_deleted",
 		replacements: []replacement{
-			{"internal/daemons/store/blobfiles/delete.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\n_ = s.DeleteRound(max(manifest.Round, 2) - 2)\n"},
+			{"internal/daemons/store/blobfiles/delete.go", "manifests ...*protocol.Manifest) error {\n", "manifests ...*protocol.Manifest) error {\n_ = s.DeleteRound(max(round, 2) - 2)\n"},
 		},
 		scenario: "hostile.toml",
 		rules:    []history.Rule{history.RuleContent},
