@@ -17,3 +17,20 @@ Only the last was built, as the flag `aligned` of a group in protocol version 5.
 from 128.7 to 131.7 kB. The worst case, 2,048 tiny tensors, adds 266 kB with `1bit`. The built-in network is not aligned, because its trainer changes every tensor.
 
 Such a tensor is still rounded in the 8-bit copy and open to compromised units. Only `--freeze` prevents that.
+
+## A budget for padding
+
+The worst case above is 43 times the update of such a model, and adapters come close to it: a LoRA factor of rank 4 and width 64 fills a quarter of a chunk.
+A group now has `min_aligned_length`. Shorter tensors share chunks with each other, but never with a longer one. The commands choose the smallest
+power of two with which padding adds at most an eighth, or 16 chunks.
+
+| Tensors | Chunks without padding | All aligned | With the budget |
+| --- | --- | --- | --- |
+| 2,007 of 24 elements | 48 | 2,007 | 48 |
+| 400 of 512 | 200 | 400 | 200 |
+| 10 of 100,000 and 10 of 30 | 977 | 990 | 990, all aligned |
+| 300 of 20,000, each followed by 5 of 24 | 5,895 | 7,500 | 6,300 |
+
+An int8 group for the short tensors would keep them exact without padding, but costs 8 to 58 times their bytes, and another bound.
+An untrained short tensor in such a model can change again. `run_trainer` now declares tensors without gradients as
+[frozen](frozen-bases.md), which was the case that led here.

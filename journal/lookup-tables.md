@@ -58,3 +58,7 @@ A safetensors file does not say which matrix is an embedding. Names alone miss `
 layers, where the limit is what stops an implanted neuron. The default therefore needs a telling name or a very tall shape, and no bias beside the matrix. The result is a mark in the
 schema, which operators see before they sign, so no guess is part of the protocol. The upgrade marks nothing, because it should not loosen a defense unseen.
 A one-hot `Linear` layer of PyTorch has its inputs in columns, so the mark does not help it.
+
+That default marked a tall `lm_head`, and missed `embeddings.stop.weight` in a `ModuleDict`. The module knows its layers, so `run_trainer` now writes
+the names of its embeddings into the file's metadata, and no guess applies to such a file. For other files, the name of a container counts too, and the name of a
+dense layer excludes a matrix. A tall dense layer without a bias and with an unusual name is still marked there.

@@ -21,6 +21,8 @@ const (
 	// more than maxPieceCount pieces therefore has larger ones, up to maxPieceScale times PieceSize.
 	maxPieceCount = 64
 	maxPieceScale = 16
+	// maxReadAheadSize limits the pieces that are in flight, or wait in memory for earlier ones or for the disk.
+	maxReadAheadSize = 256 << 20
 	// initialPieceDuration is Job.InitialDuration of a piece of PieceSize.
 	initialPieceDuration = 75 * time.Millisecond
 )
@@ -58,6 +60,7 @@ func (s *stripeSource[Source]) GetOwner() any { return s }
 // every source has failed for one piece.
 func (f *StripedFile[Source]) Download(ctx context.Context, storeSegment func(segment []byte, offset int64) error) error {
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxReadAheadSize / (GetPieceScale(f.Size) * PieceSize))
 	var lastErr error
 	queue := &Queue[*stripeSource[Source]]{MaxWindow: f.RequestsPerSource}
 	template := Job[*stripeSource[Source]]{

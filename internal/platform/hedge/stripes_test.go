@@ -163,3 +163,50 @@ func TestLargeFileFillsTheLinkOfItsReader(t *testing.T) {
 		})
 	}
 }
+
+type zeroFile struct{}
+
+func (zeroFile) ReadAt(buffer []byte, _ int64) (int, error) {
+	clear(buffer)
+	return len(buffer), nil
+}
+
+func TestLargeFileHasBoundedReadAheadAndKeepsItsRate(t *testing.T) {
+	const largePieceCount, largePieceSize = 4 * maxPieceCount, maxPieceScale * PieceSize
+	chain := testutil.RequireValue(protocol.ComputeSegmentChain(zeroFile{}, largePieceCount*largePieceSize))
+	for name, test := range map[string]struct{ segmentDuration, hostileDelay, maxDuration time.Duration }{
+		"slow disk":      {time.Millisecond, pieceDuration, 17 * time.Second},
+		"silent sources": {0, time.Hour, 5 * time.Second}, // Three honest ones alone need 4.3 s.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var storedSize, maxReadAhead atomic.Int64
+			file := StripedFile[int]{
+				Hash: chain.GetHash(), Size: chain.GetSize(), Sources: []int{0, 1, 2, 3, 4}, RequestsPerSource: stripesPerSource,
+				ReadFrames: func(ctx context.Context, sourceIndex int, query string, frames []byte) error {
+					var segmentIndex int
+					_, _ = fmt.Sscanf(query, "?segment=%d", &segmentIndex)
+					maxReadAhead.Store(max(maxReadAhead.Load(), int64(segmentIndex)*protocol.SegmentSize-storedSize.Load()))
+					var buffer [protocol.MaxSegmentFrameSize]byte
+					for size := 0; size < len(frames); segmentIndex++ {
+						size += copy(frames[size:], testutil.RequireValue(chain.BuildFrame(&buffer, zeroFile{}, segmentIndex)))
+					}
+					if sourceIndex < 2 {
+						return notify.WaitForDuration(ctx, test.hostileDelay)
+					}
+					return notify.WaitForDuration(ctx, pieceDuration)
+				},
+			}
+			startTime := time.Now()
+			testutil.RequireNoError(t, file.Download(t.Context(), func(segment []byte, _ int64) error {
+				time.Sleep(test.segmentDuration)
+				storedSize.Add(int64(len(segment)))
+				return nil
+			}))
+			duration := time.Since(startTime)
+			t.Log(name, duration, maxReadAhead.Load())
+			if readAhead := maxReadAhead.Load(); readAhead > maxReadAheadSize+largePieceSize || duration > test.maxDuration {
+				t.Errorf("%s: download took %v, and requested up to %d bytes ahead", name, duration, readAhead)
+			}
+		})
+	}
+}
