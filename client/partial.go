@@ -8,8 +8,8 @@ import (
 )
 
 // PartialDownload keeps what one interrupted GetModel has received, so that the next call for that file continues
-// there. If that was a training copy, a call for the copy of the next round patches its start from that part, and the
-// remainder from ModelFile.Base. The zero value is empty. It serves one call at a time.
+// there. If that was a training copy, a call for the copy of the next round patches the same segments from that part, and
+// the others from ModelFile.Base. The zero value is empty. It serves one call at a time.
 type PartialDownload struct {
 	// DiscardedCopy stands for the interrupted training copy if DownloadModel had no destination for it. It lets
 	// the units of a simulator share their copies.
@@ -52,11 +52,10 @@ func (p *PartialDownload) selectFile(file ModelFile, schema *protocol.Schema, vi
 		previous.file.Config != file.Config || previous.file.Variant != file.Variant {
 		return
 	}
-	// A patch also reads the first bytes of the next segment of its base, which the last received one lacks.
+	// A patch also reads one block of the adjacent segments of its base, so the last received segment is no base.
 	prefix := patchPrefix{base: p.DiscardedCopy, segmentCount: previous.transfer.position.Load() - 1}
 	if previous.transfer.destination != nil {
-		// The size of a file determines its segments. No patch of the prefix reads the padding.
-		_, _ = previous.content.WriteAt(nil, previous.transfer.size) // A memoryFile returns no error.
+		// Segment 0 is the end of a file, so content has its full size.
 		prefix.base = patch.NewPartialBase(schema, previous.source, previous.content[:previous.transfer.size])
 	}
 	if prefix.base != nil {

@@ -75,8 +75,8 @@ func NewBase(schema *protocol.Schema, hash protocol.Hash, content []byte) (*Base
 	return base, err
 }
 
-// NewPartialBase returns the base for patches to copies of the variant and size of content, whose end may be
-// missing. source is the hash of its 8-bit copy. The result supports only GetHash and ApplyPatch.
+// NewPartialBase returns the base for patches to copies of the variant and size of content, which may lack
+// segments. source is the hash of its 8-bit copy. The result supports only GetHash and ApplyPatch.
 func NewPartialBase(schema *protocol.Schema, source protocol.Hash, content []byte) *Base {
 	tensors := aggregate.ListQuantizedTensors(schema)
 	return &Base{schema: schema, hash: source, content: bytes.NewReader(content), tensors: tensors}
