@@ -8,7 +8,7 @@ import (
 )
 
 // PartialDownload keeps what one interrupted GetModel has received, so that the next call for that file continues
-// there. If that was a training copy, a call for the copy of the next round patches the same segments from that part, and
+// there. If that was a training copy, a call for the next round's copy patches the same segments from that part, and
 // the others from ModelFile.Base. The zero value is empty. It serves one call at a time.
 type PartialDownload struct {
 	// DiscardedCopy stands for the interrupted training copy if DownloadModel had no destination for it. It lets

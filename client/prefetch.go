@@ -88,7 +88,7 @@ func (d *download) runPrefetch(ctx context.Context, variant protocol.CopyVariant
 	defer cancel()
 	var pause time.Duration
 	// Units that have learned of their sample at the opening would otherwise all start at once.
-	if elapsed := period - timeLeft; elapsed.Seconds() < firstPrefetchFraction/2*period.Seconds() {
+	if elapsed := period - timeLeft; elapsed.Seconds() < firstPrefetchFraction*period.Seconds() {
 		pause = drawPrefetchOffset(period) - max(0, elapsed)
 	}
 	backoff := flow.Backoff{Min: period / minPrefetchPauseDivisor, Max: period / maxPrefetchPauseDivisor}

@@ -13,6 +13,21 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// A prefetch adds about 50 KB to a round of 2 million parameters, which is most of what it takes from the opening if
+// the copy is recent. journal/prefetch.md has the traffic and the round time for other limits.
+const (
+	// maxRecentCopyProduct limits the size of a recent copy in bytes times its age in rounds, so its patch has at
+	// most about 270 KB.
+	maxRecentCopyProduct = 24_000_000
+	// A sample above referenceSampleSize lowers that limit in proportion, because its patches share the depots' links.
+	referenceSampleSize = 2000
+)
+
+// IsRecentCopy reports whether a copy needs no prefetch for a round of sampledCount units, in which it has age rounds.
+func IsRecentCopy(age uint64, copySize int, sampledCount uint32) bool {
+	return float64(age)*float64(copySize)*max(1, float64(sampledCount)/referenceSampleSize) <= maxRecentCopyProduct
+}
+
 // CopyStorage keeps one copy. It may lose or damage it, which costs one download of a whole copy.
 type CopyStorage interface {
 	// OpenCopy returns the data of the last WriteCopy, until the caller closes closer.
@@ -29,13 +44,13 @@ type CopyCache struct {
 	// Partial holds an unfinished download. It is the default of client.ModelFile.Partial.
 	Partial client.PartialDownload
 
-	// writtenHash is that of the last WriteCopy. After its writeErr, a prefetch would only add traffic.
-	writtenHash protocol.Hash
-	writeErr    error
+	// written names the data of the last WriteCopy. After its writeErr, a prefetch would only add traffic.
+	written  client.ModelFile
+	writeErr error
 }
 
-// Prefetch updates the copy to that of the open round if the next round samples the unit for Task, and
-// otherwise does nothing. Call it once per round, within Client.RunUntilSampled. After a failure the unit still takes part.
+// Prefetch updates the copy to that of the open round if the next round samples the unit for Task, unless
+// IsRecentCopy. Call it once per round, within Client.RunUntilSampled. After a failure the unit still takes part.
 func (c *CopyCache) Prefetch(ctx context.Context) error {
 	view := c.Task.Client.GetView()
 	if name, isSampled, err := c.Task.FindNextSampledTask(ctx, view); !isSampled || name != c.Task.GetName() {
@@ -54,9 +69,9 @@ func (c *CopyCache) Prefetch(ctx context.Context) error {
 	return err
 }
 
-// SelectPrefetchFile is Task.SelectPrefetchFile for a copy that the cache lacks.
+// SelectPrefetchFile is Task.SelectPrefetchFile for a cache without that copy or a recent one.
 func (c *CopyCache) SelectPrefetchFile() (file client.ModelFile, isDue bool) {
-	if file, isDue = c.Task.SelectPrefetchFile(); !isDue || c.writeErr != nil || c.writtenHash == file.Hash {
+	if file, isDue = c.Task.SelectPrefetchFile(); !isDue || c.writeErr != nil || c.written.Hash == file.Hash {
 		return file, false
 	}
 	content, closer, err := c.getStorage().OpenCopy()
@@ -64,7 +79,10 @@ func (c *CopyCache) SelectPrefetchFile() (file client.ModelFile, isDue bool) {
 		return file, true
 	}
 	defer closer.Close()
-	return file, hashCopy(content) != file.Hash
+	hash := hashCopy(content)
+	isRecent := hash == c.written.Hash && c.written.Config == file.Config &&
+		IsRecentCopy(file.Round+1-c.written.Round, int(content.Size()), c.Task.Client.GetView().GetRound().SampledCount)
+	return file, hash != file.Hash && !isRecent
 }
 
 // LoadCopy is GetCopy and DecodeModel. It suits Scorer.LoadCopy.
@@ -97,7 +115,8 @@ func (c *CopyCache) GetCopy(ctx context.Context, file client.ModelFile, schema *
 	}
 	data, err := c.Task.GetModel(ctx, file)
 	if prefetched, isDue := c.Task.SelectPrefetchFile(); err == nil && (!isDue || prefetched.Hash != hash) {
-		c.writtenHash, c.writeErr = file.Hash, c.Storage.WriteCopy(data)
+		c.written = client.ModelFile{Hash: file.Hash, Round: file.Round, Config: file.Config}
+		c.writeErr = c.Storage.WriteCopy(data)
 	}
 	return data, err
 }

@@ -179,6 +179,6 @@ func (c *Config) DrawPastCopyIndex(unitIndex int, round uint64, copyCount int) (
 func (u *simulatedUnit) keepLastCopy(ctx context.Context) {
 	if u.unitTask != nil && u.lastCopy.Config != (protocol.Hash{}) {
 		_, _ = u.simulator.getSharedCopy(ctx, u.lastCopy)
-		u.lastCopy = client.ModelFile{Hash: u.lastCopy.Hash}
+		u.lastCopy = client.ModelFile{Hash: u.lastCopy.Hash, Round: u.lastCopy.Round}
 	}
 }

@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/training"
 )
 
 // Prefetch describes the prefetch of a unit in the round before that of its Event.
 type Prefetch struct {
 	// EndTime is when the unit held the copy of that round. It is zero if the prefetch was unfinished at the opening.
 	EndTime time.Time `json:"end_time,omitzero"`
+	// IsSkipped tells that the unit needed no prefetch, because its copy was recent.
+	IsSkipped bool `json:"skipped,omitzero"`
 	// These fields are parts of the figures of the Event.
 	ReceivedBytes   uint64 `json:"received_bytes"`
 	ConnectionCount uint64 `json:"connection_count"`
@@ -38,17 +42,20 @@ func (u *simulatedUnit) prefetchCopy(ctx context.Context) {
 	u.prefetch = Prefetch{round: file.Round + 1}
 	copyFile := view.GetTrainingFile()
 	last, hasCopy := u.findLastCopy(file.Round), u.lastCopy.Hash == copyFile.Hash
-	var next *sharedCopy
+	age := u.prefetch.round - u.lastCopy.Round
 	if len(pastCopies) > 0 {
 		index := config.DrawPastCopyIndex(u.index, u.prefetch.round, len(pastCopies))
-		last, next, hasCopy = pastCopies[max(0, index-1)], pastCopies[0], index == 0
-	} else {
-		next, _ = u.simulator.getSharedCopy(ctx, copyFile) // Without it, an unfinished prefetch is lost.
+		last, hasCopy = pastCopies[max(0, index-1)], index == 0
+		age = uint64(index) + 1
 	}
 	if !hasCopy {
-		u.partial.DiscardedCopy = next.selectBase(u, file.Variant)
-		file.Base, file.Partial = last.selectBase(u, file.Variant), &u.partial
-		if u.measurePrefetch(ctx, file) != nil {
+		taskConfig, err := u.client.GetConfig(ctx, file.Config)
+		if err != nil {
+			return
+		}
+		_, copySize, _ := aggregate.GetFileSizes(&taskConfig.Schema)
+		u.prefetch.IsSkipped = last != nil && training.IsRecentCopy(age, copySize, view.GetRound().SampledCount)
+		if u.prefetch.IsSkipped || u.downloadPrefetch(ctx, file, copyFile, last) != nil {
 			return
 		}
 	}
@@ -57,7 +64,16 @@ func (u *simulatedUnit) prefetchCopy(ctx context.Context) {
 	}
 }
 
-func (u *simulatedUnit) measurePrefetch(ctx context.Context, file client.ModelFile) error {
+// downloadPrefetch patches file, a variant of copyFile, from last, and records its cost.
+func (u *simulatedUnit) downloadPrefetch(ctx context.Context, file, copyFile client.ModelFile, last *sharedCopy) error {
+	var next *sharedCopy
+	if pastCopies := u.simulator.copies.pastCopies; len(pastCopies) > 0 {
+		next = pastCopies[0]
+	} else {
+		next, _ = u.simulator.getSharedCopy(ctx, copyFile) // Without it, an unfinished prefetch is lost.
+	}
+	u.partial.DiscardedCopy = next.selectBase(u, file.Variant)
+	file.Base, file.Partial = last.selectBase(u, file.Variant), &u.partial
 	readCounters := func() (receivedBytes, connectionCount uint64, failoverCount int) {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()

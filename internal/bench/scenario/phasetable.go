@@ -51,10 +51,15 @@ func writePhaseTable(output io.Writer, rounds []*RoundReport) {
 	writeRoundRow("whole period: MB / depot CPU s", "%.0f / %.1f", func(r *RoundReport) []any {
 		return []any{float64(r.BytesPerPeriod) / megabyte, r.DepotCPUSeconds}
 	})
-	writeRoundRow("prefetched at the opening, units", "%d of %d", func(r *RoundReport) []any {
-		return []any{r.Prefetch.FinishedCount, r.Prefetch.UnitCount}
+	writeRoundRow("units with a prefetched / recent / old copy", "%d / %d / %d", func(r *RoundReport) []any {
+		prefetch := &r.Prefetch
+		return []any{
+			prefetch.FinishedCount, prefetch.SkippedCount, prefetch.UnitCount - prefetch.FinishedCount - prefetch.SkippedCount,
+		}
 	})
-	writeRoundRow("  finished, s: 50% / 90% / last", "%v", func(r *RoundReport) []any { return []any{r.Prefetch.Finish} })
+	writeRoundRow("  prefetch finished, s: 50% / 90% / last", "%v", func(r *RoundReport) []any {
+		return []any{r.Prefetch.Finish}
+	})
 	writeRoundRow("  MB / connections / failed requests", "%.0f / %d / %d", func(r *RoundReport) []any {
 		return []any{float64(r.Prefetch.Bytes) / megabyte, r.Prefetch.ConnectionCount, r.Prefetch.FailedRequestCount}
 	})

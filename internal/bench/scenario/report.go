@@ -87,6 +87,8 @@ type CatchupReport struct {
 // and DepotCPUSeconds include them. The connections, failed requests and bytes of the units in this round do too.
 type PrefetchReport struct {
 	UnitCount int `json:"unit_count"`
+	// SkippedCount units had a copy that was too recent for a prefetch.
+	SkippedCount int `json:"skipped_count"`
 	// FinishedCount units held the previous round's copy at the opening. Finish has their times since that.
 	FinishedCount      int        `json:"finished_count"`
 	Finish             Completion `json:"finish"`

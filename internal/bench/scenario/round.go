@@ -46,7 +46,9 @@ func (r *roundRecord) addPrefetch(prefetch *fleet.Prefetch) {
 	report.Bytes += prefetch.ReceivedBytes
 	report.ConnectionCount += prefetch.ConnectionCount
 	report.FailedRequestCount += prefetch.FailoverCount
-	if openTime, _ := r.getPeriod(); !prefetch.EndTime.IsZero() {
+	if prefetch.IsSkipped {
+		report.SkippedCount++
+	} else if openTime, _ := r.getPeriod(); !prefetch.EndTime.IsZero() {
 		report.FinishedCount++
 		r.prefetchSeconds = append(r.prefetchSeconds, measureSeconds(openTime, prefetch.EndTime))
 	}

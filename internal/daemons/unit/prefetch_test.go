@@ -24,7 +24,7 @@ type downloadLog struct {
 func (u *testUnit) replaceModel(weight float32) {
 	model := mockstore.NewModel(300)
 	model.Tensors[0].Floats[0] = weight
-	u.network.ReplaceModel(model, "")
+	u.network.ReplaceModel(model, fmt.Sprintf(`{"weight": %v}`, weight)) // A copy of another config is never recent.
 }
 
 // runAnnouncedUnit runs test with a stopped unit that the next round samples, but not the open one. The copy of that

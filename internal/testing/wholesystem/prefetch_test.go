@@ -14,7 +14,8 @@ func TestUnitsPrefetchBesideThrottlingDepotsAndAFlood(t *testing.T) {
 	text := testutil.RequireValue(os.ReadFile("testdata/prefetch.toml"))
 	rounds := requireNoViolation(t, text, wholesystem.Options{}).Rounds
 	for _, round := range rounds {
-		if prefetch := round.Prefetch; prefetch.FinishedCount*100 < prefetch.UnitCount*95 || prefetch.Bytes == 0 {
+		prefetch := round.Prefetch
+		if prefetch.FinishedCount*100 < (prefetch.UnitCount-prefetch.SkippedCount)*95 || prefetch.Bytes == 0 {
 			t.Errorf("round %d has %+v, expected 95%% finished", round.Round, prefetch)
 		}
 	}
