@@ -80,7 +80,11 @@ func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) err
 		received, queue := receivedRequest{request, sender, size}, unsigned
 		switch request.Kind {
 		case notice.KindInvitation, notice.KindEarlyInvitation:
-			s.sendInvitation(socket, received, s.invitations.addRequest(received), s.metrics.invitationRequests)
+			status := notice.StatusConnect // Only TLS leads a unit from a store without a head to its successor.
+			if s.options.GetHead() != nil {
+				status = s.invitations.addRequest(received)
+			}
+			s.sendInvitation(socket, received, status, s.metrics.invitationRequests)
 			continue
 		case notice.KindAttestation:
 		case notice.KindNotice:

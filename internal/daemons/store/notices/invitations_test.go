@@ -110,3 +110,10 @@ func TestHandshakeTokenIsValidOnceAndUntilTheRoundAfterItsOwn(t *testing.T) {
 		testutil.RequireEqual(t, "results", actual, []bool{true, false, false, false, true, false})
 	})
 }
+
+func TestStoreWithoutACurrentHeadAsksForALongPoll(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		f.head.Store(nil)
+		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindInvitation)), notice.StatusConnect)
+	})
+}
