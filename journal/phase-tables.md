@@ -194,3 +194,7 @@ Three alternating runs of 4a8cef51 and 25ad2d8f on 32 AMD EPYC cores with tmpfs:
 | Its depot core-seconds per round | 272 and 276 in the first run, then 196 to 199 | 211 to 223 | 90 |
 
 Default needs a fifth less CPU time. **Reference needs about 9% more** than in the two quiet runs of 0.4.0. The [slower `int8` sums](streaming.md) explain about 3.5 of those 18 core-seconds, and the rest has not been profiled. A period of the new build moves 1.18 GB in Default and 21.3 to 21.6 GB in Reference; the old harness does not report that.
+
+## After prefetch, invitations and shorter receipts
+
+The question: prefetch lowers the link limits of National, Large and Storm below their goals. Do rounds follow, and do the prefetches themselves fit into a period beside the round and its audit? Does the Tasks workload run at its full size? One machine cannot say, for the reasons above.
