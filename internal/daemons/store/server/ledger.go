@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -29,8 +28,6 @@ type LedgerHandlers struct {
 	formatGenesisFile func() ([]byte, error)
 	extensions        *lru.Cache[extensionKey, string]
 	transitions       loadingCache[uint64, *protocol.Transition]
-	taskStates        loadingCache[taskStateKey, *protocol.State]
-	currentObjects    atomic.Pointer[currentObjects]
 	summaryPages      loadingCache[summaryPageKey, []cbor.RawMessage]
 	closings          loadingCache[uint64, ledgerdb.Closing]
 	proposals         proposalDecoder

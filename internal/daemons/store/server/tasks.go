@@ -24,55 +24,29 @@ func selectPathTask(snapshot *chain.Snapshot, request *http.Request) (*chain.Sna
 	return snapshot, err
 }
 
-type taskStateKey struct {
-	task   protocol.TaskName
-	states protocol.Hash
-}
-
-// loadTaskState returns the state of the task of parsePathTask at the served checkpoint. Only the fields of
-// the task are current.
-func (h *LedgerHandlers) loadTaskState(request *http.Request) (*protocol.State, error) {
+// loadTaskState returns the state of the task of parsePathTask at the served checkpoint.
+func (h *LedgerHandlers) loadTaskState(request *http.Request) (state *protocol.State, _ error) {
 	name, err := parsePathTask(request)
-	state := h.mirror.GetHead().GetState()
-	if err != nil {
-		return nil, err
-	} else if name == protocol.DefaultTask {
-		return state.LoadTask(name, nil)
+	if err == nil {
+		state, err = h.mirror.GetHead().GetState().LoadTask(name, h.db.GetObject)
 	}
-	task, err := h.taskStates.getValue(request.Context(), taskStateKey{name, state.Tasks.States}, protocol.MaxTaskCount,
-		func() (*protocol.State, error) { return state.LoadTask(name, h.db.GetObject) })
 	if protocol.GetErrorCode(err) == protocol.CodeNotFound {
 		err = protocol.Errorf(protocol.CodeNotYetAvailable, "the checkpoint of this store has no task %s", name)
 	}
-	return task, err
-}
-
-// currentObjects holds the hashes of the objects that describe the tasks of a state, given by states.
-type currentObjects struct {
-	states protocol.Hash
-	hashes []protocol.Hash
+	return state, err
 }
 
 // isCurrentObject reports whether a unit needs the object with hash before it can train.
 func (h *LedgerHandlers) isCurrentObject(hash protocol.Hash) bool {
 	snapshot := h.mirror.GetSnapshot()
-	state := &snapshot.State
-	if slices.Contains([]protocol.Hash{state.Config, state.Roster, state.Tasks.Directory, state.Tasks.States}, hash) {
-		return true
-	} else if !state.HasTasks() {
-		return false
+	hashes := []protocol.Hash{snapshot.State.Roster, snapshot.State.Tasks.Directory, snapshot.State.Tasks.States}
+	for _, task := range snapshot.ListTasks() {
+		hashes = append(hashes, task.State.Config)
 	}
-	current := h.currentObjects.Load()
-	if current == nil || current.states != state.Tasks.States {
-		states, err := ledgerdb.LoadObject[protocol.TaskStates](h.db, state.Tasks.States)
-		if err != nil {
-			return false
+	if snapshot.State.HasTasks() {
+		if states, err := ledgerdb.LoadObject[protocol.TaskStates](h.db, snapshot.State.Tasks.States); err == nil {
+			hashes = append(hashes, states.States...)
 		}
-		current = &currentObjects{state.Tasks.States, states.States}
-		for _, task := range snapshot.ListTasks() {
-			current.hashes = append(current.hashes, task.State.Config)
-		}
-		h.currentObjects.Store(current)
 	}
-	return slices.Contains(current.hashes, hash)
+	return slices.Contains(hashes, hash)
 }
