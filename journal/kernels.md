@@ -87,3 +87,32 @@ The pinned hashes of 600 rounds, which end with subnormal velocities, are equal 
 386, and under QEMU on arm64 and 32-bit arm. A NumPy implementation of `docs/model-formats.md` gave
 the same three hashes in 50 of 50 rounds. One trap: `127 * f32(max_float / 127)` is infinite, so the
 scale of the 8-bit copy has an upper limit.
+
+## Lanes between batches
+
+[Streaming](streaming.md) widened the lanes after each batch and copied each blob, which made `int8` 1.6 times and `2bit` 2.3 times
+slower. Its reason for dropping the lanes was the cost of `1bit/8` at 64 million parameters. That came from their layout: a blob
+touched 256 bytes of every 2 KiB. Each slice now has consecutive lanes of its own, one kernel family serves all widths, and
+the int32 totals exist only after a lane would overflow.
+
+The first version had no batch. It was as fast at 2 million parameters, and took 16 ms against 4.9 at 64 million on a busy
+machine, because each blob moved 16 MB of lanes through memory. Batches of a byte per parameter stayed, by slice, and an
+`int8` blob is a batch by itself and is not copied.
+
+Three alternating runs on an idle AMD EPYC, one core, ms per blob in a sum of 400 (`go test -bench Sum -cpu 1 ./internal/learning/aggregate`):
+
+| Encoding, parameters | Before | After | Before streaming, earlier run |
+| --- | --- | --- | --- |
+| `int8`, 2 million | 0.74, 0.78, 0.82 | 0.43, 0.39, 0.42 | 0.43 to 0.50 |
+| `2bit`, 2 million | 0.78, 0.79, 0.84 | 0.41, 0.41, 0.40 | 0.35 to 0.37 |
+| `1bit`, 2 million | 0.44, 0.44, 0.56 | 0.35, 0.38, 0.58 | 0.41 to 0.43 |
+| `1bit/8`, 2 million | 0.082, 0.073, 0.084 | 0.074, 0.075, 0.131 | 0.10 to 0.19 |
+| `1bit/8`, 64 million | 3.26, 3.36, 3.47 | 2.43, 2.45, 2.68 | 10.2 to 11.2 |
+
+`int8` runs at 4.8 GB/s, where instructions bind and not memory: eight values take about ten. That saves 2.5 core-seconds of a Reference round.
+A store also hashes each blob again when it reads it for a sum, which costs three times the addition. Carry-save adders
+and tables of subset sums were counted and not built: with multipliers of three set bits, neither needs fewer instructions.
+
+A sum now takes three bytes per parameter instead of five. `fedledger audit --round` of 144 updates at 205 million parameters, from one
+mirror, peaked at 1.56 to 1.57 GB before and at 0.99 to 1.01 GB after, in three alternating runs. From stores, the pieces of its downloads
+add to that, which was not measured.
