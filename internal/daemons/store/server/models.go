@@ -38,7 +38,7 @@ type ModelHandlers struct {
 	chains        loadingCache[protocol.Hash, protocol.SegmentChain]
 	copyFormats   loadingCache[usedCopy, copyFormat]
 	patches       patchCache
-	nextModels    modelQueue
+	nextModels    mirror.TaskMap[modelSlot]
 	proposals     proposalDecoder
 }
 

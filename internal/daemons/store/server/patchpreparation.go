@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
@@ -27,58 +28,47 @@ type nextModel struct {
 	files    *modelfiles.ModelDraft
 }
 
-// modelQueue holds the models that wait for their patches, oldest first. The zero value is ready.
-type modelQueue struct {
+// modelSlot holds the latest nextModel of a task.
+type modelSlot struct {
 	changed notify.Signal
-	mutex   sync.Mutex
-	pending []nextModel
+	latest  atomic.Pointer[nextModel]
 }
 
 // AnnounceModel reports a possible result of the round of snapshot, the view of a task. It does not block.
 func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *modelfiles.ModelDraft) {
-	defer h.nextModels.changed.Broadcast()
-	h.nextModels.mutex.Lock()
-	defer h.nextModels.mutex.Unlock()
-	h.nextModels.pending = append(h.nextModels.pending, nextModel{snapshot, files})
+	slot := h.nextModels.GetValue(snapshot.State.Task)
+	slot.latest.Store(&nextModel{snapshot, files})
+	slot.changed.Broadcast()
 }
 
 // Run prepares the latest announced model of each task, until ctx is done.
 func (h *ModelHandlers) Run(ctx context.Context) error {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	workers.Go(func() { // A store that downloads a model has announced none.
-		mirror.RestartOnChange(ctx, h.Mirror, mirror.GetRoundNumber, func(_ context.Context, opened *chain.Snapshot) {
-			for _, task := range opened.ListTasks() {
-				h.patches.retainTargets(&task.State, task.State.Round.BaseModel.Quantized)
-			}
+	var retention sync.WaitGroup
+	defer retention.Wait()
+	retention.Go(func() { // A store that downloads a model has announced none.
+		mirror.RestartForEachTask(ctx, h.Mirror, mirror.GetRoundNumber, func(_ context.Context, task *chain.Snapshot) {
+			h.patches.retainTargets(&task.State, task.State.Round.BaseModel.Quantized)
 		})
 	})
-	var announced []nextModel
-	for cancels := map[protocol.TaskName]context.CancelFunc{}; h.nextModels.changed.WaitUntil(ctx, func() bool {
-		h.nextModels.mutex.Lock()
-		defer h.nextModels.mutex.Unlock()
-		announced, h.nextModels.pending = h.nextModels.pending, nil
-		return len(announced) > 0
-	}) == nil; {
-		for _, next := range announced {
-			if cancelPrevious := cancels[next.snapshot.State.Task]; cancelPrevious != nil {
-				cancelPrevious()
+	mirror.RunForEachTask(ctx, h.Mirror, func(ctx context.Context, task protocol.TaskName) {
+		slot := h.nextModels.GetValue(task)
+		hasModel := func() bool { return slot.latest.Load() != nil }
+		for slot.changed.WaitUntil(ctx, hasModel) == nil {
+			next := slot.latest.Swap(nil)
+			delay := next.snapshot.State.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime()) - preparationLeadTime
+			leadContext, cancel := context.WithTimeout(ctx, delay)
+			if next.snapshot.Manifest != nil || slot.changed.WaitUntil(leadContext, hasModel) != nil && ctx.Err() == nil {
+				h.prepareModel(next)
 			}
-			modelContext, cancel := context.WithCancel(ctx)
-			cancels[next.snapshot.State.Task] = cancel
-			workers.Go(func() { h.prepareModel(modelContext, next) })
+			cancel()
 		}
-	}
+	})
 	return nil
 }
 
-// prepareModel computes the segment chain and the patches of next, until ctx ends.
-func (h *ModelHandlers) prepareModel(ctx context.Context, next nextModel) {
+// prepareModel computes the segment chain and the patches of next.
+func (h *ModelHandlers) prepareModel(next *nextModel) {
 	state, hashes := &next.snapshot.State, &next.files.Hashes
-	leadDelay := state.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime()) - preparationLeadTime
-	if next.snapshot.Manifest == nil && notify.WaitForDuration(ctx, leadDelay) != nil || ctx.Err() != nil {
-		return
-	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() {
