@@ -59,7 +59,7 @@ func (a *auditor) auditNextRounds(ctx context.Context) (isDone bool, err error) 
 	}
 	switch {
 	case a.nextRound > lastRound,
-		a.nextRound >= openRound && hasEnded(a.source.getTaskSpec(), a.source.view.GetState()):
+		a.nextRound >= openRound && a.source.getTaskSpec().HasEnded(a.source.view.GetState()):
 		return true, nil
 	case openRound <= a.nextRound || a.appender != nil && !a.appender.isLinked:
 		return false, a.waitForRound(ctx, max(a.nextRound, openRound))

@@ -73,7 +73,7 @@ func startWindowPrefetch(ctx context.Context, source *source, state *protocol.St
 	// Restore reports the objects that are missing or invalid.
 	directory, _ := state.LoadTaskDirectory(objects)
 	for _, spec := range cmp.Or(directory, &protocol.TaskDirectory{}).Tasks {
-		if view, err := state.LoadTask(spec.Name, objects); err == nil && !hasEnded(&spec, view) {
+		if view, err := state.LoadTask(spec.Name, objects); err == nil && !spec.HasEnded(view) {
 			if err := w.addWindow(ctx, view); err != nil {
 				return nil, err
 			}
@@ -87,11 +87,6 @@ func startWindowPrefetch(ctx context.Context, source *source, state *protocol.St
 		}
 	})
 	return w, nil
-}
-
-// hasEnded reports whether the task of spec, which has view, is removed and has recorded its last round.
-func hasEnded(spec *protocol.TaskSpec, view *protocol.State) bool {
-	return spec.Status == protocol.TaskRemoved && view.Round.Phase == protocol.PhaseIdle
 }
 
 // addWindow adds the replay window of the task that has view.

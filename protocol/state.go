@@ -28,7 +28,7 @@ type Round struct {
 	OpenTime   Timestamp `json:"open_time_ms"`
 	Deadline   Timestamp `json:"deadline_ms"`
 	Seed       Hash      `json:"seed"`
-	// SampleThreshold is the largest score of a sampled unit.
+	// SampleThreshold is at least the score of each sampled unit, and below that of the others.
 	SampleThreshold Hash        `json:"sample_threshold"`
 	SampledCount    uint32      `json:"sampled_count"`
 	BaseModel       ModelHashes `json:"base_model"`

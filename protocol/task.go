@@ -74,6 +74,11 @@ type TaskSpec struct {
 	Initial RoundModel `json:"initial"`
 }
 
+// HasEnded reports whether the task, which has view, is removed and has recorded its last round.
+func (t *TaskSpec) HasEnded(view *State) bool {
+	return t.Status == TaskRemoved && view.Round.Phase == PhaseIdle
+}
+
 // TaskDirectory is the ledger object that lists every task that a network has had. The index of a task never
 // changes, and is 0 for DefaultTask.
 type TaskDirectory struct {

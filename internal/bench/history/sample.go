@@ -2,7 +2,6 @@ package history
 
 import (
 	"crypto/sha256"
-	"maps"
 	"slices"
 )
 
@@ -21,14 +20,10 @@ func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey
 	if config == nil || units == nil {
 		return nil
 	}
-	sampleSize := int(config.Parameters.SampleSize)
 	if after.Version > 1 {
+		hasDefault := current.views[0].spec.Status == "active" && getField[uint32](after.Extension, keyIdleRounds) == 0
 		nextSeed := getField[digest](after.Extension, keyNextSeed)
-		_, remaining := c.drawTaskSamples(units.Active, nextSeed, set.NextSample, current.views)
-		if current.views[0].spec.Status != "active" || getField[uint32](after.Extension, keyIdleRounds) > 0 {
-			remaining = nil
-		}
-		_, expected := drawSample(remaining, nextSeed, sampleSize)
+		_, expected := c.drawSamples(units.Active, nextSeed, set.NextSample, current.views, hasDefault)
 		if actual := getField[digest](after.Extension, keyNextSampleThreshold); actual != expected {
 			c.reportf(RuleManifest, "round %d announces the sample threshold %x, expected %x", after.Round.Number, actual, expected)
 		}
@@ -39,10 +34,7 @@ func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey
 	} else if drawnUnits = c.decodeActiveUnits(before.Units); drawnUnits == nil {
 		return nil
 	}
-	taskSamples, remaining := c.drawTaskSamples(drawnUnits.Active, seed, set.Sample, current.views)
-	samples := map[int][]publicKey{}
-	maps.Copy(samples, taskSamples)
-	samples[0], _ = drawSample(remaining, seed, sampleSize)
+	samples, _ := c.drawSamples(drawnUnits.Active, seed, set.Sample, current.views, true)
 	for index, sample := range samples {
 		samples[index] = slices.DeleteFunc(sample, func(key publicKey) bool {
 			_, isActive := slices.BinarySearchFunc(units.Active, key, func(active unit, key publicKey) int {

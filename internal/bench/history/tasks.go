@@ -1,8 +1,10 @@
 package history
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -155,52 +157,52 @@ func (c *checker) listRounds(number uint64) (rounds []*roundHistory) {
 	return rounds
 }
 
-// drawTaskSamples returns the keys of each task in served by index, and the units that remain for the default task.
-// It checks the limits of served.
-func (c *checker) drawTaskSamples(units []unit, seed digest, served taskSample, views []*taskView,
-) (samples map[int][]publicKey, remaining []unit) {
-	if len(served.Indexes) == 0 {
-		return nil, units
+// drawSamples returns by index the keys of each task in served, and of the default task if it draws, and the threshold
+// of the latter. It checks the limits of served.
+func (c *checker) drawSamples(units []unit, seed digest, served taskSample, views []*taskView, hasDefault bool,
+) (samples map[int][]publicKey, threshold digest) {
+	samples = map[int][]publicKey{}
+	indexes := served.Indexes
+	if hasDefault && len(indexes) == 0 {
+		samples[0], threshold = drawSample(units, seed, int(c.decodeConfig(views[0].Config).Parameters.SampleSize))
+		return samples, threshold
+	} else if hasDefault {
+		indexes = append(slices.Clone(indexes), 0)
 	}
 	scores, isTaken := make([]uint64, len(units)), make([]bool, len(units))
 	for position, unit := range units {
 		score := sha256.Sum256(append(seed[:], unit.Key[:]...))
 		scores[position] = binary.BigEndian.Uint64(score[:])
 	}
-	samples = map[int][]publicKey{}
 	var limits []uint32
-	for _, index := range served.Indexes {
-		if index <= 0 || index >= len(views) || c.decodeConfig(views[index].Config) == nil {
+	for _, index := range indexes {
+		if index < 0 || index >= len(views) || c.decodeConfig(views[index].Config) == nil {
 			break
 		}
 		taskScores := map[int]uint32{}
-		var sorted []uint32
 		for _, position := range c.listEligible(units, &views[index].spec) {
 			if score := scores[position]; !isTaken[position] {
 				taskScores[position] = (uint32(score>>32) + uint32(index)*uint32(score)) / 2
-				sorted = append(sorted, taskScores[position])
 			}
 		}
-		slices.Sort(sorted)
-		limit := append(sorted, 1<<31)[min(len(sorted), int(c.decodeConfig(views[index].Config).Parameters.SampleSize))]
-		samples[index], limits = []publicKey{}, append(limits, limit)
+		sampleSize := int(c.decodeConfig(views[index].Config).Parameters.SampleSize)
+		limit := append(slices.Sorted(maps.Values(taskScores)), 1<<31)[min(len(taskScores), sampleSize)]
 		for position, score := range taskScores {
 			if score < limit {
 				samples[index], isTaken[position] = append(samples[index], units[position].Key), true
 			}
 		}
 		slices.SortFunc(samples[index], compareKeys)
-	}
-	if !slices.Equal(limits, served.Limits) {
-		c.reportf(RuleManifest, "the tasks %v have the sample limits %v, expected %v", served.Indexes, served.Limits,
-			limits)
-	}
-	for position, unit := range units {
-		if !isTaken[position] {
-			remaining = append(remaining, unit)
+		if index > 0 {
+			limits = append(limits, limit)
+		} else if limit > 0 {
+			threshold = digest(append(binary.BigEndian.AppendUint32(nil, 2*limit-1), bytes.Repeat([]byte{0xff}, 28)...))
 		}
 	}
-	return samples, remaining
+	if !slices.Equal(limits, served.Limits) {
+		c.reportf(RuleManifest, "the tasks %v have the sample limits %v, expected %v", indexes, served.Limits, limits)
+	}
+	return samples, threshold
 }
 
 // listEligible returns the positions of the units that the task of spec may sample.

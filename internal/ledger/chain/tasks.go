@@ -37,10 +37,8 @@ func (s *Snapshot) findTask(name protocol.TaskName) int {
 	return slices.IndexFunc(s.tasks, func(task *task) bool { return task.state.Task == name })
 }
 
-// hasEnded reports whether the task with index is removed and has recorded its last round.
 func (s *Snapshot) hasEnded(index int) bool {
-	return s.governed.Current.Tasks.Tasks[index].Status == protocol.TaskRemoved &&
-		s.tasks[index].state.Round.Phase == protocol.PhaseIdle
+	return s.governed.Current.Tasks.Tasks[index].HasEnded(&s.tasks[index].state)
 }
 
 // isOverdue reports whether the network has opened a later round than the one that task aggregates.

@@ -19,6 +19,8 @@ const (
 	MaxKnownSizes = MaxAttesterCount + 2
 	// MaxNoticeSize limits a notice, both compressed and not.
 	MaxNoticeSize = 15 << 10
+	// maxProofLength is the depth of a log of protocol.MaxLogSize.
+	maxProofLength = 48
 	// compressionLevel takes half the time of level 9 for 6 bytes more. Lower ones miss repeated hashes.
 	compressionLevel = 6
 	// maxPartOverhead is the most that the encoding of a Part adds to its Data.

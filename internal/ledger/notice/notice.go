@@ -3,6 +3,7 @@ package notice
 import (
 	"bytes"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
@@ -76,9 +77,14 @@ var (
 	decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 )
 
-// Compress returns n without the three hashes that Decompress computes, compressed against dictionary.
+// Compress returns n without the hashes that Decompress computes, compressed against dictionary.
 func (n Notice) Compress(dictionary Dictionary) []byte {
 	last := &n.Head.Last
+	if last.State.HasTasks() && len(n.Prefixes) > 0 {
+		n.Prefixes = slices.Clone(n.Prefixes)
+		n.markPrefixProof(true)
+		n.markHeaderProof(true)
+	}
 	n.Head.Checkpoint.Checkpoint.Root, last.Header.State = protocol.Hash{}, protocol.Hash{}
 	if len(n.Summaries) > 0 {
 		last.State.LastSummary = protocol.Hash{}
@@ -115,6 +121,10 @@ func Decompress(compressed []byte, dictionary Dictionary) (*Notice, error) {
 		last.State.LastSummary = protocol.HashValue(&n.Summaries[0])
 	}
 	last.Header.State = protocol.HashValue(&last.State)
+	if last.State.HasTasks() && len(n.Prefixes) > 0 {
+		n.markHeaderProof(false)
+		n.markPrefixProof(false)
+	}
 	n.Head.Checkpoint.Checkpoint.Root = computeRoot(last)
 	return n, nil
 }

@@ -136,7 +136,8 @@ func FuzzVerifyAttestation(f *testing.F) {
 }
 
 func FuzzDecompress(f *testing.F) {
-	ledger := newLedger(protocol.LatestVersion)
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Config: testchain.NewConfig(3)}))
+	ledger.AppendNext(ledger.SignAddTask("second", protocol.AddTask{Config: *testchain.NewConfig(3)}))
 	built, dictionary := buildNotice(ledger, appendRounds(ledger, 1), appendRounds(ledger, 1))
 	f.Add(built.Compress(dictionary))
 	f.Add(built.Compress(nil))
@@ -206,17 +207,39 @@ func BenchmarkComputeTokens(b *testing.B) {
 	}
 }
 
+// appendDitheredRound is appendRounds for one round whose models have dithered copies, which add 64 bytes.
+func appendDitheredRound(ledger *testchain.Ledger) uint64 {
+	var updates, models []protocol.Entry
+	tasks := ledger.ListTasks(protocol.PhaseOpen)
+	for _, task := range tasks {
+		updates = append(updates, task.CertifyUpdates(3)...)
+	}
+	round := ledger.AppendNext(updates...).Snapshot.State.Round.Number
+	ledger.AppendCutoff()
+	for _, task := range tasks {
+		model := testchain.DeriveTaskModel(task.Task, round)
+		model.Dithered[0], model.Dithered[1] = protocol.HashValue(model.Model), protocol.HashValue(model.Optimizer)
+		models = append(models, task.CertifyModel(model))
+	}
+	ledger.AppendNext(models...)
+	for range blocksPerRound {
+		ledger.AppendNext()
+	}
+	return uint64(len(ledger.Blocks)) - blocksPerRound/3
+}
+
 func TestNoticeOfSixteenTasksFitsOneDatagram(t *testing.T) {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 200,
 		Config: testchain.NewConfig(3)}))
 	for index := range protocol.MaxTaskCount - 1 {
 		action := protocol.AddTask{Config: *testchain.NewConfig(3), Model: testchain.DeriveModel(0)}
-		action.Config.Parameters.ReleaseInterval, action.Config.Parameters.RoundInterval = 4, uint32(index/12*3)
+		action.Config.Parameters.ReleaseInterval = 72
 		ledger.AppendNext(ledger.SignAddTask(protocol.TaskName(fmt.Sprint("task-", index)), action))
 	}
 	var sizes []int
-	for baseSize := appendRounds(ledger, 2); len(sizes) < 40; {
-		headSize := appendRounds(ledger, 1)
+	appendDitheredRound(ledger)
+	for baseSize := appendDitheredRound(ledger); len(sizes) < 200; {
+		headSize := appendDitheredRound(ledger)
 		built, dictionary := buildNotice(ledger, baseSize, headSize)
 		compressed := built.Compress(dictionary)
 		part := testutil.RequireValue(protocol.Decode[notice.Part](
@@ -230,4 +253,17 @@ func TestNoticeOfSixteenTasksFitsOneDatagram(t *testing.T) {
 	}
 	slices.Sort(sizes)
 	t.Logf("median %d bytes, at most %d", sizes[len(sizes)/2], sizes[len(sizes)-1])
+}
+
+func TestMarkersRestoreBothProofsForAllSizes(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Config: testchain.NewConfig(3)}))
+	ledger.AppendNext(ledger.SignAddTask("second", protocol.AddTask{Config: *testchain.NewConfig(3)}))
+	for range 40 {
+		headSize := ledger.AppendNext().Block.Header.Height + 1
+		for baseSize := uint64(1); baseSize <= headSize; baseSize++ {
+			built, dictionary := buildNotice(ledger, baseSize, headSize)
+			restored := testutil.RequireValue(notice.Decompress(built.Compress(dictionary), dictionary))
+			testutil.RequireEqual(t, "notice", protocol.Encode(restored), protocol.Encode(built))
+		}
+	}
 }

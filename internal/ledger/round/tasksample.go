@@ -1,6 +1,7 @@
 package round
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -70,7 +71,7 @@ type Samples struct {
 	// Keys maps the index of each drawn task to its units, in key order.
 	Keys  map[uint16][]protocol.PublicKey
 	Tasks protocol.TaskSample
-	// Threshold is the largest score in the sample of the default task, or zero.
+	// Threshold is Round.SampleThreshold of the default task.
 	Threshold protocol.Hash
 }
 
@@ -97,20 +98,18 @@ func DrawSamples(seed protocol.Hash, activeUnits []protocol.Unit, draws []Draw) 
 			}
 		}
 		limit := selectScore(scores, int(draw.SampleSize))
-		var units []protocol.Unit
 		var keys []protocol.PublicKey
 		for position, index := range candidates {
-			if draw.TaskIndex == 0 && scores[position] <= limit { // Its task score is a prefix of the full score.
-				units = append(units, activeUnits[index])
-			} else if scores[position] < limit {
+			if scores[position] < limit {
 				keys, isTaken[index] = append(keys, activeUnits[index].Key), true
 			}
 		}
-		if draw.TaskIndex == 0 {
-			keys, samples.Threshold = SelectSample(seed, units, draw.SampleSize)
-		} else {
+		if draw.TaskIndex > 0 {
 			samples.Tasks.Indexes = append(samples.Tasks.Indexes, draw.TaskIndex)
 			samples.Tasks.Limits = append(samples.Tasks.Limits, limit)
+		} else if limit > 0 { // Its task score is a prefix of the score. The constant rest compresses in a notice.
+			samples.Threshold = protocol.Hash(bytes.Repeat([]byte{0xff}, len(samples.Threshold)))
+			binary.BigEndian.PutUint32(samples.Threshold[:], 2*limit-1)
 		}
 		samples.Keys[draw.TaskIndex] = keys
 	}

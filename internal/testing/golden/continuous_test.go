@@ -3,8 +3,10 @@ package golden
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,4 +20,35 @@ func TestContinuousArchiveVerifiesAndResumes(t *testing.T) {
 	testutil.RequireNoError(t, f.runCommand("archive", "--follow", "--output", path, "--store", f.getPath("archive"), "--last-round", "28"))
 	testutil.RequireNoError(t, f.runCommand("audit", "--archive", path, "--state", f.getPath("state"), "--first-round", "9", "--last-round", "28"))
 	testutil.RequireNoError(t, f.runCommand("model", "get", "--store", path, "--round", "10", "--output", f.getPath("model")))
+}
+
+// The archive of version 5 has four tasks in its last rounds, in which "second" is idle, overdue and rolled back.
+func TestArchiveOfASecondTaskVerifies(t *testing.T) {
+	f := newFixture(t, protocol.Version5)
+	var reasons []protocol.VoidReason
+	var aggregatedCount int
+	options := audit.Options{Task: "second", IsArchive: true, OnRound: func(round audit.RoundReport) {
+		if reasons = append(reasons, round.Reason); round.Content == audit.ContentVerified && round.IncludedCount > 0 {
+			aggregatedCount++
+		}
+	}}
+	report, err := audit.Run(t.Context(), f.openClient(f.getPath("task-archive"), ""), options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "other tasks", report.OtherTasks, []protocol.TaskName{protocol.DefaultTask, "fraction"})
+	if aggregatedCount == 0 || !slices.Contains(reasons, protocol.ReasonSkipped) {
+		t.Errorf("archive has %d models and the reasons %q, expected a model and a skipped round", aggregatedCount, reasons)
+	}
+}
+
+func TestStoreServesTheRoundsOfASecondTask(t *testing.T) {
+	f := newFixture(t, protocol.Version5)
+	listener := f.openListener()
+	instance, err := f.openStore(listener)
+	testutil.RequireNoError(t, err)
+	f.startDaemon(instance.Run)
+	report, err := audit.Run(t.Context(), f.openClient("https://"+listener.Addr().String(), ""),
+		audit.Options{Task: "second", IsLedgerOnly: true})
+	if err != nil || report.RoundCount < 2 {
+		t.Errorf("audit has %d rounds and error %v, expected a skipped range and a round", report.RoundCount, err)
+	}
 }

@@ -2,7 +2,8 @@
 
 The data directories and the receipt are those after the first rounds. The network then resumes,
 trains with every encoding, releases a model, returns to it, commits every kind of proposal but
-upgrade and time-offset, corrects a rollback, and is exported as the archive.
+upgrade and time-offset, corrects a rollback, and runs four tasks. It is exported as the archive of
+the default task, and as a continuous archive of the last rounds of the task "second".
 """
 
 import json
@@ -62,15 +63,18 @@ class Network:
         self.run_command(f"key generate {name}.key")
         return self.run_command(f"key show {name}.key")
 
-    def list_rounds(self) -> list[RoundRecord]:
-        return list(json.loads(self.run_command("audit --ledger-only --json"))["rounds"])
+    def list_rounds(self, task: str = "default") -> list[RoundRecord]:
+        report = json.loads(self.run_command(f"audit --ledger-only --json --task {task}"))
+        return list(report["rounds"])
 
-    def wait_for_round(self, is_expected: Callable[[RoundRecord], bool]) -> int:
+    def wait_for_round(
+        self, is_expected: Callable[[RoundRecord], bool], task: str = "default"
+    ) -> int:
         """Returns the number of the first matching round that opens after this call."""
-        open_round = self.list_rounds()[-1]["round"] + 1
+        open_round = self.list_rounds(task)[-1]["round"] + 1
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            for record in self.list_rounds():
+            for record in self.list_rounds(task):
                 if record["round"] > open_round and is_expected(record):
                     return int(record["round"])
             time.sleep(0.2)
@@ -79,6 +83,10 @@ class Network:
 
 def is_aggregated(record: RoundRecord) -> bool:
     return bool(record["outcome"] == "aggregated")
+
+
+def is_skipped(record: RoundRecord) -> bool:
+    return bool(record["reason"] == "skipped")
 
 
 def has_too_few_updates(record: RoundRecord) -> bool:
@@ -167,9 +175,30 @@ def correct_rollback(network: Network, released_round: int) -> None:
         raise RuntimeError(f"the rollbacks after round {last_round} committed in different rounds")
 
 
+def run_tasks(network: Network) -> tuple[int, int]:
+    """Returns a range of rounds in which "second" is idle, overdue and rolled back."""
+    network.commit_proposal("parameters --round-period 3s --sample-size 1 --min-updates 1")
+    first_round = network.wait_for_round(is_skipped, "second")
+    units = json.loads((network.directory / "genesis.json").read_text())["genesis"]["units"]
+    (network.directory / "listed.csv").write_text(
+        "\n".join(["key", *(u["key"] for u in units[:4])])
+    )
+    small_sample = "--from-task second --sample-size 1 --min-updates 1"
+    network.commit_proposal("resume-task second")
+    network.commit_proposal(f"add-task listed {small_sample} --units listed.csv --round-interval 2")
+    network.commit_proposal(f"add-task fraction {small_sample} --fraction 0.9")
+    rollback_round = network.wait_for_round(is_aggregated, "second")
+    network.commit_proposal("parameters --aggregation-timeout 1ms")
+    network.commit_proposal(f"rollback {rollback_round} --task second")
+    network.wait_for_round(is_skipped, "second")  # The round before it was overdue.
+    network.commit_proposal("remove-task listed")
+    return first_round, network.wait_for_round(is_aggregated, "second")
+
+
 def commit_proposals(network: Network) -> None:
     network.wait_for_round(has_bound_exclusion)
     expire_first_round(network)
+    network.commit_proposal("pause-task second")
     write_batchnorm_model(network.directory / "batchnorm.safetensors")
     network.commit_proposal(
         "replace-model batchnorm.safetensors --freeze '*frozen*' --l2-bound 1,0.5,8 "
@@ -199,8 +228,8 @@ def record_network(network: Network, output_directory: Path) -> None:
     trainer = shlex.join([sys.executable, str(Path(__file__).resolve().with_name("trainer.py"))])
     network.run_command(
         "devnet --directory . --rounds 2 --simulated-units 3 --compromised-units 1 --dropout 0 "
-        f"--unit-processes 3 --sample-size 4 --min-updates 2 --period {PERIOD_SECONDS}s "
-        f"--encoding 1bit/8 --trainer {shlex.quote(trainer)}"
+        f"--unit-processes 3 --sample-size 3 --min-updates 1 --period {PERIOD_SECONDS}s "
+        f"--tasks second --encoding 1bit/8 --trainer {shlex.quote(trainer)}"
     )
     copy_data_directories(network, output_directory)
     time.sleep(3 * PERIOD_SECONDS)  # The outage makes the ledger skip round numbers.
@@ -210,7 +239,13 @@ def record_network(network: Network, output_directory: Path) -> None:
             assert devnet.stdout is not None
             next(line for line in devnet.stdout if line.startswith("round"))
             commit_proposals(network)
-            network.run_command(f"archive --output {shlex.quote(str(output_directory))}/archive")
+            first_round, last_round = run_tasks(network)
+            output = shlex.quote(str(output_directory))
+            network.run_command(f"archive --output {output}/archive")
+            network.run_command(
+                f"archive --task second --follow --first-round {first_round} "
+                f"--last-round {last_round} --output {output}/task-archive"
+            )
         finally:
             devnet.terminate()
 

@@ -1,6 +1,6 @@
 """The sections "Sample" and "Samples of tasks" of protocol.md."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from fedledger_audit.errors import require
@@ -49,11 +49,11 @@ def compute_task_score(score: bytes, index: int) -> int:
     return (int.from_bytes(score[:4]) + index * int.from_bytes(score[4:8])) % 2**32 // 2
 
 
-def draw_samples(seed: bytes, units: UnitRegistry, draws: Iterable[Draw]) -> Samples:
+def draw_samples(seed: bytes, units: UnitRegistry, draws: Sequence[Draw]) -> Samples:
     scores = {unit.key: hash_bytes(seed + unit.key) for unit in units.active}
     samples = Samples()
     for draw in sorted(draws, key=Draw.get_rank):
-        if draw.index == 0:
+        if draw.index == 0 and len(draws) == 1:
             drawn = set(sorted(scores, key=scores.__getitem__)[: draw.size])
             samples.threshold = max((scores[key] for key in drawn), default=ZERO)
         else:
@@ -62,7 +62,10 @@ def draw_samples(seed: bytes, units: UnitRegistry, draws: Iterable[Draw]) -> Sam
             limit = [*sorted(task_scores.values())[draw.size :], TASK_SCORE_LIMIT][0]
             drawn = {key for key, score in task_scores.items() if score < limit}
             previous = samples.tasks
-            samples.tasks = TaskSample((*previous.indexes, draw.index), (*previous.limits, limit))
+            if draw.index:
+                samples.tasks = TaskSample((*previous.indexes, draw.index), (*previous.limits, limit))
+            elif limit:
+                samples.threshold = (limit * 2**225 - 1).to_bytes(32)
         samples.keys[draw.index] = drawn
         for key in drawn:
             del scores[key]
