@@ -78,11 +78,6 @@ type UnitReportExtension struct {
 	MonthlyByteLimit uint64 `cbor:"4,keyasint,omitempty" json:"monthly_byte_limit,omitempty"`
 }
 
-// HasTask reports whether the unit has a trainer for the task with name itself.
-func (r *UnitReportExtension) HasTask(name TaskName) bool {
-	return name == DefaultTask || slices.Contains(strings.Fields(r.Tasks), string(name))
-}
-
 // SignedUnitReport is a report with the signature of its unit.
 type SignedUnitReport struct {
 	_         struct{} `cbor:",toarray"`

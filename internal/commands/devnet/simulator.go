@@ -92,13 +92,7 @@ func RunSimulator(ctx context.Context, directory string, shard Shard, output, lo
 	}
 	s.sendMessage(simulatorMessage{})
 	err = FollowRounds(ctx, s.watcher, func(result *client.SyncResult) (bool, error) {
-		state, objects := result.View.GetState(), map[protocol.Hash][]byte{}
-		source := func(hash protocol.Hash) (_ []byte, err error) {
-			if objects[hash] == nil {
-				objects[hash], err = s.watcher.GetObject(ctx, hash)
-			}
-			return objects[hash], err
-		}
+		state, source := result.View.GetState(), protocol.CacheObjects(s.watcher.NewObjectSource(ctx))
 		for _, unit := range units { // After a failure, the unit is not sampled.
 			var current, next sample
 			current.task, current.isSampled, _ = state.FindSampledTask(unit.key.GetPublicKey(), source)

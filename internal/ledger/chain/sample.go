@@ -162,14 +162,8 @@ func (s *Snapshot) FindSampledTask(unit protocol.PublicKey) (name protocol.TaskN
 func (s *Snapshot) FindNextSampledTask(unit protocol.PublicKey) (name protocol.TaskName, isSampled bool) {
 	// FindTask returns only the errors of its callback.
 	index, _ := s.State.Tasks.NextSample.FindTask(s.State.NextSeed, unit, func(index int) (bool, error) {
-		return index < len(s.tasks) && s.isEligible(index, unit), nil
+		specs := s.governed.Current.Tasks.Tasks
+		return index < len(specs) && specs[index].ContainsUnit(unit, s.governed.GetTask(index).Keys), nil
 	})
 	return s.tasks[index].state.Task, index > 0 || s.State.IsSampledNext(unit)
-}
-
-// IsEligible reports whether the task of s may sample unit.
-func (s *Snapshot) IsEligible(unit protocol.PublicKey) bool { return s.isEligible(s.taskIndex, unit) }
-
-func (s *Snapshot) isEligible(index int, unit protocol.PublicKey) bool {
-	return s.governed.Current.Tasks.Tasks[index].ContainsUnit(unit, s.governed.GetTask(index).Keys)
 }

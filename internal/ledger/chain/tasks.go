@@ -95,9 +95,6 @@ func (s *Snapshot) GetTaskSpec() *protocol.TaskSpec {
 	return &s.governed.Current.Tasks.Tasks[s.taskIndex]
 }
 
-// GetNextTaskDirectory returns the directory that the next round will use.
-func (s *Snapshot) GetNextTaskDirectory() *protocol.TaskDirectory { return s.governed.Next.Tasks }
-
 // ListAddedTasks returns the config and the model of each task that starts when the next round opens.
 func (s *Snapshot) ListAddedTasks() (added []*protocol.AddTask) {
 	for index, specs := len(s.tasks), s.governed.Next.Tasks.Tasks; index < len(specs); index++ {
@@ -105,16 +102,6 @@ func (s *Snapshot) ListAddedTasks() (added []*protocol.AddTask) {
 			Model: specs[index].Initial.Model})
 	}
 	return added
-}
-
-// ListManifests returns the manifests of all tasks in the network's current round. It is empty until the cutoff.
-func (s *Snapshot) ListManifests() (manifests []*protocol.Manifest) {
-	for _, task := range s.tasks {
-		if task.manifest != nil && !task.isOverdue(&s.GetRoot().State.Round) {
-			manifests = append(manifests, task.manifest)
-		}
-	}
-	return manifests
 }
 
 // SelectTask returns the effect of the block on the task with name, or nil if there is none. r is that of the root.

@@ -157,7 +157,7 @@ func TestRoundIntervalPauseAndRemoval(t *testing.T) {
 	testutil.RequireEqual(t, "round and first retained round",
 		[]uint64{removed.Round.Number, removed.BlobsRetainedFrom}, []uint64{5, 5})
 	ledger.AppendNext(ledger.SignAddTask("c", newAddTask(5, halfOfBuckets)))
-	testutil.RequireEqual(t, "first bucket", ledger.GetView().GetNextTaskDirectory().Tasks[3].FirstBucket,
+	testutil.RequireEqual(t, "first bucket", ledger.GetView().GetNextSettings().Tasks.Tasks[3].FirstBucket,
 		uint32(halfOfBuckets))
 }
 
@@ -262,7 +262,8 @@ func checkLightClientView(t *testing.T, ledger *testchain.Ledger, result *chain.
 			continue
 		}
 		for _, key := range view.Sample {
-			if other, isTaken := sampledTasks[key]; isTaken || !view.IsEligible(key) {
+			isEligible := testutil.RequireValue(view.GetTaskSpec().IsEligible(key, ledger.GetObject))
+			if other, isTaken := sampledTasks[key]; isTaken || !isEligible {
 				t.Fatalf("task %s samples unit %s, which is not eligible or is sampled by %s", loaded.Task, key, other)
 			}
 			sampledTasks[key] = loaded.Task

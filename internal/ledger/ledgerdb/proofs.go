@@ -77,14 +77,18 @@ func (db *DB) FindClosing(round uint64, state *protocol.State) (closing Closing,
 	if round == 0 {
 		return closing, nil
 	}
-	record, manifests, err := db.loadClosing(round, state)
-	if err != nil {
-		return closing, err
+	record, err := db.loadClosingRecord(round, state)
+	if err != nil || record.IsSkipped {
+		return Closing{Height: record.Height}, err
+	}
+	manifests := make([]*protocol.Manifest, len(record.Manifests))
+	for index, hash := range record.Manifests {
+		if manifests[index], err = LoadObject[protocol.Manifest](db, hash); err != nil {
+			return closing, err
+		}
+		record.Height = manifests[index].CutoffHeight
 	}
 	closing.Height = record.Height
-	if record.IsSkipped {
-		return closing, nil
-	}
 	header, err := db.GetHeader(closing.Height)
 	if err == nil && header.Version >= protocol.Version4 {
 		closing.Gaps = checkpoint.NewGapTree(manifests...)
@@ -92,52 +96,31 @@ func (db *DB) FindClosing(round uint64, state *protocol.State) (closing Closing,
 	return closing, err
 }
 
-// ListManifests returns the manifests of all tasks in a closed round. It fails instead of omitting one, because
-// stores delete the blobs that no manifest lists.
-func (db *DB) ListManifests(round uint64) ([]*protocol.Manifest, error) {
-	_, state, err := db.GetHeaderAndState(db.GetSize() - 1)
-	if err != nil {
-		return nil, err
-	} else if !state.Round.IsClosed(round) {
-		return nil, describeNotFound(pebble.ErrNotFound, "manifests of round %d", round)
-	}
-	_, manifests, err := db.loadClosing(round, state)
-	return manifests, err
-}
-
-func (db *DB) loadClosing(round uint64, state *protocol.State,
-) (record *closingRecord, manifests []*protocol.Manifest, err error) {
+// loadClosingRecord derives a record that indexClosing omits from the default task. It may then lack its Height.
+func (db *DB) loadClosingRecord(round uint64, state *protocol.State) (record closingRecord, _ error) {
 	isInGap := db.watchRoundInGap(round)
 	_, upper := tableClosing.getBounds()
-	err = db.scanForward(tableClosing.buildKey(nil, round), upper, 1, func(_, data []byte) (err error) {
-		record, err = decodeStored[closingRecord](data)
+	var stored *closingRecord
+	err := db.scanForward(tableClosing.buildKey(nil, round), upper, 1, func(_, data []byte) (err error) {
+		stored, err = decodeStored[closingRecord](data)
 		return err
 	})
 	switch {
 	case err != nil:
-		return nil, nil, err
-	case record != nil && record.FirstRound <= round:
+		return record, err
+	case stored != nil && stored.FirstRound <= round:
+		return *stored, nil
 	case state.HasTasks() && isInGap():
-		return nil, nil, fmt.Errorf("manifests of round %d: %w", round, ErrIncomplete)
+		return record, fmt.Errorf("closing of round %d: %w", round, ErrIncomplete)
 	case round == state.Round.Number:
-		record = &closingRecord{Manifests: []protocol.Hash{state.Round.Manifest}}
-	default:
-		summary, err := db.FindSummary(round)
-		if err != nil {
-			return nil, nil, err
-		} else if summary.Reason == protocol.ReasonSkipped {
-			return &closingRecord{Height: summary.Height, IsSkipped: true}, nil, nil
-		}
-		record = &closingRecord{Manifests: []protocol.Hash{summary.Manifest}}
+		return closingRecord{Manifests: []protocol.Hash{state.Round.Manifest}}, nil
 	}
-	for _, hash := range record.Manifests {
-		manifest, err := LoadObject[protocol.Manifest](db, hash)
-		if err != nil {
-			return nil, nil, err
-		}
-		manifests, record.Height = append(manifests, manifest), manifest.CutoffHeight
+	summary, err := db.FindSummary(round)
+	if err != nil {
+		return record, err
 	}
-	return record, manifests, nil
+	isSkipped := summary.Reason == protocol.ReasonSkipped
+	return closingRecord{Height: summary.Height, IsSkipped: isSkipped, Manifests: []protocol.Hash{summary.Manifest}}, nil
 }
 
 // entryTree is a block with the Merkle tree of its entries.

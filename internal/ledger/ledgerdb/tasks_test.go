@@ -2,10 +2,8 @@ package ledgerdb
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -14,30 +12,22 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// checkClosedRounds requires that db lists all manifests of each closed round and proves each absence, or has a gap.
+// checkClosedRounds requires that db proves an absence from all manifests of each closed round, or has a gap.
 func checkClosedRounds(t *testing.T, db *DB, ledger *testchain.Ledger) {
 	t.Helper()
 	state, size := &ledger.Chain.GetSnapshot().State, db.GetSize()
 	for round := uint64(1); round < state.Round.Number; round++ {
-		var expected []*protocol.Manifest
-		if height := slices.IndexFunc(ledger.Results, func(result *chain.Result) bool {
-			return result.HasClosedRound && result.Snapshot.State.ClosedRound == round
-		}); height >= 0 {
-			expected = ledger.Results[height].Manifests
-		}
-		manifests, err := db.ListManifests(round)
+		closing, err := db.FindClosing(round, state)
 		if errors.Is(err, ErrIncomplete) && db.GetGap() != nil && round < db.GetGap().EndRound {
 			continue
 		}
-		requireEncoding(t, manifests, err, expected)
-		closing, unit := testutil.RequireValue(db.FindClosing(round, state)), protocol.PublicKey{1}
+		testutil.RequireNoError(t, err)
+		unit := protocol.PublicKey{1}
 		proof := testutil.RequireValue(checkpoint.ProveAbsence(ledger.GetHeaderProof(closing.Height, size),
 			closing.Gaps, unit))
 		isProven := testutil.RequireValue(checkpoint.VerifyAbsence(proof, round, unit, ledger.Log.GetCheckpoint()))
 		testutil.RequireEqual(t, "absence is proven", isProven, true)
 	}
-	_, err := db.ListManifests(state.Round.Number)
-	testchain.RequireCode(t, err, protocol.CodeNotFound)
 }
 
 func TestReadsOfTasksAreCompleteOrFail(t *testing.T) {
