@@ -20,7 +20,9 @@ def test_each_round_verifies_alone_and_in_sequence(run_audit: RunAudit) -> None:
     assert {r["task"] for r in report["rounds"]} == {"second"}
     assert {r["content"] for r in report["rounds"]} == {"verified", "none"}
     for expected in report["rounds"]:
-        assert run_audit("--task", "second", "--round", expected["round"])[1]["rounds"] == [expected]
+        assert run_audit("--task", "second", "--round", expected["round"])[1]["rounds"] == [
+            expected
+        ]
 
 
 @pytest.mark.parametrize("flags", [(), ("--task", "fraction"), ("--task", "unknown")])

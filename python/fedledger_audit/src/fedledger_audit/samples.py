@@ -63,7 +63,9 @@ def draw_samples(seed: bytes, units: UnitRegistry, draws: Sequence[Draw]) -> Sam
             drawn = {key for key, score in task_scores.items() if score < limit}
             previous = samples.tasks
             if draw.index:
-                samples.tasks = TaskSample((*previous.indexes, draw.index), (*previous.limits, limit))
+                samples.tasks = TaskSample(
+                    (*previous.indexes, draw.index), (*previous.limits, limit)
+                )
             elif limit:
                 samples.threshold = (limit * 2**225 - 1).to_bytes(32)
         samples.keys[draw.index] = drawn
