@@ -28,7 +28,8 @@ func ParseTaskName(text string) (TaskName, error) {
 		return DefaultTask, nil
 	case !taskNamePattern.MatchString(text):
 		return "", Errorf(CodeInvalidValue,
-			"task name is %.64q, expected 1 to 32 of a-z, 0-9, '-' and '_', with a letter or digit first", text)
+			"task name is %.64q, expected 1 to 32 lower-case letters, digits, '-' or '_', "+
+				"with a letter or digit first", text)
 	default:
 		return TaskName(text), nil
 	}
