@@ -114,7 +114,7 @@ The same workload in `wholesystem`, with 0.1% loss and a period of 100 s, strand
 ## One way to ask several depots
 
 `hedge.Quorum` replaces the goroutines, timers and counts of heads, attestations, check-ins, reports, broadcasts, the
-ledger sync, repair's queries and the sums of siblings. It saved 25 lines: most of each copy was policy, which remains as
+ledger sync, repair's queries and the sums of siblings. It saved about 20 lines: most of each copy was policy, which remains as
 callbacks. Long polls and `hedge.Run` stay apart, because they repeat their requests.
 
 ## Check-ins without datagrams
