@@ -120,9 +120,8 @@ type Client struct {
 	// isCheckInClockProvisional tells that checkInClock has started from a head of unknown age instead.
 	isCheckInClockProvisional atomic.Bool
 
-	// tokens belongs to the latest sample for which the unit has needed any.
-	tokens       atomic.Pointer[tokenSource]
-	openingPolls atomic.Pointer[pollSet]
+	handshakeCounts handshakeCounts
+	openingPolls    atomic.Pointer[pollSet]
 	// deferralPauseEnd is nil until a unit has yielded to others for too long.
 	deferralPauseEnd atomic.Pointer[time.Time]
 	// The rates are results of flow.Race.GetRate.

@@ -76,8 +76,8 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	} else if d.prefetchRound > 0 {
 		config = c.getPrefetchRaceConfig()
 	}
-	if d.urgentRound > 0 {
-		ctx = c.attachTokens(ctx)
+	if view := c.GetView(); d.urgentRound > 0 && view != nil {
+		ctx = c.attachTokens(ctx, view.GetNetworkRound().Seed)
 	}
 	race := flow.NewRace(c.GetCommittee(), config)
 	var isExpiryClaimed atomic.Bool

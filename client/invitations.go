@@ -18,54 +18,30 @@ import (
 // it. Its primary store does so shortly before the opening. The others do so once they have served their own units,
 // so idle depots take over the units of a slow or hostile one, and no timer has to guess which it is.
 
-// tokenSource holds the tokens of a unit for one sample. It is safe for concurrent use.
-type tokenSource struct {
-	client *Client
-	seed   protocol.Hash
-
-	mutex sync.Mutex
-	// byStoreKey holds nil for an unusable key. usedCounts counts the handshake tokens that have been sent.
-	byStoreKey map[protocol.PublicKey]*notice.Tokens
-	usedCounts map[protocol.PublicKey]int
+// handshakeCounts holds, for each store key, the number of tokens of the sample of seed that the unit has sent.
+type handshakeCounts struct {
+	mutex      sync.Mutex
+	seed       protocol.Hash
+	byStoreKey map[protocol.PublicKey]int
 }
 
-func (c *Client) getTokens(seed protocol.Hash) *tokenSource {
-	tokens := c.tokens.Load()
-	if tokens == nil || tokens.seed != seed {
-		tokens = &tokenSource{
-			client: c, seed: seed,
-			byStoreKey: map[protocol.PublicKey]*notice.Tokens{}, usedCounts: map[protocol.PublicKey]int{},
+// attachTokens returns the context for the requests of the unit in the sample of seed.
+func (c *Client) attachTokens(ctx context.Context, seed protocol.Hash) context.Context {
+	if c.unitKey == nil {
+		return ctx
+	}
+	return transport.WithTokens(ctx, func(storeKey protocol.PublicKey) (transport.Token, bool) {
+		tokens, counts := notice.ComputeTokens(c.network.ID, c.unitKey, storeKey, seed), &c.handshakeCounts
+		counts.mutex.Lock()
+		defer counts.mutex.Unlock()
+		if counts.seed != seed || counts.byStoreKey == nil {
+			counts.seed, counts.byStoreKey = seed, map[protocol.PublicKey]int{}
 		}
-		c.tokens.Store(tokens)
-	}
-	return tokens
-}
-
-// attachTokens returns the context for the transfers of the open round.
-func (c *Client) attachTokens(ctx context.Context) context.Context {
-	if view := c.GetView(); c.unitKey != nil && view != nil {
-		return transport.WithTokens(ctx, c.getTokens(view.GetRound().Seed).takeHandshakeToken)
-	}
-	return ctx
-}
-
-func (s *tokenSource) getStoreTokens(storeKey protocol.PublicKey) *notice.Tokens {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.byStoreKey[storeKey] == nil {
-		s.byStoreKey[storeKey] = notice.ComputeTokens(s.client.network.ID, s.client.unitKey, storeKey, s.seed)
-	}
-	return s.byStoreKey[storeKey]
-}
-
-func (s *tokenSource) takeHandshakeToken(storeKey protocol.PublicKey) (transport.Token, bool) {
-	tokens := s.getStoreTokens(storeKey)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.usedCounts[storeKey]++; tokens == nil || s.usedCounts[storeKey] > len(tokens.Handshakes) {
-		return transport.Token{}, false
-	}
-	return tokens.Handshakes[s.usedCounts[storeKey]-1], true
+		if counts.byStoreKey[storeKey]++; tokens == nil || counts.byStoreKey[storeKey] > len(tokens.Handshakes) {
+			return transport.Token{}, false
+		}
+		return tokens.Handshakes[counts.byStoreKey[storeKey]-1], true
+	})
 }
 
 func (s *pollSet) isDecided() bool {
@@ -81,7 +57,7 @@ func (s *pollSet) isDecided() bool {
 // TLS leads to a long poll, which alone can count against the store. Release 0.4.0 answers no datagram.
 func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, error) {
 	c := s.client
-	if s.tokens == nil {
+	if s.seed == (protocol.Hash{}) {
 		return c.pollSource(ctx, poll.source, s.afterRound)
 	}
 	status, err := s.waitForInvitation(ctx, poll.source, poll.isPrimary)
@@ -99,7 +75,7 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, erro
 	if status == notice.StatusOpened && s.isDecided() {
 		return nil, nil
 	}
-	return c.pollSource(transport.WithTokens(ctx, s.tokens.takeHandshakeToken), poll.source, s.afterRound)
+	return c.pollSource(c.attachTokens(ctx, s.seed), poll.source, s.afterRound)
 }
 
 var errNoDatagrams = errors.New("client sends no datagram to this source")
@@ -109,7 +85,8 @@ var errNoDatagrams = errors.New("client sends no datagram to this source")
 func (s *pollSet) waitForInvitation(ctx context.Context, store source, isPrimary bool,
 ) (notice.InvitationStatus, error) {
 	c := s.client
-	if len(c.listRoutes([]source{store}, routeDatagram)) == 0 || s.tokens.getStoreTokens(store.target.Key) == nil {
+	tokens := notice.ComputeTokens(c.network.ID, c.unitKey, store.target.Key, s.seed)
+	if tokens == nil || len(c.listRoutes([]source{store}, routeDatagram)) == 0 {
 		return 0, errNoDatagrams
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -128,7 +105,7 @@ func (s *pollSet) waitForInvitation(ctx context.Context, store source, isPrimary
 		// That follows the prefetches, and leaves a carrier no time to drop the connection.
 		schedule.connectionDelay = schedule.dueDelay - timeout/2 - rand.N(3*timeout/2)
 	}
-	request := &notice.Request{Nonce: s.tokens.getStoreTokens(store.target.Key).Invitation}
+	request := &notice.Request{Nonce: tokens.Invitation}
 	for startTime := time.Now(); ; {
 		var timeout time.Duration
 		request.Kind, timeout = schedule.planRequest(time.Since(startTime))

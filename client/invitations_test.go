@@ -156,3 +156,18 @@ func TestDownloadOpensNoConnectionToADepotThatHasNotInvitedTheUnit(t *testing.T)
 			[]int64{waitingCount.Load(), u.countHandshakes(1), u.handshakeCounts[3].Load()}, []int64{0, 1, 1})
 	})
 }
+
+func TestUploadAfterMinutesOfTrainingHasAnotherValidToken(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		for _, store := range u.network.Stores[1:] {
+			store.SetDatagramFault(repeatStatus(notice.StatusQueued, 1))
+		}
+		u.waitForOpening(t, u.GetTimeLeft())
+		testutil.RequireValue(u.GetModel(t.Context(), u.GetView().GetTrainingFile()))
+		time.Sleep(period / 2)
+		update, _ := newUpdate(u.network, u.network.UnitKeys[0], 1)
+		testutil.RequireValue(u.Submit(t.Context(), u.network.UnitKeys[0], update))
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 2)
+		testutil.RequireEqual(t, "redeemed tokens", u.network.Stores[0].TokenCount.Load(), 2)
+	})
+}

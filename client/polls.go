@@ -51,8 +51,9 @@ type pollSet struct {
 	hedgeInterval time.Duration
 	// isFailover is that of the next poll.
 	isFailover bool
-	// tokens is nil unless the unit is in the next sample. hasQueuedRequest tells that a store has confirmed one.
-	tokens           *tokenSource
+	// seed is that of the next sample, or zero if that lacks the unit.
+	seed protocol.Hash
+	// hasQueuedRequest tells that a store has confirmed a request for an invitation.
 	hasQueuedRequest atomic.Bool
 }
 
@@ -72,7 +73,7 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	set.stop = stop
 	isSampledNext := c.isSampledNext()
 	if isSampledNext {
-		set.tokens = c.getTokens(c.GetView().GetState().NextSeed)
+		set.seed = c.GetView().Head.Last.State.NextSeed
 	}
 	keepPolls := context.AfterFunc(ctx, stop)
 	head := set.waitForHead(pollContext, isSampledNext)

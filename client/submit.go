@@ -74,7 +74,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	if update.Size <= 0 {
 		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "update has %d bytes", update.Size)
 	}
-	_, err := c.requireView(ctx)
+	view, err := c.requireView(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
 	config := c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))
 	config.SufficientRate = min(config.SufficientRate, flow.SufficientUploadRate)
-	return s.run(c.attachTokens(ctx), flow.NewRace(c.GetCommittee(), config))
+	return s.run(c.attachTokens(ctx, view.GetNetworkRound().Seed), flow.NewRace(c.GetCommittee(), config))
 }
 
 // WaitForOutcome is Submit for a round that is closed in the view, and needs no update. It returns the receipt

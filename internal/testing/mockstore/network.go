@@ -8,7 +8,6 @@ package mockstore
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -146,7 +145,9 @@ func (n *Network) startStore(scope Scope, listener *socket, key *protocol.Privat
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, PlainPaths: httpapi.PlainPaths, Logger: slog.New(slog.DiscardHandler)}))
+		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{
+			Handler: store, Key: key, PlainPaths: httpapi.PlainPaths, RedeemToken: store.redeemToken,
+		}))
 	})
 	store.Stop = func() {
 		store.stopNotices()

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -85,6 +86,14 @@ func (s *Store) stopNotices() bool {
 		(*end)()
 	}
 	return end != nil
+}
+
+func (s *Store) redeemToken(token transport.Token) bool {
+	isValid := s.notices.Load().RedeemToken(token)
+	if isValid {
+		s.TokenCount.Add(1)
+	}
+	return isValid
 }
 
 func (s *Store) serveNotice(writer http.ResponseWriter, request *http.Request) error {

@@ -26,6 +26,8 @@ type Store struct {
 	RequestCount atomic.Int64
 	// DatagramCount counts the datagrams that the honest service has answered.
 	DatagramCount atomic.Int64
+	// TokenCount counts the handshakes with a valid token.
+	TokenCount atomic.Int64
 
 	socket     *socket
 	key        protocol.PublicKey
