@@ -61,7 +61,7 @@ without datagrams for the wait. Computation takes no time there, so these show o
 | Storm at a thirtieth: 1,000 sampled, 33 Mbit/s, two hostile | 15.3, 15.7; 8.0 | 13.2, 13.8, 14.1; 5.9 | 14.9, 15.8; 6.5 |
 | Links of 20 to 200 Mbit/s, 1,000 sampled; one round | 5.2; 4.8 | 4.9; 3.3 | |
 
-A prefetch is 0.6 connections of the first row. In the second row the honest links are busy throughout, and a sixth
+The connections include the prefetch. In the second row the honest links are busy throughout, and a sixth
 of their bytes are the published model and the audit, which did not shrink with the links.
 
 **Parked polls are deleted.** They left `net/http` and had their own response writer. With 2,000 polls in one
