@@ -27,9 +27,11 @@ const (
 
 // Explanation states, from verified data, why an update was or was not counted.
 type Explanation struct {
-	Round  uint64             `json:"round"`
-	Unit   protocol.PublicKey `json:"unit"`
-	Status UpdateStatus       `json:"status"`
+	Round uint64             `json:"round"`
+	Unit  protocol.PublicKey `json:"unit"`
+	// Task is the one that sampled the unit, or else "default".
+	Task   protocol.TaskName `json:"task,omitempty"`
+	Status UpdateStatus      `json:"status"`
 	// Reason is one sentence with the relevant values.
 	Reason string `json:"reason"`
 	// Update and Exclusion are the unit's records in the manifest, if any.
@@ -43,7 +45,7 @@ func (t *Task) ExplainUpdate(ctx context.Context, round uint64, unit protocol.Pu
 	if err != nil {
 		return nil, err
 	}
-	e := &Explanation{Round: round, Unit: unit}
+	e := &Explanation{Round: round, Unit: unit, Task: t.name}
 	if manifest == nil {
 		e.Status, e.Reason = StatusRoundSkipped, "the round number was skipped, so no unit was sampled"
 		return e, nil

@@ -50,6 +50,11 @@ func (c *Client) FindNextSampledTask(ctx context.Context, view *View) (name prot
 	return c.findTask(&view.Head.Last.State, (*protocol.State).FindNextSampledTask, c.NewObjectSource(ctx))
 }
 
+// IsEligible reports whether task, of the directory of view, may sample the unit of Options.UnitKey, which must be set.
+func (c *Client) IsEligible(ctx context.Context, view *View, task *protocol.TaskSpec) (bool, error) {
+	return task.IsEligible(c.unitKey.GetPublicKey(), c.eligibility.newSource(&view.Head.Last.State, c.NewObjectSource(ctx)))
+}
+
 // sampleSearch is the method of a state for its current or its next sample.
 type sampleSearch func(*protocol.State, protocol.PublicKey, protocol.ObjectSource) (protocol.TaskName, bool, error)
 

@@ -101,6 +101,17 @@ func (d *TaskDirectory) FindTask(name TaskName) (index int, err error) {
 	return index, err
 }
 
+// FindTrainerTask returns the task whose trainer and data a unit uses for the task with name: the first in its chain of
+// sources that is one of configuredNames, or else the last, which may be DefaultTask.
+func (d *TaskDirectory) FindTrainerTask(name TaskName, configuredNames []TaskName) TaskName {
+	for _, task := range slices.Backward(d.Tasks) { // A source precedes its tasks.
+		if task.Name == name && task.Source != nil && !slices.Contains(configuredNames, name) {
+			name = *task.Source
+		}
+	}
+	return name
+}
+
 // ListLiveTasks returns the names of the tasks that are not removed.
 func (d *TaskDirectory) ListLiveTasks() (names []TaskName) {
 	for index := range d.Tasks {

@@ -101,8 +101,12 @@ func runUnit() error {
 			return err
 		}
 		round = result.View.GetRound().Number
+		view, err := u.copies.Task.LoadView(ctx, result.View)
+		if err != nil {
+			return err
+		}
 		for _, runStep := range []func(context.Context, *client.View) error{u.submitUpdate, u.scoreCandidate, u.installRelease} {
-			if err := runStep(ctx, result.View); err != nil {
+			if err := runStep(ctx, view); err != nil {
 				log.Printf("round %d: %v", round, err)
 			}
 		}
@@ -117,8 +121,9 @@ func runUnit() error {
 
 func (u *unit) submitUpdate(ctx context.Context, view *client.View) error {
 	round, networkID := view.GetRound(), u.client.GetNetwork().ID
-	if !round.IsSampled(u.key.GetPublicKey()) {
-		return nil
+	// This unit has a trainer only for the task "default", and a round samples a unit for at most one task.
+	if task, isSampled, err := u.client.FindSampledTask(ctx, view); !isSampled || task != protocol.DefaultTask {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft())
 	defer cancel()

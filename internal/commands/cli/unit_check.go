@@ -36,8 +36,10 @@ type checkResult struct {
 type unitChecker struct {
 	settings    *config.Unit
 	environment daemon.Environment
-	client      *client.Client
+	client      *client.Task
 	key         protocol.PublicKey
+	// isExperiment tells that the task has the trainer of its source, and so installs no model.
+	isExperiment bool
 	// source is nil if the unit reads no sensor file.
 	source *privacy.LogSource
 	// trainerSource is source, or a generated series if a trainer command would get unlogged noisy counts.
@@ -50,7 +52,7 @@ type unitChecker struct {
 func newUnitCheckCommand() *cobra.Command {
 	var flags readerFlags
 	command := &cobra.Command{
-		Use:   "check --config FILE",
+		Use:   "check --config FILE [--task NAME]",
 		Short: "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt",
 		Long:  "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt. It downloads the unit list and the\n8-bit models, trains once without uploading, and evaluates and predicts with the models that the stop\nserves and scores. The daemon may be running.",
 		Args:  cobra.NoArgs,
@@ -61,7 +63,7 @@ func newUnitCheckCommand() *cobra.Command {
 			}
 			flags.genesisPath, flags.storeURLs = checker.settings.GenesisFile, checker.settings.MirrorURLs
 			flags.unitStorage = unit.NewReadOnlyStorage(vfs.Default, checker.settings.DataDirectory)
-			if checker.client, err = flags.openClient(command, ""); err != nil {
+			if checker.client, err = flags.openTask(command); err != nil {
 				return err
 			}
 			defer checker.client.Close()
@@ -82,6 +84,7 @@ func newUnitCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
+	flags.registerTask(command)
 	return command
 }
 
@@ -99,10 +102,11 @@ func (c *unitChecker) runChecks(ctx context.Context) (results []checkResult, fir
 		return err == nil
 	}
 	hasKey := runCheck("key", c.checkKey)
-	if runCheck("connectivity", c.checkConnectivity) {
-		if hasKey {
-			runCheck("enrollment", c.checkEnrollment)
-		}
+	isConnected := runCheck("connectivity", c.checkConnectivity)
+	if isConnected && hasKey {
+		runCheck("enrollment", c.checkEnrollment)
+	}
+	if isConnected && (c.client.GetName() == protocol.DefaultTask || runCheck("task", c.checkTask)) {
 		if runCheck("sensor", c.checkSensor) && hasKey {
 			runCheck("trainer", c.checkTrainer)
 		}
@@ -122,7 +126,10 @@ func (c *unitChecker) checkKey(context.Context) (detail string, err error) {
 }
 
 func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
-	result, err := c.client.SyncAll(ctx)
+	result, err := c.client.Client.SyncAll(ctx)
+	if err == nil {
+		_, err = c.client.LoadView(ctx, result.View)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -140,7 +147,7 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 	view := c.client.GetView()
 	enrolled, err := c.client.FindUnit(ctx, view.GetState().Units, c.key)
 	if protocol.GetErrorCode(err) == protocol.CodeUnknownUnit {
-		record, err := client.GetTypedObject[protocol.Governance](ctx, c.client, view.GetState().Governance)
+		record, err := client.GetTypedObject[protocol.Governance](ctx, c.client.Client, view.GetState().Governance)
 		if err != nil {
 			return "", err
 		}
@@ -148,7 +155,30 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, 1+c.client.GetCommittee().GetSwapWaitingRounds()), nil
 		}
 	}
-	return fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetRound().Number, view.GetRound().IsSampled(c.key)), err
+	name, isSampled, sampleErr := view.Head.Last.State.FindSampledTask(c.key, c.client.NewObjectSource(ctx))
+	detail := fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetNetworkRound().Number, isSampled)
+	if isSampled && view.GetState().HasTasks() {
+		detail += ", for task " + name.String()
+	}
+	return detail, errors.Join(err, sampleErr)
+}
+
+// checkTask selects the settings with which the unit runs a task other than "default".
+func (c *unitChecker) checkTask(ctx context.Context) (string, error) {
+	name, configuredNames := c.client.GetName(), c.settings.ListTaskNames()
+	directory, err := c.client.ListTasks(ctx, c.client.GetView())
+	if err != nil {
+		return "", err
+	}
+	provider := directory.FindTrainerTask(name, configuredNames)
+	if provider != protocol.DefaultTask && !slices.Contains(configuredNames, provider) {
+		return "", fmt.Errorf("the configuration has no section [tasks.%s], so the unit does not run %s", provider, name)
+	}
+	c.settings, c.isExperiment = c.settings.SelectTask(provider), provider != name
+	index, _ := directory.FindTask(name) // checkConnectivity has found it.
+	isEligible, err := directory.Tasks[index].IsEligible(c.key, c.client.NewObjectSource(ctx))
+	return fmt.Sprintf("%s; this unit is eligible: %t; trainer and data of %s", directory.Tasks[index].Status, isEligible,
+		provider), err
 }
 
 func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {

@@ -55,7 +55,7 @@ func (c *unitChecker) checkStopModels(ctx context.Context) (string, error) {
 		}
 	}
 	// A stop keeps an earlier model if it is pinned, or has declined the release.
-	model, configHash := unit.ReadInstalledModel(c.environment.FS, c.settings.DataDirectory, c.settings.ModelFile)
+	model, configHash := unit.ReadInstalledModel(c.environment.FS, c.getTaskDirectory(), c.settings.ModelFile)
 	if model != nil && configHash != (protocol.Hash{}) && configHash != models[0].Config {
 		modelConfig, err := c.client.GetConfig(ctx, configHash)
 		if err == nil {
@@ -66,6 +66,10 @@ func (c *unitChecker) checkStopModels(ctx context.Context) (string, error) {
 		}
 	}
 	return strings.Join(details, "; "), nil
+}
+
+func (c *unitChecker) getTaskDirectory() string {
+	return unit.GetTaskDirectory(c.settings.DataDirectory, c.client.GetName())
 }
 
 // checkFrozenBase returns a detail if the unit has yet to download base, and an error if that exceeds its limit. The
@@ -97,10 +101,10 @@ func (c *unitChecker) checkInstallation(ctx context.Context) error {
 	}
 	// The unit waits for a round that has not ended.
 	round := uint64(c.settings.PinnedRound)
-	if c.settings.PinnedRound == config.UnpinnedRound || round >= c.client.GetView().GetRound().Number {
+	if c.isExperiment || c.settings.PinnedRound == config.UnpinnedRound || round >= c.client.GetView().GetRound().Number {
 		return nil
 	}
-	status, err := unit.ReadStatus(c.environment.FS, c.settings.DataDirectory)
+	status, err := unit.ReadStatus(c.environment.FS, c.getTaskDirectory())
 	if err != nil || status.Model.IsPinned && status.Model.Round == round {
 		return err
 	}

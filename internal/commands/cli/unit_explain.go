@@ -49,7 +49,11 @@ func newUnitExplainCommand() *cobra.Command {
 			if flags.isJSON {
 				return writeJSON(command.OutOrStdout(), explanation)
 			}
-			printLine(command.OutOrStdout(), "round %d: %s: %s", explanation.Round, explanation.Status, explanation.Reason)
+			subject := fmt.Sprint("round ", explanation.Round)
+			if explanation.Task != protocol.DefaultTask {
+				subject += " of task " + explanation.Task.String()
+			}
+			printLine(command.OutOrStdout(), "%s: %s: %s", subject, explanation.Status, explanation.Reason)
 			return nil
 		},
 	}

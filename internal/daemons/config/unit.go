@@ -34,6 +34,10 @@ type Unit struct {
 
 	// Sensor has the keys of Declaration. A generated file omits it, so that keys can be appended to that file.
 	Sensor *sensorfile.Declaration `toml:"sensor,omitempty" comment:"Format of data_file, as 'fedledger sensor init' proposes it."`
+	// Tasks holds the sections [tasks.NAME].
+	Tasks map[string]UnitTask `toml:"tasks,omitempty"`
+	// NoiseDirectory is empty unless SelectTask has selected a task with its own data. It has the copies of its noise log.
+	NoiseDirectory string `toml:"-"`
 }
 
 // UnpinnedRound is the value of pinned_round that follows the released model.
@@ -66,7 +70,21 @@ func (u *Unit) ValidateSensorSection() error {
 
 // Validate implements File.
 func (u *Unit) Validate() error {
-	errs := []error{u.validate(), u.validateListeners(), u.ValidateSensorSection(), u.GetDeclaration().Validate()}
+	errs := []error{u.validate(), u.validateListeners(), u.validateTrainerKeys(), u.validateTasks()}
+	if u.ModelRefreshHours < 1 || u.ModelRefreshHours > maxModelRefreshHours {
+		errs = append(errs, fmt.Errorf("model_refresh_hours is %d, expected 1 to %d", u.ModelRefreshHours, maxModelRefreshHours))
+	}
+	for _, depotIndex := range u.PreferredDepots {
+		if depotIndex < 0 || depotIndex >= protocol.DefaultDepotCount {
+			errs = append(errs, fmt.Errorf("preferred_depots holds %d, expected 0 to %d", depotIndex, protocol.DefaultDepotCount-1))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// validateTrainerKeys checks the keys that each task has.
+func (u *Unit) validateTrainerKeys() error {
+	errs := []error{u.ValidateSensorSection(), u.GetDeclaration().Validate()}
 	if u.IsDataRaw && len(u.TrainerCommand) == 0 {
 		errs = append(errs, errors.New("raw_data is true, but trainer_command is empty"))
 	}
@@ -79,22 +97,18 @@ func (u *Unit) Validate() error {
 	if u.ForecastFile != "" && slices.Contains([]string{u.DataFile, u.GenesisFile, u.ModelFile}, u.ForecastFile) {
 		errs = append(errs, errors.New("forecast_file would overwrite data_file, genesis_file or model_file"))
 	}
-	if u.ModelRefreshHours < 1 || u.ModelRefreshHours > maxModelRefreshHours {
-		errs = append(errs, fmt.Errorf("model_refresh_hours is %d, expected 1 to %d", u.ModelRefreshHours, maxModelRefreshHours))
-	}
 	if u.PinnedRound < UnpinnedRound {
 		errs = append(errs, fmt.Errorf("pinned_round is %d, expected a round number or %d", u.PinnedRound, UnpinnedRound))
-	}
-	for _, depotIndex := range u.PreferredDepots {
-		if depotIndex < 0 || depotIndex >= protocol.DefaultDepotCount {
-			errs = append(errs, fmt.Errorf("preferred_depots holds %d, expected 0 to %d", depotIndex, protocol.DefaultDepotCount-1))
-		}
 	}
 	return errors.Join(errs...)
 }
 
 func (u *Unit) resolvePaths(directory string) {
 	ResolvePaths(directory, &u.GenesisFile, &u.DataDirectory, &u.DataFile, &u.TrainerDirectory, &u.ModelFile, &u.ForecastFile)
+	for name, task := range u.Tasks {
+		ResolvePaths(directory, &task.DataFile, &task.TrainerDirectory, &task.ModelFile, &task.ForecastFile)
+		u.Tasks[name] = task
+	}
 }
 
 // GetModelDirectory returns the directory of the model file and of its frozen base.

@@ -32,16 +32,12 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		return errors.Join(damageErr, err)
 	}
 	return runService(ctx, "unit", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
-		unitConfig, source := buildUnitConfig(network, settings, environment), NewSensorSource(settings, &network.Genesis, environment.FS, logger)
-		// A unit proves its membership without the unit list, which would fill its heap.
-		network.Genesis.Units = nil
-		unitConfig.Logger = logger
-		if source != nil {
-			unitConfig.Source = source
-		}
-		if unitConfig.Trainer, err = NewTrainer(settings, source, environment.LogOutput); err != nil {
+		unitConfig, err := buildUnitConfig(network, settings, environment, logger)
+		if err != nil {
 			return nil, err
 		}
+		// A unit proves its membership without the unit list, which would fill its heap.
+		network.Genesis.Units = nil
 		instance, err := unit.New(unitConfig)
 		if err != nil {
 			return nil, err
@@ -49,6 +45,13 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		// The unit now holds the lock of the directory, and has not started its trainer.
 		if err := command.RemoveOrphans(getTrainerDirectory(settings)); err != nil {
 			logger.Warn("deleting the files of an earlier trainer failed", "error", err)
+		}
+		for _, name := range settings.ListTaskNames() {
+			if path := settings.SelectTask(name).NoiseDirectory; path != "" {
+				if err := vfs.MakeDirectory(environment.FS, path); err != nil {
+					logger.Error("the task cannot keep a noise log", "task", name, "error", err)
+				}
+			}
 		}
 		if damageErr != nil {
 			logger.Warn("restored the genesis file from its copy", "error", damageErr)
@@ -64,27 +67,55 @@ func getTrainerDirectory(settings *config.Unit) string {
 	return filepath.Join(settings.DataDirectory, "trainer")
 }
 
-func buildUnitConfig(network *protocol.Network, settings *config.Unit, environment Environment) unit.Config {
-	unitConfig := unit.Config{
+func buildUnitConfig(network *protocol.Network, settings *config.Unit, environment Environment, logger *slog.Logger,
+) (unitConfig unit.Config, err error) {
+	unitConfig = unit.Config{
 		Network:                network,
 		FS:                     environment.FS,
 		DialContext:            environment.Stack.Dial,
 		DialDatagram:           environment.Stack.Dial,
 		Directory:              settings.DataDirectory,
+		Tasks:                  map[protocol.TaskName]unit.TaskConfig{},
 		Mirrors:                settings.MirrorURLs,
 		PreferredDepots:        settings.PreferredDepots,
-		ForecastPath:           settings.ForecastFile,
-		ModelPath:              settings.ModelFile,
-		IsModelExact:           settings.IsModelExact,
 		ModelRefreshInterval:   time.Duration(settings.ModelRefreshHours) * time.Hour,
 		SkipModelAfterTraining: settings.SkipModelAfterTraining,
 		MonthlyByteLimit:       uint64(settings.MonthlyLimitMB) * 1e6,
+		Logger:                 logger,
 		Registerer:             environment.Registry,
 	}
-	if settings.PinnedRound != config.UnpinnedRound {
-		unitConfig.PinnedRound = new(uint64(settings.PinnedRound))
+	defaultSource := NewSensorSource(settings, &network.Genesis, environment.FS, logger)
+	if unitConfig.TaskConfig, err = buildTaskConfig(settings, defaultSource, environment.LogOutput); err != nil {
+		return unitConfig, err
 	}
-	return unitConfig
+	for _, name := range settings.ListTaskNames() {
+		selected, source := settings.SelectTask(name), defaultSource
+		if selected.NoiseDirectory != "" {
+			source = NewSensorSource(selected, &network.Genesis, environment.FS, logger.With("task", name))
+		}
+		if unitConfig.Tasks[name], err = buildTaskConfig(selected, source, environment.LogOutput); err != nil {
+			logger.Error("the task does not run until the unit restarts with a valid trainer", "task", name, "error", err)
+		}
+	}
+	return unitConfig, nil
+}
+
+// buildTaskConfig returns a nil Trainer with an error.
+func buildTaskConfig(settings *config.Unit, source *privacy.LogSource, output io.Writer) (unit.TaskConfig, error) {
+	taskConfig := unit.TaskConfig{
+		ForecastPath: settings.ForecastFile, ModelPath: settings.ModelFile, IsModelExact: settings.IsModelExact,
+	}
+	if settings.PinnedRound != config.UnpinnedRound {
+		taskConfig.PinnedRound = new(uint64(settings.PinnedRound))
+	}
+	if source != nil {
+		taskConfig.Source = source
+	}
+	taskTrainer, err := NewTrainer(settings, source, output)
+	if err == nil {
+		taskConfig.Trainer = taskTrainer
+	}
+	return taskConfig, err
 }
 
 // NewSensorSource returns the source that reads data_file, or nil if that is no sensor file.
@@ -95,6 +126,7 @@ func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSyste
 	keyPath := filepath.Join(settings.DataDirectory, unit.KeyFileName)
 	key, err := keyfile.Read(keyPath)
 	isInGenesis := err == nil && slices.ContainsFunc(genesis.Units, func(enrolled protocol.Unit) bool { return enrolled.Key == key.GetPublicKey() })
+	directory := cmp.Or(settings.NoiseDirectory, settings.DataDirectory)
 	return &privacy.LogSource{
 		// Only the first units of a new network can presume that a missing log never existed.
 		MayUseEarlierHours: func(clock trainer.Clock) bool {
@@ -102,18 +134,18 @@ func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSyste
 			switch {
 			case settings.TrainOnEarlierReadings:
 				return true
-			case err != nil || privacy.HasUsedNoise(fileSystem, settings.DataDirectory):
+			case err != nil || privacy.HasUsedNoise(fileSystem, directory):
 				return false
 			case status.LastReceiptPath != "":
 				// Release 0.1.0 trained without noise, so its units have receipts but no noise log.
-				return genesis.Version == protocol.Version1
+				return genesis.Version == protocol.Version1 && settings.NoiseDirectory == ""
 			default:
 				// A shorter period makes the rounds so far appear shorter.
 				return isInGenesis && clock.IsNetworkNew && clock.Round <= uint64(trainer.MaxNewNetworkAge/max(1, genesis.Config.Parameters.RoundPeriod.ToDuration()))
 			}
 		},
 		Read: newSensorReader(settings, logger), SensorID: cmp.Or(settings.SensorID, settings.DataFile),
-		FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
+		FS: fileSystem, Directory: directory, Logger: logger,
 		DeviceDirectory: cmp.Or(os.Getenv(privacy.DeviceDirectoryVariable), privacy.DefaultDeviceDirectory),
 		LoadKey:         func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
 	}

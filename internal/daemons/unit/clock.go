@@ -19,9 +19,9 @@ type trainerSettings struct {
 }
 
 // buildForecastRequest returns the time and the parameters of a forecast. Any goroutine may call it.
-func (d *Daemon) buildForecastRequest() *trainer.Request {
-	settings, bounds := d.forecastSettings.Load(), d.ledgerTime.getBounds()
-	now := d.ledgerTime.getCurrentTime()
+func (t *task) buildForecastRequest() *trainer.Request {
+	settings, bounds := t.forecastSettings.Load(), t.ledgerTime.getBounds()
+	now := t.ledgerTime.getCurrentTime()
 	// The unit's own clock proves no end of an hour, however little it is ahead of the verified time.
 	isUnverified := !now.Truncate(zoneOffsetStep).Equal(bounds.earliest.Truncate(zoneOffsetStep))
 	return &trainer.Request{Config: settings.Config, Clock: trainer.Clock{Now: now, TimeZone: settings.TimeZone, IsUnverified: isUnverified}}
@@ -39,39 +39,39 @@ func (d *Daemon) checkOwnClock(ctx context.Context) {
 		}
 		if syncCount++; d.quota.hasCapacityFor(0) {
 			_, _ = d.client.Sync(ctx) // The observer records the head.
-			d.requestForecast()
+			d.requestForecasts()
 		}
 	}
 }
 
 // updateTrainerSettings passes the settings for the installed model to the forecast. A failure leaves
 // the earlier ones in force until the next round.
-func (d *Daemon) updateTrainerSettings(ctx context.Context, view *client.View) {
-	if d.config.Source == nil {
+func (t *task) updateTrainerSettings(ctx context.Context, view *client.View) {
+	if t.config.Source == nil {
 		return
 	}
-	if current, trainerConfig, err := d.loadTrainerConfig(ctx, view, d.state.Model.Config); err == nil {
-		d.state.Trainer = trainerSettings{TimeZone: current.Parameters.TimeZone, Config: trainerConfig}
-		d.forecastSettings.Store(new(d.state.Trainer))
+	if current, trainerConfig, err := t.loadTrainerConfig(ctx, view, t.state.Model.Config); err == nil {
+		t.state.Trainer = trainerSettings{TimeZone: current.Parameters.TimeZone, Config: trainerConfig}
+		t.forecastSettings.Store(new(t.state.Trainer))
 	}
 }
 
 // loadTrainerConfig returns the configuration of view, and the trainer_config for a model whose
 // configuration has modelConfigHash. Zero stands for that of view.
-func (d *Daemon) loadTrainerConfig(ctx context.Context, view *client.View, modelConfigHash protocol.Hash) (*protocol.Config, string, error) {
+func (t *task) loadTrainerConfig(ctx context.Context, view *client.View, modelConfigHash protocol.Hash) (*protocol.Config, string, error) {
 	isCurrent := modelConfigHash == view.GetState().Config || modelConfigHash == protocol.Hash{}
-	if !isCurrent && (d.modelConfig == nil || protocol.HashValue(d.modelConfig) != modelConfigHash) {
-		modelConfig, err := d.client.GetConfig(ctx, modelConfigHash)
+	if !isCurrent && (t.modelConfig == nil || protocol.HashValue(t.modelConfig) != modelConfigHash) {
+		modelConfig, err := t.client.GetConfig(ctx, modelConfigHash)
 		if err != nil {
 			return nil, "", err
 		}
-		d.modelConfig = modelConfig
+		t.modelConfig = modelConfig
 	}
-	current, err := d.client.GetConfig(ctx, view.GetState().Config)
+	current, err := t.client.GetConfig(ctx, view.GetState().Config)
 	if err != nil {
 		return nil, "", err
 	} else if isCurrent {
 		return current, current.Parameters.TrainerConfig, nil
 	}
-	return current, training.SelectTrainerConfig(d.modelConfig, current), nil
+	return current, training.SelectTrainerConfig(t.modelConfig, current), nil
 }

@@ -67,7 +67,7 @@ func TestClockThatIsMinutesAheadEndsNoHour(t *testing.T) {
 		hourEnd := time.Now().Truncate(time.Hour).Add(time.Hour)
 		time.Sleep(time.Until(hourEnd.Add(2 * time.Minute)))
 		for verifiedTime, isUnverified := range map[time.Time]bool{hourEnd.Add(-8 * time.Minute): true, hourEnd.Add(time.Minute): false, {}: true} {
-			var d Daemon
+			d := task{Daemon: &Daemon{}}
 			d.forecastSettings.Store(&trainerSettings{})
 			d.ledgerTime.suspendedDuration = measureSuspendedDuration()
 			d.ledgerTime.arrivalTime, d.ledgerTime.bounds.earliest = time.Now(), verifiedTime
@@ -159,7 +159,7 @@ func TestSuspensionDoesNotMakeAWrongClockCorrect(t *testing.T) {
 
 func TestSuspensionAtTheMonthlyLimitDoesNotProlongThePause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var d Daemon
+		d := task{Daemon: &Daemon{}}
 		observeTwoHeads(&d.ledgerTime)
 		startTime := time.Now()
 		time.AfterFunc(time.Hour, func() {

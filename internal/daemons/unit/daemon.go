@@ -14,12 +14,14 @@
 //	model.safetensors   the model, unless Config.ModelPath names another path
 //	frozen-base-*       the frozen bases of the models in use, in the directory of the model
 //	forecast.json       the next 24 hours, unless Config.ForecastPath names another path
+//	tasks/NAME/         unit.json, copies/, last-copy.bin and the backups of a task other than "default"
+//	model-NAME.safetensors  the model of that task, unless its ModelPath names another path
 //
 // A name with ".backup" is a copy. Every damaged file but the key is restored from its copy or
 // fetched again.
 //
-// One goroutine runs the rounds, one at a time, and between them the tasks that a sampled round
-// preempts. Others write the forecast, save the traffic count and restore the model from its copy.
+// One goroutine runs the rounds, one at a time, and between them the background work that a sampled round
+// preempts. Others write the forecasts, save the traffic count and restore the models from their copies.
 package unit
 
 import (
@@ -29,21 +31,18 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/learning/privacy"
-	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
-	"github.com/ciderlane/fedledger/training"
 )
 
 // KeyFileName is the name of the private key in Config.Directory.
@@ -57,12 +56,10 @@ type Config struct {
 	// Directory holds all state. It is created if missing, and locked until Run returns.
 	Directory string
 	// Key is by default read from KeyFileName, which is generated on first boot.
-	Key     *protocol.PrivateKey
-	Trainer trainer.Trainer
-	// Source is that of Trainer, or nil if its data is no sensor file. With a source, the unit
-	// masks its loss, and keeps a forecast at ForecastPath if Trainer is a trainer.Forecaster.
-	Source       privacy.Source
-	ForecastPath string
+	Key *protocol.PrivateKey
+	// TaskConfig is that of the task "default". Tasks holds those of the other tasks that the unit runs.
+	TaskConfig
+	Tasks map[protocol.TaskName]TaskConfig
 
 	// Mirrors, PreferredDepots, DialContext and DialDatagram are passed to the light client.
 	Mirrors         []string
@@ -72,14 +69,6 @@ type Config struct {
 	// Observer, unless nil, receives the events of the light client.
 	Observer func(client.Event)
 
-	// ModelPath is the safetensors file that holds the released model. By default its
-	// weights are those of the 8-bit copy, which units have scored.
-	ModelPath string
-	// IsModelExact installs the float32 model whose hash is on the ledger, which is four
-	// times the download.
-	IsModelExact bool
-	// PinnedRound keeps the exact model after that round at ModelPath. Round 0 is the genesis.
-	PinnedRound *uint64
 	// ModelRefreshInterval is the longest block time between two updates of ModelPath. The
 	// default is 24 hours. It and SkipModelAfterTraining apply only in protocol version 1.
 	ModelRefreshInterval time.Duration
@@ -92,7 +81,7 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Daemon is a unit.
+// Daemon is a unit. It holds what all tasks share: the client, the traffic limit, the receipts and the pending update.
 type Daemon struct {
 	config  Config
 	logger  *slog.Logger
@@ -102,30 +91,22 @@ type Daemon struct {
 	metrics *metrics
 	quota   quota
 	outages outageLog
-	scorer  training.Scorer
-	copies  training.CopyCache
-	state   state
-	// frozenBases has an element for each base that the unit has needed since its start, and has not deleted.
-	frozenBases map[protocol.Hash]*baseProgress
+	// configuredTasks is constant, and starts with defaultTask, whose state file also has the fields of the unit.
+	defaultTask     *task
+	configuredTasks []*task
+	// runningTasks holds those for which the unit is eligible and has a trainer, under the task directory with
+	// taskDirectoryHash. It starts with defaultTask.
+	runningTasks      []*task
+	taskDirectoryHash protocol.Hash
+	// frozenBases has, by path, each base that the unit has needed since its start, and has not deleted.
+	frozenBases map[string]*baseProgress
 
-	// lastState is the copy of state that other goroutines save.
-	lastState      state
-	lastStateMutex sync.Mutex
-	// modelFileMutex is held while ModelPath is replaced, and is locked before lastStateMutex.
-	modelFileMutex sync.Mutex
-
-	ledgerTime       ledgerTime
-	forecastSettings atomic.Pointer[trainerSettings]
-	forecastRequests chan struct{}
+	ledgerTime ledgerTime
+	// forecastMutex is held during a prediction, so at most two trainer processes run, whatever the number of tasks.
+	forecastMutex *semaphore.Weighted
 	// isEnrolled tells that three stores have accepted a report since the start, so an honest one knows the key as active.
 	isEnrolled atomic.Bool
 
-	// downloadDuration is that of the base model of the current round.
-	downloadDuration time.Duration
-	// downloadSize is the number of bytes received during downloadDuration.
-	downloadSize int
-	// modelConfig caches the configuration of a model, because the client caches only one.
-	modelConfig *protocol.Config
 	// refusingRegistry is the hash of the unit registry in which this unit is not active.
 	refusingRegistry protocol.Hash
 	// lastUpdateRound is the round to which a pending update most likely belongs.
@@ -133,17 +114,7 @@ type Daemon struct {
 	// scrubbedRound is the round of the receipt that was verified last.
 	scrubbedRound uint64
 	reporter      reporter
-	installRetry  installRetry
 	background    background
-	override      releaseOverride
-	// abandonedOverrideRound is that of an override whose model the unit could not install.
-	abandonedOverrideRound uint64
-	// lostModel is the hash of a damaged model file that no download can restore.
-	lostModel protocol.Hash
-	// partialDownload is the download that a sampled round preempted last.
-	partialDownload client.PartialDownload
-	// unsavedFiles holds, by hash, the verified downloads that are still needed and are not on the disk.
-	unsavedFiles map[protocol.Hash][]byte
 	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last, in
 	// checkedGovernanceRound.
 	checkedGovernance      protocol.Hash
@@ -158,15 +129,15 @@ func New(config Config) (*Daemon, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.ModelRefreshInterval = cmp.Or(config.ModelRefreshInterval, defaultModelRefreshInterval)
 	files := &directory{fs: config.FS, path: config.Directory}
-	config.ModelPath = cmp.Or(config.ModelPath, files.GetPath(modelFileName))
-	config.ForecastPath = cmp.Or(config.ForecastPath, files.GetPath(forecastFileName))
+	config.ForecastPath = cmp.Or(config.ForecastPath, files.GetPath(ForecastFileName))
 	// The role is that of a light client, so that readers accept the directory of a stopped unit.
 	lock, err := vfs.OpenDataDirectory(config.FS, config.Directory, durable.RoleClient, config.Network.ID)
 	if err != nil {
 		return nil, err
 	}
 	d := &Daemon{config: config, files: files, lock: lock, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
-	d.metrics, d.unsavedFiles = newMetrics(config.Registerer), map[protocol.Hash][]byte{}
+	d.metrics, d.frozenBases = newMetrics(config.Registerer), map[string]*baseProgress{}
+	d.forecastMutex = semaphore.NewWeighted(1)
 	if err := d.loadState(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -179,16 +150,11 @@ func (d *Daemon) loadState() (err error) {
 			return err
 		}
 	}
-	err = errors.Join(d.makeModelDirectory(d.config.FS.PathDir(d.config.ModelPath)), vfs.MakeDirectory(d.config.FS, d.files.GetPath(receiptDirectoryName)))
-	if err != nil {
+	if err := vfs.MakeDirectory(d.config.FS, d.files.GetPath(receiptDirectoryName)); err != nil {
 		return err
 	}
-	d.addPermissions(d.config.ModelPath, modelPermissions)
-	var damageErr error
-	if d.state, damageErr, err = d.files.readState(); err != nil {
+	if err := d.openConfiguredTasks(); err != nil {
 		return err
-	} else if damageErr != nil {
-		d.reportDamage(damageErr)
 	}
 	if err := d.files.checkPendingVersion(d.config.Network.ID); err != nil {
 		return err
@@ -198,11 +164,10 @@ func (d *Daemon) loadState() (err error) {
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
 		FindLastReceipt: d.findLastReceipt, DialDatagram: d.config.DialDatagram,
 	})
-	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
-	d.copies = training.CopyCache{Task: d.client.SelectTask(protocol.DefaultTask), Storage: copyFile{d, lastCopyFileName}}
-	d.frozenBases = map[protocol.Hash]*baseProgress{}
-	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.state)
-	d.lastState = d.state
+	for _, t := range d.configuredTasks {
+		t.attachClient()
+	}
+	d.quota.initialize(d.client, d.config.MonthlyByteLimit, &d.defaultTask.state)
 	return err
 }
 
@@ -240,21 +205,15 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.logger.Info("unit started", "key", d.GetPublicKey())
 	if view := d.client.GetView(); view != nil {
 		d.lastUpdateRound = view.GetRound().Number
-		storedTime := max(view.GetWallTime(), d.state.Usage.BlockTime)
+		storedTime := max(view.GetWallTime(), d.defaultTask.state.Usage.BlockTime)
 		d.ledgerTime.storedBounds, d.ledgerTime.startTime = timeBounds{earliest: storedTime.ToTime()}, time.Now()
 	}
-	d.forecastRequests = make(chan struct{}, 1)
-	genesis := &d.config.Network.Genesis.Config.Parameters
-	d.forecastSettings.Store(new(cmp.Or(d.state.Trainer, trainerSettings{TimeZone: genesis.TimeZone, Config: genesis.TrainerConfig})))
-	if source, hasLog := d.config.Source.(*privacy.LogSource); hasLog {
-		source.IsEnrolled = d.isEnrolled.Load
+	var workers sync.WaitGroup
+	for _, t := range d.configuredTasks {
+		t.startWorkers(ctx, &workers)
 	}
-	couldPredict := d.state.CanPredict
-	var tasks sync.WaitGroup
-	tasks.Go(func() { d.writeForecasts(ctx, couldPredict) })
-	tasks.Go(func() { d.checkOwnClock(ctx) })
-	tasks.Go(func() { d.watchUsage(ctx) })
-	tasks.Go(func() { d.watchModelFile(ctx) })
+	workers.Go(func() { d.checkOwnClock(ctx) })
+	workers.Go(func() { d.watchUsage(ctx) })
 	afterRound, failureCount := uint64(0), 0
 	for ctx.Err() == nil {
 		if d.isAtMonthlyLimit() {
@@ -264,8 +223,8 @@ func (d *Daemon) Run(ctx context.Context) error {
 		stepContext, endStep := d.quota.startStep(ctx)
 		round, err := d.runNextRound(stepContext, afterRound)
 		endStep()
-		d.requestForecast()
-		d.saveState()
+		d.requestForecasts()
+		d.defaultTask.saveState()
 		switch {
 		case ctx.Err() != nil || d.isAtMonthlyLimit():
 		case err != nil:
@@ -277,9 +236,9 @@ func (d *Daemon) Run(ctx context.Context) error {
 			afterRound, failureCount = round, 0
 		}
 	}
-	tasks.Wait()
+	workers.Wait()
 	if d.config.MonthlyByteLimit > 0 {
-		_ = d.writeLastState(true) // After a failure, the saved count keeps its margin.
+		_ = d.defaultTask.writeLastState(true) // After a failure, the saved count keeps its margin.
 	}
 	return errors.Join(d.client.Close(), d.lock.Close())
 }
@@ -295,12 +254,13 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 	if d.isAtMonthlyLimit() {
 		return 0, errMonthlyLimit
 	}
-	d.updateTrainerSettings(ctx, view)
-	hasPendingUpdate := d.resendPendingUpdate(ctx, view.GetRound().Number)
-	if round := view.GetRound(); round.IsSampled(d.GetPublicKey()) && !hasPendingUpdate && !d.files.hasReceipt(round.Number) {
-		d.recordOutcome(round.Number, d.contributeUpdate(ctx, view))
-		debug.FreeOSMemory()
+	round := view.GetRound().Number
+	if view, err := d.defaultTask.loadView(ctx); err == nil {
+		d.defaultTask.updateTrainerSettings(ctx, view)
 	}
-	d.runBackgroundTasks(ctx, view.GetRound().Number)
-	return view.GetRound().Number, nil
+	if hasPendingUpdate := d.resendPendingUpdate(ctx, round); !hasPendingUpdate && !d.files.hasReceipt(round) {
+		d.contributeIfSampled(ctx, view)
+	}
+	d.runBackgroundWork(ctx, round)
+	return round, nil
 }

@@ -76,8 +76,9 @@ func attachUnit(t *testing.T, network *mockstore.Network) *testUnit {
 	u := &testUnit{T: t, network: network, fs: crashfs.New()}
 	u.config = Config{
 		DialContext: network.DialContext,
-		Network:     u.network.Network, Directory: "/unit", Key: testchain.DeriveKey("unit", 0), Trainer: &u.trainer,
-		Logger: slog.New(slog.NewTextHandler(u, &slog.HandlerOptions{Level: slog.LevelDebug})),
+		Network:     u.network.Network, Directory: "/unit", Key: testchain.DeriveKey("unit", 0),
+		TaskConfig: TaskConfig{Trainer: &u.trainer},
+		Logger:     slog.New(slog.NewTextHandler(u, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	return u
 }
@@ -349,7 +350,8 @@ func TestModelFollowsRefreshIntervalOrPin(t *testing.T) {
 }
 
 func TestKeyIsGeneratedOnFirstBoot(t *testing.T) {
-	config := Config{Network: testchain.NewFixture(testchain.Options{}).Network, Directory: t.TempDir(), Trainer: &countingTrainer{}}
+	config := Config{Network: testchain.NewFixture(testchain.Options{}).Network, Directory: t.TempDir(),
+		TaskConfig: TaskConfig{Trainer: &countingTrainer{}}}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	keys := map[protocol.PublicKey]bool{}

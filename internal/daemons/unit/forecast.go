@@ -17,10 +17,12 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// ForecastFileName is the default ForecastPath of the task "default" in Config.Directory.
+const ForecastFileName = "forecast.json"
+
 const (
-	forecastFileName = "forecast.json"
-	forecastVersion  = 1
-	forecastHours    = 24
+	forecastVersion = 1
+	forecastHours   = 24
 	// forecastHistoryHours limits the readings from which a forecast is made.
 	forecastHistoryHours = 9 * series.HoursPerWeek
 	// forecastInterval is the time between two looks at the sensor file and the model file, and
@@ -62,7 +64,7 @@ type forecastInputs struct {
 // forecastWriter keeps the forecast file current. It has its own goroutine, because a stop needs
 // forecasts also while its link is down.
 type forecastWriter struct {
-	daemon     *Daemon
+	task       *task
 	forecaster trainer.Forecaster
 	// hasPredicted tells that the forecaster could predict before a restart. A trainer command
 	// declares its tasks only when it runs.
@@ -73,19 +75,19 @@ type forecastWriter struct {
 }
 
 // writeForecasts runs until ctx ends. couldPredict is the stored state.CanPredict, which release 0.3.0 did not write.
-func (d *Daemon) writeForecasts(ctx context.Context, couldPredict bool) {
-	forecaster, isForecaster := d.config.Trainer.(trainer.Forecaster)
-	if !isForecaster || d.config.Source == nil {
+func (t *task) writeForecasts(ctx context.Context, couldPredict bool) {
+	forecaster, isForecaster := t.config.Trainer.(trainer.Forecaster)
+	if !isForecaster || t.config.Source == nil || t.config.ForecastPath == "" {
 		return
 	}
-	writer := &forecastWriter{daemon: d, forecaster: forecaster, hasPredicted: couldPredict}
-	if data, err := vfs.ReadFile(d.config.FS, d.config.ForecastPath); err == nil && !couldPredict {
+	writer := &forecastWriter{task: t, forecaster: forecaster, hasPredicted: couldPredict}
+	if data, err := vfs.ReadFile(t.config.FS, t.config.ForecastPath); err == nil && !couldPredict {
 		var previous forecastFile
 		writer.hasPredicted = json.Unmarshal(data, &previous) == nil && previous.Reason == ""
 	}
 	for ctx.Err() == nil {
 		if err := writer.updateFile(ctx); err != nil {
-			d.logger.Warn("writing the forecast failed", "error", err)
+			t.logger.Warn("writing the forecast failed", "error", err)
 		}
 		var runEnded <-chan struct{}
 		if writer.pendingRun != nil {
@@ -95,7 +97,7 @@ func (d *Daemon) writeForecasts(ctx context.Context, couldPredict bool) {
 		case <-ctx.Done():
 		case <-runEnded:
 			writer.finishRun()
-		case <-d.forecastRequests:
+		case <-t.forecastRequests:
 		case <-time.After(forecastInterval):
 		}
 	}
@@ -104,34 +106,38 @@ func (d *Daemon) writeForecasts(ctx context.Context, couldPredict bool) {
 	}
 }
 
-func (d *Daemon) requestForecast() {
-	select {
-	case d.forecastRequests <- struct{}{}:
-	default:
+func (d *Daemon) requestForecasts() {
+	for _, t := range d.configuredTasks {
+		select {
+		case t.forecastRequests <- struct{}{}:
+		default:
+		}
 	}
 }
 
 func (w *forecastWriter) updateFile(ctx context.Context) error {
-	config := &w.daemon.config
+	config := &w.task.config
 	previous, _ := vfs.ReadFile(config.FS, config.ForecastPath) // An unreadable file is replaced.
 	// A trainer command declares its tasks when it first runs, so until then a forecast without it is no fault.
-	hasRun := w.hasPredicted || w.daemon.hasDeclaredTasks()
+	hasRun := w.hasPredicted || w.task.hasDeclaredTasks()
 	forecast, level := *w.getForecast(ctx), slog.LevelWarn
 	if !hasRun && forecast.Status == "ok" && forecast.Reason != "" {
 		forecast.Reason, level = "local model only: trainer command has not trained yet", slog.LevelInfo
 	}
-	w.daemon.reporter.missingSensorKey.Store(forecast.MissingSensorKey)
+	if w.task == w.task.defaultTask {
+		w.task.reporter.missingSensorKey.Store(forecast.MissingSensorKey)
+	}
 	content, err := json.Marshal(forecast)
 	if content = append(content, '\n'); err != nil || ctx.Err() != nil || bytes.Equal(content, previous) {
 		return err
 	}
 	if forecast.Reason != "" {
-		w.daemon.logger.Log(ctx, level, "no forecast from the shared model", "status", forecast.Status, "cause", forecast.Reason)
+		w.task.logger.Log(ctx, level, "no forecast from the shared model", "status", forecast.Status, "cause", forecast.Reason)
 	}
-	if err := w.daemon.makeModelDirectory(config.FS.PathDir(config.ForecastPath)); err != nil {
+	if err := w.task.makeModelDirectory(config.FS.PathDir(config.ForecastPath)); err != nil {
 		return err
 	}
-	defer w.daemon.addPermissions(config.ForecastPath, modelPermissions)
+	defer w.task.addPermissions(config.ForecastPath, modelPermissions)
 	return vfs.WriteFileAtomic(config.FS, config.ForecastPath, content)
 }
 
@@ -144,7 +150,7 @@ func newEmptyForecast(err error) *forecastFile {
 }
 
 func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
-	config, request := &w.daemon.config, w.daemon.buildForecastRequest()
+	config, request := &w.task.config, w.task.buildForecastRequest()
 	timeSeries, err := config.Source.LoadExactSeries(request.Clock)
 	if err != nil {
 		return newEmptyForecast(err)
@@ -153,7 +159,7 @@ func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 	timeSeries = timeSeries.Slice(omittedCount, len(timeSeries.Counts))
 	inputs := forecastInputs{
 		series:     protocol.HashValue([]any{timeSeries.FormatCSV(), request.Clock.TimeZone, request.Config}),
-		canPredict: w.hasPredicted && !w.daemon.hasDeclaredTasks() || w.forecaster.CanPredict(), isClockUnverified: request.Clock.IsUnverified,
+		canPredict: w.hasPredicted && !w.task.hasDeclaredTasks() || w.forecaster.CanPredict(), isClockUnverified: request.Clock.IsUnverified,
 	}
 	inputs.firstIndex, inputs.endIndex = findForecastRange(timeSeries, request.Clock.Now)
 	for offset := range inputs.endIndex - inputs.firstIndex {

@@ -48,7 +48,7 @@ func (s *laggingSource) LoadTrainingSeries(clock trainer.Clock) (*series.Series,
 func (u *testUnit) waitForForecast(pattern string) (forecast forecastFile) {
 	u.Helper()
 	u.waitUntil("a forecast that matches "+pattern, func() bool {
-		data, err := vfs.ReadFile(u.fs, "/unit/"+forecastFileName)
+		data, err := vfs.ReadFile(u.fs, "/unit/"+ForecastFileName)
 		forecast = forecastFile{}
 		return err == nil && json.Unmarshal(data, &forecast) == nil && regexp.MustCompile(pattern).MatchString(forecast.Status+","+forecast.Reason)
 	})

@@ -31,7 +31,10 @@ func (w *forecastWriter) startRun(ctx context.Context, request *trainer.Request,
 	run := &forecastRun{inputs: inputs, series: timeSeries, ended: make(chan struct{})}
 	go func() {
 		defer close(run.ended)
-		request.Model, _ = w.daemon.openModelFile(w.daemon.config.ModelPath) // The next round replaces a damaged file.
+		if w.task.forecastMutex.Acquire(ctx, 1) == nil { // Otherwise ctx has ended, and no program starts.
+			defer w.task.forecastMutex.Release(1)
+		}
+		request.Model, _ = w.task.openModelFile(w.task.config.ModelPath) // The next round replaces a damaged file.
 		defer request.Model.Close()
 		request.TimeLeft = forecastTimeout
 		hourCount := inputs.endIndex - len(timeSeries.Counts)

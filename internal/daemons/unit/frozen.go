@@ -18,17 +18,17 @@ import (
 // holds a SHA-256 and the safetensors file with that hash.
 
 // decodeCopy decodes data, the 8-bit copy with hash of a model that view names, with exact frozen tensors.
-func (d *Daemon) decodeCopy(ctx context.Context, view *client.View, hash protocol.Hash, schema *protocol.Schema, data []byte, download func(client.ModelFile) ([]byte, error)) (*tensor.Model, error) {
+func (t *task) decodeCopy(ctx context.Context, view *client.View, hash protocol.Hash, schema *protocol.Schema, data []byte, download func(client.ModelFile) ([]byte, error)) (*tensor.Model, error) {
 	names := schema.ListQuantizedFrozenTensors()
 	if len(names) == 0 {
-		return d.prepareModel(aggregate.OpenCopy(schema, bytes.NewReader(data)))
+		return t.prepareModel(aggregate.OpenCopy(schema, bytes.NewReader(data)))
 	}
 	model, err := training.DecodeModel(schema, data)
 	if err != nil {
 		return nil, err
 	}
 	releaseState := &view.GetState().Release
-	sources := slices.Concat([]protocol.RoundModel{view.GetTrainingModel()}, releaseState.ListModels(), []protocol.RoundModel{d.override.model})
+	sources := slices.Concat([]protocol.RoundModel{view.GetTrainingModel()}, releaseState.ListModels(), []protocol.RoundModel{t.override.model})
 	sourceIndex := slices.IndexFunc(sources, func(source protocol.RoundModel) bool { return source.Model.Quantized == hash })
 	if sourceIndex < 0 {
 		return nil, fmt.Errorf("copy %s is no longer the base model, the released model or the candidate", hash)
@@ -38,14 +38,14 @@ func (d *Daemon) decodeCopy(ctx context.Context, view *client.View, hash protoco
 		round = view.GetRound().Number
 	}
 	fileName := fmt.Sprintf("frozen-of-%s.bin", sources[sourceIndex].Model.Model)
-	if changeRound, isKnown := d.findFrozenChange(ctx, view, round); isKnown {
+	if changeRound, isKnown := t.findFrozenChange(ctx, view, round); isKnown {
 		prefix := "frozen"
-		if d.state.Frozen.Rounds != nil { // Files of release 0.3.0 with the short prefix may have missed a rollback.
+		if t.state.Frozen.Rounds != nil { // Files of release 0.3.0 with the short prefix may have missed a rollback.
 			prefix = "frozen-after"
 		}
 		fileName = fmt.Sprintf("%s-%d-%s.bin", prefix, changeRound, protocol.HashBytes(selectTensors(model, names).Encode()))
 	}
-	frozen, err := d.loadFrozenTensors(fileName, schema, func() ([]byte, error) { return download(client.GetExactFile(sources[sourceIndex])) })
+	frozen, err := t.loadFrozenTensors(fileName, schema, func() ([]byte, error) { return download(client.GetExactFile(sources[sourceIndex])) })
 	if err != nil {
 		return nil, fmt.Errorf("exact values of the frozen tensors %q: %w", names, err)
 	}
@@ -56,17 +56,17 @@ func (d *Daemon) decodeCopy(ctx context.Context, view *client.View, hash protoco
 }
 
 // loadFrozenTensors reads fileName, or writes it from the model file that download returns.
-func (d *Daemon) loadFrozenTensors(fileName string, schema *protocol.Schema, download func() ([]byte, error)) (*tensor.Model, error) {
+func (t *task) loadFrozenTensors(fileName string, schema *protocol.Schema, download func() ([]byte, error)) (*tensor.Model, error) {
 	var checksum protocol.Hash
 	modelSize, _, _ := aggregate.GetFileSizes(schema)
-	if saved, _ := d.files.readLimitedFile(fileName, int64(len(checksum)+modelSize)); len(saved) > len(checksum) {
+	if saved, _ := t.files.readLimitedFile(fileName, int64(len(checksum)+modelSize)); len(saved) > len(checksum) {
 		checksum = protocol.HashBytes(saved[len(checksum):])
 		if bytes.HasPrefix(saved, checksum[:]) {
 			return tensor.Parse(saved[len(checksum):])
 		}
-		d.reportDamage(fmt.Errorf("%s does not match its checksum", d.files.GetPath(fileName)))
+		t.reportDamage(fmt.Errorf("%s does not match its checksum", t.files.GetPath(fileName)))
 	}
-	if err := d.reserveBytes(modelSize); err != nil {
+	if err := t.reserveBytes(modelSize); err != nil {
 		return nil, err
 	}
 	content, err := download()
@@ -83,8 +83,8 @@ func (d *Daemon) loadFrozenTensors(fileName string, schema *protocol.Schema, dow
 	frozen := selectTensors(model, schema.ListQuantizedFrozenTensors())
 	content = frozen.Encode()
 	checksum = protocol.HashBytes(content)
-	if err := d.files.WriteFile(fileName, slices.Concat(checksum[:], content)); err != nil {
-		d.logger.Warn("saving the frozen tensors failed", "error", err)
+	if err := t.files.WriteFile(fileName, slices.Concat(checksum[:], content)); err != nil {
+		t.logger.Warn("saving the frozen tensors failed", "error", err)
 	}
 	return frozen, nil
 }

@@ -91,11 +91,11 @@ func TestModelThatAnEarlierReleaseInstalledGetsExactFrozenTensors(t *testing.T) 
 		rounded := testutil.RequireValue(training.DecodeModel(options.Schema, u.network.GetContent(genesis.Model.Quantized))).Encode()
 		u.config.FS = u.fs
 		earlier := testutil.RequireValue(New(u.config))
-		earlier.state.Model = InstalledModel{Source: genesis.Model.Quantized, FileHash: protocol.HashBytes(rounded), Config: protocol.HashValue(&genesis.Config)}
+		earlier.defaultTask.state.Model = InstalledModel{Source: genesis.Model.Quantized, FileHash: protocol.HashBytes(rounded), Config: protocol.HashValue(&genesis.Config)}
 		testutil.RequireNoError(t, earlier.files.WriteFile(modelFileName, rounded))
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		earlier.saveState()
+		earlier.defaultTask.saveState()
 		testutil.RequireNoError(t, earlier.Run(ctx))
 		u.requireModel(rounded)
 		u.startDaemon()

@@ -30,27 +30,27 @@ type baseProgress struct {
 	partial       client.PartialDownload
 }
 
-func (d *Daemon) getFrozenBasePath(hash protocol.Hash) string {
-	return d.config.FS.PathJoin(d.config.FS.PathDir(d.config.ModelPath), tensor.FormatFrozenBaseName(hash))
+func (t *task) getFrozenBasePath(hash protocol.Hash) string {
+	return t.config.FS.PathJoin(t.baseDirectory, tensor.FormatFrozenBaseName(hash))
 }
 
 // fetchFrozenBase completes the file of base, unless that is nil. A later call continues an interrupted one.
-func (d *Daemon) fetchFrozenBase(ctx context.Context, base *protocol.FrozenBase) error {
+func (t *task) fetchFrozenBase(ctx context.Context, base *protocol.FrozenBase) error {
 	if base == nil {
 		return nil
 	}
-	if d.frozenBases[base.Hash] == nil {
-		d.frozenBases[base.Hash] = &baseProgress{FrozenBase: base}
+	path, partialPath := t.getFrozenBasePath(base.Hash), t.getFrozenBasePath(base.Hash)+partialSuffix
+	if t.frozenBases[path] == nil {
+		t.frozenBases[path] = &baseProgress{FrozenBase: base}
 	}
-	progress, round := d.frozenBases[base.Hash], d.client.GetView().GetRound().Number
-	path, partialPath := d.getFrozenBasePath(base.Hash), d.getFrozenBasePath(base.Hash)+partialSuffix
+	progress, round := t.frozenBases[path], t.getCurrentRound()
 	// Each round checks another piece of a complete file, which finds damage at a constant cost.
-	if progress.verifiedCount == len(base.Pieces) && !d.hasPiece(path, base, int(round%uint64(len(base.Pieces)))) {
+	if progress.verifiedCount == len(base.Pieces) && !t.hasPiece(path, base, int(round%uint64(len(base.Pieces)))) {
 		progress.verifiedCount = 0
 	}
-	if info, err := d.config.FS.Stat(path); err == nil {
+	if info, err := t.config.FS.Stat(path); err == nil {
 		for progress.verifiedCount < len(base.Pieces) && ctx.Err() == nil &&
-			d.hasPiece(path, base, progress.verifiedCount) {
+			t.hasPiece(path, base, progress.verifiedCount) {
 			progress.verifiedCount++
 		}
 		if progress.verifiedCount == len(base.Pieces) && info.Size() == base.Size {
@@ -58,47 +58,47 @@ func (d *Daemon) fetchFrozenBase(ctx context.Context, base *protocol.FrozenBase)
 		} else if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		d.reportDamage(fmt.Errorf("%s does not have the hash in its name", path))
-		if err := d.config.FS.Rename(path, partialPath); err != nil {
+		t.reportDamage(fmt.Errorf("%s does not have the hash in its name", path))
+		if err := t.config.FS.Rename(path, partialPath); err != nil {
 			return err
 		}
 	}
-	if err := d.downloadPieces(ctx, progress, partialPath, round); err != nil {
+	if err := t.downloadPieces(ctx, progress, partialPath, round); err != nil {
 		return fmt.Errorf("frozen base, of which %d of %d pieces are present: %w", progress.verifiedCount,
 			len(base.Pieces), err)
 	}
-	d.addPermissions(partialPath, modelPermissions)
-	d.logger.Info("frozen base downloaded", "path", path, "size", base.Size)
-	return d.config.FS.Rename(partialPath, path) // A power loss that undoes it costs no download.
+	t.addPermissions(partialPath, modelPermissions)
+	t.logger.Info("frozen base downloaded", "path", path, "size", base.Size)
+	return t.config.FS.Rename(partialPath, path) // A power loss that undoes it costs no download.
 }
 
 // downloadPieces makes the file at path equal to the base, and durable.
-func (d *Daemon) downloadPieces(ctx context.Context, progress *baseProgress, path string, round uint64) error {
+func (t *task) downloadPieces(ctx context.Context, progress *baseProgress, path string, round uint64) error {
 	missingSize := progress.Size
-	if info, err := d.config.FS.Stat(path); err == nil && info.Size() <= progress.Size {
+	if info, err := t.config.FS.Stat(path); err == nil && info.Size() <= progress.Size {
 		missingSize -= info.Size()
 	} else {
 		progress.verifiedCount = 0
-		d.removeFile(path)
+		t.removeFile(path)
 	}
 	// The margin is for the unit's other files.
-	usage, err := d.config.FS.GetDiskUsage(d.config.FS.PathDir(path))
+	usage, err := t.config.FS.GetDiskUsage(t.config.FS.PathDir(path))
 	if err == nil && missingSize > 0 && usage.AvailBytes < uint64(missingSize)+protocol.FrozenPieceSize {
 		return &fs.PathError{Op: fmt.Sprintf("add %d bytes to", missingSize), Path: path, Err: syscall.ENOSPC}
 	}
-	file, err := d.config.FS.OpenReadWrite(path, vfs.Category)
+	file, err := t.config.FS.OpenReadWrite(path, vfs.Category)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	for ; progress.verifiedCount < len(progress.Pieces) && ctx.Err() == nil; progress.verifiedCount++ {
-		if d.hasPiece(path, progress.FrozenBase, progress.verifiedCount) {
+		if t.hasPiece(path, progress.FrozenBase, progress.verifiedCount) {
 			continue
 		}
 		var piece []byte
 		offset, size := progress.LocatePiece(progress.verifiedCount)
-		if err = d.reserveBytes(int(size)); err == nil {
-			piece, err = d.client.GetFrozenPiece(ctx, progress.FrozenBase, round, progress.verifiedCount,
+		if err = t.reserveBytes(int(size)); err == nil {
+			piece, err = t.client.GetFrozenPiece(ctx, progress.FrozenBase, round, progress.verifiedCount,
 				&progress.partial)
 		}
 		if err == nil {
@@ -115,8 +115,8 @@ func (d *Daemon) downloadPieces(ctx context.Context, progress *baseProgress, pat
 	return file.Sync()
 }
 
-func (d *Daemon) hasPiece(path string, base *protocol.FrozenBase, pieceIndex int) bool {
-	file, err := d.openFile(path)
+func (t *task) hasPiece(path string, base *protocol.FrozenBase, pieceIndex int) bool {
+	file, err := t.openFile(path)
 	if err != nil {
 		return false
 	}
@@ -128,44 +128,61 @@ func (d *Daemon) hasPiece(path string, base *protocol.FrozenBase, pieceIndex int
 }
 
 // fetchFrozenBaseInBackground is fetchFrozenBase until the next sampled round.
-func (d *Daemon) fetchFrozenBaseInBackground(base *protocol.FrozenBase) error {
-	_, err := d.downloadInBackground(client.ModelFile{}, func(ctx context.Context, _ client.ModelFile) ([]byte, error) {
-		return nil, d.fetchFrozenBase(ctx, base)
+func (t *task) fetchFrozenBaseInBackground(base *protocol.FrozenBase) error {
+	_, err := t.downloadInBackground(client.ModelFile{}, func(ctx context.Context, _ client.ModelFile) ([]byte, error) {
+		return nil, t.fetchFrozenBase(ctx, base)
 	})
 	return err
 }
 
-// maintainFrozenBases deletes the bases that no model in use names, and then works on those of the installed model and
-// of the training model for at most one round. A unit thereby has its base before it is first sampled.
-func (d *Daemon) maintainFrozenBases(ctx context.Context) error {
-	view := d.client.GetView()
-	training, installed := view.GetTrainingModel(), &d.state.Model
-	usedHashes := []protocol.Hash{training.Model.FrozenBase, installed.FrozenBase, d.state.NextModel.FrozenBase}
-	for _, model := range view.GetState().Release.ListModels() {
-		usedHashes = append(usedHashes, model.Model.FrozenBase)
+// deleteUnusedFrozenBases deletes the bases in directory that no model of any task names, as tasks may share one. It
+// waits until the models of all tasks are known.
+func (d *Daemon) deleteUnusedFrozenBases(directory string) error {
+	if d.taskDirectoryHash != d.client.GetView().GetState().Tasks.Directory {
+		return nil
 	}
-	directory := d.config.FS.PathDir(d.config.ModelPath)
-	names, err := d.config.FS.List(directory)
-	for _, name := range names {
-		hash, isBase := tensor.ParseFrozenBaseName(strings.TrimSuffix(name, partialSuffix))
-		if isBase && !slices.Contains(usedHashes, hash) {
-			delete(d.frozenBases, hash)
-			d.removeFile(d.config.FS.PathJoin(directory, name))
+	var usedHashes []protocol.Hash
+	for _, t := range d.configuredTasks {
+		usedHashes = append(usedHashes, t.state.Model.FrozenBase, t.state.NextModel.FrozenBase)
+	}
+	for _, t := range d.runningTasks {
+		view := t.client.GetView()
+		if view == nil {
+			return nil
+		}
+		for _, model := range append(view.GetState().Release.ListModels(), view.GetTrainingModel()) {
+			usedHashes = append(usedHashes, model.Model.FrozenBase)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, view.GetRound().GetDuration())
+	names, err := d.config.FS.List(directory)
+	for _, name := range names {
+		name, path := strings.TrimSuffix(name, partialSuffix), d.config.FS.PathJoin(directory, name)
+		if hash, isBase := tensor.ParseFrozenBaseName(name); isBase && !slices.Contains(usedHashes, hash) {
+			delete(d.frozenBases, strings.TrimSuffix(path, partialSuffix))
+			d.removeFile(path)
+		}
+	}
+	return err
+}
+
+// maintainFrozenBases deletes the unused bases, and then works on those of the installed model and of the training
+// model for at most one round. A unit thereby has its base before it is first sampled.
+func (t *task) maintainFrozenBases(ctx context.Context, view *client.View) error {
+	training, installed := view.GetTrainingModel(), &t.state.Model
+	err := t.deleteUnusedFrozenBases(t.baseDirectory)
+	ctx, cancel := context.WithTimeout(ctx, view.GetNetworkRound().GetDuration())
 	defer cancel()
 	fetchBase := func(hash, configHash protocol.Hash) error {
-		if progress := d.frozenBases[hash]; progress != nil { // This avoids a request for the configuration.
-			return d.fetchFrozenBase(ctx, progress.FrozenBase)
+		if progress := t.frozenBases[t.getFrozenBasePath(hash)]; progress != nil { // This avoids a request for the configuration.
+			return t.fetchFrozenBase(ctx, progress.FrozenBase)
 		} else if hash == (protocol.Hash{}) {
 			return nil
 		}
-		config, err := d.client.GetConfig(ctx, configHash)
+		config, err := t.client.GetConfig(ctx, configHash)
 		if err != nil {
 			return err
 		}
-		return d.fetchFrozenBase(ctx, config.Schema.FrozenBase)
+		return t.fetchFrozenBase(ctx, config.Schema.FrozenBase)
 	}
 	if installed.FrozenBase != training.Model.FrozenBase {
 		err = errors.Join(err, fetchBase(installed.FrozenBase, installed.Config))

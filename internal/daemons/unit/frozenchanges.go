@@ -36,8 +36,8 @@ func (c *frozenChanges) mayHaveMissedReturn(state *protocol.State) bool {
 
 // findFrozenChange returns the last round before round after which the frozen tensors may have changed, or
 // false if that is unknown. Models with equal results have equal frozen tensors.
-func (d *Daemon) findFrozenChange(ctx context.Context, view *client.View, round uint64) (changeRound uint64, isKnown bool) {
-	state, changes := view.GetState(), &d.state.Frozen
+func (t *task) findFrozenChange(ctx context.Context, view *client.View, round uint64) (changeRound uint64, isKnown bool) {
+	state, changes := view.GetState(), &t.state.Frozen
 	if state.Version != protocol.Version1 && state.Release.ReplacedRound == 0 {
 		return 0, true
 	}
@@ -47,11 +47,14 @@ func (d *Daemon) findFrozenChange(ctx context.Context, view *client.View, round 
 	}
 	rounds := slices.Clone(changes.Rounds)
 	if changes.Governance != state.Governance && changes.Height < view.GetHeight() {
-		records, err := d.client.ListProposals(ctx, changes.Height, view.GetHeight())
+		records, err := t.client.ListProposals(ctx, changes.Height, view.GetHeight())
 		if err != nil {
 			return 0, false
 		}
 		for _, record := range records {
+			if record.Task != t.name {
+				continue
+			}
 			switch record.Action {
 			case "roll_back_model", "replace_model":
 				rounds = append(rounds, record.Round)

@@ -22,9 +22,9 @@ import (
 const keptModelFileName, keptRecordFileName = "model.backup.safetensors", "model.backup.json"
 
 // readKeptRecord returns the record of the kept model, or the zero value if that is missing or damaged.
-func (d *Daemon) readKeptRecord() InstalledModel {
+func (t *task) readKeptRecord() InstalledModel {
 	var stored state
-	data, err := d.files.readLimitedFile(keptRecordFileName, maxStateSize)
+	data, err := t.files.readLimitedFile(keptRecordFileName, maxStateSize)
 	if err != nil || durable.ParseChecksummedJSON(keptRecordFileName, data, fileVersion, &stored) != nil {
 		return InstalledModel{}
 	}
@@ -32,24 +32,24 @@ func (d *Daemon) readKeptRecord() InstalledModel {
 }
 
 // backUpKeptModel ensures that keptModelFileName has the installed model, if that is intact.
-func (d *Daemon) backUpKeptModel() {
-	if d.readKeptRecord() != d.state.Model {
-		data, err := durable.FormatChecksummedJSON(&state{Version: fileVersion, Model: d.state.Model})
+func (t *task) backUpKeptModel() {
+	if t.readKeptRecord() != t.state.Model {
+		data, err := durable.FormatChecksummedJSON(&state{Version: fileVersion, Model: t.state.Model})
 		if err == nil {
-			err = d.files.WriteFile(keptRecordFileName, data)
+			err = t.files.WriteFile(keptRecordFileName, data)
 		}
 		if err != nil {
-			d.logger.Warn("saving the record of the installed model failed", "error", err)
+			t.logger.Warn("saving the record of the installed model failed", "error", err)
 		}
 	}
-	expectedHash := d.state.Model.FileHash
-	if d.hashFile(d.files.GetPath(keptModelFileName)) == expectedHash {
+	expectedHash := t.state.Model.FileHash
+	if t.hashFile(t.files.GetPath(keptModelFileName)) == expectedHash {
 		return
 	}
-	if model := d.openIntactModel(d.config.ModelPath, expectedHash); model != nil {
+	if model := t.openIntactModel(t.config.ModelPath, expectedHash); model != nil {
 		defer model.Close()
-		if err := d.writeModel(d.files.GetPath(keptModelFileName), model, expectedHash); err != nil {
-			d.logger.Warn("saving a copy of the installed model failed", "error", err)
+		if err := t.writeModel(t.files.GetPath(keptModelFileName), model, expectedHash); err != nil {
+			t.logger.Warn("saving a copy of the installed model failed", "error", err)
 		}
 	}
 }
@@ -57,93 +57,93 @@ func (d *Daemon) backUpKeptModel() {
 // restoreKeptModel replaces the damaged file at ModelPath with the model of the record, and reports
 // whether that model was available. With isComparable, a download that may succeed later is an error for up to
 // maxPostponedRounds, because the release would otherwise be installed without a comparison.
-func (d *Daemon) restoreKeptModel(ctx context.Context, isComparable bool) (bool, error) {
-	installed := d.state.Model
-	model := d.openIntactModel(d.files.GetPath(keptModelFileName), installed.FileHash)
+func (t *task) restoreKeptModel(ctx context.Context, isComparable bool) (bool, error) {
+	installed := t.state.Model
+	model := t.openIntactModel(t.files.GetPath(keptModelFileName), installed.FileHash)
 	defer model.Close()
 	if model == nil {
-		if d.removeDamagedModel(); installed.FileHash == d.lostModel {
+		if t.removeDamagedModel(); installed.FileHash == t.lostModel {
 			return false, nil
 		}
 		var err error
-		switch model, err = d.downloadKeptModel(ctx); {
-		case err != nil && (d.background.downloadContext.Err() != nil || errors.Is(err, errMonthlyLimit)):
+		switch model, err = t.downloadKeptModel(ctx); {
+		case err != nil && (t.background.downloadContext.Err() != nil || errors.Is(err, errMonthlyLimit)):
 			return false, err
 		case errors.Is(err, client.ErrExpired) || err == nil && model == nil:
-			d.lostModel = installed.FileHash
-		case err != nil && isComparable && d.state.Comparison.PostponedRounds < maxPostponedRounds:
-			d.state.Comparison.PostponedRounds++
+			t.lostModel = installed.FileHash
+		case err != nil && isComparable && t.state.Comparison.PostponedRounds < maxPostponedRounds:
+			t.state.Comparison.PostponedRounds++
 			return false, fmt.Errorf("restore the model of round %d: %w", installed.Round, err)
 		}
 		if err != nil {
-			d.logger.Warn("the damaged model is not available", "round", installed.Round, "error", err)
+			t.logger.Warn("the damaged model is not available", "round", installed.Round, "error", err)
 		}
 	}
 	if model == nil {
 		return false, nil
 	}
-	d.modelFileMutex.Lock()
-	defer d.modelFileMutex.Unlock()
-	if err := d.writeModelFile(model, installed.FileHash); err != nil {
+	t.modelFileMutex.Lock()
+	defer t.modelFileMutex.Unlock()
+	if err := t.writeModelFile(model, installed.FileHash); err != nil {
 		return false, err
 	}
-	delete(d.unsavedFiles, installed.FileHash)
-	d.logger.Info("model restored", "round", installed.Round)
+	delete(t.unsavedFiles, installed.FileHash)
+	t.logger.Info("model restored", "round", installed.Round)
 	return true, nil
 }
 
 // watchModelFile restores ModelPath from a local copy until ctx ends. The rounds do that too, but an
 // outage or the monthly limit suspends them.
-func (d *Daemon) watchModelFile(ctx context.Context) {
-	for d.restoreModelFromCopy(); notify.WaitForDuration(ctx, modelCheckInterval) == nil; {
-		d.restoreModelFromCopy()
+func (t *task) watchModelFile(ctx context.Context) {
+	for t.restoreModelFromCopy(); notify.WaitForDuration(ctx, modelCheckInterval) == nil; {
+		t.restoreModelFromCopy()
 	}
 }
 
-func (d *Daemon) restoreModelFromCopy() {
-	d.modelFileMutex.Lock()
-	defer d.modelFileMutex.Unlock()
-	d.lastStateMutex.Lock()
-	installed, next := d.lastState.Model, d.lastState.NextModel
-	d.lastStateMutex.Unlock()
+func (t *task) restoreModelFromCopy() {
+	t.modelFileMutex.Lock()
+	defer t.modelFileMutex.Unlock()
+	t.lastStateMutex.Lock()
+	installed, next := t.lastState.Model, t.lastState.NextModel
+	t.lastStateMutex.Unlock()
 	name := keptModelFileName
 	if installed.IsPinned {
 		name = pinnedModelFileName
 	}
-	if _, err := d.config.FS.Stat(d.files.GetPath(name)); err != nil {
+	if _, err := t.config.FS.Stat(t.files.GetPath(name)); err != nil {
 		return
 	}
-	fileHash := d.hashFile(d.config.ModelPath)
+	fileHash := t.hashFile(t.config.ModelPath)
 	if fileHash == installed.FileHash || fileHash != (protocol.Hash{}) && fileHash == next.FileHash {
 		return
 	}
-	if model := d.openIntactModel(d.files.GetPath(name), installed.FileHash); model != nil {
+	if model := t.openIntactModel(t.files.GetPath(name), installed.FileHash); model != nil {
 		defer model.Close()
-		d.reportDamage(fmt.Errorf("%s has hash %s, expected %s", d.config.ModelPath, fileHash, installed.FileHash))
-		if err := d.writeModelFile(model, installed.FileHash); err != nil {
-			d.logger.Warn("restoring the model failed", "error", err)
+		t.reportDamage(fmt.Errorf("%s has hash %s, expected %s", t.config.ModelPath, fileHash, installed.FileHash))
+		if err := t.writeModelFile(model, installed.FileHash); err != nil {
+			t.logger.Warn("restoring the model failed", "error", err)
 		} else {
-			d.logger.Info("model restored", "round", installed.Round)
+			t.logger.Info("model restored", "round", installed.Round)
 		}
 	}
 }
 
 // downloadKeptModel returns the model of the record, or nil if its source gives another file. It keeps
 // the download until the model is on the disk.
-func (d *Daemon) downloadKeptModel(ctx context.Context) (model *tensor.Model, err error) {
-	installed := d.state.Model
-	config, err := d.client.GetConfig(ctx, installed.Config)
+func (t *task) downloadKeptModel(ctx context.Context) (model *tensor.Model, err error) {
+	installed := t.state.Model
+	config, err := t.client.GetConfig(ctx, installed.Config)
 	if err != nil {
 		return nil, err
 	}
-	isExact, data := installed.Source == installed.FileHash, d.unsavedFiles[installed.FileHash]
+	isExact, data := installed.Source == installed.FileHash, t.unsavedFiles[installed.FileHash]
 	if data == nil {
 		modelSize, copySize, _ := aggregate.GetFileSizes(&config.Schema)
-		if err := d.reserveBytes(map[bool]int{true: modelSize, false: copySize}[isExact]); err != nil {
+		if err := t.reserveBytes(map[bool]int{true: modelSize, false: copySize}[isExact]); err != nil {
 			return nil, err
 		}
 		file := client.ModelFile{Hash: installed.Source, Round: installed.Round, Config: installed.Config}
-		if data, err = d.downloadInBackground(file, d.client.GetModel); err != nil {
+		if data, err = t.downloadInBackground(file, t.client.GetModel); err != nil {
 			return nil, err
 		}
 	}
@@ -158,21 +158,21 @@ func (d *Daemon) downloadKeptModel(ctx context.Context) (model *tensor.Model, er
 	if fileHash, err := hashModel(model); err != nil || fileHash != installed.FileHash {
 		return nil, err
 	}
-	d.unsavedFiles[installed.FileHash] = data
+	t.unsavedFiles[installed.FileHash] = data
 	return model, nil
 }
 
 // removeDamagedModel deletes the file at ModelPath. If that is a symbolic link, the link stays.
-func (d *Daemon) removeDamagedModel() {
-	path := d.config.ModelPath
-	if d.config.FS == vfs.Default {
+func (t *task) removeDamagedModel() {
+	path := t.config.ModelPath
+	if t.config.FS == vfs.Default {
 		if target, err := durable.ResolveLinks(path); err == nil {
 			path = target
 		}
 	}
 	// A link may name a device or a pipe, which the unit neither replaces nor deletes.
-	if info, err := d.config.FS.Stat(path); err == nil && info.Mode().IsRegular() {
-		d.removeFile(path)
+	if info, err := t.config.FS.Stat(path); err == nil && info.Mode().IsRegular() {
+		t.removeFile(path)
 	}
 }
 

@@ -37,7 +37,8 @@ func TestRemovalOfADamagedModelKeepsItsSymbolicLink(t *testing.T) {
 	link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "target")
 	testutil.RequireNoError(t, os.WriteFile(target, []byte("damaged"), 0o600))
 	testutil.RequireNoError(t, os.Symlink(target, link))
-	(&Daemon{config: Config{FS: vfs.Default, ModelPath: link}, logger: slog.New(slog.DiscardHandler)}).removeDamagedModel()
+	config := Config{FS: vfs.Default, TaskConfig: TaskConfig{ModelPath: link}}
+	(&task{Daemon: &Daemon{config: config, logger: slog.New(slog.DiscardHandler)}, config: config}).removeDamagedModel()
 	_, err := os.Stat(target)
 	testutil.RequireEqual(t, "target is missing", os.IsNotExist(err), true)
 	testutil.RequireEqual(t, "link", testutil.RequireValue(os.Readlink(link)), target)

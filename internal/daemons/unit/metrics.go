@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	outcomes                      *prometheus.CounterVec
+	taskModelRounds               *prometheus.GaugeVec
 	failovers, damagedFiles       prometheus.Counter
 	round, modelRound, monthBytes prometheus.Gauge
 }
@@ -20,6 +21,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_unit_sampled_rounds_total", Help: "Rounds in which the unit was sampled, by outcome.",
 		}, []string{"outcome"}),
+		taskModelRounds: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "fedledger_unit_task_model_round", Help: "Round of the model that was installed last, by task.",
+		}, []string{"task"}),
 		failovers: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_unit_source_failures_total", Help: "Requests after which the unit tried another store.",
 		}),

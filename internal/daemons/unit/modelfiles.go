@@ -18,8 +18,8 @@ import (
 // file on its way to the trainer, an update or the installed file. See journal/streaming.md.
 
 // prepareModel passes on the result of opening a lazy model, which it loads unless the trainer accepts it.
-func (d *Daemon) prepareModel(model *tensor.Model, err error) (*tensor.Model, error) {
-	if _, acceptsLazyModels := d.config.Trainer.(trainer.LazyModelReader); err != nil || acceptsLazyModels {
+func (t *task) prepareModel(model *tensor.Model, err error) (*tensor.Model, error) {
+	if _, acceptsLazyModels := t.config.Trainer.(trainer.LazyModelReader); err != nil || acceptsLazyModels {
 		return model, err
 	}
 	return model.Load()
@@ -30,8 +30,8 @@ func (d *Daemon) openFile(path string) (*vfs.Reader, error) {
 }
 
 // openModelFile returns the model in the safetensors file at path, for the trainer. The caller closes it.
-func (d *Daemon) openModelFile(path string) (*tensor.Model, error) {
-	file, err := d.openFile(path)
+func (t *task) openModelFile(path string) (*tensor.Model, error) {
+	file, err := t.openFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +40,7 @@ func (d *Daemon) openModelFile(path string) (*tensor.Model, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	model.SetCloser(file)
-	return d.prepareModel(model, nil)
+	return t.prepareModel(model, nil)
 }
 
 // hashModel returns the hash of the canonical file of model.
@@ -61,17 +61,17 @@ func (d *Daemon) writeModel(path string, model *tensor.Model, expectedHash proto
 }
 
 // openIntactModel is openModelFile for a file with expectedHash. It returns nil for any other.
-func (d *Daemon) openIntactModel(path string, expectedHash protocol.Hash) *tensor.Model {
-	if expectedHash == (protocol.Hash{}) || d.hashFile(path) != expectedHash {
+func (t *task) openIntactModel(path string, expectedHash protocol.Hash) *tensor.Model {
+	if expectedHash == (protocol.Hash{}) || t.hashFile(path) != expectedHash {
 		return nil
 	}
-	model, _ := d.openModelFile(path) // An unreadable file is like a damaged one.
+	model, _ := t.openModelFile(path) // An unreadable file is like a damaged one.
 	return model
 }
 
 // tryTraining runs the trainer and discards its model.
-func (d *Daemon) tryTraining(ctx context.Context, request *trainer.Request) error {
-	result, err := d.config.Trainer.Train(ctx, request)
+func (t *task) tryTraining(ctx context.Context, request *trainer.Request) error {
+	result, err := t.config.Trainer.Train(ctx, request)
 	if err == nil {
 		result.Model.Close()
 	}

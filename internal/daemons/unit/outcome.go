@@ -15,17 +15,17 @@ var errOutcomeUnknown = errors.New("the outcome of the update is not known yet")
 
 // addUnresolvedRound records that the update of round, if the unit sent one, has no known outcome.
 func (d *Daemon) addUnresolvedRound(round uint64) error {
-	if rounds := d.state.UnresolvedRounds; round > 0 && !slices.Contains(rounds, round) && !d.files.hasReceipt(round) {
-		d.state.UnresolvedRounds = slices.Concat(rounds[max(0, len(rounds)+1-maxUnresolvedCount):], []uint64{round})
+	if rounds := d.defaultTask.state.UnresolvedRounds; round > 0 && !slices.Contains(rounds, round) && !d.files.hasReceipt(round) {
+		d.defaultTask.state.UnresolvedRounds = slices.Concat(rounds[max(0, len(rounds)+1-maxUnresolvedCount):], []uint64{round})
 	}
-	return d.writeState()
+	return d.defaultTask.writeState()
 }
 
 // resolveOutcomes fetches the receipt or the denial of each unresolved round that is closed. It stops at
 // the first failure, and moves that round to the end.
 func (d *Daemon) resolveOutcomes(ctx context.Context) {
 	currentRound := d.client.GetView().GetRound().Number
-	for _, round := range d.state.UnresolvedRounds {
+	for _, round := range d.defaultTask.state.UnresolvedRounds {
 		if round >= currentRound {
 			continue
 		}
@@ -33,10 +33,10 @@ func (d *Daemon) resolveOutcomes(ctx context.Context) {
 		if ctx.Err() != nil && errors.Is(err, errOutcomeUnknown) {
 			return
 		}
-		d.state.UnresolvedRounds = slices.DeleteFunc(slices.Clone(d.state.UnresolvedRounds), func(other uint64) bool { return other == round })
+		d.defaultTask.state.UnresolvedRounds = slices.DeleteFunc(slices.Clone(d.defaultTask.state.UnresolvedRounds), func(other uint64) bool { return other == round })
 		if errors.Is(err, errOutcomeUnknown) {
 			if currentRound-round < maxUnresolvedRounds {
-				d.state.UnresolvedRounds = append(d.state.UnresolvedRounds, round)
+				d.defaultTask.state.UnresolvedRounds = append(d.defaultTask.state.UnresolvedRounds, round)
 			}
 			return
 		}
@@ -53,7 +53,11 @@ func (d *Daemon) resolveOutcome(ctx context.Context, round uint64) error {
 	if !errors.Is(err, client.ErrRoundClosed) {
 		err = d.storeReceipt(receipt, err)
 	}
-	d.recordOutcome(round, err)
+	name := protocol.DefaultTask
+	if receipt != nil {
+		name = receipt.Certificate.Envelope.Envelope.Task
+	}
+	d.recordOutcome(round, name, err)
 	return err
 }
 

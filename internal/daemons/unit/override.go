@@ -24,61 +24,65 @@ var errInstallationNotDue = errors.New("the installation is not due yet")
 // followed, so that the unit compares that release as if it had been online. If that model has expired, cannot
 // run or stays unavailable, the record keeps its earlier OverrideRound, and the release needs no comparison.
 // isIntact tells that ModelPath holds the recorded model.
-func (d *Daemon) followMissedOverride(ctx context.Context, view *client.View, isIntact bool) error {
-	release, installed := &view.GetState().Release, &d.state.Model
+func (t *task) followMissedOverride(ctx context.Context, view *client.View, isIntact bool) error {
+	release, installed := &view.GetState().Release, &t.state.Model
 	isReleaseChosen := release.IsHeld || view.GetRound().Number <= release.OverrideRound+1
-	hasEarlierRelease := installed.FileHash != protocol.Hash{} && !installed.IsPinned && installed.Source != d.selectFileOf(release.Released).Hash
-	if release.OverrideRound == installed.OverrideRound || release.OverrideRound == d.abandonedOverrideRound || isReleaseChosen || !hasEarlierRelease ||
-		d.config.PinnedRound != nil || d.state.Comparison.LacksEvaluation {
+	hasEarlierRelease := installed.FileHash != protocol.Hash{} && !installed.IsPinned && installed.Source != t.selectFileOf(release.Released).Hash
+	if release.OverrideRound == installed.OverrideRound || release.OverrideRound == t.abandonedOverrideRound || isReleaseChosen || !hasEarlierRelease ||
+		t.config.PinnedRound != nil || t.state.Comparison.LacksEvaluation {
 		return nil
 	}
-	model, err := d.loadOverrideModel(ctx, view, isIntact)
+	model, err := t.loadOverrideModel(ctx, view, isIntact)
 	switch {
 	case err == nil && model != nil:
 		defer model.Close()
-		return d.installModel(ctx, view, d.selectFileOf(d.override.model), model, min(installed.LossRatio, 1))
-	case err == nil || ctx.Err() != nil || d.background.downloadContext.Err() != nil || errors.Is(err, errMonthlyLimit) || errors.Is(err, errInstallationNotDue):
+		return t.installModel(ctx, view, t.selectFileOf(t.override.model), model, min(installed.LossRatio, 1))
+	case err == nil || ctx.Err() != nil || t.background.downloadContext.Err() != nil || errors.Is(err, errMonthlyLimit) || errors.Is(err, errInstallationNotDue):
 		return err
 	case errors.Is(err, client.ErrExpired) || errors.Is(err, errCannotRun):
-		d.abandonedOverrideRound = release.OverrideRound
-	case d.state.Comparison.OverrideFailureCount < maxOverrideFailureCount:
-		d.state.Comparison.OverrideFailureCount++
+		t.abandonedOverrideRound = release.OverrideRound
+	case t.state.Comparison.OverrideFailureCount < maxOverrideFailureCount:
+		t.state.Comparison.OverrideFailureCount++
 		return fmt.Errorf("download the model that operators chose in round %d: %w", release.OverrideRound, err)
 	}
-	d.logger.Warn("release not compared with the model that operators chose", "override_round", release.OverrideRound, "cause", err)
+	t.logger.Warn("release not compared with the model that operators chose", "override_round", release.OverrideRound, "cause", err)
 	return nil
 }
 
 // loadOverrideModel returns the model of the latest override, or nil if that is the recorded or the released one.
 // The caller closes it.
-func (d *Daemon) loadOverrideModel(ctx context.Context, view *client.View, isIntact bool) (*tensor.Model, error) {
+func (t *task) loadOverrideModel(ctx context.Context, view *client.View, isIntact bool) (*tensor.Model, error) {
 	release := &view.GetState().Release
-	if d.override.round != release.OverrideRound {
-		summary, err := d.client.GetSummary(ctx, release.OverrideRound)
+	if t.override.round != release.OverrideRound {
+		summary, err := t.client.GetSummary(ctx, release.OverrideRound)
 		if err != nil {
 			return nil, err
 		}
-		proof, err := d.client.GetHeader(ctx, summary.Height)
+		proof, err := t.client.GetHeader(ctx, summary.Height)
 		if err != nil {
 			return nil, err
 		}
-		d.override = releaseOverride{release.OverrideRound, proof.State.Release.Released}
+		state, err := proof.State.LoadTask(t.name, t.client.NewObjectSource(ctx))
+		if err != nil {
+			return nil, err
+		}
+		t.override = releaseOverride{release.OverrideRound, state.Release.Released}
 	}
-	file := d.selectFileOf(d.override.model)
+	file := t.selectFileOf(t.override.model)
 	switch {
-	case file.Hash == d.state.Model.Source:
-		d.state.Model.OverrideRound, d.state.Model.Round = release.OverrideRound, file.Round
+	case file.Hash == t.state.Model.Source:
+		t.state.Model.OverrideRound, t.state.Model.Round = release.OverrideRound, file.Round
 		return nil, nil
-	case d.override.model == release.Released:
+	case t.override.model == release.Released:
 		return nil, nil
-	case isIntact && !d.partialDownload.HasContentOf(file.Hash) && !d.waitForInstallSlot(ctx, view, file.Hash):
+	case isIntact && !t.partialDownload.HasContentOf(file.Hash) && !t.waitForInstallSlot(ctx, view, file.Hash):
 		return nil, errInstallationNotDue
 	}
-	model, err := d.downloadModel(ctx, view, file)
+	model, err := t.downloadModel(ctx, view, file)
 	if err != nil {
 		return nil, err
 	}
-	if err := d.checkInstallable(ctx, view, file, model); err != nil {
+	if err := t.checkInstallable(ctx, view, file, model); err != nil {
 		model.Close()
 		return nil, err
 	}

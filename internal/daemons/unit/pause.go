@@ -28,7 +28,7 @@ func (d *Daemon) waitAfterSyncFailure(ctx context.Context, err error, failureInd
 		return
 	}
 	// While the disk takes no checkpoint, each sync would download all summaries since the last one again.
-	for notify.WaitForDuration(ctx, d.getRetryBackoff().DrawDelay(failureIndex)) == nil && time.Now().Before(endTime) && d.writeState() != nil {
+	for notify.WaitForDuration(ctx, d.getRetryBackoff().DrawDelay(failureIndex)) == nil && time.Now().Before(endTime) && d.defaultTask.writeState() != nil {
 	}
 }
 
@@ -38,7 +38,7 @@ func (d *Daemon) waitForNextMonth(ctx context.Context) {
 	usage := d.quota.getUsage()
 	d.logger.Warn("monthly byte limit reached; pausing", "limit_bytes", d.config.MonthlyByteLimit, "pause", usage.getNextMonthStart().Sub(usage.BlockTime.ToTime()))
 	failureCount, wastedBytes := 0, uint64(0)
-	for ; ctx.Err() == nil && d.isAtMonthlyLimit(); d.saveState() {
+	for ; ctx.Err() == nil && d.isAtMonthlyLimit(); d.defaultTask.saveState() {
 		latestTime, nextMonthStart := d.ledgerTime.getBounds().latest, d.quota.getUsage().getNextMonthStart()
 		if !latestTime.IsZero() && nextMonthStart.Sub(latestTime) > syncBackoff.Min {
 			d.client.CloseIdleConnections()
@@ -57,7 +57,7 @@ func (d *Daemon) waitForNextMonth(ctx context.Context) {
 			delay = max(delay, min(time.Duration(usedBytes)*time.Second/probeBytesPerSecond, maxProbeDelay))
 		}
 		if bounds := d.ledgerTime.getBounds(); !hasAdvanced || bounds.latest.IsZero() || nextMonthStart.Sub(bounds.latest) <= syncBackoff.Min {
-			d.saveState()
+			d.defaultTask.saveState()
 			_ = notify.WaitForDuration(ctx, delay)
 		}
 	}

@@ -171,7 +171,7 @@ func (d *Daemon) watchUsage(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-d.quota.saveRequests:
-			_ = d.writeLastState(false) // The end of the step logs a failure.
+			_ = d.defaultTask.writeLastState(false) // The end of the step logs a failure.
 		case <-time.After(usageCheckInterval):
 			d.quota.enforceLimit()
 		}

@@ -45,7 +45,7 @@ func TestReplacedArchitectureKeepsItsTrainerConfigUntilTheNextRelease(t *testing
 		u.network.ReplaceModel(mockstore.NewModel(400), "wide")
 		u.runUntil(1)
 		u.cutPower()
-		testutil.RequireNoError(t, u.fs.RemoveAll("/unit/"+forecastFileName))
+		testutil.RequireNoError(t, u.fs.RemoveAll("/unit/"+ForecastFileName))
 		u.startDaemon()
 		waitForCount(300)
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/client"
@@ -48,7 +50,8 @@ func classifyFailure(err error) protocol.FailureCause {
 }
 
 func (r *reporter) recordOutcome(round uint64, err error) {
-	if errors.Is(err, context.Canceled) || errors.Is(err, client.ErrPreempted) || errors.Is(err, errNotActive) || errors.Is(err, client.ErrRefused) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, client.ErrPreempted) || errors.Is(err, errNotActive) || errors.Is(err, client.ErrRefused) ||
+		errors.Is(err, errNotConfigured) {
 		return // The unit has no fault.
 	}
 	if round < r.lastRound {
@@ -77,14 +80,30 @@ func (r *reporter) scheduleNextReport(round uint64, isDelivered bool) {
 func (d *Daemon) sendDueReport(ctx context.Context) {
 	round := d.client.GetView().GetRound().Number
 	var extension protocol.UnitReportExtension
-	d.recordDeclaredTasks()
-	copy(extension.Architectures[:], d.state.Architectures)
+	var architectures []protocol.Architecture
+	var names []string
+	for _, t := range d.configuredTasks {
+		if t.config.Trainer == nil {
+			continue
+		}
+		t.recordDeclaredTasks()
+		for _, architecture := range t.state.Architectures {
+			if !slices.Contains(architectures, architecture) {
+				architectures = append(architectures, architecture)
+			}
+		}
+		names = append(names, string(t.name))
+	}
+	copy(extension.Architectures[:], architectures)
 	extension.MissingSensorKey, _ = d.reporter.missingSensorKey.Load().(string)
 	if d.client.GetView().GetState().Version >= protocol.Version5 {
-		extension.MonthlyByteLimit = d.config.MonthlyByteLimit
+		extension.MonthlyByteLimit, extension.Tasks = d.config.MonthlyByteLimit, strings.Join(names[1:], " ")
 	}
 	if extension != d.reporter.extension {
-		d.reporter.extension, d.reporter.dueRound, d.installRetry = extension, 0, installRetry{}
+		d.reporter.extension, d.reporter.dueRound = extension, 0
+		for _, t := range d.configuredTasks {
+			t.installRetry = installRetry{}
+		}
 	}
 	// Stores refuse the reports of a unit that is not enrolled yet.
 	registry := d.client.GetView().GetState().Units
@@ -118,7 +137,8 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 func (d *Daemon) checkPendingUpgrade(ctx context.Context) {
 	view := d.client.GetView()
 	hash, round := view.GetState().Governance, view.GetRound()
-	isDue := d.checkedGovernanceRound == 0 || round.Number >= d.checkedGovernanceRound+protocol.UnitReportInterval || round.IsSampled(d.GetPublicKey())
+	isDue := d.checkedGovernanceRound == 0 || round.Number >= d.checkedGovernanceRound+protocol.UnitReportInterval ||
+		d.isSampled(ctx, view)
 	if hash == d.checkedGovernance || !isDue {
 		return
 	}

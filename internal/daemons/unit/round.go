@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,24 +23,27 @@ import (
 var (
 	errTooLittleTime = errors.New("too little time is left")
 	errNotActive     = errors.New("unit is revoked, or was not enrolled when the sample was drawn")
+	errNotConfigured = errors.New("unit has no trainer for the task that sampled it")
 	errTrainer       = errors.New("trainer failed")
 )
 
 // recordOutcome logs and counts how a sampled round ended.
-func (d *Daemon) recordOutcome(round uint64, err error) {
+func (d *Daemon) recordOutcome(round uint64, name protocol.TaskName, err error) {
 	d.reporter.recordOutcome(round, err)
+	logger := d.getTaskLogger(name)
 	outcome, level := "failed", slog.LevelWarn
 	switch {
 	case err == nil:
 		d.metrics.outcomes.WithLabelValues("saved").Inc()
-		d.logger.Info("update saved", "round", round)
+		logger.Info("update saved", "round", round)
 		return
 	case errors.Is(err, context.Canceled) || errors.Is(err, client.ErrPreempted):
 		return
 	case errors.Is(err, errOutcomeUnknown):
-		d.logger.Warn("no receipt yet; the unit will ask again", "round", round, "cause", err)
+		logger.Warn("no receipt yet; the unit will ask again", "round", round, "cause", err)
 		return
-	case errors.Is(err, trainer.ErrNoData), errors.Is(err, training.ErrZeroUpdate), errors.Is(err, errTooLittleTime), errors.Is(err, errMonthlyLimit):
+	case errors.Is(err, trainer.ErrNoData), errors.Is(err, training.ErrZeroUpdate), errors.Is(err, errTooLittleTime), errors.Is(err, errMonthlyLimit),
+		errors.Is(err, errNotConfigured):
 		outcome, level = "skipped", slog.LevelInfo
 	case errors.Is(err, errTrainer):
 		outcome = "trainer_failed"
@@ -49,72 +53,101 @@ func (d *Daemon) recordOutcome(round uint64, err error) {
 		outcome = "refused"
 	}
 	d.metrics.outcomes.WithLabelValues(outcome).Inc()
-	d.logger.Log(context.Background(), level, "no update saved", "round", round, "outcome", outcome, "cause", err)
+	logger.Log(context.Background(), level, "no update saved", "round", round, "outcome", outcome, "cause", err)
 }
 
-// contributeUpdate downloads, trains and submits in the round of view.
-func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error {
+// contributeIfSampled runs the task that samples the unit in the round of view, if any.
+func (d *Daemon) contributeIfSampled(ctx context.Context, view *client.View) {
 	// The link may be down for a moment, so reads are repeated until the deadline.
 	untilDeadline, cancel := context.WithTimeout(ctx, d.client.GetTimeLeft())
 	defer cancel()
+	round := view.GetRound().Number
+	var name protocol.TaskName
+	var isSampled bool
+	var sampled *task
+	var taskView *client.View
+	err := client.RetryWhileUnavailable(untilDeadline, func() (err error) {
+		if name, isSampled, err = d.client.FindSampledTask(untilDeadline, view); isSampled && name != protocol.DefaultTask {
+			err = d.updateRunningTasks(untilDeadline, view)
+		}
+		if sampled = findTask(d.runningTasks, name); err == nil && isSampled && sampled != nil {
+			sampled.dueRound = 0
+			taskView, err = sampled.client.LoadView(untilDeadline, view)
+		}
+		return err
+	})
+	switch {
+	case !isSampled:
+		return
+	case err == nil && sampled == nil:
+		err = errNotConfigured
+	case err == nil:
+		err = sampled.contributeUpdate(ctx, untilDeadline, taskView)
+	}
+	d.recordOutcome(round, name, err)
+	debug.FreeOSMemory()
+}
+
+// contributeUpdate downloads, trains and submits in the round of view.
+func (t *task) contributeUpdate(ctx, untilDeadline context.Context, view *client.View) error {
 	var config *protocol.Config
 	err := client.RetryWhileUnavailable(untilDeadline, func() (err error) {
-		config, err = d.client.GetConfig(ctx, view.GetState().Config)
+		config, err = t.client.GetConfig(ctx, view.GetState().Config)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := d.checkFeasibility(view, config); err != nil {
+	if err := t.checkFeasibility(view, config); err != nil {
 		return err
 	}
 	if err := client.RetryWhileUnavailable(untilDeadline, func() error {
-		return d.fetchFrozenBase(untilDeadline, config.Schema.FrozenBase)
+		return t.fetchFrozenBase(untilDeadline, config.Schema.FrozenBase)
 	}); err != nil {
 		return err
 	}
-	base, err := d.downloadBaseModel(untilDeadline, view, &config.Schema)
+	base, err := t.downloadBaseModel(untilDeadline, view, &config.Schema)
 	if err != nil {
 		return err
 	}
-	signed, err := d.trainUpdate(ctx, view, config, base)
+	signed, err := t.trainUpdate(ctx, view, config, base)
 	if err != nil {
 		return err
 	}
 	// The trainer has just run this model.
-	if view.GetState().Version == protocol.Version1 && !d.config.SkipModelAfterTraining && !d.isModelExact() {
-		if err := d.installModel(ctx, view, view.GetTrainingFile(), base, 0); err != nil {
-			d.logger.Warn("model installation failed", "error", err)
+	if view.GetState().Version == protocol.Version1 && !t.config.SkipModelAfterTraining && !t.isModelExact() {
+		if err := t.installModel(ctx, view, view.GetTrainingFile(), base, 0); err != nil {
+			t.logger.Warn("model installation failed", "error", err)
 		}
 	}
-	signed.SetScore(d.config.Network.ID, d.config.Key, d.scorer.GetScore(view))
-	if !d.config.SkipModelAfterTraining && d.isModelExact() {
-		d.state.Model.RefreshTime = 0
+	signed.SetScore(t.config.Network.ID, t.config.Key, t.scorer.GetScore(view))
+	if !t.config.SkipModelAfterTraining && t.isModelExact() {
+		t.state.Model.RefreshTime = 0
 	}
-	d.lastUpdateRound = view.GetRound().Number
-	if err := d.files.writePendingUpdate(signed); err != nil {
+	t.lastUpdateRound = view.GetRound().Number
+	if err := t.Daemon.files.writePendingUpdate(signed); err != nil {
 		return fmt.Errorf("save the update before sending it: %w", err)
 	}
-	startTime, timeLeft := time.Now(), d.client.GetTimeLeft()
-	err = d.submitPendingUpdate(ctx, signed)
+	startTime, timeLeft := time.Now(), t.client.GetTimeLeft()
+	err = t.submitPendingUpdate(ctx, signed)
 	if duration := min(time.Since(startTime), timeLeft); err == nil {
-		d.state.Uploads.recordDuration(max(1, duration))
+		t.state.Uploads.recordDuration(max(1, duration))
 	} else if errors.Is(err, client.ErrRoundClosed) {
-		d.state.Uploads.recordLateUpload(duration)
+		t.state.Uploads.recordLateUpload(duration)
 	}
 	return err
 }
 
 // checkFeasibility reserves the bytes of the round, unless the unit cannot finish it.
-func (d *Daemon) checkFeasibility(view *client.View, config *protocol.Config) error {
-	if state := view.GetState(); state.Units == d.refusingRegistry || cmp.Or(state.SampleUnits, state.Units) == d.refusingRegistry {
+func (t *task) checkFeasibility(view *client.View, config *protocol.Config) error {
+	if state := view.GetState(); state.Units == t.refusingRegistry || cmp.Or(state.SampleUnits, state.Units) == t.refusingRegistry {
 		return errNotActive
 	}
-	if timeLeft := d.client.GetTimeLeft(); d.client.GetView().GetRound().Number != view.GetRound().Number || timeLeft <= getUploadMargin(config) {
+	if timeLeft := t.client.GetTimeLeft(); t.getCurrentRound() != view.GetRound().Number || timeLeft <= getUploadMargin(config) {
 		return fmt.Errorf("%w: %v", errTooLittleTime, timeLeft)
 	}
 	_, quantizedSize, _ := aggregate.GetFileSizes(&config.Schema)
-	return d.reserveBytes(quantizedSize + config.Schema.GetBlobSize())
+	return t.reserveBytes(quantizedSize + config.Schema.GetBlobSize())
 }
 
 // reserveBytes durably charges the monthly limit before a transfer.
@@ -122,32 +155,32 @@ func (d *Daemon) reserveBytes(payloadBytes int) error {
 	if err := d.quota.reserveBytes(payloadBytes); err != nil || d.config.MonthlyByteLimit == 0 {
 		return err
 	}
-	d.saveState()
+	d.defaultTask.saveState()
 	return nil
 }
 
-func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schema *protocol.Schema) (*tensor.Model, error) {
+func (t *task) downloadBaseModel(ctx context.Context, view *client.View, schema *protocol.Schema) (*tensor.Model, error) {
 	var data []byte
-	baseFile := view.SelectTrainingFile(d.GetPublicKey())
-	d.downloadSize = 0
+	baseFile := view.SelectTrainingFile(t.GetPublicKey())
+	t.downloadSize = 0
 	err := client.RetryWhileUnavailable(ctx, func() (err error) {
-		startTime, startBytes := time.Now(), d.client.GetTraffic().ReceivedBytes
-		data, err = d.copies.GetCopy(ctx, baseFile, schema)
+		startTime, startBytes := time.Now(), t.client.GetTraffic().ReceivedBytes
+		data, err = t.copies.GetCopy(ctx, baseFile, schema)
 		// The short remainder of an interrupted download would understate the rate of the link.
-		size := int(d.client.GetTraffic().ReceivedBytes - startBytes)
-		isResumable := d.copies.Partial.HasContentOf(baseFile.Hash)
-		if size >= d.downloadSize && (err == nil || isResumable) {
-			d.downloadDuration, d.downloadSize = time.Since(startTime), size
+		size := int(t.client.GetTraffic().ReceivedBytes - startBytes)
+		isResumable := t.copies.Partial.HasContentOf(baseFile.Hash)
+		if size >= t.downloadSize && (err == nil || isResumable) {
+			t.downloadDuration, t.downloadSize = time.Since(startTime), size
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return d.decodeCopy(ctx, view, view.GetTrainingFile().Hash, schema, data, func(file client.ModelFile) (content []byte, err error) {
+	return t.decodeCopy(ctx, view, view.GetTrainingFile().Hash, schema, data, func(file client.ModelFile) (content []byte, err error) {
 		file.Partial = &client.PartialDownload{}
 		err = client.RetryWhileUnavailable(ctx, func() (err error) {
-			content, err = d.client.GetModel(ctx, file)
+			content, err = t.client.GetModel(ctx, file)
 			return err
 		})
 		return content, err
@@ -159,18 +192,18 @@ func getUploadMargin(config *protocol.Config) time.Duration {
 }
 
 // trainUpdate runs the trainer for the time that the upload leaves, and signs the result.
-func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *protocol.Config, base *tensor.Model) (_ *client.Update, err error) {
-	round, availableTime := view.GetRound(), d.client.GetTimeLeft()-getUploadMargin(config)
+func (t *task) trainUpdate(ctx context.Context, view *client.View, config *protocol.Config, base *tensor.Model) (_ *client.Update, err error) {
+	round, availableTime := view.GetRound(), t.client.GetTimeLeft()-getUploadMargin(config)
 	if availableTime <= 0 {
 		return nil, fmt.Errorf("%w: the upload needs %v", errTooLittleTime, getUploadMargin(config))
 	}
 	request := training.NewRequest(view, config, base, 0)
-	request.TimeLeft, request.GracePeriod = d.state.Uploads.getTrainingTime(availableTime,
-		estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration))
+	request.TimeLeft, request.GracePeriod = t.state.Uploads.getTrainingTime(availableTime,
+		estimateUploadDuration(config.Schema.GetBlobSize(), t.downloadSize, t.downloadDuration))
 	startTime := time.Now()
 	defer func() {
-		if d.state.Uploads.recordTraining(request.TimeLeft, err == nil); err == nil {
-			d.state.Uploads.UsesAllTime = time.Since(startTime) > request.TimeLeft*3/4
+		if t.state.Uploads.recordTraining(request.TimeLeft, err == nil); err == nil {
+			t.state.Uploads.UsesAllTime = time.Since(startTime) > request.TimeLeft*3/4
 		}
 	}()
 	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft+request.GracePeriod)
@@ -178,21 +211,22 @@ func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *pro
 	// Each stage leaves garbage of the size of the model. Releasing its pages between the stages
 	// keeps the peak at the live data of one stage, even if the next one cannot reuse them.
 	debug.FreeOSMemory()
-	result, err := d.config.Trainer.Train(ctx, request)
+	result, err := t.config.Trainer.Train(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
 	defer result.Model.Close()
-	if d.config.Source != nil {
-		key := privacy.DeriveNoiseKey(d.config.Key)
+	if t.config.Source != nil {
+		key := privacy.DeriveNoiseKey(t.config.Key)
 		result.Loss = key.PerturbLoss(key.MaskLoss(result.Loss), round)
 	}
 	debug.FreeOSMemory()
-	blob, err := training.EncodeUpdate(config, base, result.Model, round, d.GetPublicKey())
+	blob, err := training.EncodeUpdate(config, base, result.Model, round, t.GetPublicKey())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
-	return client.NewUpdate(d.config.Network.ID, d.config.Key, round, blob, result.Loss), nil
+	envelope := view.NewEnvelope(t.GetPublicKey(), result.Loss)
+	return client.SignUpdate(t.config.Network.ID, t.config.Key, envelope, bytes.NewReader(blob), int64(len(blob)))
 }
 
 // submitPendingUpdate submits the saved update, and deletes it once its outcome is known.
@@ -257,6 +291,6 @@ func (d *Daemon) resendPendingUpdate(ctx context.Context, currentRound uint64) b
 	if err = d.reserveBytes(int(signed.Size)); err == nil {
 		err = d.submitPendingUpdate(ctx, signed)
 	}
-	d.recordOutcome(round, err)
+	d.recordOutcome(round, signed.Envelope.Envelope.Task, err)
 	return round == currentRound
 }

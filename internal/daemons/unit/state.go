@@ -11,7 +11,7 @@ import (
 // stateFileNames names two equal files, so that the loss of one does not reset the monthly limit.
 var stateFileNames = [...]string{"unit.json", "unit.backup.json"}
 
-// state is the content of stateFileNames.
+// state is the content of stateFileNames of one task. Only "default" has Usage, PreviousUsage and UnresolvedRounds.
 type state struct {
 	Version uint64 `json:"version"`
 	Usage   Usage  `json:"usage"`
@@ -61,26 +61,28 @@ func (d *directory) writeState(current *state) error {
 }
 
 // saveState is writeState that logs a failure.
-func (d *Daemon) saveState() {
-	if err := d.writeState(); err != nil {
-		d.logger.Error("saving the state failed", "error", err)
+func (t *task) saveState() {
+	if err := t.writeState(); err != nil {
+		t.logger.Error("saving the state failed", "error", err)
 	}
 }
 
-// writeState saves d.state with the current usage.
-func (d *Daemon) writeState() error {
-	d.recordDeclaredTasks()
-	d.lastStateMutex.Lock()
-	d.lastState = d.state
-	d.lastStateMutex.Unlock()
-	return d.writeLastState(false)
+// writeState saves t.state with the current usage.
+func (t *task) writeState() error {
+	t.recordDeclaredTasks()
+	t.lastStateMutex.Lock()
+	t.lastState = t.state
+	t.lastStateMutex.Unlock()
+	return t.writeLastState(false)
 }
 
 // writeLastState saves the state of the last writeState with the current usage. Any goroutine may call it.
-func (d *Daemon) writeLastState(isFinal bool) error {
-	d.lastStateMutex.Lock()
-	defer d.lastStateMutex.Unlock()
-	d.quota.copyUsageTo(&d.lastState, isFinal)
-	d.metrics.monthBytes.Set(float64(d.quota.getUsage().Bytes))
-	return d.files.writeState(&d.lastState)
+func (t *task) writeLastState(isFinal bool) error {
+	t.lastStateMutex.Lock()
+	defer t.lastStateMutex.Unlock()
+	if t == t.defaultTask {
+		t.quota.copyUsageTo(&t.lastState, isFinal)
+		t.metrics.monthBytes.Set(float64(t.quota.getUsage().Bytes))
+	}
+	return t.files.writeState(&t.lastState)
 }

@@ -34,64 +34,64 @@ func TryForecast(ctx context.Context, unitTrainer trainer.Trainer, source privac
 
 // checkInstallable runs the trainer on model, which file names, if that would change the
 // architecture at ModelPath. A first model needs that only if the trainer declares other architectures.
-func (d *Daemon) checkInstallable(
+func (t *task) checkInstallable(
 	ctx context.Context, view *client.View, file client.ModelFile, model *tensor.Model,
 ) error {
-	if file.Config == d.state.Model.Config {
+	if file.Config == t.state.Model.Config {
 		return nil
 	}
-	architecture, declared := trainer.GetArchitecture(model), trainer.ListArchitectures(d.config.Trainer)
-	if progress := d.frozenBases[model.FrozenBase]; progress != nil {
+	architecture, declared := trainer.GetArchitecture(model), trainer.ListArchitectures(t.config.Trainer)
+	if progress := t.frozenBases[t.getFrozenBasePath(model.FrozenBase)]; progress != nil {
 		architecture = progress.Architecture
 	}
 	isDeclared := slices.Contains(declared, architecture)
-	installed, err := d.openModelFile(d.config.ModelPath) // A missing or damaged file is no model.
+	installed, err := t.openModelFile(t.config.ModelPath) // A missing or damaged file is no model.
 	installed.Close()                                     // Its shapes remain.
 	if err == nil && trainer.GetArchitecture(installed) == trainer.GetArchitecture(model) &&
 		installed.FrozenBase == model.FrozenBase ||
-		err != nil && (isDeclared || len(declared) == 0) && !d.hasOtherArchitecture(ctx, file.Config) {
+		err != nil && (isDeclared || len(declared) == 0) && !t.hasOtherArchitecture(ctx, file.Config) {
 		return nil
 	}
-	current, trainerConfig, err := d.loadTrainerConfig(ctx, view, file.Config)
+	current, trainerConfig, err := t.loadTrainerConfig(ctx, view, file.Config)
 	if err != nil {
 		return err
 	}
 	request := training.NewRequest(view, current, model, forecastTimeout)
 	request.Config = trainerConfig
-	if err := d.tryModel(ctx, request); err != nil && (!isDeclared || !errors.Is(err, trainer.ErrNoData)) {
+	if err := t.tryModel(ctx, request); err != nil && (!isDeclared || !errors.Is(err, trainer.ErrNoData)) {
 		return fmt.Errorf("%w of architecture %s: %w", errCannotRun, architecture, err)
 	}
 	return nil
 }
 
 // tryModel performs the task for which a stop keeps a model, or else the nearest that the trainer has.
-func (d *Daemon) tryModel(ctx context.Context, request *trainer.Request) error {
-	if isSupported, err := TryForecast(ctx, d.config.Trainer, d.config.Source, request); isSupported {
+func (t *task) tryModel(ctx context.Context, request *trainer.Request) error {
+	if isSupported, err := TryForecast(ctx, t.config.Trainer, t.config.Source, request); isSupported {
 		return err
-	} else if evaluator, canEvaluate := d.scorer.GetEvaluator(); canEvaluate {
+	} else if evaluator, canEvaluate := t.scorer.GetEvaluator(); canEvaluate {
 		_, err := evaluator.Evaluate(ctx, request)
 		return err
 	}
-	if err := d.tryTraining(ctx, request); err != nil {
+	if err := t.tryTraining(ctx, request); err != nil {
 		return err
 	}
 	// The first result of a trainer command declares its other tasks.
-	_, err := TryForecast(ctx, d.config.Trainer, d.config.Source, request)
+	_, err := TryForecast(ctx, t.config.Trainer, t.config.Source, request)
 	return err
 }
 
 // hasOtherArchitecture reports whether the recorded model, if any, differs in architecture from the
 // configuration with configHash. It returns false if a configuration is unavailable.
-func (d *Daemon) hasOtherArchitecture(ctx context.Context, configHash protocol.Hash) bool {
-	if recorded := d.state.Model.Config; recorded == configHash || recorded == (protocol.Hash{}) {
+func (t *task) hasOtherArchitecture(ctx context.Context, configHash protocol.Hash) bool {
+	if recorded := t.state.Model.Config; recorded == configHash || recorded == (protocol.Hash{}) {
 		return false
 	}
-	installed, installedErr := d.client.GetConfig(ctx, d.state.Model.Config)
-	other, otherErr := d.client.GetConfig(ctx, configHash)
+	installed, installedErr := t.client.GetConfig(ctx, t.state.Model.Config)
+	other, otherErr := t.client.GetConfig(ctx, configHash)
 	return errors.Join(installedErr, otherErr) == nil && installed.Schema.GetArchitecture() != other.Schema.GetArchitecture()
 }
 
-// installRetry spaces the attempts to install a model.
+// installRetry spaces the attempts to install or to score a model.
 type installRetry struct {
 	subject                  installSubject
 	dueRound, intervalRounds uint64
@@ -105,7 +105,7 @@ type installSubject struct {
 
 func (r *installRetry) isDue(view *client.View, file client.ModelFile) bool {
 	isSubject := (r.subject.hash == file.Hash || r.subject.hash == file.Config) && r.subject.overrideRound == view.GetState().Release.OverrideRound
-	return !isSubject || view.GetRound().Number >= r.dueRound
+	return !isSubject || view.GetNetworkRound().Number >= r.dueRound
 }
 
 // scheduleRetry delays file, or with isConfigAffected all models of its configuration.
@@ -118,5 +118,5 @@ func (r *installRetry) scheduleRetry(view *client.View, file client.ModelFile, i
 		*r = installRetry{subject: subject}
 	}
 	r.intervalRounds = min(max(1, 2*r.intervalRounds), maxIntervalRounds)
-	r.dueRound = view.GetRound().Number + r.intervalRounds
+	r.dueRound = view.GetNetworkRound().Number + r.intervalRounds
 }

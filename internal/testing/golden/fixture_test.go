@@ -105,8 +105,8 @@ func (f *fixture) openStore(listener net.Listener) (*store.Store, error) {
 
 func (f *fixture) openUnit() (*unit.Daemon, error) {
 	return unit.New(unit.Config{
-		Network: f.network, Directory: f.getPath("unit"), Trainer: crowding.NewSyntheticTrainer(1, 0),
-		DialContext: refuseDial,
+		Network: f.network, Directory: f.getPath("unit"), DialContext: refuseDial,
+		TaskConfig: unit.TaskConfig{Trainer: crowding.NewSyntheticTrainer(1, 0)},
 	})
 }
 

@@ -118,7 +118,8 @@ func (s *system) runDaemon(ctx context.Context, daemonIndex, unitIndex int, obse
 	err = p.start(func(ctx context.Context, log *os.File) error {
 		instance, err := unit.New(unit.Config{
 			Network: network, FS: p.disk, Directory: p.dataDirectory, Key: key,
-			Trainer: randomTrainer{}, DialContext: stack.Dial, DialDatagram: host.OpenConnection,
+			TaskConfig:  unit.TaskConfig{Trainer: randomTrainer{}},
+			DialContext: stack.Dial, DialDatagram: host.OpenConnection,
 			Observer: onEvent,
 			Logger:   slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 		})
