@@ -68,6 +68,13 @@ of their bytes are the published model and the audit, which did not shrink with 
 process, a parked one took 22 KB of heap and stack, and one in its handler 42 KB. A store now has a third of the
 polls, and the admission scheduler paces those that end together.
 
+**A small transfer leaves no slow rate.** On separate machines, three units of a round waited 1.8 s for their receipts
+after downloads of 30 ms, and made it 0.7 s longer than the rest did. A rate is measured over at least a hedge delay,
+so an update of 42 KB shows 168 KB/s on any link. After three sources that became the known rate, and each hostile
+depot then got 760 instead of 250 ms. In virtual time, with 300 of 600 units sampled and two hostile depots, the
+longest transfer time of five rounds fell from 1.95 to 1.20 s, in one run each. On links of 0.1 to 5 Mbit/s, the
+bytes per saved update stayed within 3%.
+
 ## Built and not kept, or not built
 
 | Option | Why not |

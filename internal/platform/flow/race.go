@@ -81,6 +81,8 @@ type measurement struct {
 	sourceID int
 	// provenRate leaves out the bytes that were under way.
 	rate, provenRate float64
+	// isLowerBound tells that a segment or more completed the transfer within a hedge delay, the shortest measured time.
+	isLowerBound bool
 }
 
 // activePeriod is the time during which one source is active.
@@ -335,17 +337,28 @@ func (r *Race) recordRate(now time.Time) {
 		unreportedSize = unreportedDownloadSize
 	}
 	r.measurements = slices.DeleteFunc(r.measurements, func(other measurement) bool { return other.sourceID == active.sourceID })
-	r.measurements = append(r.measurements, measurement{sourceID: active.sourceID, rate: float64(active.size+unreportedSize) / seconds, provenRate: float64(active.size) / seconds})
+	r.measurements = append(r.measurements, measurement{
+		sourceID: active.sourceID, rate: float64(active.size+unreportedSize) / seconds,
+		provenRate: float64(active.size) / seconds,
+		isLowerBound: active.size >= max(active.expectedSize, protocol.SegmentSize) &&
+			now.Sub(active.startTime) < r.config.HedgeDelay,
+	})
 }
 
 func (r *Race) listRecentMeasurements(maxCount int) []measurement {
 	return r.measurements[max(0, len(r.measurements)-maxCount):]
 }
 
+func (r *Race) hasLowerBound() bool {
+	return slices.ContainsFunc(r.measurements, func(measured measurement) bool { return measured.isLowerBound })
+}
+
 // GetMinRate returns a rate that the link has reached.
 func (r *Race) GetMinRate() float64 {
 	rate := r.burstRate
-	if len(r.measurements) <= r.faultyCount {
+	if r.hasLowerBound() {
+		rate = max(rate, r.config.KnownRate, r.config.MinRate)
+	} else if len(r.measurements) <= r.faultyCount {
 		rate = max(rate, r.priorRate)
 	}
 	for _, recent := range r.listRecentMeasurements(r.faultyCount + 1) {
@@ -361,6 +374,8 @@ func (r *Race) GetRate() float64 {
 	rate := r.GetMinRate()
 	isSufficient := minRateFraction*rate >= min(r.config.SufficientRate, SufficientUploadRate)
 	switch {
+	case r.hasLowerBound() && !isSufficient: // Small transfers could never raise that rate again.
+		return 0
 	case len(r.measurements) > r.faultyCount || isSufficient:
 		return rate
 	case r.config.KnownRate == 0:

@@ -101,3 +101,20 @@ func TestSlowLinkRarelyChangesItsSource(t *testing.T) {
 		}
 	}
 }
+
+// Such a transfer measures only size / HedgeDelay. As a known rate, that would triple the lead of each later source.
+func TestSmallTransferWithinAHedgeDelayLeavesNoSlowRate(t *testing.T) {
+	const size, fastRate, slowRate = 3 * protocol.SegmentSize / 2, 8e6, 5e4
+	for name, test := range map[string]struct {
+		knownRate, expected float64
+		getSource           func(int) (int, float64)
+	}{
+		"after two silent sources":  {fastRate, fastRate, selectRates(0, 0, fastRate)},
+		"after an earlier slow one": {slowRate, 0, selectRates(fastRate)},
+	} {
+		race, _, _ := simulateTransfer(newDownloadConfig(test.knownRate), size, test.getSource)
+		if actual := race.GetRate(); actual != test.expected {
+			t.Errorf("rate %s is %.0f, expected %.0f", name, actual, test.expected)
+		}
+	}
+}
