@@ -54,7 +54,12 @@ func newDecodingMode(maxArrayLength int) cbor.DecMode {
 // Encode returns the canonical encoding of value. It panics if the type of value
 // has no CBOR representation, which is a programming error.
 func Encode(value any) []byte {
-	data, err := encodingMode.Marshal(value)
+	marshal := encodingMode.Marshal
+	if manifest, isManifest := value.(*Manifest); isManifest && manifest != nil {
+		// The library would validate and copy the result of MarshalCBOR, which has megabytes.
+		marshal = func(any) ([]byte, error) { return manifest.MarshalCBOR() }
+	}
+	data, err := marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
@@ -78,7 +83,9 @@ func Decode[T any](data []byte) (*T, error) {
 	if err == nil {
 		_, err = getShape(reflect.TypeFor[T]()).skipValue(data)
 	}
-	if err == nil {
+	if manifest, isManifest := any(value).(*Manifest); isManifest && err == nil {
+		err = manifest.UnmarshalCBOR(data) // The library would scan data twice more.
+	} else if err == nil {
 		err = mode.Unmarshal(data, value)
 	}
 	if GetNewerVersion(err) > 0 {

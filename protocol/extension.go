@@ -121,8 +121,16 @@ func (u *CommittedUpdate) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainCommittedUpdate)(u))
 }
 
-// MarshalCBOR implements cbor.Marshaler.
-func (m *Manifest) MarshalCBOR() ([]byte, error) { return encodeExtensible(m) }
+// MarshalCBOR implements cbor.Marshaler. It returns the bytes of encodeExtensible, but uses the pooled buffer of the
+// library, which has already grown to the size of a manifest.
+func (m *Manifest) MarshalCBOR() ([]byte, error) {
+	data, err := encodingMode.Marshal((*plainManifest)(m))
+	if err == nil && m.TaskExtension == (TaskExtension{}) {
+		data[0]--
+		data = data[:len(data)-1]
+	}
+	return data, err
+}
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (m *Manifest) UnmarshalCBOR(data []byte) error {
