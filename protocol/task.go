@@ -201,10 +201,10 @@ func (s *State) GetNextConfig(record *Governance) Hash {
 	return cmp.Or(s.NextConfig, s.Config)
 }
 
-// ComputeTag returns 16 bits of the hash of the released model and the candidate.
+// ComputeTag returns 16 bits of the hash of the released model and the candidate, plus OverrideRound.
 func (r *Release) ComputeTag() uint16 {
 	hash := HashValue([]RoundModel{r.Released, r.Candidate.Model})
-	return uint16(hash[0])<<8 | uint16(hash[1])
+	return uint16(hash[0])<<8 + uint16(hash[1]) + uint16(r.OverrideRound)
 }
 
 // GetReleaseTag returns Release.ComputeTag of the task with name, or 0 if it is unknown or removed. A unit that is

@@ -107,3 +107,16 @@ func TestForcedReleaseThatARollbackCanRestoreIsKept(t *testing.T) {
 		t.Errorf("round %d is released, expected round 5 and that stores had kept it", released.Round)
 	}
 }
+
+func TestHoldChangesTheReleaseTag(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version5)
+	ledger.AppendRound(4)
+	before := ledger.Chain.GetSnapshot().State.Release
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+	after := ledger.AppendCutoff().Snapshot.State.Release
+	testutil.RequireEqual(t, "released model", after.Released, before.Released)
+	after.Candidate = before.Candidate
+	if after.ComputeTag() == before.ComputeTag() {
+		t.Errorf("tag is %d before and after the hold", after.ComputeTag())
+	}
+}

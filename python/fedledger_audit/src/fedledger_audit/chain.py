@@ -378,12 +378,16 @@ class Chain:
         if table:
             pairs = zip(tasks, task_set.specs, strict=True)
             releases = [t.state.release for t, spec in pairs if spec.status != "removed"]
-            digests = [hash_value((r.released, r.candidate.model)) for r in releases if r]
+            tags = [
+                int.from_bytes(hash_value((r.released, r.candidate.model))[:2]) + r.override_round
+                for r in releases
+                if r
+            ]
             table = replace(
                 table,
                 states=hash_value(TaskStates(tuple(hash_value(task.state) for task in tasks[1:]))),
                 overdue=tuple(i for i, task in enumerate(tasks) if task.is_overdue(network)),
-                release_tags=tuple(int.from_bytes(digest[:2]) for digest in digests),
+                release_tags=tuple(tag % 2**16 for tag in tags),
             )
         own = tasks[0].state
         merged = replace(own.round, phase=network.phase)
