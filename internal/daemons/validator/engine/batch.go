@@ -47,18 +47,19 @@ func (e *Engine) computeBatchEnd() time.Duration {
 	// Counting from the last commit would need twice the interval for the same number of blocks.
 	startTime, deadline := updates[0].arrivalTime, e.now.ToMonotonic(e.snapshot.State.Round.Deadline)
 	extendedEnd := min(startTime+ComputeMaxBatchDuration(parameters), e.pool.arrivals.computePauseEnd(), deadline-deadlineMargin)
-	batchEnd := max(startTime+parameters.MinBlockInterval.ToDuration(), extendedEnd)
+	interval := parameters.MinBlockInterval.ToDuration()
+	batchEnd := max(startTime+interval, extendedEnd)
 	if e.pool.arrivals.count >= minFullBatchLength { // The last updates of a burst wait for no others.
-		batchEnd = min(batchEnd, max(e.heightStart+parameters.MinBlockInterval.ToDuration(), e.pool.arrivals.computePauseEnd()))
+		batchEnd = min(batchEnd, max(e.heightStart+interval, e.pool.arrivals.computePauseEnd()))
 	}
 	if missingCount := max(1, e.getFullBatchLength()-e.surplusCount); len(updates) >= missingCount {
 		batchEnd = min(batchEnd, updates[missingCount-1].arrivalTime)
 	}
-	// An update that misses a slow block waits for a whole further one.
+	// An update that misses a slow block waits for a whole further one, so its batch continues while updates arrive.
 	latency, _ := e.latency.getMedian(e.getCommittee())
-	minDuration := min((latency-parameters.MinBlockInterval.ToDuration())/batchesPerLatency, ComputeMaxBatchDuration(parameters))
+	slowEnd := min(startTime+(latency-interval)/2, e.pool.arrivals.lastTime+interval, deadline-deadlineMargin)
 	// No leader can propose before its height starts, so no update is overdue before that.
-	return max(batchEnd, startTime+minDuration, e.heightStart)
+	return max(batchEnd, slowEnd, e.heightStart)
 }
 
 // getFullBatchLength returns the number of updates that justify a block before min_block_interval has passed.

@@ -103,21 +103,27 @@ func TestSurplusOfABurstPaysForEarlyBlocksOfItsRound(t *testing.T) {
 	}
 }
 
-func TestFullBatchWaitsForAPartOfASlowBlock(t *testing.T) {
+func TestBatchBeforeASlowBlockContinuesWhileUpdatesArrive(t *testing.T) {
 	const millisecond = time.Millisecond
-	for latency, expected := range map[time.Duration]time.Duration{
-		100 * millisecond: 0, 1050 * millisecond: 300 * millisecond, time.Minute: 750 * millisecond,
+	for name, test := range map[string]struct{ latency, lastArrival, deadline, expected time.Duration }{
+		"fast block":            {100 * millisecond, 100 * millisecond, time.Minute, 0},
+		"arrivals end":          {1550 * millisecond, 300 * millisecond, time.Minute, 450 * millisecond},
+		"arrivals continue":     {1550 * millisecond, 650 * millisecond, time.Minute, 700 * millisecond},
+		"close to the deadline": {1550 * millisecond, 300 * millisecond, deadlineMargin, 0},
 	} {
 		e := newTestEngine(t, SigningRecord{})
 		snapshot, config := *e.snapshot, *e.snapshot.Config
 		config.Parameters = protocol.NewParameters(5*time.Minute, nil)
-		snapshot.Config, e.snapshot, e.heightStart, e.surplusCount = &config, &snapshot, 0, minFullBatchLength
-		for range e.getCommittee().Len() {
-			e.latency.addSample(e.getCommittee(), latency)
+		snapshot.State.Round.Deadline = e.now.Wall.Add(protocol.NewMilliseconds(test.deadline))
+		snapshot.Config = &config
+		e.snapshot, e.heightStart, e.surplusCount = &snapshot, 0, minFullBatchLength
+		e.latency.addSample(e.getCommittee(), test.latency)
+		for _, arrivalTime := range []time.Duration{0, test.lastArrival} {
+			entry := protocol.Entry{Update: &protocol.AvailabilityCertificate{}}
+			e.pool.addEntry(pendingEntry{entry: entry, key: entryKey{round: 1}, arrivalTime: arrivalTime})
 		}
-		e.pool.addEntry(pendingEntry{entry: protocol.Entry{Update: &protocol.AvailabilityCertificate{}}})
-		if actual := e.computeBatchEnd(); actual != expected {
-			t.Errorf("batch ends at %v with a latency of %v, expected %v", actual, latency, expected)
+		if actual := e.computeBatchEnd(); actual != test.expected {
+			t.Errorf("%s: batch ends at %v, expected %v", name, actual, test.expected)
 		}
 	}
 }

@@ -73,8 +73,6 @@ const (
 	// minFullBatchLength, as it does by default.
 	intervalPerBatchedUpdate = protocol.Milliseconds(5)
 	minFullBatchLength       = 32
-	// A batch lasts at least the commit latency beyond min_block_interval, divided by batchesPerLatency.
-	batchesPerLatency = 3
 	// pauseGapCount mean gaps between the updates of the round, without an update, end the extension.
 	pauseGapCount = 8
 	// deadlineMargin is the time before the deadline without extensions. It leaves time to replace faulty

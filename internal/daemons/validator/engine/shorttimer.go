@@ -36,15 +36,15 @@ func (w *latencyWindow) addSample(committee protocol.Committee, latency time.Dur
 }
 
 // getMedian returns a latency within the range of honest leaders, who propose most of any n
-// blocks. isKnown is false while half of the window is empty.
+// blocks. isKnown is false, and latency the largest sample, while half of the window is empty.
 func (w *latencyWindow) getMedian(committee protocol.Committee) (latency time.Duration, isKnown bool) {
-	if len(w.samples) <= committee.Len()/2 {
+	if len(w.samples) == 0 {
 		return 0, false
 	}
 	var buffer [protocol.MaxDepotCount]time.Duration
 	sorted := append(buffer[:0], w.samples...)
 	slices.Sort(sorted)
-	return sorted[committee.Len()/2], true
+	return sorted[min(committee.Len()/2, len(sorted)-1)], len(sorted) > committee.Len()/2
 }
 
 // backlog is the number of entries for which the leader of view gets more time: those of the
