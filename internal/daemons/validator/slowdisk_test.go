@@ -92,7 +92,8 @@ func TestFeedOfASlowValidatorHasNoCheckpointBeyondItsBlocks(t *testing.T) {
 			cluster.measureCommitTimes(14, 0)
 		}()
 		for view := slow.view.Load(); ; view = slow.view.Load() {
-			if height := view.snapshot.Header.Height; view.checkpoint != nil && view.checkpoint.Checkpoint.Size > height+1 {
+			height := view.snapshot.Header.Height
+			if view.checkpoint != nil && view.checkpoint.Checkpoint.Size > height+1 {
 				t.Errorf("view at height %d has a checkpoint of size %d", height, view.checkpoint.Checkpoint.Size)
 			}
 			select {
