@@ -201,6 +201,9 @@ func (n *Network) serveFeed(writer http.ResponseWriter, request *http.Request, d
 				item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size < fromHeight && !slices.Contains(transitionSizes, item.Checkpoint.Checkpoint.Size) {
 				continue
 			}
+			if filter != nil { // It may delay item, but not the earlier ones.
+				_ = http.NewResponseController(writer).Flush()
+			}
 			// A failed write cancels the request, which ends the loop.
 			_, _ = writer.Write(protocol.AppendFrame(nil, encodeFiltered(&item, filter)))
 		}

@@ -36,8 +36,9 @@ type aggregation struct {
 	// temporarySums bounds the memory of the sums that are being assembled.
 	temporarySums *semaphore.Weighted
 	// computationEnded is closed when the model is on disk, or will not be computed.
-	computationEnded chan struct{}
-	tasks            sync.WaitGroup
+	computationEnded   chan struct{}
+	hasPeerAttestation atomic.Bool
+	tasks              sync.WaitGroup
 
 	// mutex guards exchange, and inputs announces its changes.
 	mutex    sync.Mutex

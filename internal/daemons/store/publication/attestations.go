@@ -75,6 +75,7 @@ func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Pee
 		if err != nil {
 			return err
 		}
+		a.hasPeerAttestation.Store(true)
 		a.addAttestation(store, attestation)
 	}
 	return protocol.Errorf(protocol.CodeMalformed, "stream has more than %d attestations", maxAttestationCount)

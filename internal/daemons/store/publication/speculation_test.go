@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -165,5 +167,39 @@ func TestLaggingStoreFinishesFromTheTotalAfterTheSummary(t *testing.T) {
 		}
 		close(summaryApplied)
 		cluster.WaitForModel(protocol.DepotSet(0).Add(lagging.DepotIndex))
+	})
+}
+
+func TestReplayedCutoffOfAFinishedRoundCausesNoLaterDownload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		var downloadCount atomic.Int32
+		interceptRequests(cluster, func(request *http.Request) {
+			if strings.Contains(request.URL.Path, "/blobs/") {
+				downloadCount.Add(1)
+			}
+		})
+		cluster.StartDepots(testcommittee.AllDepots)
+		cluster.WaitForModel(testcommittee.AllDepots)
+		restarted := cluster.Nodes[6]
+		restarted.Stop()
+		cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+		time.Sleep(time.Minute) // The other stores withdraw their sums.
+
+		lastHeight := cluster.Chain.GetSnapshot().Header.Height
+		cluster.SetFilter(testcommittee.AllDepots, func(item *httpapi.FeedItem) {
+			if item.Block != nil && item.Block.Block.Header.Height == lastHeight {
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+		restarted.Start()
+		time.Sleep(10 * time.Millisecond)
+		testutil.RequireEqual(t, "replayed phase", restarted.Daemon.GetStatus().Round.Phase, protocol.PhaseAggregating)
+		restarted.WaitForLedger()
+		downloadCount.Store(0)
+		time.Sleep(30 * time.Second) // The next probe of repair follows after a minute.
+		cluster.WaitForModel(testcommittee.AllDepots)
+		testutil.RequireEqual(t, "blob downloads after the replay", downloadCount.Load(), 0)
 	})
 }
