@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -76,5 +77,24 @@ func TestExternalAuditorsAgreeOnEveryTask(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The first summary of this task starts at height 1. Only an archive of the default task has the objects of height 0.
+func TestExternalAuditorsReadTheArchivesOfATaskFromRound1(t *testing.T) {
+	history := testhistory.New(testchain.Options{UnitCount: 20, Config: testchain.NewConfig(4)})
+	history.AddTask("in-round-1", 3, 500, 0)
+	history.AppendRounds(3)
+	url := history.StartServer(t, nil)
+	for _, task := range history.Chain.GetSnapshot().ListTaskNames() {
+		compareAuditors(t, history, url, url, audit.Options{Task: task})
+		selection := audit.Options{Task: task, LastRound: 3}
+		exported, followed := t.TempDir(), t.TempDir()
+		testutil.RequireValue(audit.Export(t.Context(), openReader(t, history, url), exported, audit.Options{Task: task}))
+		testutil.RequireValue(audit.FollowExport(t.Context(), openReader(t, history, url), followed, selection))
+		for _, directory := range []string{exported, followed} {
+			archiveURL, _ := serveDirectory(t, directory)
+			compareAuditors(t, history, archiveURL, archiveURL, audit.Options{Task: task, IsArchive: true})
+		}
 	}
 }

@@ -168,12 +168,6 @@ func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *ch
 	if cutoff == nil {
 		return nil
 	}
-	// The round of a replayed cutoff may have ended long ago. No store then offers its sums, and the computation would
-	// download all blobs. The mirror may have caught up since cutoff, so the key is read after the status.
-	if p.config.Mirror.GetStatus().IsCatchingUp ||
-		getRoundKey(p.config.Mirror.GetSnapshot().SelectTask(work.task)) != work.key {
-		context.AfterFunc(roundContext, cancel)
-	}
 	current := p.newAggregation(ctx, work, cutoff, cutoff.Manifest)
 	p.startAggregation(ctx, roundContext, work, current, speculation)
 	<-roundContext.Done()
