@@ -106,3 +106,26 @@ func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Con
 	}
 	return task.SignProposal(action)
 }
+
+// AppendAwaitedRound adds a task to a ledger of 8 units, and closes a round in which only the default task awaits a
+// model. The next block with the returned time opens a round without that model.
+func (l *Ledger) AppendAwaitedRound() protocol.Timestamp {
+	parameters := l.GetView().Config.Parameters
+	parameters.SampleSize, parameters.MinUpdates = 4, 2
+	l.AppendNext(l.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+	l.AppendNext(l.SignAddTask("other", protocol.AddTask{Config: *NewConfig(4)}))
+	l.AppendCutoff()
+	l.AppendNext(l.CertifyUpdates(2)...)
+	deadline, _ := l.AppendCutoff().Snapshot.GetAggregationDeadline()
+	return deadline
+}
+
+// SignStoreKeyRotation returns the proposal that gives a depot a new store key, and keeps its other keys.
+func (l *Ledger) SignStoreKeyRotation(depotIndex int) (protocol.Entry, *protocol.PrivateKey) {
+	snapshot := l.Chain.GetSnapshot()
+	depot, key := snapshot.Roster[depotIndex], DeriveKey("rotated store", int(snapshot.Header.Height))
+	l.AddKeys(key)
+	depot.StoreKey = key.GetPublicKey()
+	action := protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: uint8(depotIndex), Depot: depot}}
+	return l.SignProposal(action), key
+}

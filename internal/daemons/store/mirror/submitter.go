@@ -72,13 +72,14 @@ func (s *Submitter) CountPending() int {
 	return len(s.pending)
 }
 
-// computeEntryID is equal for entries that differ only in who attested or signed them.
+// computeEntryID is equal for updates and proposals that differ only in who attested or signed them. A store makes
+// a second model certificate only when the store keys change, which may invalidate the first.
 func computeEntryID(entry *protocol.Entry) protocol.Hash {
 	switch {
 	case entry.Update != nil:
 		return protocol.HashValue(&entry.Update.Envelope.Envelope)
 	case entry.Model != nil:
-		return protocol.HashValue(&entry.Model.Statement)
+		return protocol.HashValue(entry.Model)
 	default:
 		return protocol.HashValue(&entry.Proposal.Proposal)
 	}
@@ -226,7 +227,8 @@ func (s *Submitter) isObsolete(entry *protocol.Entry) bool {
 		return snapshot.State.Round.IsClosed(id.round) || s.mirror.FindUpdate(id.round, id.unit) != nil
 	case entry.Model != nil:
 		round := &snapshot.SelectTask(entry.Model.Statement.Task).State.Round // This store has computed the model.
-		return entry.Model.Statement.Round < round.Number || round.Phase == protocol.PhaseFinished
+		return entry.Model.Statement.Round < round.Number || round.Phase == protocol.PhaseFinished ||
+			entry.Model.VerifySignatures(snapshot.NetworkID, snapshot.StoreKeys) != nil
 	default:
 		return s.mirror.CheckProposal(entry.Proposal) != nil
 	}

@@ -166,3 +166,27 @@ func TestLargeEntryIsRepeatedSoonAfterAValidatorRestarts(t *testing.T) {
 		testutil.RequireEqual(t, "copies", network.CountSubmissions(1, entry), 3)
 	})
 }
+
+func TestModelCertificateWithNewStoreKeysReplacesThePendingOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 0b1111111)
+		follower := startMirror(t, network, crashfs.New())
+		openingTime := network.AppendAwaitedRound()
+		rotation, _ := network.SignStoreKeyRotation(1)
+		network.AppendNext(rotation)
+		network.PublishTo(follower)
+		submitter := mirror.NewSubmitter(follower)
+		testutil.RunUntilCleanup(t, submitter.Run)
+		retired := network.CertifyModel(testchain.DeriveModel(2))
+		testutil.RequireNoError(t, submitter.Submit(retired))
+
+		network.Append(openingTime)
+		network.PublishTo(follower)
+		renewed := network.CertifyModel(testchain.DeriveModel(2))
+		testutil.RequireNoError(t, submitter.Submit(renewed))
+		testutil.WaitUntil(t, "only the renewed certificate is repeated", func() bool {
+			return network.CountSubmissions(0, renewed) >= 2 && submitter.CountPending() == 1
+		})
+	})
+}

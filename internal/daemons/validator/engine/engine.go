@@ -276,7 +276,9 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 		if isSameState && entry.Update != nil { // Nothing else can have made it invalid.
 			return e.chain.HasUpdate(entry.Update.Envelope.Envelope.Unit)
 		}
-		return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil
+		// The model certificate of an overdue task outlasts the opening block, which may retire a store key.
+		return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil ||
+			result.HasOpenedRound && e.config.VerifyEntry(e.snapshot.NetworkID, e.snapshot.StoreKeys, entry) != nil
 	})
 	for _, source := range e.peers.list {
 		source.transferSize = 0
