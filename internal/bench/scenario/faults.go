@@ -76,6 +76,9 @@ type Fault struct {
 	// blob that it attested. Zero is no limit.
 	MaxRecovery Seconds `toml:"max_recovery_seconds,omitempty"`
 
+	// Task selects an element of Scenario.Tasks for a proposal that concerns one task.
+	Task protocol.TaskName `toml:"task,omitempty"`
+
 	// Each of these fields belongs to one action.
 	IsOneWay      bool                 `toml:"one_way,omitempty"`
 	ClockOffset   Seconds              `toml:"clock_offset_seconds,omitempty"`
@@ -197,7 +200,7 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 		processNames = append(processNames, fmt.Sprintf("%s-%d", devnet.RoleStore, storeIndex))
 	}
 	errs := []error{
-		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions, []Action{ActionJitter})),
+		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions, taskActions, []Action{ActionJitter})),
 		checkRange("round", fault.Round, 1-s.Rounds.WarmupCount, s.Rounds.Count),
 		checkRange("offset_seconds", fault.Offset, -s.Rounds.Period, maxSeconds),
 		checkRange("max_recovery_seconds", fault.MaxRecovery, 0, maxSeconds),

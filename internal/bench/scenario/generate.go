@@ -32,12 +32,20 @@ const generatedHeader = `# Written by "fedledger-bench generate %[1]d". Outages 
 version = %[2]d
 seed = %[1]d
 protocol_version = %[3]d
-rounds = { count = %[4]d, period_seconds = %[5]v, sample_size = 30, min_updates = 5, retention = 0, repair_delay_seconds = 20 }
+%[7]srounds = { count = %[4]d, period_seconds = %[5]v, sample_size = 30, min_updates = 5, retention = 0, repair_delay_seconds = 20 }
 model = { parameters = 1_000 }
 depots = { stores = 2 }
-fleet = { units = 40, out_of_bound_units = 1, arrival_seconds = { kind = "uniform", min = 0, max = %[5]v } }
+fleet = { units = %[8]d, out_of_bound_units = 1, arrival_seconds = { kind = "uniform", min = 0, max = %[5]v } }
 checks = { allow_idle_faults = true, min_saved_fraction = 0.1, expected_outcomes = [%[6]s"aggregated", "aggregated", "aggregated"] }
 
+`
+
+// generatedTasks are those of a generated scenario with tasks. A proposal adds the last one.
+const generatedTasks = `tasks = [
+  { name = "a", sample_size = 15, min_updates = 3, encoding = "1bit" },
+  { name = "b", fraction = 0.5, sample_size = 15, min_updates = 3 },
+  { name = "c", sample_size = 15, min_updates = 3 },
+]
 `
 
 // generator draws the faults of one scenario.
@@ -48,7 +56,8 @@ type generator struct {
 	byzantineDepots             []int
 	damagedDepot, replacedDepot int
 	honestDepots                []int
-	faults                      []Fault
+	// scenario has the tasks, and the faults so far.
+	scenario Scenario
 }
 
 // lastGeneratedVersion is fixed, so that a seed yields the same scenario in every release.
@@ -59,7 +68,7 @@ const lastGeneratedVersion = protocol.Version3
 func Generate(seed uint32) ([]byte, error) { return GenerateForVersion(seed, 0) }
 
 // GenerateForVersion is Generate for a network that starts in protocolVersion, unless that is 0. The
-// scenario has an upgrade if a later version exists.
+// scenario has an upgrade if a later version exists. From version 5, two of three seeds have tasks.
 func GenerateForVersion(seed uint32, protocolVersion uint64) ([]byte, error) {
 	if err := checkRange("protocol version", protocolVersion, 0, protocol.LatestVersion); err != nil {
 		return nil, err
@@ -73,28 +82,40 @@ func GenerateForVersion(seed uint32, protocolVersion uint64) ([]byte, error) {
 		g.protocolVersion, hasUpgrade = protocolVersion, protocolVersion < protocol.LatestVersion
 	}
 	upgradeRound := 2 * (1 + g.IntN(generatedFaultCount))
-	roundCount := generatedRoundCount
+	roundCount, unitCount, tasks, additionRound := generatedRoundCount, 40, "", 0
+	if g.protocolVersion >= protocol.Version5 && seed%3 > 0 {
+		unitCount, tasks, additionRound = 90, generatedTasks, 2*(1+g.IntN(generatedFaultCount/2))
+		g.scenario.Tasks = []TaskSettings{{Name: "a"}, {Name: "b"}}
+	}
 	for round := 2; round <= 2*generatedFaultCount; round += 2 {
 		fault := g.drawFault(round)
 		if fault.Action == ActionByzantine {
 			// While it lasts, a queued change of keys stops a third depot, so the rounds that must aggregate follow it.
 			roundCount = max(roundCount, round+byzantinePeriodCount+roundsAfterFault)
 		}
-		g.faults = append(g.faults, fault)
+		g.scenario.Faults = append(g.scenario.Faults, fault)
 		if round == upgradeRound && hasUpgrade {
-			g.addProposal(ActionUpgrade, &fault)
+			g.addProposal(ActionUpgrade, protocol.DefaultTask, &fault)
+		}
+		if round == additionRound {
+			g.scenario.Tasks = append(g.scenario.Tasks, TaskSettings{Name: "c"})
+			g.addProposal(ActionAddTask, "c", &fault)
+		}
+		for range min(2, len(g.scenario.Tasks)) {
+			g.addTaskProposal(&fault)
 		}
 		for range proposalsPerFault {
 			// Changes of membership have twice the weight.
 			actions := slices.DeleteFunc(slices.Concat(proposalActions, depotActions), func(action Action) bool {
-				return action == ActionUpgrade || checkProposalOrder(g.protocolVersion, g.faults, action) != nil
+				return action == ActionUpgrade || checkProposalOrder(g.protocolVersion, g.scenario.Faults, action) != nil
 			})
-			g.addProposal(actions[g.IntN(len(actions))], &fault)
+			g.addProposal(actions[g.IntN(len(actions))], protocol.DefaultTask, &fault)
 		}
 	}
 	faultyOutcomes := strings.Repeat(`"any", `, roundCount-3)
-	faults, err := toml.Marshal(map[string][]Fault{"faults": g.faults})
-	return append(fmt.Appendf(nil, generatedHeader, seed, scenarioVersion, g.protocolVersion, roundCount, generatedPeriod, faultyOutcomes), faults...), err
+	faults, err := toml.Marshal(map[string][]Fault{"faults": g.scenario.Faults})
+	return append(fmt.Appendf(nil, generatedHeader, seed, scenarioVersion, g.protocolVersion, roundCount, generatedPeriod,
+		faultyOutcomes, tasks, unitCount), faults...), err
 }
 
 func (g *generator) drawSeconds(low, high Seconds) Seconds {
@@ -129,9 +150,21 @@ func (g *generator) drawFault(round int) Fault {
 	return fault
 }
 
-// addProposal submits action during fault, or up to a second before it.
-func (g *generator) addProposal(action Action, fault *Fault) {
-	proposal := Fault{Action: action, Round: fault.Round, Offset: g.drawSeconds(fault.Offset-1, fault.Offset+min(*fault.Duration, generatedPeriod))}
+// addTaskProposal is addProposal for a random task other than "default", unless that is removed.
+func (g *generator) addTaskProposal(fault *Fault) {
+	task := g.scenario.Tasks[g.IntN(len(g.scenario.Tasks))].Name
+	actions := slices.DeleteFunc(slices.Clone(perTaskActions), func(action Action) bool {
+		return g.scenario.checkTaskOrder(g.scenario.Faults, &Fault{Action: action, Task: task}) != nil
+	})
+	if len(actions) > 0 {
+		g.addProposal(actions[g.IntN(len(actions))], task, fault)
+	}
+}
+
+// addProposal submits action for task during fault, or up to a second before it.
+func (g *generator) addProposal(action Action, task protocol.TaskName, fault *Fault) {
+	proposal := Fault{Action: action, Task: task, Round: fault.Round}
+	proposal.Offset = g.drawSeconds(fault.Offset-1, fault.Offset+min(*fault.Duration, generatedPeriod))
 	switch action {
 	case ActionRotateKeys, ActionReplaceStore: // A restored disk must belong to the current keys.
 		proposal.Depots = []int{g.honestDepots[1+g.IntN(len(g.honestDepots)-1)]}
@@ -141,5 +174,5 @@ func (g *generator) addProposal(action Action, fault *Fault) {
 		proposal.Retention = minGeneratedRetention + g.Uint64N(minGeneratedRetention)
 	default:
 	}
-	g.faults = append(g.faults, proposal)
+	g.scenario.Faults = append(g.scenario.Faults, proposal)
 }

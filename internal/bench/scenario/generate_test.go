@@ -61,3 +61,35 @@ func TestProposalsThatCannotCommitAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestGeneratedScenariosPairEveryTaskProposalWithEveryFault(t *testing.T) {
+	pairs := map[[2]Action]bool{}
+	for seed := range uint32(600) {
+		var running Action
+		text := testutil.RequireValue(GenerateForVersion(seed, protocol.Version5))
+		for _, fault := range testutil.RequireValue(Parse("generated", text)).Faults {
+			if !fault.isProposal() {
+				running = fault.Action
+			} else if fault.Task != protocol.DefaultTask {
+				pairs[[2]Action{running, fault.Action}] = true
+			}
+		}
+	}
+	testutil.RequireEqual(t, "number of pairs", len(pairs), len(randomActions)*len(perTaskActions))
+}
+
+func TestTaskProposalsThatCannotCommitAreRefused(t *testing.T) {
+	for faults, expected := range map[string]string{
+		`{action = "pause_task"}`:                                                   "task is default, expected a name",
+		`{action = "roll_back", task = "b"}`:                                        "task is b, expected a name",
+		`{action = "enroll_unit", task = "a"}`:                                      "concerns no single task",
+		`{action = "resume_task", task = "a"}`:                                      "which is active",
+		`{action = "roll_back", task = "a"}, {action = "add_task", task = "a"}`:     "which is absent",
+		`{action = "remove_task", task = "a"}, {action = "pause_task", task = "a"}`: "which is removed",
+	} {
+		text := "fleet = {units = 3000}\ntasks = [{name = 'a'}]\nfaults = [" + faults + "]"
+		if _, err := Parse("test", []byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %s is %v, expected %q", faults, err, expected)
+		}
+	}
+}

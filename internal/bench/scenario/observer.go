@@ -170,6 +170,9 @@ func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
 	}
 	event, startTime := &AuditEvent{Round: round.Summary.Round}, time.Now()
 	for index, task := range round.listTasks() {
+		if task.Summary.Round == 0 { // The task was absent or removed.
+			continue
+		}
 		var content audit.ContentStatus
 		report, err := o.runAudit(ctx, audit.Options{
 			Task: o.listTaskNames()[index], FirstRound: event.Round, LastRound: event.Round,

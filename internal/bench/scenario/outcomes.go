@@ -13,25 +13,31 @@ import (
 // was abandoned, or if time offsets left it open for less than half a period of wall time.
 const anyOutcome protocol.Outcome = "any"
 
-// checkOutcome adds a violation unless round has the outcome that the scenario expects.
+// checkOutcome adds a violation unless each task has the outcome in round that the scenario expects.
 func (m *merger) checkOutcome(round *RoundEvent) {
 	expected, summary := m.scenario.Checks.getExpectedOutcome(round.Ordinal), &round.Summary
+	acceptsAbandonment := expected == anyOutcome
 	if expected == anyOutcome {
 		openTime := round.Opening.ToWallTime(round.Opening.Round.OpenTime).ToTime()
 		wallDuration := protocol.Milliseconds(summary.Time-round.Opening.Round.OpenTime) - round.OffsetDuringRound
 		isShortened := round.OffsetDuringRound > 0 && wallDuration.ToDuration() < m.scenario.Rounds.Period.ToDuration()/2
-		if summary.Reason == protocol.ReasonAbandoned || isShortened || m.scenario.isFaultModelExceeded(m.report.Faults, openTime, summary.GetWallTime().ToTime()) {
+		if isShortened || m.scenario.isFaultModelExceeded(m.report.Faults, openTime, summary.GetWallTime().ToTime()) {
 			return
 		}
 		expected = protocol.OutcomeAggregated
 	}
-	if summary.Outcome != expected {
-		m.report.addViolation("round %d is %s: %s", summary.Round, summary.Outcome, cmp.Or(summary.Reason, "expected void"))
-	}
-	for _, task := range round.OtherTasks { // An abandonment concerns only the default task.
-		if task.Summary.Outcome != expected && summary.Reason != protocol.ReasonAbandoned {
-			m.report.addViolation("round %d of task %s is %s: %s", summary.Round, task.Summary.Task, task.Summary.Outcome,
-				cmp.Or(task.Summary.Reason, "expected void"))
+	for _, task := range round.listTasks() {
+		actual, name := &task.Summary, ""
+		if actual.Task != protocol.DefaultTask {
+			name = " of task " + actual.Task.String()
+			if summary.Reason == protocol.ReasonAbandoned { // An abandonment concerns only one task.
+				expected = protocol.OutcomeAggregated
+			}
+		}
+		isIdle := actual.Reason == protocol.ReasonSkipped && !m.scenario.isTaskSampled(actual.Task, round.Ordinal)
+		if actual.Outcome != expected && !isIdle && (!acceptsAbandonment || actual.Reason != protocol.ReasonAbandoned) {
+			m.report.addViolation("round %d%s is %s: %s", summary.Round, name, actual.Outcome,
+				cmp.Or(actual.Reason, "expected void"))
 		}
 	}
 }

@@ -52,6 +52,11 @@ const (
 	ActionForceRelease Action = "force_release"
 	// ActionSetEncoding selects the next of int8, 1bit and 2bit.
 	ActionSetEncoding Action = "set_encoding"
+	// ActionAddTask adds Task, which the setup then omits. The other three set its status.
+	ActionAddTask    Action = "add_task"
+	ActionPauseTask  Action = "pause_task"
+	ActionResumeTask Action = "resume_task"
+	ActionRemoveTask Action = "remove_task"
 )
 
 var (
@@ -62,9 +67,17 @@ var (
 		ActionEnrollUnit, ActionRevokeUnit, ActionSetDelegate, ActionSwapUnit, ActionChangeParameters,
 		ActionRollBack, ActionReplaceModel, ActionSetRetention, ActionAbandonRound, ActionUpgrade,
 	})
+	// taskActions require a Task other than "default", and perTaskActions accept one.
+	taskActions    = []Action{ActionAddTask, ActionPauseTask, ActionResumeTask, ActionRemoveTask}
+	perTaskActions = slices.Concat(taskActions, []Action{
+		ActionChangeParameters, ActionRollBack, ActionReplaceModel, ActionSetRetention, ActionAbandonRound,
+		ActionHoldRelease, ActionResumeRelease, ActionForceRelease, ActionSetEncoding,
+	})
 )
 
-func (f *Fault) isProposal() bool { return slices.Contains(proposalActions, f.Action) }
+func (f *Fault) isProposal() bool {
+	return slices.Contains(proposalActions, f.Action) || slices.Contains(taskActions, f.Action)
+}
 
 func hasAction(faults []Fault, action Action) bool {
 	return slices.ContainsFunc(faults, func(fault Fault) bool { return fault.Action == action })
@@ -87,7 +100,8 @@ func checkProposalOrder(genesisVersion uint64, earlier []Fault, action Action) e
 
 func (s *Scenario) validateProposal(index int) error {
 	fault := &s.Faults[index]
-	errs := []error{checkProposalOrder(s.ProtocolVersion, s.Faults[:index], fault.Action)}
+	errs := []error{checkProposalOrder(s.ProtocolVersion, s.Faults[:index], fault.Action),
+		s.checkTaskOrder(s.Faults[:index], fault)}
 	if slices.Contains(depotActions, fault.Action) {
 		errs = append(errs, checkRange("number of depots", len(fault.Depots), 1, 1), checkMembers("process", []string{fault.Process}, []string{""}),
 			checkMembers("leader", []bool{fault.IsLeader}, []bool{false}))
@@ -161,7 +175,7 @@ type actionBuilder func(view *client.View, nextConfig *protocol.Config) protocol
 // an earlier proposal is outstanding, so only the end of ctx is an error.
 func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildAction actionBuilder) error {
 	return retryUntilSuccess(ctx, func() error {
-		result, err := p.client.Sync(ctx)
+		result, err := p.client.SelectTask(p.fault.getBaseTask()).Sync(ctx)
 		if err != nil {
 			return err
 		}
@@ -170,12 +184,13 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 		if err != nil {
 			return err
 		}
-		nextConfig, err := p.client.GetConfig(ctx, record.NextConfig)
+		nextConfig, err := p.client.GetConfig(ctx, view.GetState().GetNextConfig(record))
 		if err != nil {
 			return err
 		}
 		proposal := protocol.Proposal{Version: view.GetState().Version, Sequence: sequence, ExpiryRound: math.MaxUint64, Action: buildAction(view, nextConfig)}
 		proposal.SetBase(nextConfig)
+		proposal.Task = p.fault.Task
 		nextSequence, err := record.GetNextSequence(&proposal.Action)
 		if nextSequence > sequence {
 			return nil
@@ -188,9 +203,9 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 }
 
 func (p *proposer) submitProposal(ctx context.Context, signed *protocol.SignedProposal) error {
-	if action := signed.Proposal.Action.ReplaceModel; action != nil {
+	if config := signed.Proposal.Action.GetInstalledConfig(); config != nil {
 		// As in `proposal submit`, which alone checks this in version 1.
-		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&action.Config.Schema).Model); depotCount < protocol.DefaultCommittee.GetQuorum() {
+		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&config.Schema).Model); depotCount < protocol.DefaultCommittee.GetQuorum() {
 			return errors.Join(fmt.Errorf("%d depots stored the model", depotCount), err)
 		}
 	}
@@ -246,6 +261,10 @@ func (p *proposer) buildAction(view *client.View, nextConfig *protocol.Config) p
 		return protocol.Action{RollBackModel: &protocol.RollBack{Round: last.Round, Model: last.Model, Schema: nextConfig.Schema.HashWithoutEncodings()}}
 	case ActionReplaceModel:
 		return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *nextConfig, Model: p.buildReplacementModel(&nextConfig.Schema).Hashes}}
+	case ActionAddTask:
+		return p.buildTaskAddition(p.fault.Task, p.buildReplacementModel(&p.buildTaskConfig(p.fault.Task).Schema).Hashes)
+	case ActionPauseTask, ActionResumeTask, ActionRemoveTask:
+		return protocol.Action{SetTaskStatus: &protocol.SetTaskStatus{Status: statusAfterAction[p.fault.Action]}}
 	case ActionSetRetention:
 		return protocol.Action{SetRetention: &protocol.Retention{BlobRounds: p.fault.Retention, ModelRounds: p.fault.Retention + 1}}
 	case ActionUpgrade:

@@ -86,6 +86,9 @@ func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node 
 
 // checkRound is checkReplicas for a round of task, unless its blobs have expired.
 func (t *timeline) checkRound(ctx context.Context, task *client.Task, node devnet.Node, round uint64) error {
+	if hasRound, err := hasTaskRound(ctx, task, round); !hasRound {
+		return err
+	}
 	result, err := task.Sync(ctx)
 	if err != nil || round < result.View.GetState().BlobsRetainedFrom {
 		return err

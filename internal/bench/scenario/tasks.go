@@ -66,15 +66,110 @@ func (s *Scenario) buildTaskConfig(name protocol.TaskName) *protocol.Config {
 	return changed.buildConfig()
 }
 
-// listTaskProposals returns the proposals that add the tasks, which start from model.
+// statusAfterAction has the status that each of taskActions sets.
+var statusAfterAction = map[Action]protocol.TaskStatus{
+	ActionAddTask: protocol.TaskActive, ActionPauseTask: protocol.TaskPaused,
+	ActionResumeTask: protocol.TaskActive, ActionRemoveTask: protocol.TaskRemoved,
+}
+
+// getBaseTask returns the task from whose view the proposal of f is built.
+func (f *Fault) getBaseTask() protocol.TaskName {
+	if f.Action == ActionAddTask {
+		return protocol.DefaultTask
+	}
+	return f.Task
+}
+
+// isAddedByFault reports whether the setup omits the task with name.
+func (s *Scenario) isAddedByFault(name protocol.TaskName) bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool {
+		return fault.Action == ActionAddTask && fault.Task == name
+	})
+}
+
+// computeTaskStatus returns the status of the task with name after faults, or "" before its addition.
+func (s *Scenario) computeTaskStatus(faults []Fault, name protocol.TaskName) (status protocol.TaskStatus) {
+	if !s.isAddedByFault(name) {
+		status = protocol.TaskActive
+	}
+	for _, fault := range faults {
+		if fault.Task == name {
+			status = cmp.Or(statusAfterAction[fault.Action], status)
+		}
+	}
+	return status
+}
+
+// checkTaskOrder refuses a fault whose task could never accept it after the faults earlier.
+func (s *Scenario) checkTaskOrder(earlier []Fault, fault *Fault) error {
+	switch status := s.computeTaskStatus(earlier, fault.Task); {
+	case fault.Task == protocol.DefaultTask && !slices.Contains(taskActions, fault.Action):
+		return nil
+	case !slices.Contains(s.listTaskNames()[1:], fault.Task):
+		return fmt.Errorf("task is %s, expected a name in tasks", fault.Task)
+	case !slices.Contains(perTaskActions, fault.Action):
+		return fmt.Errorf("%s concerns no single task", fault.Action)
+	case (status == "") != (fault.Action == ActionAddTask) || status == protocol.TaskRemoved ||
+		status == statusAfterAction[fault.Action] && status != "":
+		return fmt.Errorf("%s is invalid for task %s, which is %s", fault.Action, fault.Task, cmp.Or(status, "absent"))
+	default:
+		return nil
+	}
+}
+
+// maxStatusDelay is the number of rounds in which a proposal that changes the status of a task must take effect.
+// Earlier proposals, faults and an overdue round can all delay it.
+const maxStatusDelay = roundsAfterFault + byzantinePeriodCount
+
+// isTaskSampled reports whether the task with name must have a sample in the round with ordinal.
+func (s *Scenario) isTaskSampled(name protocol.TaskName, ordinal int) bool {
+	status := s.computeTaskStatus(nil, name)
+	for _, fault := range s.Faults {
+		switch next := statusAfterAction[fault.Action]; {
+		case fault.Task != name || next == "" || ordinal < fault.Round:
+		case next == protocol.TaskActive && ordinal < fault.Round+maxStatusDelay:
+			status = protocol.TaskPaused
+		default:
+			status = next
+		}
+	}
+	return status == protocol.TaskActive
+}
+
+func (s *Scenario) buildTaskAddition(name protocol.TaskName, model protocol.ModelHashes) protocol.Action {
+	fraction := s.Tasks[slices.Index(s.listTaskNames(), name)-1].Fraction
+	return protocol.Action{AddTask: &protocol.AddTask{
+		Config: *s.buildTaskConfig(name), Model: model, Source: new(protocol.DefaultTask),
+		BucketCount: uint32(fraction * protocol.BucketCount),
+	}}
+}
+
+// listTaskProposals returns the proposals of the setup that add tasks, which start from model.
 func (s *Scenario) listTaskProposals(model protocol.ModelHashes) (proposals []protocol.Proposal) {
 	for _, task := range s.Tasks {
-		proposals = append(proposals, protocol.Proposal{Action: protocol.Action{AddTask: &protocol.AddTask{
-			Config: *s.buildTaskConfig(task.Name), Model: model, Source: new(protocol.DefaultTask),
-			BucketCount: uint32(task.Fraction * protocol.BucketCount),
-		}}, ProposalExtension: protocol.ProposalExtension{Task: task.Name}})
+		if !s.isAddedByFault(task.Name) {
+			proposals = append(proposals, protocol.Proposal{
+				Action: s.buildTaskAddition(task.Name, model), ProposalExtension: protocol.ProposalExtension{Task: task.Name},
+			})
+		}
 	}
 	return proposals
+}
+
+// hasTaskRound reports whether task has or will have a summary of round, which has ended. It is false before the
+// addition of task and after its removal.
+func hasTaskRound(ctx context.Context, task *client.Task, round uint64) (hasRound bool, err error) {
+	err = client.RetryWhileUnavailable(ctx, func() error {
+		result, err := task.WaitForRound(ctx, round)
+		if err == nil {
+			current := result.View.GetRound()
+			hasRound = round < current.Number || current.Phase != protocol.PhaseIdle
+		} else if protocol.GetErrorCode(err) == protocol.CodeNotFound {
+			return nil
+		}
+		return err
+	})
+	return hasRound, err
 }
 
 // fetchRound downloads the new models of all tasks at once. summary is that of the task "default".
@@ -85,11 +180,17 @@ func (o *observer) fetchRound(ctx context.Context, summary *protocol.Summary) (*
 		group.Go(func() (err error) {
 			task, taskSummary := o.reader.SelectTask(name), summary
 			if name != protocol.DefaultTask {
-				if taskSummary, err = findSummary(ctx, task, nil, summary.Round); err != nil {
+				taskSummary = &protocol.Summary{Outcome: protocol.OutcomeVoid, Reason: protocol.ReasonSkipped}
+				taskSummary.Task = name
+				hasRound, err := hasTaskRound(ctx, task, summary.Round)
+				if hasRound {
+					taskSummary, err = findSummary(ctx, task, nil, summary.Round)
+				}
+				if err != nil {
 					return err
 				}
 			}
-			if taskSummary.Reason == protocol.ReasonSkipped { // It was overdue, which the report counts as void.
+			if taskSummary.Reason == protocol.ReasonSkipped { // It was idle or overdue, which the report counts as void.
 				rounds[index] = devnet.FinishedRound{Summary: *taskSummary, Manifest: &protocol.Manifest{}}
 				return nil
 			}

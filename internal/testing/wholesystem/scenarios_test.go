@@ -85,9 +85,11 @@ func TestExternalOutagesAndPowerLossInVersion4(t *testing.T) {
 }
 
 // Seed 2 has Byzantine depots, wipes and key rotations, and seed 3 an upgrade from version 1. Seed 2 then runs
-// again with an upgrade to version 5, and seed 3 with one to version 4.
+// again with an upgrade to version 5, and seed 3 with one to version 4. Seed 1 has tasks.
 func TestExternalGeneratedScenarios(t *testing.T) {
 	t.Parallel()
+	withTasks := testutil.RequireValue(scenario.GenerateForVersion(1, protocol.Version5))
+	runInParallel(t, "1 with tasks", withTasks, wholesystem.Options{})
 	for seed, secondVersion := range map[uint32]uint64{2: protocol.Version4, 3: protocol.Version3} {
 		runInParallel(t, fmt.Sprint(seed), testutil.RequireValue(scenario.Generate(seed)), wholesystem.Options{})
 		text := testutil.RequireValue(scenario.GenerateForVersion(seed, secondVersion))
