@@ -3,12 +3,14 @@ package aggregate_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -214,5 +216,30 @@ func TestNextModelStopsBetweenTilesAndAllocatesNoFile(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if size := after.TotalAlloc - before.TotalAlloc; size > uint64(len(base.Model))*3/4 {
 		t.Errorf("a model of %d bytes allocated %d", len(base.Model), size)
+	}
+}
+
+// Each chunk has constant or random codes, and a multiplier at a boundary of the lanes of some code width.
+func TestLargestSampleOfExtremeBlobsMatchesTheReferenceInEveryEncoding(t *testing.T) {
+	multipliers := []uint16{0, 1, 2, 128, 256, 257, 258, 21_844, 21_845, 21_846, 32_768, 65_534, 65_535}
+	for seed, encoding := range allEncodings {
+		random, schema := rand.New(rand.NewPCG(uint64(seed), 4)), aggregate.NewVectorSchema(2049)
+		schema.Groups[0].Encoding = encoding
+		sum, steps := aggregate.NewSum(schema), make([]int32, update.ComputeLayout(schema).GetLength())
+		for index := range protocol.MaxSampleSize {
+			blob, sliceIndex := newRandomBlob(random, schema, 1), random.IntN(encoding.GetSliceCount())
+			for chunk := range slices.Chunk(blob, encoding.GetChunkSize()) {
+				if code := []int{-1, 0x00, 0x7f, 0x80, 0xff}[index/1000%5]; code >= 0 {
+					copy(chunk, bytes.Repeat([]byte{byte(code)}, len(chunk)))
+				}
+				binary.LittleEndian.PutUint16(chunk, multipliers[random.IntN(1+index/100%len(multipliers))])
+			}
+			aggregate.AddBlobElementwise(schema, steps, sliceIndex, blob)
+			testutil.RequireNoError(t, sum.AddBlobs(sliceIndex, blob))
+			isChecked := index%997 == 0 || index == protocol.MaxSampleSize-1
+			if isChecked && !bytes.Equal(testutil.RequireValue(sum.Encode()), aggregate.EncodeWholeSum(steps)) {
+				t.Fatalf("sum of %d blobs in encoding %q differs from the reference", index+1, encoding)
+			}
+		}
 	}
 }

@@ -289,3 +289,41 @@ func TestPatchIsServedFromMemoryIfTheDiskIsFull(t *testing.T) {
 	testutil.RequireEqual(t, "body is complete", bytes.Equal(test.download(0, 0), test.content), true)
 	testutil.RequireEqual(t, "bytes on disk", test.handlers.patches.diskBytes.Load(), 0)
 }
+
+func TestConcurrentDownloadsEvictionsAndDamageLeakNoFileAndSendNoWrongByte(t *testing.T) {
+	test := newDiskCacheTest(t, 0)
+	cache := &test.handlers.patches
+	var workers sync.WaitGroup
+	for seed := range uint64(8) {
+		workers.Go(func() {
+			for random, index := rand.New(rand.NewPCG(seed, 0)), 0; index < 200; index++ {
+				baseIndex := random.IntN(8)
+				expected := test.content[1000*baseIndex:]
+				demand := newFreeDemand(patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}})
+				demand.rank = uint64(baseIndex)
+				encoded := cache.getPatch(demand, test.handlers.Models, func() (*encodedPatch, error) {
+					body := patch.JoinRecords(1, [][]byte{expected})
+					return &encodedPatch{body: body, cacheLimit: maxPatchMemoryBytes + 3*len(test.content)}, nil
+				})
+				if paths, action := test.listFiles(), random.IntN(20); action == 0 {
+					cache.retainTargets(&protocol.State{}, protocol.Hash{1})
+				} else if action == 1 && len(paths) > 0 { // Another worker may have removed the file.
+					_ = os.Truncate(paths[0], 50_000)
+				} else if action == 2 && len(paths) > 0 {
+					_ = os.Remove(paths[0])
+				}
+				if recorder := httptest.NewRecorder(); encoded != nil {
+					request := httptest.NewRequest(http.MethodGet, "/?segment=0", nil)
+					_ = cache.writePatch(recorder, request, protocol.Hash{}, encoded)
+					if !bytes.HasPrefix(expected, recorder.Body.Bytes()) {
+						t.Errorf("response for base %d is no prefix of its patch", baseIndex)
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+	cache.retainTargets(&protocol.State{}, protocol.Hash{1})
+	testutil.RequireEqual(t, "files, bytes on disk and patches",
+		[]int{len(test.listFiles()), int(cache.diskBytes.Load()), len(cache.patches)}, []int{0, 0, 0})
+}
