@@ -82,4 +82,11 @@ func TestShardsAndAModelBesideItsBaseGiveTheSourceOfOneFile(t *testing.T) {
 		testutil.RequireEqual(t, "schema of "+path, actual.Schema, expected.Schema)
 		testutil.RequireEqual(t, "model of "+path, actual.Model.Encode(), expected.Model.Encode())
 	}
+
+	baseName := tensor.FormatFrozenBaseName(expected.Model.FrozenBase)
+	damaged := testutil.RequireValue(os.ReadFile(filepath.Join(directory, baseName)))
+	damaged[len(damaged)/2] ^= 1
+	writeFile(t, directory, baseName, damaged)
+	_, err := ReadSource(adapter, options)
+	testutil.RequireEqual(t, "error code for a damaged base", protocol.GetErrorCode(err), protocol.CodeHashMismatch)
 }
