@@ -44,7 +44,7 @@ func newAddTaskCommand() *cobra.Command {
 	f.register(flags)
 	command.MarkFlagsOneRequired("model", "from-task")
 	command.MarkFlagsMutuallyExclusive("fraction", "units")
-	for _, name := range []string{"model", "freeze", "lookup-table"} {
+	for _, name := range []string{"model", "freeze", "train", "lookup-table"} {
 		command.MarkFlagsMutuallyExclusive("from-task", name)
 	}
 	command.MarkFlagsMutuallyExclusive("model", "round")

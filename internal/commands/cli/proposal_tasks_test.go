@@ -50,6 +50,7 @@ func TestExperimentFromItsProposalsToItsRemoval(t *testing.T) {
 		testutil.RequireEqual(t, "sample_size", first.Action.AddTask.Config.Parameters.SampleSize, 5)
 		testutil.RequireEqual(t, "initial model", first.Action.AddTask.Model, f.ListTaskSummaries(protocol.DefaultTask)[1].Model)
 		f.commitCreatedProposal(t, "momentum 0.5", "add-task b --from-task default --fraction 0.5 --momentum 0.5")
+		run(exitUsage, "train", "proposal create add-task c --from-task default --train * --output c.json")
 		run(exitUnavailable, "task a starts when the next round opens", "proposal create pause-task a --output paused.json")
 		f.AppendRounds(3)
 
