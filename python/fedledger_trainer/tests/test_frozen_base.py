@@ -49,6 +49,13 @@ def test_buffers_follow_the_weights_around_them() -> None:
     assert "1.0.weight" not in find_frozen_names(model)
 
 
+def test_running_statistics_beside_frozen_and_trained_weights_are_trained() -> None:
+    model = nn.Sequential(nn.BatchNorm1d(2, affine=False), *build_adapted_model())
+    model.register_buffer("input_running_max", torch.zeros(2))
+    model.register_buffer("mask", torch.zeros(2))
+    assert find_frozen_names(model) == {"mask", "1.weight", "1.bias"}
+
+
 def test_only_untied_embeddings_are_lookup_tables() -> None:
     model = nn.ModuleDict(
         {

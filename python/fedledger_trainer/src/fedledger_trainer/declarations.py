@@ -1,11 +1,13 @@
 """What a module says about its tensors, and a safetensors file would not."""
 
 import json
+import re
 from collections.abc import Collection
 
 import torch
 
 EMBEDDING_TYPES = (torch.nn.Embedding, torch.nn.EmbeddingBag)
+STATISTIC_PATTERN = re.compile(r"(^|[._])((running|moving|ema)_[^.]+|num_batches_tracked)$")
 
 
 def find_frozen_names(model: torch.nn.Module) -> set[str]:
@@ -13,6 +15,7 @@ def find_frozen_names(model: torch.nn.Module) -> set[str]:
 
     A parameter is frozen without requires_grad, and a buffer of quantized weights always is.
     Any other buffer is frozen if the nearest module around it that has weights has a frozen one.
+    A running statistic is frozen only if all of those weights are.
     """
     state = model.state_dict(keep_vars=True)
     tensors = {name: value for name, value in state.items() if isinstance(value, torch.Tensor)}
@@ -22,13 +25,14 @@ def find_frozen_names(model: torch.nn.Module) -> set[str]:
         if isinstance(tensor, torch.nn.Parameter)
         or (tensor.dtype.itemsize == 1 and tensor.dtype != torch.bool)
     }
-    has_frozen_weight = {"": False}
+    flags_by_module: dict[str, set[bool]] = {"": set()}
     for name, is_frozen in is_weight_frozen.items():
         for prefix in _list_prefixes(name):
-            has_frozen_weight[prefix] = has_frozen_weight.get(prefix, False) or is_frozen
+            flags_by_module.setdefault(prefix, set()).add(is_frozen)
 
     def is_buffer_frozen(name: str) -> bool:
-        return next(has_frozen_weight[p] for p in _list_prefixes(name) if p in has_frozen_weight)
+        flags = next(flags_by_module[p] for p in _list_prefixes(name) if p in flags_by_module)
+        return flags == {True} if STATISTIC_PATTERN.search(name) else True in flags
 
     return {name for name in tensors if is_weight_frozen.get(name, is_buffer_frozen(name))}
 
