@@ -23,10 +23,10 @@ func (s *source) fetchFrozenBase(ctx context.Context, at location, file client.M
 		return nil
 	}
 	if path := httpapi.FormatModelPath(base.Hash); s.archive == nil {
-		err = s.client.CopyFrozenBase(ctx, base, file.Round, io.Discard)
+		err = s.task.CopyFrozenBase(ctx, base, file.Round, io.Discard)
 	} else if !isFrozenBaseAt(s.archive.directory.GetFilePath(path), base) {
 		err = s.archive.directory.WriteParts(path, func(output io.WriterAt) error {
-			return s.client.CopyFrozenBase(ctx, base, file.Round, io.NewOffsetWriter(output, 0))
+			return s.task.CopyFrozenBase(ctx, base, file.Round, io.NewOffsetWriter(output, 0))
 		})
 	}
 	if err == nil {

@@ -99,10 +99,7 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 		return transfer.size, nil
 	}
 	partial.resumeTransfer(transfer)
-	isExpired := func(state *protocol.State) bool {
-		state, err := state.LoadTask(file.task, c.NewObjectSource(ctx))
-		return err == nil && file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
-	}
+	isExpired := c.SelectTask(file.task).newExpiryCheck(ctx, file.Round, file.Hash)
 	if file.isPrefetch {
 		err = transfer.runPrefetch(ctx, file.Variant, isExpired)
 	} else {
@@ -118,4 +115,12 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 	}
 	c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})
 	return transfer.size, nil
+}
+
+// newExpiryCheck returns whether a state of the network shows the file with hash, of the model after round, as expired.
+func (t *Task) newExpiryCheck(ctx context.Context, round uint64, hash protocol.Hash) func(*protocol.State) bool {
+	return func(state *protocol.State) bool {
+		state, err := state.LoadTask(t.name, t.NewObjectSource(ctx))
+		return err == nil && round < state.ModelsRetainedFrom && findModelInUse(state, hash) == nil
+	}
 }

@@ -135,6 +135,9 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", *offset+position, *offset+d.maxSize-1))
 	}
 	err := d.streamFrom(ctx, current, limits, request, int(position), func(response *http.Response, body io.Reader) error {
+		if d.pieceOffset != nil && response.StatusCode != http.StatusPartialContent && response.ContentLength != d.maxSize {
+			return errRangeIgnored
+		}
 		// What other sources have delivered since the request arrives a second time.
 		isPrompt := time.Since(askTime) < d.client.getRaceConfig(0).HedgeDelay
 		if !isPrompt && !d.isSingleSource.Load() && d.receivedSize.Load()-receivedSize > flow.MaxRepeatedDownloadSize {
@@ -169,6 +172,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 
 var (
 	errOutdatedResponse = errors.New("response starts far before the position of the download")
+	errRangeIgnored     = errors.New("source ignores the Range header, which a frozen base needs")
 	errEndOfPrefix      = errors.New("the remaining segments have another base")
 )
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -13,7 +14,7 @@ import (
 
 // GetFrozenPiece returns a verified piece of base, which belongs to the model after round. partial lets the next call
 // for that piece continue an interrupted one. The sources must support range requests.
-func (c *Client) GetFrozenPiece(
+func (t *Task) GetFrozenPiece(
 	ctx context.Context, base *protocol.FrozenBase, round uint64, pieceIndex int, partial *PartialDownload,
 ) ([]byte, error) {
 	offset, size := base.LocatePiece(pieceIndex)
@@ -21,13 +22,11 @@ func (c *Client) GetFrozenPiece(
 		*partial = PartialDownload{content: make(memoryFile, 0, size)}
 	}
 	transfer := &download{
-		client: c, path: httpapi.FormatModelPath(base.Hash), expectedHash: base.Pieces[pieceIndex], maxSize: size,
+		client: t.Client, path: httpapi.FormatModelPath(base.Hash), expectedHash: base.Pieces[pieceIndex], maxSize: size,
 		destination: &partial.content, pieceOffset: &offset,
 	}
 	partial.resumeTransfer(transfer)
-	err := transfer.run(ctx, c.listSourcesForRound(round), func(state *protocol.State) bool {
-		return round < state.ModelsRetainedFrom && findModelInUse(state, base.Hash) == nil
-	})
+	err := transfer.run(ctx, t.listSourcesForRound(round), t.newExpiryCheck(ctx, round, base.Hash))
 	if partial.recordTransfer(transfer, err); err != nil {
 		return nil, err
 	}
@@ -35,14 +34,14 @@ func (c *Client) GetFrozenPiece(
 }
 
 // CopyFrozenBase writes base, which belongs to the model after round, to writer. Only a success verifies the bytes.
-func (c *Client) CopyFrozenBase(ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer) error {
+func (t *Task) CopyFrozenBase(ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer) error {
 	reader, pipe := io.Pipe()
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer reader.Close()
-	sender.Go(func() { pipe.CloseWithError(c.streamFrozenBase(ctx, base, round, pipe)) })
+	sender.Go(func() { pipe.CloseWithError(t.streamFrozenBase(ctx, base, round, pipe)) })
 	err := base.CheckContent(io.TeeReader(reader, writer))
 	if protocol.GetErrorCode(err) == protocol.CodeHashMismatch {
 		return markInvalid(err)
@@ -50,27 +49,26 @@ func (c *Client) CopyFrozenBase(ctx context.Context, base *protocol.FrozenBase, 
 	return err
 }
 
-func (c *Client) streamFrozenBase(
-	ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer,
-) error {
-	if len(c.sources.mirrors) == 1 { // It needs no failover, and may be a web server that ignores Range.
-		stream, err := c.OpenStream(ctx, httpapi.FormatModelPath(base.Hash))
-		if err == nil {
-			defer stream.Close()
-			_, err = io.Copy(writer, stream)
-		}
-		return err
-	}
-	for pieceIndex := range base.Pieces {
-		piece, err := c.GetFrozenPiece(ctx, base, round, pieceIndex, &PartialDownload{})
-		if err == nil {
+// streamFrozenBase reads a whole stream from a single mirror, or from mirrors of which none supplies the first piece,
+// because a web server may ignore Range.
+func (t *Task) streamFrozenBase(ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer) error {
+	for pieceIndex := 0; len(t.sources.mirrors) != 1; pieceIndex++ {
+		piece, err := t.GetFrozenPiece(ctx, base, round, pieceIndex, &PartialDownload{})
+		if pieceIndex == 0 && len(t.sources.mirrors) > 0 && errors.Is(err, ErrUnavailable) {
+			break
+		} else if err == nil {
 			_, err = writer.Write(piece)
 		}
-		if err != nil {
+		if err != nil || pieceIndex == len(base.Pieces)-1 {
 			return err
 		}
 	}
-	return nil
+	stream, err := t.OpenStream(ctx, httpapi.FormatModelPath(base.Hash))
+	if err == nil {
+		defer stream.Close()
+		_, err = io.Copy(writer, stream)
+	}
+	return err
 }
 
 // StageFrozenBase sends file, the frozen base of the model that proposal installs, to the stores that lack it. It

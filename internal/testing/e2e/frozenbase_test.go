@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
@@ -160,6 +161,44 @@ func TestExternalFrozenBaseIsStagedRepairedArchivedAndRetained(t *testing.T) {
 	f.waitForCopies(secondBase, len(allDepots))
 	testutil.RequireEqual(t, "downloads of the unit", len(f.searchLogs("frozen base downloaded")), 2)
 	testutil.RequireEqual(t, "failures of the trainer", strings.Join(f.searchLogs("trainer_failed"), "\n"), "")
+}
+
+func TestExternalTaskKeepsAFrozenBaseThatHasExpiredForAnother(t *testing.T) {
+	f := startFrozenBaseTest(t)
+	sharedBase, sharedRound := f.replaceModel("first", 3)
+	f.applyProposal("pause-task default") // The only unit can be sampled for one task.
+	f.applyProposal(fmt.Sprint("add-task other --from-task default --round ", sharedRound))
+	f.applyProposal("retention --task other --retain-blobs 5 --retain-models 5")
+	f.applyProposal("pause-task other")
+	f.applyProposal("resume-task default")
+	_, lastRound := f.replaceModel("second", 4)
+	f.applyProposal(fmt.Sprint("force-release ", lastRound))
+	f.applyProposal("retention --retain-blobs 5 --retain-models 5")
+	testutil.WaitUntil(t, "the expiry of all models of the default task with the shared base", func() bool {
+		return f.trainRound() > lastRound && f.syncView().GetState().ModelsRetainedFrom > lastRound
+	})
+	f.waitForCopies(testutil.RequireValue(f.client.GetSummary(f.ctx, lastRound-1)).Model.Model, 0)
+	paths := f.waitForCopies(sharedBase, len(allDepots))
+	testutil.RequireNoError(t, os.Remove(paths[0]))
+	f.requireCheckpoint("--task other --training", 3)
+	f.waitForCopies(sharedBase, len(allDepots))
+}
+
+func TestExternalCacheFetchesEachPieceOfAFrozenBaseOnce(t *testing.T) {
+	site := readRepositoryFile(t, "deploy/nginx.conf")
+	f := startFrozenBaseTest(t)
+	baseHash, round := f.replaceModel("first", 3)
+	reader := f.openClient(client.Options{Mirrors: []string{"http://" + f.startCache(site)}})
+	view := testutil.RequireValue(reader.Sync(f.ctx)).View
+	base := testutil.RequireValue(reader.GetConfig(f.ctx, view.GetState().Config)).Schema.FrozenBase
+	for _, pieceIndex := range []int{1, 0, 1, 0} {
+		testutil.RequireValue(reader.SelectTask(protocol.DefaultTask).GetFrozenPiece(f.ctx, base, round, pieceIndex,
+			&client.PartialDownload{}))
+	}
+	testutil.WaitUntil(t, "nginx logs two misses and two hits", func() bool {
+		log := runProgram(t, "cat", "access.log")
+		return strings.Count(log, baseHash.String()) == 4 && strings.Count(log, baseHash.String()+" -") == 2
+	})
 }
 
 // checkArchive requires that an archive holds base, which belongs to round, and that its audit needs the intact file.
