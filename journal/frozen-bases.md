@@ -69,6 +69,17 @@ In virtual time with a slow disk, the read-ahead of a file of 512 MiB falls from
 
 Commands hash the file twice in one pass, for the whole and for the pieces, and `genesis create` does so again while it writes.
 
+## Faults found by testing
+
+| Case | Before | Now |
+| --- | --- | --- |
+| A flipped bit in the base beside a model file that a command reads | The damaged file became a valid base with another hash | Refused, for one more pass over the file |
+| Power loss at the last piece of a unit's download | All pieces again, as nothing was synced | That piece again |
+| A base copied to a unit before its proposal | Deleted within a round | Kept: an empty `.used` file marks the bases that the unit may delete |
+| Two mirrors that ignore `Range` | A failed verification | One stream |
+| Pieces of a 400 MiB base through a cold nginx, with 12 MB/s to its origin, and three clients that time out after 4 s | nginx fetched the whole file; 8 of 9 pieces took over 5 s or failed | Each range is cached by itself; 0.3 s |
+| A running statistic in a module with frozen and trained weights | Frozen, so never averaged | Trained. Other buffers there stay frozen, because they are mostly masks and tables. |
+
 ## What remains
 
 - A replacement takes effect in the next round, so rounds are void until enough units have the new base. Nothing announces a base earlier, and

@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -20,8 +21,13 @@ import (
 // A frozen base is a file beside ModelPath, which names it. The schema has the hash of each piece, so the file is
 // its own record of progress: after a restart or damage, the unit downloads exactly the pieces that do not match.
 
-// partialSuffix ends the name of a base while it lacks a piece, so that no trainer reads it.
-const partialSuffix = ".partial"
+const (
+	// partialSuffix ends the name of a base while it lacks a piece, so that no trainer reads it.
+	partialSuffix = ".partial"
+	// usedSuffix names an empty file beside each base that a model has needed. The unit deletes no other base, so
+	// operators can copy one to it before they propose its model.
+	usedSuffix = ".used"
+)
 
 // baseProgress describes a base, of which this process has verified the first verifiedCount pieces.
 type baseProgress struct {
@@ -42,6 +48,9 @@ func (t *task) fetchFrozenBase(ctx context.Context, base *protocol.FrozenBase) e
 	path, partialPath := t.getFrozenBasePath(base.Hash), t.getFrozenBasePath(base.Hash)+partialSuffix
 	if t.frozenBases[path] == nil {
 		t.frozenBases[path] = &baseProgress{FrozenBase: base}
+		if err := vfs.WriteFileAtomic(t.config.FS, path+usedSuffix, nil); err != nil {
+			t.logger.Warn("frozen base will not be deleted after its use", "path", path, "error", err)
+		}
 	}
 	progress, round := t.frozenBases[path], t.getCurrentRound()
 	// Each round checks another piece of a complete file, which finds damage at a constant cost.
@@ -91,6 +100,9 @@ func (t *task) downloadPieces(ctx context.Context, progress *baseProgress, path 
 		return err
 	}
 	defer file.Close()
+	if err := vfs.SyncDirectory(t.config.FS, t.baseDirectory); err != nil {
+		return err
+	}
 	for ; progress.verifiedCount < len(progress.Pieces) && ctx.Err() == nil; progress.verifiedCount++ {
 		if t.hasPiece(path, progress.FrozenBase, progress.verifiedCount) {
 			continue
@@ -104,7 +116,7 @@ func (t *task) downloadPieces(ctx context.Context, progress *baseProgress, path 
 		if err == nil {
 			_, err = file.WriteAt(piece, offset)
 		}
-		if err != nil {
+		if err = cmp.Or(err, file.Sync()); err != nil {
 			return err
 		}
 	}
@@ -135,7 +147,7 @@ func (t *task) fetchFrozenBaseInBackground(base *protocol.FrozenBase) error {
 	return err
 }
 
-// deleteUnusedFrozenBases deletes the bases in directory that no model of any task names, as tasks may share one. It
+// deleteUnusedFrozenBases deletes the bases in directory that no model of any task names any longer. It
 // waits until the models of all tasks are known.
 func (d *Daemon) deleteUnusedFrozenBases(directory string) error {
 	if d.taskDirectoryHash != d.client.GetView().GetState().Tasks.Directory {
@@ -156,10 +168,13 @@ func (d *Daemon) deleteUnusedFrozenBases(directory string) error {
 	}
 	names, err := d.config.FS.List(directory)
 	for _, name := range names {
-		name, path := strings.TrimSuffix(name, partialSuffix), d.config.FS.PathJoin(directory, name)
-		if hash, isBase := tensor.ParseFrozenBaseName(name); isBase && !slices.Contains(usedHashes, hash) {
-			delete(d.frozenBases, strings.TrimSuffix(path, partialSuffix))
-			d.removeFile(path)
+		name, wasUsed := strings.CutSuffix(name, usedSuffix)
+		if hash, isBase := tensor.ParseFrozenBaseName(name); isBase && wasUsed && !slices.Contains(usedHashes, hash) {
+			path := d.config.FS.PathJoin(directory, name)
+			delete(d.frozenBases, path)
+			for _, suffix := range []string{"", partialSuffix, usedSuffix} {
+				d.removeFile(path + suffix)
+			}
 		}
 	}
 	return err

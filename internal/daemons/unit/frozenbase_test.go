@@ -202,3 +202,41 @@ func TestReplacementWithEqualTensorsInstallsItsBaseAndDeletesTheOld(t *testing.T
 		testutil.RequireEqual(t, "presence of the old base", u.hasBase(oldBase), false)
 	})
 }
+
+func TestPowerLossKeepsTheDownloadedPiecesOfAFrozenBase(t *testing.T) {
+	const lastOffset = 2 * protocol.FrozenPieceSize
+	base := newTestBase(1, 3)
+	runInVirtualTime(t, base.options, func(t *testing.T, u *testUnit) {
+		u.setFaults(base.serveWith(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if strings.HasPrefix(request.Header.Get("Range"), fmt.Sprintf("bytes=%d-", lastOffset)) {
+				mockstore.NeverRespond()(writer, request, honest)
+			} else {
+				honest.ServeHTTP(writer, request)
+			}
+		}))
+		u.startDaemon()
+		u.waitUntil("the last request", func() bool { return slices.Contains(base.takeStarts(), lastOffset) })
+		u.cutPower()
+		base.takeStarts()
+		u.setFaults(base.serveWith(nil))
+		u.startDaemon()
+		u.runUntil(0)
+		testutil.RequireEqual(t, "requests", base.takeStarts(), []int{lastOffset})
+		testutil.RequireEqual(t, "presence of the intact base", u.hasBase(base), true)
+	})
+}
+
+func TestFrozenBaseThatWasCopiedBeforeItsReplacementIsNotDownloaded(t *testing.T) {
+	oldBase, newBase := newTestBase(1, 1), newTestBase(2, 1)
+	runInVirtualTime(t, oldBase.options, func(t *testing.T, u *testUnit) {
+		u.setFaults(oldBase.serveWith(nil))
+		u.startDaemon()
+		u.runUntil(0)
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, newBase.getPath(), newBase.file))
+		u.runUntil(2)
+		u.setFaults(newBase.serveWith(nil))
+		u.network.ReplaceModelWithSchema(newBase.options.Model, newBase.options.Schema, "")
+		u.runUntil(5)
+		testutil.RequireEqual(t, "requests for the new base", len(newBase.takeStarts()), 0)
+	})
+}
