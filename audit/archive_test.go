@@ -102,12 +102,12 @@ func TestStateDirectoryAcceptsAnArchiveWithOtherSigners(t *testing.T) {
 	for path, replaceSignatures := range map[string]func([]byte) any{
 		httpapi.FormatTransitionPath(1): func(data []byte) any {
 			transition := testutil.RequireValue(protocol.Decode[protocol.Transition](data))
-			transition.Commit.Signatures = testchain.SignMessage(&history.ValidatorKeys, otherQuorum, transition.Commit.Vote.BuildMessage(history.Network.ID))
+			transition.Commit.Signatures = testchain.SignMessage(history.ValidatorKeys, otherQuorum, transition.Commit.Vote.BuildMessage(history.Network.ID))
 			return transition
 		},
 		httpapi.PathHead: func(data []byte) any {
 			head := testutil.RequireValue(protocol.Decode[protocol.Head](data))
-			head.Checkpoint.Signatures = testchain.SignMessage(&history.ValidatorKeys, otherQuorum, head.Checkpoint.Checkpoint.BuildMessage(history.Network.ID))
+			head.Checkpoint.Signatures = testchain.SignMessage(history.ValidatorKeys, otherQuorum, head.Checkpoint.Checkpoint.BuildMessage(history.Network.ID))
 			return head
 		},
 	} {

@@ -136,7 +136,7 @@ func TestExpiryIsAcceptedOnlyFromVerifiedState(t *testing.T) {
 				ledger.AppendNext(ledger.CertifyUpdates(1)...)
 				snapshot := ledger.AppendCutoff().Snapshot
 				entry := ledger.CertifyModel(snapshot.State.Round.BaseModel)
-				entry.Model.Attestations = testchain.SignMessage(&ledger.StoreKeys, testchain.FirstQuorum, entry.Model.Statement.BuildMessage(snapshot.NetworkID))
+				entry.Model.Attestations = testchain.SignMessage(ledger.StoreKeys, testchain.FirstQuorum, entry.Model.Statement.BuildMessage(snapshot.NetworkID))
 				ledger.AppendNext(entry)
 			}
 		})

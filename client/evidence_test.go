@@ -143,7 +143,7 @@ func TestEvidenceNamesOnlyKeysThatSignedBoth(t *testing.T) {
 		network.AppendEntries()
 		evidence := newEvidence(network.History, fork, 3, 5)
 		signed := &evidence.Newer.Checkpoint
-		signed.Signatures = testchain.SignMessage(&network.ValidatorKeys, 0b1111100, signed.Checkpoint.BuildMessage(network.Network.ID))
+		signed.Signatures = testchain.SignMessage(network.ValidatorKeys, 0b1111100, signed.Checkpoint.BuildMessage(network.Network.ID))
 		keys, err := evidence.Verify(network.Network)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "number of faulty keys", len(keys), 3)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
@@ -13,7 +14,7 @@ import (
 // A concurrent sync may learn of a validator change after a receipt was verified without it.
 func TestCheckpointOfRetiredValidatorsIsNotStored(t *testing.T) {
 	ledger := newTestLedger()
-	retiredKeys := ledger.ValidatorKeys
+	retiredKeys := slices.Clone(ledger.ValidatorKeys)
 	ledger.AppendNext(ledger.SignDepotReplacement(0, "successor"))
 	change := ledger.AppendCutoff().Snapshot
 	transition, head := ledger.GetTransition(change.Header.Height), ledger.GetHead(change.Header.Height+1)
@@ -23,7 +24,7 @@ func TestCheckpointOfRetiredValidatorsIsNotStored(t *testing.T) {
 	storedSize := change.Header.Height + 1
 	ledger.AppendNext()
 	signed := ledger.SignCheckpoint(storedSize + 1)
-	signed.Signatures = testchain.SignMessage(&retiredKeys, 0b11111, signed.Checkpoint.BuildMessage(ledger.Network.ID))
+	signed.Signatures = testchain.SignMessage(retiredKeys, 0b11111, signed.Checkpoint.BuildMessage(ledger.Network.ID))
 	proof := testutil.RequireValue(checkpoint.ProveConsistency(storedSize, storedSize+1, &ledger.Log))
 	err := c.adoptCheckpoint(t.Context(), source{}, nil, &Statement{Checkpoint: *signed}, proof)
 	if actual := c.GetView().Checkpoint.Checkpoint.Size; !errors.Is(err, ErrVerification) || actual != storedSize {

@@ -95,11 +95,11 @@ groups:
           summary: "{{ $labels.job }} is over 100 blocks behind or does not vote"
 
       - alert: PeersMissing
-        expr: fedledger_validator_live_peers < 6
+        expr: fedledger_validator_live_peers < fedledger_validator_peers
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} of 6 other validators vote; the network stalls below 4"
+          summary: "Only {{ $value }} other validators vote; the network stalls when a third of all are missing"
 
       - alert: UnderReplicated
         expr: >

@@ -112,13 +112,16 @@ tests:
     interval: 1m
     input_series:
       - {series: 'fedledger_validator_live_peers', values: 6+0x9 5+0x20}
+      - {series: 'fedledger_validator_peers', values: 6+0x30}
+      - {series: 'fedledger_validator_live_peers{instance="four"}', values: 3+0x30}
+      - {series: 'fedledger_validator_peers{instance="four"}', values: 3+0x30}
     alert_rule_test:
       - {alertname: PeersMissing, eval_time: 20m, exp_alerts: []}
       - alertname: PeersMissing
         eval_time: 25m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "5 of 6 other validators vote; the network stalls below 4"}
+            exp_annotations: {summary: "Only 5 other validators vote; the network stalls when a third of all are missing"}
 
   - name: a repair does not finish
     interval: 1m

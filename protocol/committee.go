@@ -13,8 +13,20 @@ import (
 // committee of the block or statement that it applies to, and counts depots, never stores.
 type Committee DepotSet
 
-// DefaultCommittee occupies the first DefaultDepotCount slots. It is the only one that Roster.Validate accepts.
+// DefaultCommittee occupies the first DefaultDepotCount slots.
 const DefaultCommittee Committee = 1<<DefaultDepotCount - 1
+
+// NewCommittee returns the committee of a genesis with depotCount depots, which is 0 to MaxDepotCount.
+func NewCommittee(depotCount int) Committee { return Committee(uint32(1)<<depotCount - 1) }
+
+// CheckDepotCount fails unless a network of protocol version may have depotCount depots.
+func CheckDepotCount(depotCount int, version uint64) error {
+	if version < Version5 && depotCount != DefaultDepotCount {
+		return Errorf(CodeInvalidValue, "number of depots is %d, expected %d in protocol version %d",
+			depotCount, DefaultDepotCount, version)
+	}
+	return checkRange("number of depots", depotCount, MinDepotCount, MaxDepotCount)
+}
 
 // GetMembers returns the occupied slots.
 func (c Committee) GetMembers() DepotSet { return DepotSet(c) }
@@ -73,12 +85,16 @@ func SelectGreatest[Value cmp.Ordered](committee Committee, values [MaxDepotCoun
 }
 
 // SlotArray holds one element per depot slot, which is zero for a vacant slot. Its encodings omit the
-// trailing zero elements after the first DefaultDepotCount.
+// trailing zero elements after the first DefaultDepotCount, or for keys and depots after the first MinDepotCount.
 type SlotArray[Element any] [MaxDepotCount]Element
 
 func (a *SlotArray[Element]) listEncodedElements() []Element {
-	length := len(a)
-	for length > DefaultDepotCount && reflect.ValueOf(&a[length-1]).Elem().IsZero() {
+	length, minLength := len(a), DefaultDepotCount
+	switch any(&a[0]).(type) {
+	case *Depot, *PublicKey:
+		minLength = MinDepotCount
+	}
+	for length > minLength && reflect.ValueOf(&a[length-1]).Elem().IsZero() {
 		length--
 	}
 	return a[:length]

@@ -29,6 +29,9 @@ func (g *Genesis) Validate() error {
 	if err := g.Depots.Validate(); err != nil {
 		return err
 	}
+	if err := CheckDepotCount(g.Depots.GetCommittee().Len(), g.Version); err != nil {
+		return err
+	}
 	if err := checkRange("number of units", len(g.Units), 0, MaxUnitCount); err != nil {
 		return err
 	}

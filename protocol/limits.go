@@ -2,9 +2,11 @@ package protocol
 
 // Depots. Committee has the thresholds.
 const (
+	// MinDepotCount is the smallest committee that tolerates a Byzantine depot.
+	MinDepotCount = 4
 	// MaxDepotCount is the number of depot slots, which sizes the arrays that are indexed by depot.
 	MaxDepotCount = 16
-	// DefaultDepotCount is the number of depots in a new network.
+	// DefaultDepotCount is the number of depots in a network that does not choose one, and in any before version 5.
 	DefaultDepotCount = 7
 )
 

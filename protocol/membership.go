@@ -3,7 +3,6 @@ package protocol
 import (
 	"fmt"
 	"iter"
-	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -120,18 +119,14 @@ func (keys *DepotKeys) FindDepot(key PublicKey) (depotIndex int, isFound bool) {
 	return depotIndex, depotIndex >= 0
 }
 
-// Validate checks the committee and every depot, and that no name or key occurs twice.
+// Validate checks every depot, and that no name or key occurs twice. At least MinDepotCount depots must
+// occupy the first slots.
 func (r *Roster) Validate() error {
 	names := map[string]bool{}
 	keys := map[PublicKey]bool{{}: true}
-	for depotIndex := range r {
-		depot := &r[depotIndex]
-		if !DefaultCommittee.Contains(depotIndex) {
-			if !reflect.ValueOf(depot).Elem().IsZero() {
-				return Errorf(CodeInvalidValue, "roster has a depot with index %d, expected %d depots", depotIndex, DefaultDepotCount)
-			}
-			continue
-		}
+	depots := (*SlotArray[Depot])(r).listEncodedElements()
+	for depotIndex := range depots {
+		depot := &depots[depotIndex]
 		if err := depot.Validate(); err != nil {
 			return err
 		}

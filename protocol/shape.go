@@ -176,7 +176,7 @@ func (s *shape) matchesHead(majorType byte, argument uint64) bool {
 			expectedType = cborBytes
 		}
 		if s.isSlotArray {
-			return majorType == cborArray && argument >= DefaultDepotCount && argument <= MaxDepotCount
+			return majorType == cborArray && argument >= MinDepotCount && argument <= MaxDepotCount
 		}
 		return majorType == expectedType && (kind == reflect.Slice || argument == uint64(s.valueType.Len()))
 	case reflect.Struct:

@@ -25,7 +25,7 @@ func newProcessCommand(name, short string, run func(*cobra.Command, *scenario.De
 		if deployment.Scenario, err = scenario.Load(deployment.ScenarioPath); err != nil {
 			return err
 		}
-		if deployment.Layout, err = scenario.ParseLayout(*addresses, deployment.Depots.StoreCount); err != nil {
+		if deployment.Layout, err = scenario.ParseLayout(*addresses, deployment.Depots.Count, deployment.Depots.StoreCount); err != nil {
 			return fmt.Errorf("--addresses: %w", err)
 		}
 		if deployment.Executable, err = os.Executable(); err != nil {

@@ -31,7 +31,7 @@ type NodeConfig struct {
 	IsValidator   bool
 	DataDirectory string
 	// ValidatorKeys is indexed by depot. The node uses only the keys of Conditions.Colluders.
-	ValidatorKeys [protocol.DefaultDepotCount]*protocol.PrivateKey
+	ValidatorKeys []*protocol.PrivateKey
 	StoreKey      *protocol.PrivateKey
 }
 
@@ -42,6 +42,10 @@ type Node struct {
 	conditions atomic.Pointer[Conditions]
 	// depotsByAddress holds the depot index of every address in the genesis.
 	depotsByAddress map[string]int
+}
+
+func (n *Node) getCommittee() protocol.Committee {
+	return n.config.Network.Genesis.Depots.GetCommittee()
 }
 
 // NewNode returns a healthy node.

@@ -113,7 +113,7 @@ func (s *store) openStream(inner http.RoundTripper, request *http.Request) (*htt
 func (s *store) chooseHolders(envelope *protocol.Envelope) protocol.DepotSet {
 	holders := s.conditions.Load().Colluders
 	for random := rand.New(rand.NewChaCha8(envelope.Blob)); holders.Len() < int(s.config.Config.Parameters.WriteQuorum); {
-		holders = holders.Add(random.IntN(protocol.DefaultDepotCount))
+		holders = holders.Add(random.IntN(s.getCommittee().Len()))
 	}
 	return holders
 }

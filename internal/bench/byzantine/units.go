@@ -95,7 +95,7 @@ func (a *attacker) attackRound(ctx context.Context, view *client.View) []attempt
 		attempts[index] = attempt{behavior: behavior, unit: key.GetPublicKey()}
 		group.Go(func() { a.submitUpdate(ctx, key, *round, &attempts[index]) })
 	}
-	for depotIndex := range protocol.DefaultDepotCount {
+	for depotIndex := range a.Network.Genesis.Depots.All() {
 		if slices.Contains(a.Behaviors, ConnectionFlood) {
 			group.Go(func() { a.floodConnections(ctx, view, depotIndex) })
 		}
@@ -148,7 +148,7 @@ func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, r
 		return
 	}
 	var uploads sync.WaitGroup
-	for depotIndex := range protocol.DefaultDepotCount {
+	for depotIndex := range a.Network.Genesis.Depots.All() {
 		blob := blobs[depotIndex%len(blobs)]
 		uploads.Go(func() {
 			envelope := client.NewUpdate(a.Network.ID, key, &round, blob, math.MaxFloat32).Envelope

@@ -62,8 +62,8 @@ func (v *validator) getTimeShift() time.Duration {
 // isEquivocationTarget reports whether recipient is one of the two honest validators that get the other
 // variant of each statement. The remaining three form a quorum with two colluders.
 func (v *validator) isEquivocationTarget(recipient protocol.PublicKey) bool {
-	honestDepots := slices.Collect((protocol.DefaultCommittee.GetMembers() &^ v.conditions.Load().Colluders).All())
-	return slices.ContainsFunc(honestDepots[:min(len(honestDepots), protocol.DefaultCommittee.GetMaxFaultyCount())], func(depotIndex int) bool {
+	honestDepots := slices.Collect((v.getCommittee().GetMembers() &^ v.conditions.Load().Colluders).All())
+	return slices.ContainsFunc(honestDepots[:min(len(honestDepots), v.getCommittee().GetMaxFaultyCount())], func(depotIndex int) bool {
 		return v.config.Network.Genesis.Depots[depotIndex].ValidatorKey == recipient
 	})
 }
@@ -218,7 +218,7 @@ func (n *Node) forgeQuorum(message []byte) (signatures protocol.MultiSignature) 
 		signature = n.config.ValidatorKeys[depotIndex].Sign(message)
 		signatures = signatures.Add(depotIndex, signature)
 	}
-	for depotIndex := 0; signatures.Signers.Len() < protocol.DefaultCommittee.GetQuorum(); depotIndex++ {
+	for depotIndex := 0; signatures.Signers.Len() < n.getCommittee().GetQuorum(); depotIndex++ {
 		signatures = signatures.Add(depotIndex, signature)
 	}
 	return signatures

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,8 +123,8 @@ func (c *Config) Validate() error {
 	if !slices.Contains([]Workload{"", WorkloadTrain, WorkloadRandom}, c.Workload) {
 		errs = append(errs, fmt.Errorf("workload is %q, expected %q or %q", c.Workload, WorkloadTrain, WorkloadRandom))
 	}
-	if weights := c.DepotWeights; len(weights) > 0 && (len(weights) != protocol.DefaultDepotCount || !(slices.Min(weights) >= 0 && slices.Max(weights) > 0)) {
-		errs = append(errs, fmt.Errorf("depot_weights is %v, expected %d non-negative numbers that are not all zero", weights, protocol.DefaultDepotCount))
+	if weights := c.DepotWeights; len(weights) > 0 && (len(weights) != c.countDepots() || !(slices.Min(weights) >= 0 && slices.Max(weights) > 0)) {
+		errs = append(errs, fmt.Errorf("depot_weights is %v, expected %d non-negative numbers that are not all zero", weights, c.countDepots()))
 	}
 	return errors.Join(errs...)
 }
@@ -140,4 +141,12 @@ func computeSum(values []float64) (sum float64) {
 		sum += value
 	}
 	return sum
+}
+
+// countDepots returns the number of depots of Network. Without one, any number of DepotWeights is right.
+func (c *Config) countDepots() int {
+	if c.Network == nil {
+		return cmp.Or(len(c.DepotWeights), protocol.DefaultDepotCount)
+	}
+	return c.Network.Genesis.Depots.GetCommittee().Len()
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // LinkClass describes the links of a part of the fleet. A rate of zero is unlimited.
@@ -49,9 +47,9 @@ type Link struct {
 func (c *Config) drawUnit(unitIndex int) (preferredDepot int, link Link) {
 	const bytesPerMegabit = 1e6 / 8
 	random := newRandom("unit", c.Seed, unitIndex, 0)
-	preferredDepot = unitIndex % protocol.DefaultDepotCount
+	preferredDepot = unitIndex % c.countDepots()
 	if weights := c.DepotWeights; len(weights) > 0 {
-		preferredDepot = min(drawIndex(random, weights, computeSum(weights)), protocol.DefaultDepotCount-1)
+		preferredDepot = min(drawIndex(random, weights, computeSum(weights)), c.countDepots()-1)
 	}
 	if len(c.LinkClasses) == 0 {
 		rate := bytesPerMegabit * c.LinkMbits.drawValue(random)

@@ -25,7 +25,7 @@ const (
 type authorities struct {
 	// The sequences are those of the last proposals. upgradeSequence is that of the last upgrade.
 	operatorSequence, upgradeSequence uint64
-	depotSequences                    [depotCount]uint64
+	depotSequences                    [maxDepotCount]uint64
 	delegates                         map[publicKey]*delegate
 }
 
@@ -42,7 +42,7 @@ func (c *checker) checkProposals(before *state, current *chainBlock, depots *ros
 			continue
 		}
 		proposal := &entry.Proposal.Proposal
-		keys, threshold, err := c.authorities.applyProposal(proposal, depots)
+		keys, threshold, err := c.authorities.applyProposal(proposal, *depots)
 		if err == nil {
 			err = verifyKeySignatures(entry.Proposal.Signatures, keys, threshold, buildMessage("proposal", c.networkID, proposal))
 		}
@@ -62,7 +62,7 @@ func (c *checker) checkProposals(before *state, current *chainBlock, depots *ros
 }
 
 // applyProposal uses the sequence number of p, and returns the keys of which threshold must sign it.
-func (a *authorities) applyProposal(p *proposal, depots *roster) (keys []publicKey, threshold int, err error) {
+func (a *authorities) applyProposal(p *proposal, depots roster) (keys []publicKey, threshold int, err error) {
 	actions := slices.Collect(maps.Keys(p.Action))
 	if len(actions) != 1 {
 		return nil, 0, fmt.Errorf("it has %d actions, expected 1", len(actions))
@@ -71,7 +71,7 @@ func (a *authorities) applyProposal(p *proposal, depots *roster) (keys []publicK
 	switch action {
 	case actionSetEndpoints, actionSupportUpgrade:
 		depotIndex := getElement[uint8](p.Action[action], 0)
-		if depotIndex >= depotCount {
+		if int(depotIndex) >= len(depots) {
 			return nil, 0, fmt.Errorf("it names depot %d", depotIndex)
 		}
 		keys, lastSequence = []publicKey{depots[depotIndex].OperatorKey}, &a.depotSequences[depotIndex]
@@ -85,7 +85,7 @@ func (a *authorities) applyProposal(p *proposal, depots *roster) (keys []publicK
 		}
 		keys, lastSequence = []publicKey{key}, &a.delegates[key].sequence
 	default:
-		threshold = quorumSize
+		threshold = computeQuorum(len(depots))
 		for _, depot := range depots {
 			keys = append(keys, depot.OperatorKey)
 		}

@@ -78,7 +78,7 @@ func (c *checker) readGenesis() (digest, error) {
 	var file struct {
 		NetworkID hexadecimalValue `json:"network_id"`
 		Genesis   struct {
-			Depots [depotCount]struct {
+			Depots []struct {
 				ValidatorKey hexadecimalValue `json:"validator_key"`
 			}
 		}
@@ -88,9 +88,10 @@ func (c *checker) readGenesis() (digest, error) {
 	}
 	c.networkID = file.NetworkID
 	validators := new(validatorSet)
-	for index, depot := range file.Genesis.Depots {
-		validators.Keys[index] = depot.ValidatorKey
+	for _, depot := range file.Genesis.Depots {
+		validators.Keys = append(validators.Keys, depot.ValidatorKey)
 	}
+	c.maxFaultCount = countToleratedFaults(len(validators.Keys))
 	c.validatorSets[hashValue(validators)] = validators
 	return hashValue(validators), nil
 }
@@ -156,7 +157,7 @@ func (c *checker) verifyQuorum(height uint64, signatures multiSignature, message
 	if validators == nil {
 		return errors.New("its validator set is unknown")
 	}
-	return signatures.verifySignatures(validators.Keys, message, quorumSize)
+	return signatures.verifySignatures(validators.Keys, message, computeQuorum(len(validators.Keys)))
 }
 
 // checkCheckpoint checks a checkpoint that the client or store of event accepted.

@@ -47,14 +47,14 @@ const (
 	RuleDownload  Rule = "download"  // A client accepts only the committed model of a round.
 
 	// Promise 4: a client detects forgery. Rewrites fall under RuleSingleChain, replays under RuleExclusion.
-	RuleQuorum    Rule = "quorum"    // Every block and accepted checkpoint has five valid signatures.
+	RuleQuorum    Rule = "quorum"    // Every block and accepted checkpoint has n - f valid signatures.
 	RuleAuthority Rule = "authority" // A proposal is signed by its authority, commits once, and has not expired.
 	RuleSeed      Rule = "seed"      // The seed of each sample follows from the VRF proofs of the proposers.
 
-	// Promises 5 and 6: rounds stall rather than fork, and any five validators make progress.
+	// Promises 5 and 6: rounds stall rather than fork, and any n - f validators make progress.
 	RuleCutoff   Rule = "cutoff"   // The first block at or past a deadline on the grid closes the round.
 	RuleOutcome  Rule = "outcome"  // Each round number has one outcome, which is void below min_updates.
-	RuleStall    Rule = "stall"    // Nothing commits while fewer than five validators are connected.
+	RuleStall    Rule = "stall"    // Nothing commits while fewer than n - f validators are connected.
 	RuleProgress Rule = "progress" // Commits continue while at most two validators are faulty.
 
 	// RuleRecord reports a record that is too incomplete or malformed to prove the other rules.
@@ -97,7 +97,9 @@ type checker struct {
 	record    *Record
 	events    map[Kind][]*Event // Each list ascends by return time.
 	networkID digest
-	offers    map[envelope]*Event // The first offer of each envelope.
+	// maxFaultCount is f for the depots of the genesis.
+	maxFaultCount int
+	offers        map[envelope]*Event // The first offer of each envelope.
 
 	chain               []*chainBlock  // By height.
 	tasks               []*taskHistory // By index.

@@ -25,7 +25,7 @@ func (c *checker) checkReplicas() {
 		unit  publicKey
 	}
 	var probedBlobs []blobID
-	lastAnswers := map[blobID]*[depotCount]*Event{}
+	lastAnswers := map[blobID]*[maxDepotCount]*Event{}
 	for _, event := range c.events[KindStoreBlob] {
 		rounds := c.listRounds(event.Round)
 		index := slices.IndexFunc(rounds, func(history *roundHistory) bool { return history.updates[event.Key] != nil })
@@ -43,14 +43,14 @@ func (c *checker) checkReplicas() {
 		}
 		id := blobID{event.Round, event.Key}
 		if lastAnswers[id] == nil {
-			probedBlobs, lastAnswers[id] = append(probedBlobs, id), new([depotCount]*Event)
+			probedBlobs, lastAnswers[id] = append(probedBlobs, id), new([maxDepotCount]*Event)
 		}
 		lastAnswers[id][event.Depot] = event
 	}
 	for _, id := range probedBlobs {
 		answers := slices.DeleteFunc(lastAnswers[id][:], func(answer *Event) bool { return answer == nil })
 		failures := slices.DeleteFunc(slices.Clone(answers), func(answer *Event) bool { return answer.Failure == "" })
-		isLost := len(failures) == len(answers) && len(failures) > maxFaultCount
+		isLost := len(failures) == len(answers) && len(failures) > c.maxFaultCount
 		if index := slices.IndexFunc(failures, func(failure *Event) bool { return isLost || c.isFinal(failure) }); index >= 0 {
 			c.reportf(RuleContent, "%d of %d probed holders did not serve the retained blob of round %d and unit %x; %s: %s",
 				len(failures), len(answers), id.round, id.unit, failures[index].Client, failures[index].Failure)

@@ -108,17 +108,21 @@ func buildCheckpointBody(networkID digest, value checkpoint) []byte {
 	return fmt.Appendf(nil, "fedledger/log/%x\n%d\n%s\n", networkID, value.Size, base64.StdEncoding.EncodeToString(value.Root[:]))
 }
 
-func listDepots(set uint8) []int {
+func countToleratedFaults(depotCount int) int { return (depotCount - 1) / 3 }
+
+func computeQuorum(depotCount int) int { return depotCount - countToleratedFaults(depotCount) }
+
+func listDepots(set uint16) []int {
 	var depots []int
 	for ; set != 0; set &= set - 1 {
-		depots = append(depots, bits.TrailingZeros8(set))
+		depots = append(depots, bits.TrailingZeros16(set))
 	}
 	return depots
 }
 
-func (m multiSignature) verifySignatures(keys [depotCount]publicKey, message []byte, threshold int) error {
+func (m multiSignature) verifySignatures(keys []publicKey, message []byte, threshold int) error {
 	signers := listDepots(m.Signers)
-	if m.Signers>>depotCount != 0 || len(signers) != len(m.Signatures) {
+	if m.Signers>>len(keys) != 0 || len(signers) != len(m.Signatures) {
 		return fmt.Errorf("%d signatures do not match the signers %v", len(m.Signatures), signers)
 	}
 	if len(signers) < threshold {

@@ -216,3 +216,6 @@ func (m *multiSignature) dropLastSignature() {
 	signers := listDepots(m.Signers)
 	m.Signers, m.Signatures = m.Signers&^(1<<signers[len(signers)-1]), m.Signatures[:len(signers)-1]
 }
+
+// The thresholds of the fixture.
+const depotCount, maxFaultCount, quorumSize = 7, 2, 5

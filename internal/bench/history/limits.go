@@ -4,10 +4,7 @@ import "time"
 
 // Constants of the protocol, from docs/protocol.md.
 const (
-	depotCount          = 7
-	maxFaultCount       = 2
-	quorumSize          = 5
-	modelQuorumSize     = 3
+	maxDepotCount       = 16
 	maxSquaredNorm      = 1 << 32
 	maxBlocksPerRequest = 256
 	maxArrayLength      = 1 << 20

@@ -67,7 +67,7 @@ func (p *Prober) RunFinalProbe(ctx context.Context, stores []Store) {
 	p.stores, p.isFinal = stores, true
 	invokedAt := time.Now()
 	var targetSize uint64
-	var depots uint8
+	var depots uint16
 	for _, store := range stores {
 		depots |= 1 << store.Depot
 		if size, err := p.readLogSize(ctx, store); err == nil {

@@ -11,18 +11,18 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const allDepots = 1<<depotCount - 1
+const allDepots = 1<<maxDepotCount - 1
 
 // contentFile is a blob or model file that some depots must serve.
 type contentFile struct {
 	event     Event // The kind, round and key of its probes.
 	taskIndex int
-	holders   uint8
+	holders   uint16
 	isVoid    bool // For a blob, the outcome of its round.
 	// pending is the set of holders that have yet to serve it. Before the final probe, one suffices.
-	pending uint8
+	pending uint16
 	// answered is the set of holders with a recorded result in the final probe.
-	answered uint8
+	answered uint16
 }
 
 // readContentList selects the files of a finished round that the prober will read.
@@ -94,7 +94,7 @@ func (p *Prober) probeContents(ctx context.Context) (isDone bool) {
 // recordUnprobedReplicas requires that no probe is running.
 func (p *Prober) recordUnprobedReplicas() {
 	for _, file := range p.contents {
-		for depot := range depotCount {
+		for depot := range maxDepotCount {
 			if (file.pending&^file.answered)>>depot&1 != 0 && !file.isExpired(p.latest) {
 				p.recorder.Append(Event{Kind: KindUnprobed, Depot: depot, Round: file.event.Round, Key: file.event.Key})
 			}
@@ -119,8 +119,8 @@ func (p *Prober) probeFile(ctx context.Context, file *contentFile, unreachableDe
 	}
 	for _, index := range rand.Perm(len(p.stores)) {
 		store := p.stores[index]
-		depotBit := uint8(1) << store.Depot
-		if file.pending&depotBit&^uint8(unreachableDepots.Load()) == 0 {
+		depotBit := uint16(1) << store.Depot
+		if file.pending&depotBit&^uint16(unreachableDepots.Load()) == 0 {
 			continue
 		}
 		_, err := p.probePath(ctx, store, path, file.event)

@@ -190,8 +190,8 @@ func (t *taskHistory) findSummary(number uint64) *summary {
 }
 
 func (c *checker) replayEntries(parent, current *chainBlock, depots *roster, isCutoff bool) {
-	var storeKeys [depotCount]publicKey
-	for index, depot := range depots {
+	storeKeys := make([]publicKey, len(*depots))
+	for index, depot := range *depots {
 		storeKeys[index] = depot.StoreKey
 	}
 	findCurrentRound := func(e extension, taskKey int) *roundHistory {
@@ -212,7 +212,7 @@ func (c *checker) replayEntries(parent, current *chainBlock, depots *roster, isC
 		case entry.Model != nil:
 			statement := entry.Model.Statement
 			err := entry.Model.Attestations.verifySignatures(storeKeys, buildMessage("model", c.networkID, statement),
-				modelQuorumSize)
+				countToleratedFaults(len(storeKeys))+1)
 			if err != nil {
 				c.reportf(RuleModel, "model certificate of round %d: %v", statement.Round, err)
 			}
@@ -244,7 +244,7 @@ func (h *roundHistory) addActions(actions map[int]cbor.RawMessage) {
 }
 
 func (c *checker) replayUpdate(history *roundHistory, update *availabilityCertificate, parent *chainBlock,
-	storeKeys [depotCount]publicKey) {
+	storeKeys []publicKey) {
 	envelope := update.Signed.Envelope
 	_, isSampled := slices.BinarySearchFunc(history.sample, envelope.Unit, compareKeys)
 	var defect string

@@ -18,18 +18,19 @@ const (
 // seedState holds the fields of a state that the seed proofs determine.
 type seedState struct {
 	RoundSeed, NextSeed, RevealedSeed digest
-	RevealedPriority, DemotedDepots   uint8
+	RevealedPriority                  uint8
+	DemotedDepots                     uint16
 }
 
 func readSeedState(s *state) seedState {
 	return seedState{
 		RoundSeed: s.Round.Seed, NextSeed: getField[digest](s.Extension, keyNextSeed), RevealedSeed: getField[digest](s.Extension, keyRevealedSeed),
-		RevealedPriority: getField[uint8](s.Extension, keyRevealedSeedPriority), DemotedDepots: getField[uint8](s.Extension, keyDemotedDepots),
+		RevealedPriority: getField[uint8](s.Extension, keyRevealedSeedPriority), DemotedDepots: getField[uint16](s.Extension, keyDemotedDepots),
 	}
 }
 
 // listSeedOrder returns the depots by descending priority of their seeds in the round with roundNumber.
-func listSeedOrder(roundNumber uint64, demotedDepots uint8) []int {
+func listSeedOrder(depotCount int, roundNumber uint64, demotedDepots uint16) []int {
 	rotating := listDepots((1<<depotCount - 1) &^ demotedDepots)
 	first := roundNumber % uint64(max(1, len(rotating)))
 	return slices.Concat(rotating[first:], rotating[:first], listDepots(demotedDepots))
@@ -47,17 +48,18 @@ func (c *checker) checkSeeds(before *state, current *chainBlock, depots *roster)
 
 func (c *checker) computeSeedState(before *state, current *chainBlock, depots *roster) (seedState, error) {
 	seeds, proposer := readSeedState(before), int(current.Header.Proposer)
+	depotCount := len(*depots)
 	if proposer >= depotCount {
 		return seeds, errors.New("its proposer is no depot")
 	}
-	order, opensRound := listSeedOrder(before.Round.Number, seeds.DemotedDepots), current.state.Round.Number != before.Round.Number
+	order, opensRound := listSeedOrder(depotCount, before.Round.Number, seeds.DemotedDepots), current.state.Round.Number != before.Round.Number
 	priority := uint8(depotCount - slices.Index(order, proposer))
 	if before.Version == 1 && opensRound || before.Version > 1 && priority > seeds.RevealedPriority {
 		latestSeed := seeds.NextSeed
 		if latestSeed == (digest{}) {
 			latestSeed = seeds.RoundSeed
 		}
-		isValid, output := ecvrf.Verify(depots[proposer].VRFKey[:], current.Header.SeedProof, buildMessage("seed", c.networkID, latestSeed))
+		isValid, output := ecvrf.Verify((*depots)[proposer].VRFKey[:], current.Header.SeedProof, buildMessage("seed", c.networkID, latestSeed))
 		if !isValid {
 			return seeds, errors.New("its seed proof is due, and invalid")
 		}
@@ -74,8 +76,8 @@ func (c *checker) computeSeedState(before *state, current *chainBlock, depots *r
 	} else if current.state.Version > 1 {
 		opened.NextSeed = sha256.Sum256(seeds.RevealedSeed[:])
 	}
-	if before.Version >= 4 && before.Round.Phase != phaseGenesis && seeds.RevealedPriority < depotCount {
-		if len(listDepots(opened.DemotedDepots)) >= maxFaultCount {
+	if before.Version >= 4 && before.Round.Phase != phaseGenesis && int(seeds.RevealedPriority) < depotCount {
+		if len(listDepots(opened.DemotedDepots)) >= c.maxFaultCount {
 			opened.DemotedDepots = 0
 		}
 		opened.DemotedDepots |= 1 << order[0]

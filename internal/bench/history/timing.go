@@ -59,13 +59,13 @@ func (c *checker) checkStalls() {
 			continue
 		}
 		start, end := c.chain[size-1].createdAfter, c.firstObservations[size].Add(clockTolerance)
-		var unavailable uint8
+		var unavailable uint16
 		for _, outage := range c.events[KindOutage] {
 			if outage.InvokedAt.Before(start) && outage.ReturnedAt.After(end) {
 				unavailable |= 1 << outage.Depot
 			}
 		}
-		if bits.OnesCount8(unavailable) > maxFaultCount {
+		if bits.OnesCount16(unavailable) > c.maxFaultCount {
 			c.reportf(RuleStall, "block %d was created and committed during an outage of the validators %v", size-1, listDepots(unavailable))
 		}
 	}
@@ -82,14 +82,14 @@ func (c *checker) checkProgress() {
 		if first := c.firstObservations[size]; first.Before(nextGrowth) {
 			if c.hasFaultTolerantWindow(first, nextGrowth) {
 				c.reportf(RuleProgress, "the log stayed at size %d for %v, of which %v had at most %d faulty validators",
-					size, nextGrowth.Sub(first), progressTimeout, maxFaultCount)
+					size, nextGrowth.Sub(first), progressTimeout, c.maxFaultCount)
 			}
 			nextGrowth = first
 		}
 	}
 }
 
-// hasFaultTolerantWindow reports whether at most two validators were faulty for one progressTimeout
+// hasFaultTolerantWindow reports whether at most f validators were faulty for one progressTimeout
 // between start and end.
 func (c *checker) hasFaultTolerantWindow(start, end time.Time) bool {
 	if end.Sub(start) < progressTimeout {
@@ -102,12 +102,12 @@ func (c *checker) hasFaultTolerantWindow(start, end time.Time) bool {
 	}
 	return slices.ContainsFunc(windowStarts, func(windowStart time.Time) bool {
 		windowEnd := windowStart.Add(progressTimeout)
-		var faulty uint8
+		var faulty uint16
 		for _, fault := range faults {
 			if fault.InvokedAt.Before(windowEnd) && fault.ReturnedAt.After(windowStart) {
 				faulty |= 1 << fault.Depot
 			}
 		}
-		return !windowEnd.After(end) && bits.OnesCount8(faulty) <= maxFaultCount
+		return !windowEnd.After(end) && bits.OnesCount16(faulty) <= c.maxFaultCount
 	})
 }

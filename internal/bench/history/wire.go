@@ -7,7 +7,7 @@ import "github.com/fxamacker/cbor/v2"
 type (
 	digest    = [32]byte
 	publicKey = [32]byte
-	roster    = [depotCount]depot
+	roster    = []depot
 )
 
 const (
@@ -33,14 +33,14 @@ type entry struct {
 
 type multiSignature struct {
 	_          struct{} `cbor:",toarray"`
-	Signers    uint8
+	Signers    uint16
 	Signatures [][64]byte
 }
 
 type validatorSet struct {
 	_                   struct{} `cbor:",toarray"`
 	Epoch, ChangeHeight uint64
-	Keys                [depotCount]publicKey
+	Keys                []publicKey
 }
 
 type depot struct {
@@ -250,7 +250,7 @@ type committedUpdate struct {
 	Blob         digest
 	Loss         uint32
 	SquaredNorms []uint64
-	Holders      uint8
+	Holders      uint16
 	Extension    extension
 }
 

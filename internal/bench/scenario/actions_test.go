@@ -12,15 +12,16 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // newStubTimeline returns a timeline with one running node, whose command line is *arguments.
 func newStubTimeline(t *testing.T, arguments *[]string) (*timeline, devnet.Node) {
 	t.Helper()
 	node := devnet.Node{Role: devnet.RoleStore}
-	ports := testutil.RequireValue(devnet.ReservePorts(devnet.CountPorts(1)))
+	ports := testutil.RequireValue(devnet.ReservePorts(devnet.CountPorts(protocol.DefaultDepotCount, 1)))
 	t.Cleanup(ports.Release)
-	cluster := &devnet.Cluster{Layout: devnet.NewLoopbackLayout(ports.First, 1), BuildArguments: func(devnet.Node) []string { return *arguments }}
+	cluster := &devnet.Cluster{Layout: devnet.NewLoopbackLayout(ports.First, protocol.DefaultDepotCount, 1), BuildArguments: func(devnet.Node) []string { return *arguments }}
 	cluster.Directory = t.TempDir()
 	t.Cleanup(cluster.StopAll)
 	testutil.RequireValue(cluster.SpawnNode(node))
@@ -83,7 +84,7 @@ func (r *signalRecorder) Wait() error {
 func TestJitterAlternatesSignalsButEndsNoPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		child, node := &signalRecorder{startTime: time.Now(), exited: make(chan struct{})}, devnet.Node{Role: devnet.RoleStore}
-		cluster := &devnet.Cluster{Layout: devnet.NewLoopbackLayout(1, 1), BuildArguments: func(devnet.Node) []string { return nil }}
+		cluster := &devnet.Cluster{Layout: devnet.NewLoopbackLayout(1, protocol.DefaultDepotCount, 1), BuildArguments: func(devnet.Node) []string { return nil }}
 		cluster.Directory, cluster.StartChild = t.TempDir(), func(devnet.ProcessSpec) (devnet.Child, error) { return child, nil }
 		defer cluster.StopAll()
 		testutil.RequireValue(cluster.SpawnNode(node))

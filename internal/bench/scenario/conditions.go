@@ -73,8 +73,8 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 		Network: network, Config: d.buildConfig(), DepotIndex: node.DepotIndex, IsValidator: node.Role == devnet.RoleValidator,
 		DataDirectory: devnet.GetDataDirectory(d.Directory, node), StoreKey: keys.DeriveKey(devnet.RoleStore, node.DepotIndex),
 	}
-	for depotIndex := range protocol.DefaultDepotCount {
-		config.ValidatorKeys[depotIndex] = keys.DeriveKey(devnet.RoleValidator, depotIndex)
+	for depotIndex := range d.Depots.Count {
+		config.ValidatorKeys = append(config.ValidatorKeys, keys.DeriveKey(devnet.RoleValidator, depotIndex))
 	}
 	disk := byzantine.NewVolatileDisk()
 	losePower := func() { exitWithPowerLoss(disk) }
@@ -145,7 +145,7 @@ func (f *activeFault) addToConditions(node devnet.Node, conditions *nodeConditio
 	case f.Action == ActionPartition:
 		otherSide := f.depots
 		if isTarget {
-			otherSide = protocol.DefaultCommittee.GetMembers() &^ f.depots
+			otherSide = protocol.DepotSet(1<<protocol.MaxDepotCount-1) &^ f.depots
 		}
 		if isTarget || !f.IsOneWay {
 			conditions.LostSends |= otherSide

@@ -40,7 +40,8 @@ func (d *Deployment) buildArguments(commandName string, flags ...string) []strin
 
 // buildKeyPlan returns a plan that only derives keys, which is much cheaper than buildNetwork.
 func (s *Scenario) buildKeyPlan() *devnet.Plan {
-	return &devnet.Plan{KeySeed: protocol.HashValue([]any{"fedledger-bench", s.Seed})}
+	seed := protocol.HashValue([]any{"fedledger-bench", s.Seed})
+	return &devnet.Plan{KeySeed: seed, Layout: &devnet.Layout{DepotCount: s.Depots.Count}}
 }
 
 // buildNetwork returns the plan and the genesis, which are equal on all machines.

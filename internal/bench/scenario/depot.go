@@ -125,6 +125,6 @@ func (s *Scenario) estimateStoreBytes() float64 {
 	}
 	uploadCount := float64(load) * (1 - s.Fleet.Dropout.BeforeDownload - s.Fleet.Dropout.AfterDownload)
 	roundBytes := uploadCount * float64(s.buildSchema().GetBlobSize()) * float64(s.Rounds.WriteQuorum)
-	storeCount := (protocol.DefaultDepotCount - len(s.Depots.Stopped)) * s.Depots.StoreCount
+	storeCount := (s.Depots.Count - len(s.Depots.Stopped)) * s.Depots.StoreCount
 	return diskMarginFactor * roundBytes * float64(roundCount+1) / float64(storeCount)
 }

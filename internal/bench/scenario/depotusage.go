@@ -68,7 +68,7 @@ type DepotUsage struct {
 
 // listHonestStores returns the stores outside faultyDepots.
 func (m *merger) listHonestStores(faultyDepots protocol.DepotSet) []devnet.Node {
-	nodes := (&devnet.Layout{StoresPerDepot: m.scenario.Depots.StoreCount}).ListNodes()
+	nodes := (&devnet.Layout{DepotCount: m.scenario.Depots.Count, StoresPerDepot: m.scenario.Depots.StoreCount}).ListNodes()
 	return slices.DeleteFunc(devnet.FilterNodes(nodes, devnet.RoleStore), func(store devnet.Node) bool {
 		return faultyDepots.Contains(store.DepotIndex)
 	})

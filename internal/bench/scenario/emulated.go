@@ -16,7 +16,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/bench/emulator"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Emulation describes the network of a local run with one namespace per store, per load process
@@ -30,15 +29,15 @@ type Emulation struct {
 	QueueDuration            time.Duration
 }
 
-func (e *Emulation) validate() error {
+func (e *Emulation) validate(depotCount int) error {
 	errs := []error{
 		checkRange("round trip in seconds", e.RoundTrip.Seconds(), 0, 10),
 		checkRange("unit round trip in seconds", e.UnitRoundTrip.Seconds(), e.RoundTrip.Seconds()/2, 10),
 		checkRange("queue duration in seconds", e.QueueDuration.Seconds(), 0.001, 10),
 		checkRange("loss fraction", e.LossFraction, 0, 0.05),
 	}
-	if count := len(e.LinkMbits); count != 1 && count != protocol.DefaultDepotCount {
-		errs = append(errs, fmt.Errorf("link rate has %d values, expected 1 or %d", count, protocol.DefaultDepotCount))
+	if count := len(e.LinkMbits); count != 1 && count != depotCount {
+		errs = append(errs, fmt.Errorf("link rate has %d values, expected 1 or %d", count, depotCount))
 	}
 	for _, megabits := range e.LinkMbits {
 		errs = append(errs, checkRange("link rate in Mbit/s", megabits, 1, 1e6))
@@ -46,7 +45,7 @@ func (e *Emulation) validate() error {
 	return errors.Join(errs...)
 }
 
-func (s *Scenario) countStores() int { return protocol.DefaultDepotCount * s.Depots.StoreCount }
+func (s *Scenario) countStores() int { return s.Depots.Count * s.Depots.StoreCount }
 
 // startEmulator creates the hosts, and sets the layout and the emulator of d.
 func (d *Deployment) startEmulator(emulation *Emulation) (err error) {
@@ -60,7 +59,7 @@ func (d *Deployment) startEmulator(emulation *Emulation) (err error) {
 	for range d.Fleet.ProcessCount + 1 {
 		links = append(links, emulator.Link{Delay: emulation.UnitRoundTrip/2 - emulation.RoundTrip/4})
 	}
-	if d.Layout, err = ParseLayout(strings.Join(addresses, ","), d.Depots.StoreCount); err != nil {
+	if d.Layout, err = ParseLayout(strings.Join(addresses, ","), d.Depots.Count, d.Depots.StoreCount); err != nil {
 		return err
 	}
 	d.emulator, err = emulator.Start(emulation.Settings, links)
@@ -81,7 +80,7 @@ func (d *Deployment) buildClientArguments(clientIndex int, commandName string, f
 
 // runEmulated runs the commands for several machines on the hosts of an emulator.
 func (d *Deployment) runEmulated(ctx context.Context, emulation *Emulation, progress io.Writer) (err error) {
-	if err := errors.Join(emulation.validate(), d.checkFreeDisk(devnet.FilterNodes(d.Layout.ListNodes(), devnet.RoleStore))); err != nil {
+	if err := errors.Join(emulation.validate(d.Depots.Count), d.checkFreeDisk(devnet.FilterNodes(d.Layout.ListNodes(), devnet.RoleStore))); err != nil {
 		return err
 	}
 	if err := d.startEmulator(emulation); err != nil {

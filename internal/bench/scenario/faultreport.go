@@ -9,7 +9,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // FaultReport shows that the faults of a scenario occurred.
@@ -70,7 +69,7 @@ func (m *merger) checkFaults() {
 			report.addViolation("%s never took effect", effect)
 		}
 	}
-	const pairCount = protocol.DefaultDepotCount * (protocol.DefaultDepotCount - 1) / 2
+	pairCount := len(m.scenario.listStoppedSets())
 	if m.scenario.Checks.AllStoppedPairs && report.StoppedPairCount != pairCount {
 		report.addViolation("all blobs were read for %d pairs of stopped depots, expected %d", report.StoppedPairCount, pairCount)
 	}

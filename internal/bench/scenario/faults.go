@@ -143,7 +143,7 @@ func (s *Scenario) addRandomFaults() {
 			IsOneWay: random.IntN(2) == 0, ClockOffset: Seconds(random.NormFloat64() * randomClockDeviation), LinkMbits: randomLinkMbits,
 			CopyRound: round - settings.RoundInterval, isRandom: true,
 		}
-		for _, index := range random.Perm(len(settings.Depots))[:min(1+random.IntN(protocol.DefaultCommittee.GetMaxFaultyCount()), len(settings.Depots))] {
+		for _, index := range random.Perm(len(settings.Depots))[:min(1+random.IntN(s.getCommittee().GetMaxFaultyCount()), len(settings.Depots))] {
 			fault.Depots = append(fault.Depots, settings.Depots[index])
 		}
 		switch fault.Action {
@@ -167,13 +167,13 @@ func checkMembers[T comparable](key string, values, allowed []T) error {
 }
 
 func (s *Scenario) validateFaults() error {
-	allDepots, random, compromised := slices.Collect(protocol.DefaultCommittee.All()), &s.RandomFaults, &s.Compromised
+	allDepots, random, compromised := slices.Collect(s.getCommittee().All()), &s.RandomFaults, &s.Compromised
 	errs := []error{
 		checkRange("random_faults.round_interval", random.RoundInterval, 0, s.Rounds.Count),
 		checkRange("random_faults.max_duration_seconds", random.MaxDuration, 0, maxSeconds),
 		checkRange("random_faults.max_recovery_seconds", random.MaxRecovery, 0.1, maxSeconds),
 		checkRange("number of random_faults.actions", len(random.Actions), 1, maxListedActions),
-		checkRange("number of random_faults.depots", len(random.Depots), 1, protocol.DefaultDepotCount),
+		checkRange("number of random_faults.depots", len(random.Depots), 1, s.Depots.Count),
 		checkMembers("random_faults.actions", random.Actions, randomActions),
 		checkMembers("random_faults.depots", random.Depots, allDepots),
 		checkRange("compromised.units", compromised.UnitCount, min(len(compromised.Behaviors), 1), protocol.MaxUnitCount-s.Fleet.UnitCount),
@@ -227,7 +227,7 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 	switch fault.Action {
 	case ActionRestore:
 		errs = append(errs, checkRange("copy_round", fault.CopyRound, 1-s.Rounds.WarmupCount, fault.Round),
-			checkRange("number of depots", len(fault.Depots), 1, protocol.DefaultDepotCount))
+			checkRange("number of depots", len(fault.Depots), 1, s.Depots.Count))
 	case ActionJitter:
 		errs = append(errs, checkRange("pause_seconds", fault.PauseDuration, minJitterSeconds, maxSeconds),
 			checkRange("run_seconds", fault.RunDuration, minJitterSeconds, maxSeconds))

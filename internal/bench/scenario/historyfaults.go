@@ -17,7 +17,7 @@ func (d *Deployment) listStores(isExcluded func(*Fault) bool) (stores []history.
 	excludedDepots := newDepotSet(d.Depots.Stopped)
 	for index := range d.Faults {
 		if fault := &d.Faults[index]; fault.Process != string(devnet.RoleValidator) && isExcluded(fault) {
-			excludedDepots |= fault.selectAffectedDepots(newDepotSet(fault.Depots))
+			excludedDepots |= fault.selectAffectedDepots(d.getCommittee(), newDepotSet(fault.Depots))
 		}
 	}
 	for _, node := range devnet.FilterNodes(d.Layout.ListNodes(), devnet.RoleStore) {
@@ -52,8 +52,8 @@ func (f *Fault) isBeyondRecovery() bool {
 }
 
 // selectAffectedDepots returns targets, or the smaller side of a partition.
-func (f *Fault) selectAffectedDepots(targets protocol.DepotSet) protocol.DepotSet {
-	if others := protocol.DefaultCommittee.GetMembers() &^ targets; f.Action == ActionPartition && others.Len() < targets.Len() {
+func (f *Fault) selectAffectedDepots(committee protocol.Committee, targets protocol.DepotSet) protocol.DepotSet {
+	if others := committee.GetMembers() &^ targets; f.Action == ActionPartition && others.Len() < targets.Len() {
 		return others
 	}
 	return targets
@@ -69,7 +69,7 @@ func (s *Scenario) convertFaults(executed []*FaultEvent) (events []*history.Even
 			continue // The events belong to another scenario file, which fails the other checks.
 		}
 		fault, endTime := &s.Faults[event.Index], cmp.Or(event.EndTime, endOfRun)
-		for depotIndex := range fault.selectAffectedDepots(event.Depots).All() {
+		for depotIndex := range fault.selectAffectedDepots(s.getCommittee(), event.Depots).All() {
 			events = append(events, &history.Event{
 				Kind: history.KindFault, Depot: depotIndex, InvokedAt: event.StartTime, ReturnedAt: endTime, ClockOffset: fault.ClockOffset.ToDuration(),
 			})

@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/bench/history"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 const mixedFaults = `
@@ -45,7 +46,7 @@ func TestOutageOfOneMachineNamesOnlyItsValidator(t *testing.T) {
 }
 
 func TestFinalProbeOmitsStoppedAndByzantineStores(t *testing.T) {
-	deployment := &Deployment{Scenario: requireScenario(t, mixedFaults), Layout: devnet.NewLoopbackLayout(7000, 1)}
+	deployment := &Deployment{Scenario: requireScenario(t, mixedFaults), Layout: devnet.NewLoopbackLayout(7000, protocol.DefaultDepotCount, 1)}
 	var actual []int
 	for _, store := range deployment.listStores((*Fault).isBeyondRecovery) {
 		actual = append(actual, store.Depot)

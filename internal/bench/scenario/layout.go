@@ -7,14 +7,13 @@ import (
 	"strings"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // ParseLayout parses comma-separated host:port addresses: one per depot, or one per store
 // in depot order. The nodes of a machine use consecutive ports from its port.
-func ParseLayout(text string, storesPerDepot int) (*devnet.Layout, error) {
-	layout := &devnet.Layout{StoresPerDepot: storesPerDepot}
-	maxFirstPort := 1<<16 - devnet.CountPorts(storesPerDepot)/protocol.DefaultDepotCount
+func ParseLayout(text string, depotCount, storesPerDepot int) (*devnet.Layout, error) {
+	layout := &devnet.Layout{DepotCount: depotCount, StoresPerDepot: storesPerDepot}
+	maxFirstPort := 1<<16 - devnet.CountPorts(1, storesPerDepot)
 	for address := range strings.SplitSeq(text, ",") {
 		host, portText, splitError := net.SplitHostPort(strings.TrimSpace(address))
 		port, portError := strconv.Atoi(portText)
@@ -23,9 +22,9 @@ func ParseLayout(text string, storesPerDepot int) (*devnet.Layout, error) {
 		}
 		layout.Machines = append(layout.Machines, devnet.Machine{Host: host, FirstPort: port})
 	}
-	if count := len(layout.Machines); count != protocol.DefaultDepotCount && count != protocol.DefaultDepotCount*storesPerDepot {
+	if count := len(layout.Machines); count != depotCount && count != depotCount*storesPerDepot {
 		return nil, fmt.Errorf("address list has %d elements, expected one per depot (%d) or one per store (%d)",
-			count, protocol.DefaultDepotCount, protocol.DefaultDepotCount*storesPerDepot)
+			count, depotCount, depotCount*storesPerDepot)
 	}
 	return layout, nil
 }

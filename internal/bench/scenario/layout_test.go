@@ -8,10 +8,11 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestLayoutPutsEachStoreOnItsMachine(t *testing.T) {
-	layout, err := ParseLayout(strings.Repeat("a:7000,b:7000,", testcommittee.DepotCount-1)+"c:7000, [::2]:8000", 2)
+	layout, err := ParseLayout(strings.Repeat("a:7000,b:7000,", testcommittee.DepotCount-1)+"c:7000, [::2]:8000", protocol.DefaultDepotCount, 2)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,15 +28,15 @@ func TestLayoutPutsEachStoreOnItsMachine(t *testing.T) {
 }
 
 func TestParseLayoutRestoresFormattedLayout(t *testing.T) {
-	expected := devnet.NewLoopbackLayout(20000, 3)
-	testutil.RequireEqual(t, "layout", testutil.RequireValue(ParseLayout(formatLayout(expected), 3)), expected)
+	expected := devnet.NewLoopbackLayout(20000, protocol.DefaultDepotCount, 3)
+	testutil.RequireEqual(t, "layout", testutil.RequireValue(ParseLayout(formatLayout(expected), protocol.DefaultDepotCount, 3)), expected)
 }
 
 func FuzzParseLayout(f *testing.F) {
-	f.Add(formatLayout(devnet.NewLoopbackLayout(10100, 2)))
+	f.Add(formatLayout(devnet.NewLoopbackLayout(10100, protocol.DefaultDepotCount, 2)))
 	f.Add("a:65535")
 	f.Fuzz(func(t *testing.T, text string) {
-		layout, err := ParseLayout(text, 2)
+		layout, err := ParseLayout(text, protocol.DefaultDepotCount, 2)
 		if err != nil {
 			return
 		}

@@ -47,7 +47,7 @@ func RunLocally(ctx context.Context, scenario *Scenario, options LocalOptions) (
 			fmt.Fprintf(options.Progress, "logs and events are in %s\n", directory)
 		}
 	}()
-	ports, err := devnet.ReservePorts(devnet.CountPorts(scenario.Depots.StoreCount))
+	ports, err := devnet.ReservePorts(devnet.CountPorts(scenario.Depots.Count, scenario.Depots.StoreCount))
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func RunLocally(ctx context.Context, scenario *Scenario, options LocalOptions) (
 	deployment := &Deployment{
 		Scenario:       scenario,
 		ScenarioPath:   options.ScenarioPath,
-		Layout:         devnet.NewLoopbackLayout(ports.First, scenario.Depots.StoreCount),
+		Layout:         devnet.NewLoopbackLayout(ports.First, scenario.Depots.Count, scenario.Depots.StoreCount),
 		Directory:      directory,
 		EventDirectory: filepath.Join(directory, "events"),
 		Executable:     options.Executable,

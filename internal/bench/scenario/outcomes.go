@@ -69,10 +69,10 @@ func (s *Scenario) isFaultModelExceeded(executed []*FaultEvent, startTime, endTi
 			faultEnd = event.AppliedTime
 		}
 		if event.StartTime.Before(endTime) && faultEnd.Add(s.Rounds.Period.ToDuration()).After(startTime) {
-			faultyDepots |= fault.selectAffectedDepots(event.Depots)
+			faultyDepots |= fault.selectAffectedDepots(s.getCommittee(), event.Depots)
 		}
 	}
-	return faultyDepots.Len() > protocol.DefaultCommittee.GetMaxFaultyCount()
+	return faultyDepots.Len() > s.getCommittee().GetMaxFaultyCount()
 }
 
 // checkRoundFraction applies Checks.MinRoundSavedFraction and Checks.MinAnySavedFraction.

@@ -238,7 +238,7 @@ func (m *merger) findFaultyDepots(startTime, endTime time.Time) protocol.DepotSe
 			depots |= event.Depots
 		}
 	}
-	if (depots | stoppedDepots) == protocol.DefaultCommittee.GetMembers() {
+	if (depots | stoppedDepots) == m.scenario.getCommittee().GetMembers() {
 		return stoppedDepots
 	}
 	return depots | stoppedDepots

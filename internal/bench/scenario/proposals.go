@@ -122,7 +122,7 @@ func (s *Scenario) validateProposal(index int) error {
 func (s *Scenario) getSequence(index int) uint64 {
 	operatorCount := uint64(len(s.listSetupProposals(0, protocol.ModelHashes{}))) + min(s.Catchup.MissedCount, 1) // One proposal ends the missed rounds.
 	var swapCount uint64
-	var endpointCounts [protocol.DefaultDepotCount]uint64
+	var endpointCounts [protocol.MaxDepotCount]uint64
 	for _, earlier := range s.Faults[:index] {
 		switch {
 		case earlier.Action == ActionSwapUnit:
@@ -205,7 +205,7 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 func (p *proposer) submitProposal(ctx context.Context, signed *protocol.SignedProposal) error {
 	if config := signed.Proposal.Action.GetInstalledConfig(); config != nil {
 		// As in `proposal submit`, which alone checks this in version 1.
-		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&config.Schema).Model); depotCount < protocol.DefaultCommittee.GetQuorum() {
+		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&config.Schema).Model); depotCount < p.getCommittee().GetQuorum() {
 			return errors.Join(fmt.Errorf("%d depots stored the model", depotCount), err)
 		}
 	}
@@ -220,7 +220,7 @@ func (p *proposer) signProposal(roster *protocol.Roster, proposal protocol.Propo
 	case action.SetEndpoints != nil:
 		signed.AddSignature(p.network.ID, p.findOperatorKey(roster, int(action.SetEndpoints.DepotIndex)))
 	default:
-		for depotIndex := range protocol.DefaultCommittee.GetQuorum() {
+		for depotIndex := range p.getCommittee().GetQuorum() {
 			signed.AddSignature(p.network.ID, p.findOperatorKey(roster, depotIndex))
 		}
 	}

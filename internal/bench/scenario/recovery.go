@@ -171,10 +171,7 @@ func (t *timeline) checkStoppedPairs(ctx context.Context) error {
 			}
 		}
 	}
-	for pair := range protocol.DefaultCommittee.GetMembers() {
-		if pair.Len() != protocol.DefaultCommittee.GetMaxFaultyCount() {
-			continue
-		}
+	for _, pair := range t.listStoppedSets() {
 		nodes := t.selectNodes(&Fault{}, slices.Collect(pair.All()))
 		for _, node := range nodes {
 			t.cluster.FindProcess(node.String()).Kill()
@@ -212,4 +209,14 @@ func (t *timeline) readAllBlobs(ctx context.Context, manifests []*protocol.Manif
 		}
 	}
 	return blobCount, group.Wait()
+}
+
+// listStoppedSets returns every set of f depots.
+func (s *Scenario) listStoppedSets() (sets []protocol.DepotSet) {
+	for set := range s.getCommittee().GetMembers() {
+		if set.Len() == s.getCommittee().GetMaxFaultyCount() {
+			sets = append(sets, set)
+		}
+	}
+	return sets
 }

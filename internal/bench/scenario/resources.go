@@ -35,11 +35,11 @@ type LimitSettings struct {
 	DescriptorCount uint64 `toml:"descriptors"`
 }
 
-func (l *LimitSettings) validate() error {
+func (l *LimitSettings) validate(committee protocol.Committee) error {
 	const maxValue = 1 << 20
 	return errors.Join(
 		checkMembers("limits.process", []string{l.Process}, []string{"", string(devnet.RoleValidator), string(devnet.RoleStore)}),
-		checkMembers("limits.depots", l.Depots, slices.Collect(protocol.DefaultCommittee.All())),
+		checkMembers("limits.depots", l.Depots, slices.Collect(committee.All())),
 		checkRange("limits.cores", l.CoreCount, 0, maxValue),
 		checkRange("limits.disk_megabytes_per_second", l.DiskMegabytesPerSecond, 0, maxValue),
 		checkRange("limits.disk_requests_per_second", l.DiskRequestsPerSecond, 0, maxValue),
@@ -78,7 +78,7 @@ func (l *LimitSettings) limitDescriptors() error {
 
 // coreAssignment divides the cores of a machine. An empty list leaves a process unpinned.
 type coreAssignment struct {
-	depotCores     [protocol.DefaultDepotCount][]uint64
+	depotCores     [protocol.MaxDepotCount][]uint64
 	remainingCores []uint64
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestCoresAreDividedAmongDepots(t *testing.T) {
@@ -36,7 +37,7 @@ func TestCoresAreDividedAmongDepots(t *testing.T) {
 
 func TestLimitsApplyOnlyToTheSelectedNodes(t *testing.T) {
 	settings := requireScenario(t, `limits = { depots = [4], process = "validator", fsync_seconds = 0.5 }`)
-	for _, node := range devnet.NewLoopbackLayout(1, 1).ListNodes() {
+	for _, node := range devnet.NewLoopbackLayout(1, protocol.DefaultDepotCount, 1).ListNodes() {
 		isLimited := settings.getLimits(node).SyncLatency > 0
 		testutil.RequireEqual(t, "limit of "+node.String(), isLimited, node.String() == "depot-4/validator")
 	}

@@ -148,7 +148,7 @@ func checkUnitEvent(network *protocol.Network, manifest *protocol.Manifest, even
 	case event.Outcome == fleet.OutcomeRefused:
 		return fmt.Errorf("a valid update was refused: %s", event.Error)
 	case event.Outcome == fleet.OutcomeFailed && !event.SubmitTime.IsZero():
-		return fmt.Errorf("an upload ended with neither a receipt nor three denials: %s", event.Error)
+		return fmt.Errorf("an upload ended with neither a receipt nor f + 1 denials: %s", event.Error)
 	case event.Outcome != fleet.OutcomeSaved:
 		return nil
 	case event.Receipt == nil:

@@ -16,6 +16,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -108,6 +109,8 @@ type ModelSettings struct {
 
 // DepotSettings describes the depots.
 type DepotSettings struct {
+	// Count is the number of depots. The defaults of rounds.write_quorum and random_faults.depots follow it.
+	Count int `toml:"count"`
 	// StoreCount is the number of stores per depot.
 	StoreCount int `toml:"stores"`
 	// LinkMbits is the emulated line rate of each validator and store, in each direction: one value, or
@@ -115,7 +118,7 @@ type DepotSettings struct {
 	LinkMbits []float64 `toml:"link_mbits"`
 	// RoundTrip is emulated between depot processes. Units see half of it.
 	RoundTrip Seconds `toml:"round_trip_seconds"`
-	// Stopped lists up to two depots that never start.
+	// Stopped lists up to f depots that never start.
 	Stopped []int `toml:"stopped"`
 }
 
@@ -206,18 +209,17 @@ func newScenario() *Scenario {
 			Period:             Seconds(defaults.RoundPeriod.ToDuration().Seconds()),
 			SampleSize:         defaults.SampleSize,
 			MinUpdates:         defaults.MinUpdates,
-			WriteQuorum:        defaults.WriteQuorum,
 			ViewTimeout:        Seconds(defaults.ViewTimeout.ToDuration().Seconds()),
 			Retention:          2,
 			AuditDelayFraction: 0.5,
 		},
 		Model:   ModelSettings{EncodingName: protocol.EncodingInt8.String()},
-		Depots:  DepotSettings{StoreCount: 1, LinkMbits: []float64{0}},
+		Depots:  DepotSettings{Count: protocol.DefaultDepotCount, StoreCount: 1, LinkMbits: []float64{0}},
 		Fleet:   FleetSettings{CheckInFraction: 1},
 		Catchup: CatchupSettings{Round: 1, DownloadModel: true},
 		Checks:  CheckSettings{MinSavedFraction: 0.99, MaxStall: 30},
 		RandomFaults: RandomFaultSettings{
-			Actions: slices.Clone(randomActions), Depots: slices.Collect(protocol.DefaultCommittee.All()), MaxDuration: 3, MaxRecovery: 60,
+			Actions: slices.Clone(randomActions), MaxDuration: 3, MaxRecovery: 60,
 		},
 	}
 }
@@ -237,6 +239,13 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	if err := config.Decode(fileName, data, scenario); err != nil {
 		return nil, err
 	}
+	if err := protocol.CheckDepotCount(scenario.Depots.Count, scenario.ProtocolVersion); err != nil {
+		return nil, fmt.Errorf("%s: depots.count: %w", fileName, err)
+	}
+	scenario.Rounds.WriteQuorum = cmp.Or(scenario.Rounds.WriteQuorum, uint8(scenario.getCommittee().GetWriteQuorum()))
+	if scenario.RandomFaults.Depots == nil {
+		scenario.RandomFaults.Depots = slices.Collect(scenario.getCommittee().All())
+	}
 	scenario.adaptToCores(runtime.GOMAXPROCS(0))
 	if scenario.Fleet.ProcessCount == 0 {
 		unitCount := scenario.Fleet.UnitCount + scenario.Catchup.UnitCount
@@ -248,6 +257,8 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	scenario.addRandomFaults()
 	return scenario, nil
 }
+
+func (s *Scenario) getCommittee() protocol.Committee { return protocol.NewCommittee(s.Depots.Count) }
 
 func (s *Scenario) validate() error {
 	const maxRoundCount, maxMegabits = 1_000_000, 1e6
@@ -262,7 +273,7 @@ func (s *Scenario) validate() error {
 		checkRange("model.statistics", s.Model.StatisticCount, 0, s.Model.ParameterCount),
 		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),
 		checkRange("depots.round_trip_seconds", s.Depots.RoundTrip, 0, 10),
-		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, protocol.DefaultCommittee.GetMaxFaultyCount()),
+		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, s.getCommittee().GetMaxFaultyCount()),
 		checkRange("rounds.cpu_seconds", s.Rounds.CPUTime, 0, s.Rounds.Period*Seconds(runtime.GOMAXPROCS(0))),
 		checkRange("fleet.units", s.Fleet.UnitCount, 1, protocol.MaxUnitCount),
 		checkRange("fleet.processes", s.Fleet.ProcessCount, 1, min(s.Fleet.UnitCount, maxLoadProcessCount)),
@@ -277,7 +288,7 @@ func (s *Scenario) validate() error {
 		checkRange("checks.min_any_saved_fraction", s.Checks.MinAnySavedFraction, 0, 1),
 		checkRange("checks.min_peak_fraction", s.Checks.MinPeakFraction, 0, 1),
 		s.validateLoads(),
-		s.Limits.validate(),
+		s.Limits.validate(s.getCommittee()),
 		s.Readers.validate(),
 		s.validateFaults(),
 	}
@@ -288,20 +299,23 @@ func (s *Scenario) validate() error {
 	} else if encoding.GetSliceCount() > 1 && s.ProtocolVersion == protocol.Version2 {
 		errs = append(errs, fmt.Errorf("model.encoding %s requires protocol version 3", encoding))
 	}
-	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DefaultDepotCount {
-		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DefaultDepotCount))
+	if count := len(s.Depots.LinkMbits); count != 1 && count != s.Depots.Count {
+		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, s.Depots.Count))
+	}
+	if count := len(s.Fleet.DepotWeights); count != 0 && count != s.Depots.Count {
+		errs = append(errs, fmt.Errorf("fleet.depot_weights has %d values, expected %d", count, s.Depots.Count))
 	}
 	for _, megabits := range s.Depots.LinkMbits {
 		errs = append(errs, checkRange("depots.link_mbits", megabits, 0, maxMegabits))
 	}
 	for _, depotIndex := range s.Depots.Stopped {
-		errs = append(errs, checkRange("depots.stopped", depotIndex, 0, protocol.DefaultDepotCount-1))
+		errs = append(errs, checkRange("depots.stopped", depotIndex, 0, s.Depots.Count-1))
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
 	fleetConfig, stormConfig := s.buildFleetConfig(), fleet.Config{ArrivalSeconds: s.Catchup.ArrivalSeconds}
-	return errors.Join(s.buildConfig().Validate(protocol.DefaultCommittee), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies(), s.validateTasks())
+	return errors.Join(s.buildConfig().Validate(s.getCommittee()), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies(), s.validateTasks())
 }
 
 // checkRange requires low <= value <= high, which NaN does not satisfy.

@@ -36,7 +36,7 @@ func (s *Scenario) validateTasks() error {
 			err = fmt.Errorf("name %s is missing or repeated", task.Name)
 		}
 		if err = cmp.Or(err, checkRange("fraction", task.Fraction, 0, 1)); err == nil {
-			err = s.buildTaskConfig(task.Name).Validate(protocol.DefaultCommittee)
+			err = s.buildTaskConfig(task.Name).Validate(s.getCommittee())
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("task %d: %w", index+1, err))

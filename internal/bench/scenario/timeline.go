@@ -59,7 +59,7 @@ type timeline struct {
 	// keeps a soak within the fault model.
 	randomMutex *semaphore.Weighted
 	// depotMutexes separates the restart of a depot with new keys or disks from its outages.
-	depotMutexes [protocol.DefaultDepotCount]*semaphore.Weighted
+	depotMutexes [protocol.MaxDepotCount]*semaphore.Weighted
 	// completions holds, for each fault, a channel that is closed at its end.
 	completions []chan struct{}
 	// lastStoppingFaults maps a devnet.Node to the latest *activeFault that stopped its process.

@@ -22,7 +22,7 @@ const archiveTimeout = time.Minute
 const auditDescription = `Verify the ledger and recompute the models from public data.
 
 The ledger audit checks every block, signature, seed, sample, cutoff and exclusion, and detects an
-invalid history even if five validators signed it. Unless --ledger-only is given, the audit also
+invalid history even if a quorum of validators signed it. Unless --ledger-only is given, the audit also
 checks the hash and norms of every blob and recomputes every model bit for bit.
 
 Without a selection it covers the whole ledger and the content that the network still retains, and

@@ -150,7 +150,7 @@ func newDepotMarkRestoredCommand() *cobra.Command {
 func newDepotForceVotingCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "force-voting HEIGHT --config FILE",
-		Short: "Let a stopped validator with a lost disk vote again, when three of them stall the network",
+		Short: "Let a stopped validator with a lost disk vote again, when too many of them stall the network",
 		Long: "Let a stopped validator vote although its disk may lack votes up to HEIGHT. It counts as a Byzantine depot at those " +
 			"heights, so follow the procedure in docs/consensus.md.",
 		Args: cobra.ExactArgs(1),

@@ -69,7 +69,7 @@ func TestDefaultEncodingFollowsVersionAndUnitCount(t *testing.T) {
 		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 		model.register(flags)
 		testutil.RequireNoError(t, flags.Parse([]string{"--l2-bound", "1"}))
-		config, _, err := model.buildConfig(path, protocol.NewParameters(5*time.Minute, nil), test.version, test.unitCount)
+		config, _, err := model.buildConfig(path, protocol.DefaultCommittee, protocol.NewParameters(5*time.Minute, nil), test.version, test.unitCount)
 		testutil.RequireNoError(t, err)
 		if actual := config.Schema.Groups[0].Encoding; actual != test.expected {
 			t.Errorf("encoding in version %d with %d units is %s, expected %s", test.version, test.unitCount, actual, test.expected)

@@ -29,10 +29,10 @@ func newGenesisCreateCommand() *cobra.Command {
 	genesis := protocol.Genesis{Version: protocol.LatestVersion}
 	command := &cobra.Command{
 		Use:   "create --name NAME --units UNITS.csv DESCRIPTOR.json...",
-		Short: "Assemble an unsigned genesis file from the descriptors of seven depots",
-		Long: "Assemble an unsigned genesis file from the descriptors of seven depots, and write the initial model beside it as " +
-			initialModelFileName + ". The command needs no key, so anyone can run it.",
-		Args: cobra.ExactArgs(protocol.DefaultDepotCount),
+		Short: "Assemble an unsigned genesis file from the descriptors of 4 to 16 depots",
+		Long: "Assemble an unsigned genesis file from the descriptors of 4 to 16 depots, and write the initial model " +
+			"beside it as " + initialModelFileName + ". The command needs no key, so anyone can run it.",
+		Args: cobra.RangeArgs(protocol.MinDepotCount, protocol.MaxDepotCount),
 	}
 	addRequiredFlag(command, &genesis.Name, "name", "`NAME` of the network")
 	addRequiredFlag(command, &unitsPath, "units", "CSV `FILE` of the initial units, with the columns key and name")
@@ -52,11 +52,12 @@ func newGenesisCreateCommand() *cobra.Command {
 		}
 		slices.SortFunc(genesis.Units, protocol.CompareUnits)
 		parameters := protocol.NewParameters(defaultRoundPeriod, nil)
-		parameters.HasPrivateStopNames = true
+		committee := protocol.NewCommittee(len(descriptorPaths))
+		parameters.WriteQuorum, parameters.HasPrivateStopNames = uint8(committee.GetWriteQuorum()), true
 		// A file does not tell whether it is trained. This default can delay the first release, but
 		// the opposite one lets compromised units replace a trained model. See journal/adaptive-attacks.md.
 		parameters.IsPretrained = modelPath != ""
-		config, files, err := model.buildConfig(modelPath, parameters, genesis.Version, len(genesis.Units))
+		config, files, err := model.buildConfig(modelPath, committee, parameters, genesis.Version, len(genesis.Units))
 		if err != nil {
 			return err
 		}
@@ -82,6 +83,7 @@ func newGenesisCreateCommand() *cobra.Command {
 			printLine(command.OutOrStdout(), "keep %s beside %s; each unit downloads its %s once",
 				tensor.FormatFrozenBaseName(base.Hash), initialModelFileName, formatBytes(uint64(base.Size)))
 		}
+		printQuorums(command.OutOrStdout(), &genesis)
 		return writeNetwork(command.OutOrStdout(), outputPath, network)
 	}
 	return command
@@ -108,6 +110,7 @@ func newGenesisShowCommand() *cobra.Command {
 			}
 			printLine(writer, "%s, %s", unitCount, formatRetention(genesis.Retention))
 			printConfig(writer, &genesis.Config, genesis.Model)
+			printQuorums(writer, genesis)
 			printNetworkStatus(writer, network)
 			return nil
 		},
@@ -240,6 +243,13 @@ func writeNetwork(writer io.Writer, path string, network *protocol.Network) erro
 		printNetworkStatus(writer, network)
 	}
 	return err
+}
+
+func printQuorums(writer io.Writer, genesis *protocol.Genesis) {
+	committee := genesis.Depots.GetCommittee()
+	printLine(writer, "%d depots, of which %d may be faulty: %d sign a block or a proposal, %d store an update, %d sign a model",
+		committee.Len(), committee.GetMaxFaultyCount(), committee.GetQuorum(),
+		genesis.Config.Parameters.WriteQuorum, committee.GetWeakQuorum())
 }
 
 func printNetworkStatus(writer io.Writer, network *protocol.Network) {

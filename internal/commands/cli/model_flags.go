@@ -38,7 +38,9 @@ func addSchemaFlags(flags *pflag.FlagSet, frozenPatterns, trainedPatterns, looku
 // buildConfig returns the configuration and files of the model at modelPath, or of the
 // built-in model if modelPath is empty. Only the built-in model has a default bound.
 // The network's protocol version and unitCount limit the default encoding.
-func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, version uint64, unitCount int) (*protocol.Config, *aggregate.Files, error) {
+func (f *modelFlags) buildConfig(modelPath string, committee protocol.Committee, base protocol.Parameters,
+	version uint64, unitCount int,
+) (*protocol.Config, *aggregate.Files, error) {
 	source, err := readSource(modelPath, f.schemaOptions, version)
 	if err != nil {
 		return nil, nil, err
@@ -70,7 +72,7 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, ver
 		}
 		return nil, nil, newUsageError("--l2-bound needs one value for each of the tensor groups %q; fedledger calibrate recommends them", names)
 	}
-	if err := config.Validate(protocol.DefaultCommittee); err != nil {
+	if err := config.Validate(committee); err != nil {
 		return nil, nil, newUsageError("%w", err)
 	}
 	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())

@@ -31,7 +31,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
 	flags.BoolVar(&p.IsPretrained, "pretrained", p.IsPretrained, "keep the initial model until a candidate scores no worse; give --pretrained=false for random weights (new networks: true with --model)")
 	flags.BoolVar(&p.HasDitheredCopies, "dithered-copies", p.HasDitheredCopies, "let units train on coarser copies, whose patches are smaller (new networks: true with a sliced encoding)")
-	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots and two that are down can lose it")
+	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 2f + 1, f hostile depots and f that are down can lose it")
 	flags.Var((*millisecondsValue)(&p.ViewTimeout), "view-timeout", "initial consensus timeout")
 	flags.Var((*millisecondsValue)(&p.AggregationTimeout), "aggregation-timeout", "time after the cutoff from which the next round opens without a task that has no model yet; 0 derives it from the period")
 	flags.Var((*millisecondsValue)(&p.RepairDelay), "repair-delay", "outage after which a holder's replicas are rebuilt elsewhere")

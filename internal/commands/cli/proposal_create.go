@@ -208,8 +208,8 @@ func newModelActionCommand() *cobra.Command {
 	command := newActionCommand("replace-model MODEL.safetensors", "Replace the model and its schema", 1,
 		func(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
 			next := &ledger.state.Next
-			config, files, err := flags.buildConfig(arguments[0], next.Config.Parameters, ledger.view.GetState().Version,
-				ledger.countEligibleUnits(ledger.proposalTask))
+			config, files, err := flags.buildConfig(arguments[0], next.Roster.GetCommittee(), next.Config.Parameters,
+				ledger.view.GetState().Version, ledger.countEligibleUnits(ledger.proposalTask))
 			if err != nil {
 				return protocol.Action{}, err
 			}

@@ -60,7 +60,7 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.SwapUnit != nil:
 		printLine(writer, "at the next round: replace unit %s with unit %s", action.SwapUnit.OldKey, action.SwapUnit.NewKey)
 		if proposal.Version >= protocol.Version3 {
-			printLine(writer, "  the new unit becomes active %d rounds after that", protocol.DefaultCommittee.GetSwapWaitingRounds())
+			printLine(writer, "  the new unit becomes active f + 1 rounds after that, if the network tolerates f faulty depots")
 		}
 	case action.SetRetention != nil:
 		printLine(writer, "at commit: %s; older content is deleted permanently", formatRetention(*action.SetRetention))
@@ -72,7 +72,7 @@ func printProposal(writer io.Writer, file *proposalFile) {
 		printLine(writer, "at commit: change the addresses of depot %d", action.SetEndpoints.DepotIndex)
 		printEndpoints(writer, &action.SetEndpoints.Endpoints)
 	case action.Upgrade != nil:
-		printLine(writer, "at the first round with five supporting validators: run protocol version %d, which needs fedledger %s or later on every unit and auditor",
+		printLine(writer, "at the first round with a quorum of supporting validators: run protocol version %d, which needs fedledger %s or later on every unit and auditor",
 			action.Upgrade.Version, protocol.FormatRelease(action.Upgrade.Version))
 	case action.SupportUpgrade != nil:
 		printLine(writer, "at commit: the validator of depot %d supports the upgrade", action.SupportUpgrade.DepotIndex)

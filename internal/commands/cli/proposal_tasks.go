@@ -72,7 +72,7 @@ func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, l
 	}
 	base.SampleSize, base.MinUpdates, base.IsPretrained = sampleSize, minUpdates, true
 	if f.modelPath != "" {
-		err = f.loadModel(action, base, ledger.view.GetState().Version, eligibleCount)
+		err = f.loadModel(action, base, ledger, eligibleCount)
 	} else {
 		err = f.copySource(command, action, base, ledger, eligibleCount)
 	}
@@ -119,8 +119,9 @@ func (f *addTaskFlags) scaleSample(base *protocol.Parameters, eligibleCount, bas
 	return sampleSize, uint32(max(1, uint64(sampleSize)*min(uint64(base.MinUpdates), baseSize)/baseSize))
 }
 
-func (f *addTaskFlags) loadModel(action *protocol.AddTask, base protocol.Parameters, version uint64, eligibleCount int) error {
-	config, files, err := f.buildConfig(f.modelPath, base, version, eligibleCount)
+func (f *addTaskFlags) loadModel(action *protocol.AddTask, base protocol.Parameters, ledger *governedLedger, eligibleCount int) error {
+	committee, version := ledger.state.GetCommittee(), ledger.view.GetState().Version
+	config, files, err := f.buildConfig(f.modelPath, committee, base, version, eligibleCount)
 	if err == nil {
 		f.parameters.selectCopies(config)
 		action.Config, action.Model = *config, files.Hashes

@@ -93,9 +93,9 @@ func newSyncCommand() *cobra.Command {
 		Use:   "sync --state DIR",
 		Short: "Verify that the ledger extends the stored checkpoint, and store the new one",
 		Long: `Verify that the ledger extends the stored checkpoint, and store the new one. This detects any change
-before that checkpoint, and any later head or round outcome that five current validators did not sign.
+before that checkpoint, and any later head or round outcome that a quorum of current validators did not sign.
 
-It reads no blocks. If five validators sign a later block with a forged unit, store or operator
+It reads no blocks. If a quorum of validators signs a later block with a forged unit, store or operator
 signature, a replayed update, or a wrong sample, exclusion or outcome, only
 "fedledger audit --ledger-only" detects it. A wrong norm or model needs the full audit.`,
 		Args: cobra.NoArgs,

@@ -94,7 +94,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer ports.Release()
-	devnet.cluster = NewCluster(options.Directory, NewLoopbackLayout(ports.First, storesPerDepot), options.Executable)
+	devnet.cluster = NewCluster(options.Directory, NewLoopbackLayout(ports.First, devnet.Settings.DepotCount, storesPerDepot), options.Executable)
 	devnet.cluster.OnExit, devnet.cluster.TimerSlack = devnet.printExit, timerSlack
 	defer devnet.cluster.StopAll()
 	if err := devnet.loadNetwork(); err != nil {
@@ -129,9 +129,9 @@ func lockDirectory(ctx context.Context, directory string) (io.Closer, error) {
 // reservePorts reserves the ports of an earlier run, or chooses ports and stores them.
 func (l *launcher) reservePorts(ctx context.Context) (*PortRange, error) {
 	if l.Settings.FirstPort != 0 {
-		return ReclaimPorts(ctx, l.Settings.FirstPort, CountPorts(storesPerDepot))
+		return ReclaimPorts(ctx, l.Settings.FirstPort, CountPorts(l.Settings.DepotCount, storesPerDepot))
 	}
-	ports, err := ReservePorts(CountPorts(storesPerDepot))
+	ports, err := ReservePorts(CountPorts(l.Settings.DepotCount, storesPerDepot))
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +209,7 @@ func (l *launcher) printIntroduction(store Node) {
 	l.PrintLine("genesis   %s", l.getGenesisPath())
 	l.PrintLine("explorer  %s/", l.cluster.Layout.GetPlainURL(store))
 	l.PrintLine("%d depots and %d units (%d simulated); %d are sampled every %v, and a round needs %d updates",
-		protocol.DefaultDepotCount, l.Settings.countUnits(), l.Settings.SimulatedUnitCount,
+		l.Settings.DepotCount, l.Settings.countUnits(), l.Settings.SimulatedUnitCount,
 		parameters.SampleSize, parameters.RoundPeriod.ToDuration(), parameters.MinUpdates)
 }
 

@@ -54,21 +54,21 @@ type Machine struct {
 
 // Layout assigns addresses to the nodes of a network.
 type Layout struct {
-	StoresPerDepot int
+	DepotCount, StoresPerDepot int
 	// Machines has one element per depot, or one per store in depot order. A validator
 	// shares the machine of its depot's first store.
 	Machines []Machine
 }
 
 // CountPorts returns the number of consecutive ports that NewLoopbackLayout uses.
-func CountPorts(storesPerDepot int) int {
-	return protocol.DefaultDepotCount * (1 + storesPerDepot) * portsPerNode
+func CountPorts(depotCount, storesPerDepot int) int {
+	return depotCount * (1 + storesPerDepot) * portsPerNode
 }
 
 // NewLoopbackLayout puts all nodes on the loopback interface, from firstPort.
-func NewLoopbackLayout(firstPort, storesPerDepot int) *Layout {
-	layout := &Layout{StoresPerDepot: storesPerDepot}
-	for depotIndex := range protocol.DefaultDepotCount {
+func NewLoopbackLayout(firstPort, depotCount, storesPerDepot int) *Layout {
+	layout := &Layout{DepotCount: depotCount, StoresPerDepot: storesPerDepot}
+	for depotIndex := range depotCount {
 		layout.Machines = append(layout.Machines, Machine{loopbackHost, firstPort + depotIndex*(1+storesPerDepot)*portsPerNode})
 	}
 	return layout
@@ -77,7 +77,7 @@ func NewLoopbackLayout(firstPort, storesPerDepot int) *Layout {
 // ListNodes returns all nodes in depot order, each validator before its stores.
 func (l *Layout) ListNodes() []Node {
 	var nodes []Node
-	for depotIndex := range protocol.DefaultDepotCount {
+	for depotIndex := range l.DepotCount {
 		nodes = append(nodes, Node{Role: RoleValidator, DepotIndex: depotIndex})
 		for storeIndex := range l.StoresPerDepot {
 			nodes = append(nodes, Node{Role: RoleStore, DepotIndex: depotIndex, StoreIndex: storeIndex})
@@ -88,7 +88,7 @@ func (l *Layout) ListNodes() []Node {
 
 // GetMachineIndex returns the index, in the address list, of the machine that runs node.
 func (l *Layout) GetMachineIndex(node Node) int {
-	if len(l.Machines) == protocol.DefaultDepotCount {
+	if len(l.Machines) == l.DepotCount {
 		return node.DepotIndex
 	}
 	return node.DepotIndex*l.StoresPerDepot + node.StoreIndex

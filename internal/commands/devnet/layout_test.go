@@ -2,16 +2,18 @@ package devnet
 
 import (
 	"testing"
+
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestLoopbackLayoutUsesEachReservedPortOnce(t *testing.T) {
 	const firstPort, storeCount = 20000, 3
-	layout := NewLoopbackLayout(firstPort, storeCount)
+	layout := NewLoopbackLayout(firstPort, protocol.DefaultDepotCount, storeCount)
 	isUsed := map[int]bool{}
 	for _, node := range layout.ListNodes() {
 		for portOffset := range portsPerNode {
 			_, port := layout.locatePort(node, portOffset)
-			if isUsed[port] || port < firstPort || port >= firstPort+CountPorts(storeCount) {
+			if isUsed[port] || port < firstPort || port >= firstPort+CountPorts(protocol.DefaultDepotCount, storeCount) {
 				t.Errorf("%s has port %d, which is in use or not reserved", node, port)
 			}
 			isUsed[port] = true

@@ -86,7 +86,7 @@ func ListUnits(seed uint64, count int) []protocol.Unit {
 // SignProposal returns proposal with the signatures of a quorum of the operators.
 func (p *Plan) SignProposal(networkID protocol.Hash, proposal protocol.Proposal) *protocol.SignedProposal {
 	signed := &protocol.SignedProposal{Proposal: proposal}
-	for depotIndex := range protocol.DefaultCommittee.GetQuorum() {
+	for depotIndex := range protocol.NewCommittee(p.Layout.DepotCount).GetQuorum() {
 		signed.AddSignature(networkID, p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return signed
@@ -94,7 +94,7 @@ func (p *Plan) SignProposal(networkID protocol.Hash, proposal protocol.Proposal)
 
 // BuildNetwork returns the genesis, signed by all operators.
 func (p *Plan) BuildNetwork() (*protocol.Network, error) {
-	if err := p.Config.Validate(protocol.DefaultCommittee); err != nil {
+	if err := p.Config.Validate(protocol.NewCommittee(p.Layout.DepotCount)); err != nil {
 		return nil, err
 	}
 	modelFiles, err := aggregate.NewInitialFiles(&p.Config.Schema, p.Model)
@@ -110,7 +110,7 @@ func (p *Plan) BuildNetwork() (*protocol.Network, error) {
 		Retention: p.Retention,
 		Units:     p.Units,
 	})
-	for depotIndex := 0; err == nil && depotIndex < protocol.DefaultDepotCount; depotIndex++ {
+	for depotIndex := 0; err == nil && depotIndex < p.Layout.DepotCount; depotIndex++ {
 		err = network.AddSignature(p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return network, err

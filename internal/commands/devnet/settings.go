@@ -38,6 +38,7 @@ const (
 // `fedledger devnet` document the fields; Complete replaces zero values with defaults.
 type Settings struct {
 	Version              uint64        `json:"version"`
+	DepotCount           int           `json:"depot_count"`
 	ModelFile            string        `json:"model_file"`
 	TrainerCommand       string        `json:"trainer_command"`
 	TrainerConfig        string        `json:"trainer_config"`
@@ -72,7 +73,10 @@ type Settings struct {
 // NewSettings returns a fleet of 1,000 units. About 595 report in a round, which is 7
 // standard deviations above the 500 that it needs.
 func NewSettings() Settings {
-	return Settings{Version: settingsVersion, UnitProcessCount: 3, SimulatedUnitCount: 997, CompromisedUnitCount: 4, DropoutFraction: 0.3}
+	return Settings{
+		Version: settingsVersion, DepotCount: protocol.DefaultDepotCount,
+		UnitProcessCount: 3, SimulatedUnitCount: 997, CompromisedUnitCount: 4, DropoutFraction: 0.3,
+	}
 }
 
 // ReadSettings returns the settings of the devnet in directory, or os.ErrNotExist.
@@ -82,7 +86,7 @@ func ReadSettings(directory string) (*Settings, error) {
 	if err != nil {
 		return nil, err
 	}
-	var settings Settings
+	settings := Settings{DepotCount: protocol.DefaultDepotCount}
 	if err := json.Unmarshal(data, &settings); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -102,6 +106,8 @@ func (s *Settings) countUnits() int { return s.SimulatedUnitCount + s.UnitProces
 // Complete validates the settings of a new devnet and fills in the defaults.
 func (s *Settings) Complete() (err error) {
 	switch {
+	case s.DepotCount < protocol.MinDepotCount || s.DepotCount > protocol.MaxDepotCount:
+		return fmt.Errorf("--depots is %d, expected %d to %d", s.DepotCount, protocol.MinDepotCount, protocol.MaxDepotCount)
 	case s.UnitProcessCount < 0 || s.UnitProcessCount > maxUnitProcessCount:
 		return fmt.Errorf("--unit-processes is %d, expected 0 to %d", s.UnitProcessCount, maxUnitProcessCount)
 	case s.SimulatedUnitCount < 0 || s.SimulatedUnitCount > maxSimulatedUnitCount:
@@ -139,12 +145,13 @@ func (s *Settings) chooseRoundPeriod(coreCount int) time.Duration {
 	const (
 		// basePeriod covers the latencies that do not shrink with more cores.
 		basePeriod = 3000 * time.Millisecond
-		// costPerSampledUnit is the CPU time of all processes together: 17 ms were measured.
+		// costPerSampledUnit is the CPU time of all processes of seven depots together: 17 ms were measured.
 		costPerSampledUnit = 21 * time.Millisecond
 		// costPerTrainerCommand allows for an interpreter that imports PyTorch.
 		costPerTrainerCommand = 12 * time.Second
 	)
 	period := basePeriod + time.Duration(int(s.SampleSize)*s.countTasks())*costPerSampledUnit/time.Duration(coreCount)
+	period = max(period, period*time.Duration(s.DepotCount)/protocol.DefaultDepotCount)
 	if s.TrainerCommand != "" {
 		period += costPerTrainerCommand * time.Duration((s.UnitProcessCount+coreCount-1)/coreCount)
 	}
@@ -162,13 +169,14 @@ func (s *Settings) buildConfig() (*protocol.Config, *modelfile.Source, error) {
 	}
 	ledgerConfig := &protocol.Config{Schema: *source.Schema, Parameters: NewShortRoundParameters(s.RoundPeriod, bounds)}
 	ledgerConfig.Parameters.SampleSize, ledgerConfig.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
-	ledgerConfig.Parameters.TimeZone = s.TimeZone
+	committee := protocol.NewCommittee(s.DepotCount)
+	ledgerConfig.Parameters.TimeZone, ledgerConfig.Parameters.WriteQuorum = s.TimeZone, uint8(committee.GetWriteQuorum())
 	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
 	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
 		return nil, nil, err
 	}
 	ledgerConfig.SelectDefaultCopies()
-	return ledgerConfig, source, ledgerConfig.Validate(protocol.DefaultCommittee)
+	return ledgerConfig, source, ledgerConfig.Validate(committee)
 }
 
 // NewShortRoundParameters returns the default parameters, except that publication may use

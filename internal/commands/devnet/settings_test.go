@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestDefaultSettingsKeepRealThreshold(t *testing.T) {
@@ -35,7 +37,7 @@ func TestCompleteNamesInvalidSetting(t *testing.T) {
 
 func TestEqualSettingsGiveEqualGenesis(t *testing.T) {
 	buildNetworkID := func(settings Settings) string {
-		plan, err := settings.buildPlan(NewLoopbackLayout(minPort, storesPerDepot))
+		plan, err := settings.buildPlan(NewLoopbackLayout(minPort, protocol.DefaultDepotCount, storesPerDepot))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -157,7 +157,8 @@ func (s *simulator) contributeUpdate(ctx context.Context, unit *simulatedUnit, n
 func (s *simulator) syncUnit(ctx context.Context, unit *simulatedUnit, round uint64) (*client.View, error) {
 	if unit.client == nil {
 		lightClient, err := client.Open(s.watcher.GetNetwork(), client.Options{
-			UnitKey: unit.key, PreferredDepots: []int{unit.index % protocol.DefaultDepotCount}, SignatureCache: &s.signatures, Predecessor: s.watcher,
+			UnitKey: unit.key, PreferredDepots: []int{unit.index % s.watcher.GetCommittee().Len()},
+			SignatureCache: &s.signatures, Predecessor: s.watcher,
 		})
 		if err != nil {
 			return nil, err

@@ -75,8 +75,8 @@ func (u *Unit) Validate() error {
 		errs = append(errs, fmt.Errorf("model_refresh_hours is %d, expected 1 to %d", u.ModelRefreshHours, maxModelRefreshHours))
 	}
 	for _, depotIndex := range u.PreferredDepots {
-		if depotIndex < 0 || depotIndex >= protocol.DefaultDepotCount {
-			errs = append(errs, fmt.Errorf("preferred_depots holds %d, expected 0 to %d", depotIndex, protocol.DefaultDepotCount-1))
+		if depotIndex < 0 || depotIndex >= protocol.MaxDepotCount {
+			errs = append(errs, fmt.Errorf("preferred_depots holds %d, expected 0 to %d", depotIndex, protocol.MaxDepotCount-1))
 		}
 	}
 	return errors.Join(errs...)

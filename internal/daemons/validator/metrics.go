@@ -10,7 +10,7 @@ import (
 const metricPrefix = "fedledger_validator_"
 
 type metrics struct {
-	height, view, leader, isVoting, livePeers, pendingEntries, checkpointSize prometheus.Gauge
+	height, view, leader, isVoting, peers, livePeers, pendingEntries, checkpointSize prometheus.Gauge
 
 	committedEntries, verifiedEntries, viewChanges, equivocations prometheus.Counter
 	foreignRequests, droppedMessages, malformedMessages           prometheus.Counter
@@ -33,9 +33,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		view:              newGauge("view", "Consensus view of the next height."),
 		leader:            newGauge("leader", "Depot index of the leader of the current view."),
 		isVoting:          newGauge("voting", "0 while this validator starts, recovers, abstains or observes."),
+		peers:             newGauge("peers", "Other validators in the validator set."),
 		livePeers:         newGauge("live_peers", "Other validators that vote and are not stale."),
 		pendingEntries:    newGauge("pending_entries", "Valid entries that are not yet committed."),
-		checkpointSize:    newGauge("checkpoint_size", "Size of the largest checkpoint with five signatures."),
+		checkpointSize:    newGauge("checkpoint_size", "Size of the largest checkpoint with a quorum of signatures."),
 		ignoredClockStep:  newGauge("ignored_clock_step_seconds", "Step of the wall clock that the ledger time does not include."),
 		committedEntries:  newCounter("committed_entries_total", "Entries in committed blocks."),
 		verifiedEntries:   newCounter("verified_entries_total", "Entries whose signatures were verified and not taken from the cache."),
@@ -55,6 +56,7 @@ func (m *metrics) setStatus(status *Status) {
 	m.height.Set(float64(status.Height))
 	m.view.Set(float64(status.View))
 	m.leader.Set(float64(status.Leader))
+	m.peers.Set(float64(status.PeerCount))
 	m.livePeers.Set(float64(status.LivePeerCount))
 	m.pendingEntries.Set(float64(status.PendingEntryCount))
 	m.checkpointSize.Set(float64(status.CheckpointSize))

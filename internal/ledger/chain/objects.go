@@ -112,6 +112,9 @@ func Restore(network *protocol.Network, header *protocol.Header, source ObjectSo
 	if err := roster.Validate(); err != nil {
 		return nil, err
 	}
+	if actual, expected := roster.GetCommittee(), network.Genesis.Depots.GetCommittee(); actual != expected {
+		return nil, protocol.Errorf(protocol.CodeInvalidValue, "roster has %d depots, expected %d", actual.Len(), expected.Len())
+	}
 	governed, views, err := governance.LoadState(state, roster, units, source)
 	if err != nil {
 		return nil, err

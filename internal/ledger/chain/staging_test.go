@@ -20,9 +20,9 @@ func TestModelIsInstalledOnlyIfFiveDepotsAttestIt(t *testing.T) {
 		message := entry.Proposal.Proposal.BuildStagingMessage(snapshot.NetworkID)
 		for attestations, expected := range map[*protocol.MultiSignature]protocol.ErrorCode{
 			nil: protocol.CodeNoQuorum,
-			new(testchain.SignMessage(&ledger.StoreKeys, 0b1111, message)):                                                      protocol.CodeNoQuorum,
-			new(testchain.SignMessage(&ledger.ValidatorKeys, testchain.FirstQuorum, message)):                                   protocol.CodeInvalidSignature,
-			new(testchain.SignMessage(&ledger.StoreKeys, testchain.FirstQuorum, other.BuildStagingMessage(snapshot.NetworkID))): protocol.CodeInvalidSignature,
+			new(testchain.SignMessage(ledger.StoreKeys, 0b1111, message)):                                                      protocol.CodeNoQuorum,
+			new(testchain.SignMessage(ledger.ValidatorKeys, testchain.FirstQuorum, message)):                                   protocol.CodeInvalidSignature,
+			new(testchain.SignMessage(ledger.StoreKeys, testchain.FirstQuorum, other.BuildStagingMessage(snapshot.NetworkID))): protocol.CodeInvalidSignature,
 			valid: "",
 		} {
 			entry.Proposal.Attestations = attestations

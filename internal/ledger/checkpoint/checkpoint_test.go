@@ -2,6 +2,7 @@ package checkpoint_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"golang.org/x/mod/sumdb/note"
@@ -49,9 +50,9 @@ func TestEveryByteOfReceiptIsVerified(t *testing.T) {
 func TestIncomingSetCannotCertifyItsOwnTransition(t *testing.T) {
 	ledger := newLedger()
 	change, commit := ledger.Results[transitionHeight].Snapshot, ledger.Blocks[transitionHeight].Certificate
-	keys := ledger.ValidatorKeys
+	keys := slices.Clone(ledger.ValidatorKeys)
 	keys[0] = testchain.DeriveKey("replacement", 1)
-	commit.Signatures = testchain.SignMessage(&keys, testchain.FirstQuorum, commit.Vote.BuildMessage(ledger.Network.ID))
+	commit.Signatures = testchain.SignMessage(keys, testchain.FirstQuorum, commit.Vote.BuildMessage(ledger.Network.ID))
 	_, err := checkpoint.NewValidatorHistory(ledger.Network).Extend(ledger.Network.ID,
 		protocol.NewCommitTransition(&change.Header, &change.State, change.Validators, commit))
 	testchain.RequireCode(t, err, protocol.CodeInvalidSignature)
@@ -64,7 +65,7 @@ func TestRetiredKeyDoesNotCount(t *testing.T) {
 	for size := uint64(1); size <= 6; size++ {
 		head := ledger.GetHead(size)
 		testutil.RequireNoError(t, history.VerifyHead(ledger.Network.ID, head))
-		head.Checkpoint.Signatures = testchain.SignMessage(&ledger.ValidatorKeys, testchain.FirstQuorum, head.Checkpoint.Checkpoint.BuildMessage(ledger.Network.ID))
+		head.Checkpoint.Signatures = testchain.SignMessage(ledger.ValidatorKeys, testchain.FirstQuorum, head.Checkpoint.Checkpoint.BuildMessage(ledger.Network.ID))
 		if isAccepted := history.VerifyHead(ledger.Network.ID, head) == nil; isAccepted != (size <= transitionHeight+1) {
 			t.Errorf("size %d signed by the genesis keys: accepted is %t", size, isAccepted)
 		}

@@ -150,7 +150,7 @@ func signTestVote(depotIndex int, vote protocol.Vote) *SignedVote {
 }
 
 func certifyVote(vote protocol.Vote) *protocol.VoteCertificate {
-	return &protocol.VoteCertificate{Vote: vote, Signatures: testchain.SignMessage(&testKeys, testchain.FirstQuorum, vote.BuildMessage(protocol.Hash{}))}
+	return &protocol.VoteCertificate{Vote: vote, Signatures: testchain.SignMessage(testKeys, testchain.FirstQuorum, vote.BuildMessage(protocol.Hash{}))}
 }
 
 // newProposal returns a justified proposal, which is a re-proposal if preparedView > 0.

@@ -1,6 +1,10 @@
 package governance
 
-import "github.com/ciderlane/fedledger/protocol"
+import (
+	"cmp"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // applyAction modifies s, which is a private copy with a private Record.
 func (s *State) applyAction(context Context, proposal *protocol.Proposal) error {
@@ -116,7 +120,8 @@ func (s *State) replaceDepot(action *protocol.ReplaceDepot) error {
 	roster := *s.Next.Roster
 	roster[action.DepotIndex] = action.Depot
 	s.Next.Roster = &roster
-	return roster.Validate()
+	// The zero Depot in the last slot would give a valid roster with a smaller committee.
+	return cmp.Or(action.Depot.Validate(), roster.Validate())
 }
 
 func (s *State) setEndpoints(action *protocol.SetEndpoints) error {

@@ -72,7 +72,7 @@ func BenchmarkLongLedger(b *testing.B) {
 
 func (l *syntheticLedger) signCheckpoint(size uint64) *protocol.SignedCheckpoint {
 	log := protocol.Checkpoint{Size: size, Root: testutil.RequireValue(checkpoint.ComputeRoot(size, l.db))}
-	return &protocol.SignedCheckpoint{Checkpoint: log, Signatures: testchain.SignMessage(&l.ValidatorKeys, testchain.FirstQuorum, log.BuildMessage(l.Network.ID))}
+	return &protocol.SignedCheckpoint{Checkpoint: log, Signatures: testchain.SignMessage(l.ValidatorKeys, testchain.FirstQuorum, log.BuildMessage(l.Network.ID))}
 }
 
 // measureProofs times proofs at random positions in the rounds of summaries.

@@ -13,8 +13,9 @@ const (
 	// MaxBatchSize limits the nonces under one signature. The signature then costs less than a tenth of the
 	// system calls of its batch.
 	MaxBatchSize = 16
-	// MaxAttesterCount limits the depots that one comparison asks, so that their proofs fit a datagram.
-	MaxAttesterCount = 7
+	// MaxAttesterCount limits the depots that one comparison asks, so that their sizes fit a request. It is
+	// 2f + 1 for protocol.MaxDepotCount, so f + 1 of them are honest.
+	MaxAttesterCount = 11
 	// MaxKnownSizes is one size for the client's own checkpoint, one for each depot, and one for an anonymous head.
 	MaxKnownSizes = MaxAttesterCount + 2
 	// MaxNoticeSize limits a notice, both compressed and not.

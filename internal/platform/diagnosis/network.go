@@ -362,7 +362,8 @@ func (a *assessment) checkDepots() *NetworkHealth {
 		}
 		return health
 	case a.faulty != 0:
-		return newHealth(NetworkDegraded, CauseDepotFaults, "Call their administrators, and postpone maintenance: training needs five depots.", "%s", description)
+		return newHealth(NetworkDegraded, CauseDepotFaults, fmt.Sprintf(
+			"Call their administrators, and postpone maintenance: training needs %d depots.", a.committee.GetQuorum()), "%s", description)
 	case a.withLosses != 0:
 		return newHealth(NetworkDegraded, CauseContentLost, "Start any former store that may have it. For a lost released model, run `fedledger proposal create force-release`.",
 			"no store has some saved updates or model files, according to %s", a.formatNames(a.withLosses))

@@ -69,7 +69,7 @@ func (r *devnetRun) requireNoLostRound() {
 // network can then reserve one of its ports only by drawing exactly the same range.
 func (r *devnetRun) reserveAdjacentPorts() int {
 	firstPort := testutil.RequireValue(devnet.ReadSettings(r.directory)).FirstPort
-	for _, port := range []int{firstPort - 1, firstPort + devnet.CountPorts(1)} {
+	for _, port := range []int{firstPort - 1, firstPort + devnet.CountPorts(protocol.DefaultDepotCount, 1)} {
 		// After an error, another reservation holds the port.
 		if lock, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			r.t.Cleanup(func() { testutil.RequireNoError(r.t, lock.Close()) })

@@ -91,7 +91,7 @@ type testNetwork struct {
 // newNetwork writes the files of a network, and starts no process.
 func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 	t.Helper()
-	ports, err := devnet.ReservePorts(devnet.CountPorts(1))
+	ports, err := devnet.ReservePorts(devnet.CountPorts(protocol.DefaultDepotCount, 1))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	parameters := devnet.NewShortRoundParameters(options.period, []protocol.Float32{protocol.NewFloat32(cmp.Or(options.l2Bound, crowding.DefaultL2Bound))})
@@ -103,7 +103,7 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 		Name:    "test",
 		Version: options.version,
 		KeySeed: protocol.HashBytes([]byte(t.Name())),
-		Layout:  devnet.NewLoopbackLayout(ports.First, 1),
+		Layout:  devnet.NewLoopbackLayout(ports.First, protocol.DefaultDepotCount, 1),
 		Config:  protocol.Config{Parameters: parameters, Schema: *crowding.NewSchema()},
 		Model:   crowding.NewInitialModel(fleetSeed).Encode(),
 		Units:   devnet.ListUnits(fleetSeed, options.unitCount),

@@ -112,7 +112,7 @@ func (n *testNetwork) writeHistory(directory string) {
 			certificates[index] = protocol.VoteCertificate{Vote: vote, Signatures: generateSignatures(testchain.FirstQuorum)}
 			if vote.Height < 2**historyFilledCount || remainingCount == 1 { // No daemon verifies the others before the test ends.
 				signers.Go(func() error {
-					certificates[index].Signatures = testchain.SignMessage(&writer.validatorKeys, testchain.FirstQuorum, vote.BuildMessage(n.genesis.ID))
+					certificates[index].Signatures = testchain.SignMessage(writer.validatorKeys[:], testchain.FirstQuorum, vote.BuildMessage(n.genesis.ID))
 					return nil
 				})
 			}

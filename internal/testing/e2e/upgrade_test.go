@@ -70,8 +70,8 @@ func createReleasedNetwork(t *testing.T, oldVersion uint64) *upgradeTest {
 	firstPort := run.reserveAdjacentPorts()
 	run.process.Signal(syscall.SIGINT)
 	testutil.RequireNoError(t, run.process.Wait(ctx))
-	t.Cleanup(testutil.RequireValue(devnet.ReclaimPorts(ctx, firstPort, devnet.CountPorts(1))).Release)
-	u.plan = &devnet.Plan{Layout: devnet.NewLoopbackLayout(firstPort, 1)}
+	t.Cleanup(testutil.RequireValue(devnet.ReclaimPorts(ctx, firstPort, devnet.CountPorts(protocol.DefaultDepotCount, 1))).Release)
+	u.plan = &devnet.Plan{Layout: devnet.NewLoopbackLayout(firstPort, protocol.DefaultDepotCount, 1)}
 	u.genesis = testutil.RequireValue(daemon.ReadNetwork(devnet.GenesisFileName))
 	u.client = testutil.RequireValue(client.Open(u.genesis, client.Options{}))
 	u.cluster = devnet.NewCluster(directory, u.plan.Layout, oldExecutable)

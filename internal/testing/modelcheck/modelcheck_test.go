@@ -18,18 +18,32 @@ func requireViolation(t *testing.T, result Result) {
 }
 
 func TestViewsCannotFork(t *testing.T) {
-	result := ViewModel{}.FindFork()
-	if result.Trace != nil {
-		t.Fatalf("fork after: %s", strings.Join(result.Trace, ", "))
+	validatorCounts := []int{4, 5, 6, 7, 10}
+	if *isLarge {
+		validatorCounts = append(validatorCounts, 16)
 	}
-	t.Logf("%d states", result.StateCount)
-	requireViolation(t, ViewModel{CanCommitAfterTimeout: true}.FindFork())
-	requireViolation(t, ViewModel{CanIgnorePrepared: true}.FindFork())
+	for _, count := range validatorCounts {
+		result := ViewModel{ValidatorCount: count}.FindFork()
+		if result.Trace != nil {
+			t.Fatalf("%d validators fork after: %s", count, strings.Join(result.Trace, ", "))
+		}
+		t.Logf("%d validators: %d states", count, result.StateCount)
+		requireViolation(t, ViewModel{ValidatorCount: count, CanCommitAfterTimeout: true}.FindFork())
+		requireViolation(t, ViewModel{ValidatorCount: count, CanIgnorePrepared: true}.FindFork())
+	}
+}
+
+func TestSmallQuorumForksAtFiveAndSixValidators(t *testing.T) {
+	for _, count := range []int{5, 6} {
+		requireViolation(t, ViewModel{ValidatorCount: count, HasSmallQuorum: true}.FindFork())
+		model := RestartModel{Rule: RuleSmallQuorum, ValidatorCount: count, LastHeight: 1}
+		requireViolation(t, model.FindFork())
+	}
 }
 
 func TestRestartRuleOfFirstReleaseForksOnlyAcrossAKeyChange(t *testing.T) {
 	t.Parallel()
-	model := RestartModel{Rule: RuleFixedAbstention, ByzantineCount: 2, LastHeight: 3, LostDiskCount: 1}
+	model := RestartModel{Rule: RuleFixedAbstention, ValidatorCount: 7, LastHeight: 3, LostDiskCount: 1}
 	if result := model.FindDoubleVote(); result.Trace != nil {
 		t.Fatalf("double vote without a key change after: %s", strings.Join(result.Trace, ", "))
 	}
@@ -46,7 +60,7 @@ func TestEachPartOfTheRestartRuleIsNeeded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			model.ByzantineCount, model.LostDiskCount = 1, 1
+			model.ValidatorCount, model.LostDiskCount = 4, 1
 			requireViolation(t, model.FindDoubleVote())
 		})
 	}
@@ -72,9 +86,10 @@ func TestNoHonestKeyVotesTwice(t *testing.T) {
 		validatorCount, changeCount                   int
 		height, lostDiskCount, ledgerReplacementCount uint8
 	}
-	allBounds := []bounds{{7, 1, 3, 1, 0}, {4, 1, 4, 1, 1}, {4, 2, 3, 1, 0}, {4, 1, 3, 2, 0}}
+	allBounds := []bounds{{7, 1, 3, 1, 0}, {4, 1, 4, 1, 1}, {4, 2, 3, 1, 0}, {4, 1, 3, 2, 0}, {5, 1, 3, 1, 0}, {6, 0, 3, 1, 0}}
 	if *isLarge {
-		allBounds = append(allBounds, bounds{7, 1, 4, 1, 0}, bounds{4, 2, 4, 1, 0}, bounds{4, 1, 4, 2, 0}, bounds{4, 1, 3, 3, 0})
+		allBounds = append(allBounds, bounds{7, 1, 4, 1, 0}, bounds{4, 2, 4, 1, 0}, bounds{4, 1, 4, 2, 0}, bounds{4, 1, 3, 3, 0},
+			bounds{6, 1, 3, 1, 0}, bounds{10, 0, 3, 1, 0}, bounds{16, 0, 2, 1, 0})
 	}
 	for _, limit := range allBounds {
 		t.Run(fmt.Sprintf("%+v", limit), func(t *testing.T) {
@@ -83,7 +98,7 @@ func TestNoHonestKeyVotesTwice(t *testing.T) {
 			for height := uint8(1); height <= limit.height; height++ {
 				for _, changes := range listSchedules(height, limit.changeCount) {
 					model := RestartModel{
-						ByzantineCount: limit.validatorCount / 3, LastHeight: height, Changes: changes, CanLeakKey: len(changes) > 0,
+						ValidatorCount: limit.validatorCount, LastHeight: height, Changes: changes, CanLeakKey: len(changes) > 0,
 						LostDiskCount: limit.lostDiskCount, LedgerReplacementCount: limit.ledgerReplacementCount,
 					}
 					result := model.FindDoubleVote()
@@ -112,7 +127,7 @@ func TestRestoredKeyIgnoresEvidenceOnlyAboveItsForgottenVotes(t *testing.T) {
 			stateCount := 0
 			for _, changes := range listSchedules(limit.height, limit.changeCount) {
 				model := RestartModel{
-					ByzantineCount: limit.validatorCount / 3, LastHeight: limit.height, Changes: changes, CanLeakKey: len(changes) > 0,
+					ValidatorCount: limit.validatorCount, LastHeight: limit.height, Changes: changes, CanLeakKey: len(changes) > 0,
 					CanRestoreBackup: true, LedgerReplacementCount: limit.ledgerReplacementCount,
 				}
 				result := model.FindIgnoredEvidence(true)
@@ -134,7 +149,7 @@ func TestEachPartOfTheEvidenceRuleIsNeeded(t *testing.T) {
 		"second round": {Rule: RuleNoConfirmation, LastHeight: 3, Changes: []KeyChange{{Height: 2}}, CanLeakKey: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			model.ByzantineCount, model.CanRestoreBackup = 1, true
+			model.ValidatorCount, model.CanRestoreBackup = 4, true
 			requireViolation(t, model.FindIgnoredEvidence(true))
 		})
 	}

@@ -22,9 +22,11 @@ const (
 	RuleNoConfirmation
 	// RuleRebuiltResponds lets a validator respond as intact while its ledger is below its votes.
 	RuleRebuiltResponds
+	// RuleSmallQuorum counts 2f + 1 validators as a quorum.
+	RuleSmallQuorum
 )
 
-// RestartModel is a chain with 3 x ByzantineCount + 1 validators. A height has one vote per key,
+// RestartModel is a chain with ValidatorCount validators. A height has one vote per key,
 // which stands for all its votes in ViewModel. Byzantine validators sign both blocks of each height
 // and respond with height 0.
 //
@@ -32,7 +34,7 @@ const (
 // signer. The second block therefore exists only at LastHeight, and a test tries each LastHeight.
 type RestartModel struct {
 	Rule           Rule
-	ByzantineCount int
+	ValidatorCount int
 	LastHeight     uint8
 	// Changes is in ascending order of height, and has at most 2 elements.
 	Changes []KeyChange
@@ -58,7 +60,7 @@ type KeyChange struct {
 
 const (
 	maxLostDiskCount = 3
-	maxKeyCount      = 7
+	maxKeyCount      = maxHonestCount + 1
 )
 
 // key is the state of an honest key, indexed by the constants below. Booleans are 0 or 1.
@@ -117,7 +119,7 @@ func (k *key) isIntact() bool {
 	return (k[keyRecovery] == 0 || k[keyEvidence] == evidenceHeeded) && k[keyLedgerHeight] >= k[keyAbstainThrough]
 }
 
-func (m *RestartModel) getKeyCount() int { return 2*m.ByzantineCount + 1 + len(m.Changes) }
+func (m *RestartModel) getKeyCount() int { return countHonest(m.ValidatorCount) + len(m.Changes) }
 
 // hasQuorum reports whether the selected honest keys and the Byzantine ones are a quorum.
 func (m *RestartModel) hasQuorum(s *chainState, isSelected func(*key) bool) bool {
@@ -127,7 +129,7 @@ func (m *RestartModel) hasQuorum(s *chainState, isSelected func(*key) bool) bool
 			honestCount++
 		}
 	}
-	return honestCount > m.ByzantineCount
+	return honestCount >= computeHonestQuorum(m.ValidatorCount, m.Rule == RuleSmallQuorum)
 }
 
 // hasResponses reports whether a quorum of the signers of height has stated at most maxHeight to k.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -167,7 +166,7 @@ func (a *attacker) falsifyState(message engine.Message) *engine.Message {
 	height := drawElement(a.node.world, 0, a.node.disk.getHeight()+2, math.MaxUint64)
 	switch {
 	case message.Heartbeat != nil:
-		message.Heartbeat = &engine.Heartbeat{Height: height, IsVoting: true, Stale: testcommittee.AllDepots}
+		message.Heartbeat = &engine.Heartbeat{Height: height, IsVoting: true, Stale: a.node.world.fixture.Network.Genesis.Depots.GetCommittee().GetMembers()}
 	case message.RestartResponse != nil:
 		forged := consensus.SignedVote{Vote: protocol.Vote{Type: protocol.VoteTimeout, Height: math.MaxUint64, View: 1}}
 		message.RestartResponse = &engine.RestartResponse{

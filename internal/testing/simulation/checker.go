@@ -11,7 +11,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -77,7 +76,7 @@ func (c *checker) checkLedgerWrite(n *node, commits []engine.Commit, signed *pro
 		}
 	}
 	if signed != nil {
-		c.checkCheckpoint(n, signed, testcommittee.Quorum)
+		c.checkCheckpoint(n, signed, c.world.fixture.GetQuorum())
 	}
 }
 
@@ -95,7 +94,7 @@ func (c *checker) checkNewBlock(commit engine.Commit) {
 	if certificate.Vote != expectedVote {
 		w.reportViolation("block %d has a certificate of vote %+v, expected %+v", header.Height, certificate.Vote, expectedVote)
 	}
-	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures, testcommittee.Quorum)
+	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures, c.world.fixture.GetQuorum())
 	maxOffset := c.maxClockOffset + max(parent.State.TimeOffset.ToDuration(), w.localTimeOffset)
 	maxTime := max(parent.Header.Time+1, testchain.StartTime.Add(protocol.NewMilliseconds(w.now+maxOffset+maxClockSkew)))
 	if header.Time > maxTime {
@@ -188,7 +187,7 @@ func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
 	}
 	if vote.Type == protocol.VoteCommit {
 		c.commitVoters[vote] = c.commitVoters[vote].Add(n.depotIndex)
-		if (c.commitVoters[vote] | w.listByzantineDepots()).Len() >= testcommittee.Quorum {
+		if (c.commitVoters[vote] | w.listByzantineDepots()).Len() >= c.world.fixture.GetQuorum() {
 			c.checkDecision(vote.Height, vote.Block)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -74,7 +73,7 @@ func (w *world) repairDisks() {
 	for _, n := range w.listNodes(roleHonest) {
 		switch withDepot := faultyDepots.Add(n.depotIndex); {
 		case w.isRecovered(n):
-		case withDepot.Len() <= testcommittee.MaxFaultyDepots:
+		case withDepot.Len() <= w.fixture.GetMaxFaultyCount():
 			faultyDepots = withDepot
 		default:
 			n.crashProcess()

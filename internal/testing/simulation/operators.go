@@ -7,15 +7,12 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 const (
 	// maxRotationCount leaves two honest genesis keys, so that no node needs bootstrap peers.
 	maxRotationCount = 3
-	// maxLeakedKeyCount keeps the hostile keys of each validator set below a quorum.
-	maxLeakedKeyCount = testcommittee.Quorum - 1 - testcommittee.MaxFaultyDepots
 )
 
 // actionBuilder returns an action for the latest snapshot.
@@ -57,7 +54,7 @@ func (w *world) signProposal(action protocol.Action) *protocol.Entry {
 		Version: snapshot.State.Version, Sequence: snapshot.Governance.Sequence + 1, ExpiryRound: math.MaxUint32, Action: action,
 	}}
 	signed.Proposal.SetBase(snapshot.GetNextSettings().Config)
-	for _, operatorKey := range w.fixture.OperatorKeys[:testcommittee.Quorum] {
+	for _, operatorKey := range w.fixture.OperatorKeys[:w.fixture.GetQuorum()] {
 		signed.AddSignature(snapshot.NetworkID, operatorKey)
 	}
 	return &protocol.Entry{Proposal: signed}
@@ -102,7 +99,7 @@ func (w *world) rotateRandomKey() {
 		return
 	}
 	w.operators.rotationCount++
-	successor := w.rotateValidatorKey(w.random.IntN(testcommittee.DepotCount), w.operators.rotationCount)
+	successor := w.rotateValidatorKey(w.random.IntN(w.fixture.CountDepots()), w.operators.rotationCount)
 	if w.listByzantineDepots().Contains(successor.depotIndex) {
 		successor.role = roleTwin
 		w.addTwin(successor)
@@ -135,7 +132,7 @@ func (w *world) decommissionRetiredNodes() {
 			continue
 		}
 		n.crashProcess()
-		if n.role = roleDecommissioned; len(w.listNodes(roleLeaked)) < maxLeakedKeyCount && w.drawChance(0.7) {
+		if n.role = roleDecommissioned; len(w.listNodes(roleLeaked)) < w.getMaxLeakedKeyCount() && w.drawChance(0.7) {
 			n.role, n.attacker, n.isSeparated = roleLeaked, &attacker{node: n, attacks: attackNeverCommit}, true
 			w.rewindNode(n, w.random.Uint64N(w.getHeight()))
 		}
@@ -148,4 +145,9 @@ func (n *node) getLastCompleteRecord() engine.SigningRecord {
 		return n.lostDisk.signingRecord
 	}
 	return n.disk.signingRecord
+}
+
+// getMaxLeakedKeyCount keeps the leaked and the Byzantine keys of one validator set below a quorum.
+func (w *world) getMaxLeakedKeyCount() int {
+	return w.fixture.GetQuorum() - 1 - w.fixture.GetMaxFaultyCount()
 }

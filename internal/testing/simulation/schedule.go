@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -18,7 +17,7 @@ const (
 	progressTimeout = 120 * viewTimeout
 )
 
-// role is the way in which a node uses one of the two tolerated faults. Every node, with
+// role is the way in which a node uses one of the f tolerated faults. Every node, with
 // or without a role, may also crash, restart and have a wrong clock. Any number of honest nodes
 // may also lose their disks or their ledgers.
 type role string
@@ -75,14 +74,14 @@ type Report struct {
 	RecoveryTime time.Duration
 }
 
-// RunSeed runs the schedule that seed determines. The error names the seed.
-func RunSeed(seed uint64) (report Report, err error) {
+// RunSeed runs the schedule that seed determines for depotCount depots. The error names the seed.
+func RunSeed(seed uint64, depotCount int) (report Report, err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			panic(fmt.Sprintf("seed %d: %v", seed, value))
 		}
 	}()
-	fixtures := getFixtures()
+	fixtures := getFixturesByDepotCount[depotCount]()
 	w := newWorld(seed, fixtures[seed%uint64(len(fixtures))])
 	w.runFaultPhase()
 	faultEndTime := w.now
@@ -108,7 +107,7 @@ func RunSeed(seed uint64) (report Report, err error) {
 
 func (w *world) runFaultPhase() {
 	duration := maxFaultDuration/4 + w.drawDuration(maxFaultDuration*3/4)
-	depotOrder, rotationRate := w.random.Perm(testcommittee.DepotCount), 0.3
+	depotOrder, rotationRate := w.random.Perm(w.fixture.CountDepots()), 0.3
 	if w.drawChance(splitRate) {
 		duration, rotationRate = duration+maxFaultDuration/2, 0.9
 		w.scheduleSplitFaults(depotOrder, duration)
@@ -128,9 +127,9 @@ func (w *world) runFaultPhase() {
 	w.runFor(duration)
 }
 
-// scheduleMixedFaults draws two roles, and short network faults, crashes and disk faults.
+// scheduleMixedFaults draws f roles, and short network faults, crashes and disk faults.
 func (w *world) scheduleMixedFaults(depotOrder []int, endTime time.Duration) {
-	for _, depotIndex := range depotOrder[:testcommittee.MaxFaultyDepots] {
+	for _, depotIndex := range depotOrder[:w.fixture.GetMaxFaultyCount()] {
 		w.assignRole(w.nodes[depotIndex], endTime)
 	}
 	w.maxWriteLatency = drawElement(w, time.Millisecond, time.Millisecond, 20*time.Millisecond)

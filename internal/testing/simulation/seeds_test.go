@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
 	seedCount   = flag.Uint64("seed-count", 250, "number of seeds of TestSeeds")
+	depotCount  = flag.Int("depots", 7, "number of depots of TestSeeds")
 	stopPattern = flag.String("stop-pattern", "", "regular expression of the failure at which TestSeeds ends early")
 )
 
@@ -25,7 +27,16 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, *depotCount, *seedCount) }
+
+// Two sets of 2f + 1 depots need not share an honest one at 5 and 6.
+func TestOtherDepotCounts(t *testing.T) {
+	for depotCount, seedCount := range map[int]uint64{4: 40, 5: 40, 6: 40, 10: 10, 16: 4} {
+		t.Run(strconv.Itoa(depotCount), func(t *testing.T) { runSeeds(t, depotCount, seedCount) })
+	}
+}
+
+func runSeeds(t *testing.T, depotCount int, seedCount uint64) {
 	const maxFailureCount = 10
 	var (
 		mutex                  sync.Mutex
@@ -35,10 +46,10 @@ func TestSeeds(t *testing.T) {
 		group                  errgroup.Group
 	)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && !isStopped.Load(); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount && !isStopped.Load(); seed++ {
 		runCount++
 		group.Go(func() error {
-			report, err := RunSeed(seed)
+			report, err := RunSeed(seed, depotCount)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -71,8 +82,8 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedDeterminesRun(t *testing.T) {
 	for seed := range uint64(10) {
-		expected, expectedErr := RunSeed(seed)
-		actual, actualErr := RunSeed(seed)
+		expected, expectedErr := RunSeed(seed, 7)
+		actual, actualErr := RunSeed(seed, 7)
 		if expectedErr != nil || actualErr != nil || actual != expected {
 			t.Errorf("seed %d gave %+v (error %v), and then %+v (error %v)", seed, expected, expectedErr, actual, actualErr)
 		}

@@ -4,19 +4,19 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// scheduleSplitFaults divides the network into two sides until endTime. Both Byzantine depots run
+// scheduleSplitFaults divides the network into two sides until endTime. All Byzantine depots run
 // on each side, and honest nodes change sides with or without their disks. Unlike a short
 // partition, this lets one side fall many blocks and validator changes behind.
 func (w *world) scheduleSplitFaults(depotOrder []int, endTime time.Duration) {
-	for _, depotIndex := range depotOrder[:testcommittee.MaxFaultyDepots] {
+	for _, depotIndex := range depotOrder[:w.fixture.GetMaxFaultyCount()] {
 		w.nodes[depotIndex].role = roleTwin
 		w.addTwin(w.nodes[depotIndex])
 	}
-	for _, depotIndex := range depotOrder[testcommittee.MaxFaultyDepots:][:drawElement(w, 1, 2, 2)] {
+	honestCount := w.fixture.GetQuorum()
+	for _, depotIndex := range depotOrder[w.fixture.GetMaxFaultyCount():][:honestCount/2-drawElement(w, 1, 0, 0)] {
 		w.nodes[depotIndex].isSeparated = true
 	}
 	w.conditions.isBlocked = func(sender, recipient *node, _ *engine.Message) bool {
@@ -74,6 +74,6 @@ func (w *world) newVoterSeparator() func(*node, *engine.Message) {
 				remaining = remaining.Add(n.depotIndex)
 			}
 		}
-		sender.isSeparated = remaining.Len() >= testcommittee.Quorum && w.drawChance(0.8)
+		sender.isSeparated = remaining.Len() >= w.fixture.GetQuorum() && w.drawChance(0.8)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -23,7 +21,8 @@ func verifyEntry(_ protocol.Hash, _ *protocol.DepotKeys, entry *protocol.Entry) 
 // buildEntry returns a random update of the open round, or else its model certificate.
 func (w *world) buildEntry(snapshot *chain.Snapshot) protocol.Entry {
 	round := &snapshot.State.Round
-	attestations := protocol.MultiSignature{Signers: testchain.FirstQuorum, Signatures: make([]protocol.Signature, testcommittee.Quorum)}
+	holderCount := 2*w.fixture.GetMaxFaultyCount() + 1
+	attestations := protocol.MultiSignature{Signers: 1<<holderCount - 1, Signatures: make([]protocol.Signature, holderCount)}
 	if round.Phase == protocol.PhaseAggregating {
 		statement := protocol.ModelStatement{Round: round.Number, Manifest: round.Manifest, Model: protocol.ModelHashes{Model: round.Manifest}}
 		return protocol.Entry{Model: &protocol.ModelCertificate{Statement: statement, Attestations: attestations}}

@@ -30,7 +30,17 @@ const (
 )
 
 // getFixtures returns a network that does not batch updates, one of version 3 that does, and one of version 1.
-var getFixtures = sync.OnceValue(func() (fixtures []*testchain.Fixture) {
+var getFixtures = getFixturesByDepotCount[protocol.DefaultDepotCount]
+
+var getFixturesByDepotCount = func() (getters [protocol.MaxDepotCount + 1]func() []*testchain.Fixture) {
+	for depotCount := range getters {
+		getters[depotCount] = sync.OnceValue(func() []*testchain.Fixture { return buildFixtures(depotCount) })
+	}
+	return getters
+}()
+
+// buildFixtures uses the latest version for all networks unless depotCount is the default.
+func buildFixtures(depotCount int) (fixtures []*testchain.Fixture) {
 	for _, variant := range []struct {
 		minBlockInterval protocol.Milliseconds
 		version          uint64
@@ -40,10 +50,14 @@ var getFixtures = sync.OnceValue(func() (fixtures []*testchain.Fixture) {
 		parameters.RoundPeriod, parameters.MinRoundDuration = protocol.NewMilliseconds(roundPeriod), protocol.NewMilliseconds(roundPeriod/2)
 		parameters.ViewTimeout, parameters.MaxClockSkew = protocol.NewMilliseconds(viewTimeout), protocol.NewMilliseconds(maxClockSkew)
 		parameters.MinBlockInterval = variant.minBlockInterval
-		fixtures = append(fixtures, testchain.NewFixture(testchain.Options{Version: variant.version, UnitCount: unitCount, Config: config}))
+		options := testchain.Options{DepotCount: depotCount, UnitCount: unitCount, Config: config}
+		if depotCount == protocol.DefaultDepotCount {
+			options.Version = variant.version
+		}
+		fixtures = append(fixtures, testchain.NewFixture(options))
 	}
 	return fixtures
-})
+}
 
 type event struct {
 	time time.Duration
@@ -78,7 +92,7 @@ type world struct {
 	// eventCount is the number of events scheduled so far.
 	eventCount uint64
 
-	// nodes starts with the seven genesis validators. Twins and new keys follow.
+	// nodes starts with the genesis validators. Twins and new keys follow.
 	nodes      []*node
 	conditions networkConditions
 	// maxWriteLatency limits the duration of a write of the ledger, and of both writes for a vote.
@@ -94,7 +108,7 @@ type world struct {
 	err error
 }
 
-// newWorld returns seven stopped, initialized validators on a reliable network.
+// newWorld returns stopped, initialized validators on a reliable network.
 func newWorld(seed uint64, fixture *testchain.Fixture) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), fixture: fixture,

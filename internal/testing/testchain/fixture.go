@@ -17,6 +17,8 @@ import (
 type Options struct {
 	// Version is protocol.LatestVersion by default. Version 1 drops the extension of the parameters.
 	Version uint64
+	// DepotCount is 7 by default. Another count replaces the write_quorum of Config with its default.
+	DepotCount int
 	// UnitCount is 8 by default.
 	UnitCount int
 	// ExtraUnitCount is the number of further units whose keys are hashes, without private keys.
@@ -32,9 +34,9 @@ type Options struct {
 // Fixture is a signed genesis with all of its private keys.
 type Fixture struct {
 	Network       *protocol.Network
-	OperatorKeys  [testcommittee.DepotCount]*protocol.PrivateKey
-	ValidatorKeys [testcommittee.DepotCount]*protocol.PrivateKey
-	StoreKeys     [testcommittee.DepotCount]*protocol.PrivateKey
+	OperatorKeys  []*protocol.PrivateKey
+	ValidatorKeys []*protocol.PrivateKey
+	StoreKeys     []*protocol.PrivateKey
 	// UnitKeys is in the order of Genesis.Units.
 	UnitKeys []*protocol.PrivateKey
 }
@@ -78,9 +80,15 @@ func NewFixture(options Options) *Fixture {
 	if genesis.Version == protocol.Version1 {
 		genesis.Config.Parameters.ParametersExtension = protocol.ParametersExtension{}
 	}
-	for index := range testcommittee.DepotCount {
+	depotCount := cmp.Or(options.DepotCount, testcommittee.DepotCount)
+	if depotCount != testcommittee.DepotCount {
+		genesis.Config.Parameters.WriteQuorum = uint8(protocol.NewCommittee(depotCount).GetWriteQuorum())
+	}
+	for index := range depotCount {
 		operatorKey, validatorKey, storeKey := DeriveKey("operator", index), DeriveKey("validator", index), DeriveKey("store", index)
-		fixture.OperatorKeys[index], fixture.ValidatorKeys[index], fixture.StoreKeys[index] = operatorKey, validatorKey, storeKey
+		fixture.OperatorKeys = append(fixture.OperatorKeys, operatorKey)
+		fixture.ValidatorKeys = append(fixture.ValidatorKeys, validatorKey)
+		fixture.StoreKeys = append(fixture.StoreKeys, storeKey)
 		genesis.Depots[index] = NewDepot(fmt.Sprintf("depot-%d", index), operatorKey, validatorKey, storeKey)
 		if options.Endpoints != nil {
 			genesis.Depots[index].Endpoints = options.Endpoints(index)
@@ -107,8 +115,22 @@ func NewFixture(options Options) *Fixture {
 	return fixture
 }
 
+// The thresholds of a fixture have their own formulas, so tests do not depend on those that they check.
+
+// CountDepots returns n.
+func (f *Fixture) CountDepots() int { return len(f.OperatorKeys) }
+
+// GetMaxFaultyCount returns f.
+func (f *Fixture) GetMaxFaultyCount() int { return (f.CountDepots() - 1) / 3 }
+
+// GetQuorum returns n - f.
+func (f *Fixture) GetQuorum() int { return f.CountDepots() - f.GetMaxFaultyCount() }
+
+// GetFirstQuorum returns the first n - f depots.
+func (f *Fixture) GetFirstQuorum() protocol.DepotSet { return 1<<f.GetQuorum() - 1 }
+
 // SignMessage returns the signatures of the keys of signers on message.
-func SignMessage(keys *[testcommittee.DepotCount]*protocol.PrivateKey, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
+func SignMessage(keys []*protocol.PrivateKey, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
 	var signatures protocol.MultiSignature
 	for depotIndex := range signers.All() {
 		signatures = signatures.Add(depotIndex, keys[depotIndex].Sign(message))

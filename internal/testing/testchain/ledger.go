@@ -45,7 +45,7 @@ func NewLedger(fixture *Fixture) *Ledger {
 		Fixture: fixture, Objects: map[protocol.Hash][]byte{},
 		privateKeys: map[protocol.PublicKey]*protocol.PrivateKey{},
 	}}
-	ledger.AddKeys(slices.Concat(fixture.OperatorKeys[:], fixture.ValidatorKeys[:], fixture.StoreKeys[:], fixture.UnitKeys)...)
+	ledger.AddKeys(slices.Concat(fixture.OperatorKeys, fixture.ValidatorKeys, fixture.StoreKeys, fixture.UnitKeys)...)
 	var result *chain.Result
 	ledger.Chain, result = chain.New(fixture.Network)
 	ledger.recordBlock(result, protocol.VoteCertificate{})
@@ -63,12 +63,12 @@ func (l *Ledger) AddKeys(keys ...*protocol.PrivateKey) {
 func (l *Ledger) CopyKeys(other *Ledger) { maps.Copy(l.privateKeys, other.privateKeys) }
 
 func (l *Ledger) signMessage(publicKeys *protocol.DepotKeys, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
-	var keys [testcommittee.DepotCount]*protocol.PrivateKey
+	var keys [protocol.MaxDepotCount]*protocol.PrivateKey
 	for depotIndex := range publicKeys.GetCommittee().All() {
 		publicKey := publicKeys[depotIndex]
 		keys[depotIndex] = l.privateKeys[publicKey]
 	}
-	return SignMessage(&keys, signers, message)
+	return SignMessage(keys[:], signers, message)
 }
 
 func (l *Ledger) recordBlock(result *chain.Result, certificate protocol.VoteCertificate) {
@@ -93,7 +93,7 @@ func (l *Ledger) Append(time protocol.Timestamp, entries ...protocol.Entry) *cha
 	vote := protocol.Vote{Type: protocol.VoteCommit, Height: result.Block.Header.Height, View: 1, Block: result.Snapshot.BlockHash}
 	l.Chain.Commit(result)
 	l.recordBlock(result, protocol.VoteCertificate{
-		Vote: vote, Signatures: l.signMessage(&parent.Validators.Keys, FirstQuorum, vote.BuildMessage(l.Network.ID)),
+		Vote: vote, Signatures: l.signMessage(&parent.Validators.Keys, l.GetFirstQuorum(), vote.BuildMessage(l.Network.ID)),
 	})
 	return result
 }
@@ -143,7 +143,7 @@ func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
 	statement.Task = l.Task
 	return protocol.Entry{Model: &protocol.ModelCertificate{
 		Statement:    statement,
-		Attestations: l.signMessage(snapshot.StoreKeys, 1<<testcommittee.WeakQuorum-1, statement.BuildMessage(l.Network.ID)),
+		Attestations: l.signMessage(snapshot.StoreKeys, 1<<(l.GetMaxFaultyCount()+1)-1, statement.BuildMessage(l.Network.ID)),
 	}}
 }
 
@@ -158,7 +158,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 	if action.IsPerTask() {
 		signed.Proposal.Task = l.Task
 	}
-	signers := snapshot.Roster.GetOperatorKeys()[:testcommittee.Quorum]
+	signers := snapshot.Roster.GetOperatorKeys()[:l.GetQuorum()]
 	if action.SupportUpgrade != nil {
 		signers = []protocol.PublicKey{snapshot.Roster[action.SupportUpgrade.DepotIndex].ValidatorKey}
 	} else if action.SetEndpoints != nil {
@@ -170,7 +170,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 		signed.AddSignature(l.Network.ID, l.privateKeys[signer])
 	}
 	if action.GetInstalledModel() != nil && snapshot.State.Version > protocol.Version1 {
-		signed.Attestations = new(l.signMessage(snapshot.StoreKeys, FirstQuorum, signed.Proposal.BuildStagingMessage(l.Network.ID)))
+		signed.Attestations = new(l.signMessage(snapshot.StoreKeys, l.GetFirstQuorum(), signed.Proposal.BuildStagingMessage(l.Network.ID)))
 	}
 	return protocol.Entry{Proposal: signed}
 }
@@ -178,7 +178,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 // RenewSignatures signs a modified entry again with those of its signers whose keys the ledger has.
 func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
 	renewAttestations := func(attestations *protocol.MultiSignature, message []byte) {
-		if attestations != nil && attestations.Signers&^testcommittee.AllDepots == 0 {
+		if attestations != nil && attestations.Signers>>l.CountDepots() == 0 {
 			*attestations = l.signMessage(l.Chain.GetSnapshot().StoreKeys, attestations.Signers, message)
 		}
 	}
@@ -204,7 +204,7 @@ func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
 // BuildNext returns a block at time with those of entries that are valid, without committing it.
 func (l *Ledger) BuildNext(time protocol.Timestamp, entries ...protocol.Entry) *chain.Result {
 	parent := l.Chain.GetSnapshot()
-	proposer := (int(parent.Header.Proposer) + 1) % testcommittee.DepotCount
+	proposer := (int(parent.Header.Proposer) + 1) % l.CountDepots()
 	return l.Chain.Build(entries, time, proposer, l.privateKeys[parent.Validators.Keys[proposer]])
 }
 
@@ -212,7 +212,7 @@ func (l *Ledger) BuildNext(time protocol.Timestamp, entries ...protocol.Entry) *
 func (l *Ledger) SignCheckpoint(size uint64) *protocol.SignedCheckpoint {
 	body := protocol.Checkpoint{Size: size, Root: testutil.RequireValue(checkpoint.ComputeRoot(size, &l.Log))}
 	signers := &l.Results[max(size, 2)-2].Snapshot.Validators.Keys
-	return &protocol.SignedCheckpoint{Checkpoint: body, Signatures: l.signMessage(signers, FirstQuorum, body.BuildMessage(l.Network.ID))}
+	return &protocol.SignedCheckpoint{Checkpoint: body, Signatures: l.signMessage(signers, l.GetFirstQuorum(), body.BuildMessage(l.Network.ID))}
 }
 
 // GetHeaderProof returns the proof of the header at height in the log of size.
@@ -271,7 +271,7 @@ func (l *Ledger) CertifyUpdates(count int) (entries []protocol.Entry) {
 	snapshot := l.GetView()
 	for _, key := range l.ListSampledKeys()[:count] {
 		blob := protocol.HashValue([]any{snapshot.State.Round.Number, key.GetPublicKey()})
-		entries = append(entries, l.CertifyUpdate(key, blob, make([]uint64, len(snapshot.Config.Schema.Groups)), FirstQuorum))
+		entries = append(entries, l.CertifyUpdate(key, blob, make([]uint64, len(snapshot.Config.Schema.Groups)), 1<<(2*l.GetMaxFaultyCount()+1)-1))
 	}
 	return entries
 }

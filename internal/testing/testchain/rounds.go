@@ -1,7 +1,6 @@
 package testchain
 
 import (
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -31,7 +30,7 @@ func (l *Ledger) AppendRound(updateCount int) {
 // It takes effect when the next round opens.
 func (l *Ledger) AppendUpgrade() {
 	l.AppendNext(l.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: l.Chain.GetSnapshot().State.Version + 1}}))
-	for depotIndex := range uint8(testcommittee.Quorum) {
+	for depotIndex := range uint8(l.GetQuorum()) {
 		l.AppendNext(l.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
 	}
 }

@@ -219,7 +219,7 @@ func (h *History) ForgeBlock(height uint64, edit func(*protocol.Block)) {
 		header, vote := &committed.Block.Header, &committed.Certificate.Vote
 		header.Parent = h.Blocks[height-1].Block.Header.ComputeHash()
 		vote.Block = header.ComputeHash()
-		committed.Certificate.Signatures = testchain.SignMessage(&h.ValidatorKeys, testchain.FirstQuorum, vote.BuildMessage(h.Network.ID))
+		committed.Certificate.Signatures = testchain.SignMessage(h.ValidatorKeys, testchain.FirstQuorum, vote.BuildMessage(h.Network.ID))
 		snapshot := *h.Results[height].Snapshot
 		snapshot.Header, snapshot.BlockHash = *header, vote.Block
 		h.Results[height].Snapshot = &snapshot

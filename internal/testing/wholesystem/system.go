@@ -98,7 +98,7 @@ func Run(t *testing.T, text []byte, options Options) *Result {
 	runInBubble(t, func(ctx context.Context) {
 		s.network.SetConditions(s.getConditions)
 		s.root = &scenario.Deployment{
-			Scenario: settings, Layout: devnet.NewLoopbackLayout(firstPort, settings.Depots.StoreCount),
+			Scenario: settings, Layout: devnet.NewLoopbackLayout(firstPort, settings.Depots.Count, settings.Depots.StoreCount),
 			Directory: directory, EventDirectory: filepath.Join(directory, "events"),
 		}
 		s.root.Runtime = s.newProcess("", "", false).buildRuntime(t.Output())

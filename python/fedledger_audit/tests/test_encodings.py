@@ -76,7 +76,7 @@ def test_encoding_is_no_part_of_the_schema_hash() -> None:
 )
 def test_invalid_encoding_is_refused(group: str, encoding: str) -> None:
     with pytest.raises(VerificationError, match="group"):
-        check_config(set_encoding(build_config(), SetEncoding(group, encoding)))
+        check_config(set_encoding(build_config(), SetEncoding(group, encoding)), 7)
 
 
 def build_sliced_config() -> Config:

@@ -43,7 +43,7 @@ func newMetrics(m *Mirror) *metrics {
 			Name: "fedledger_mirror_rejected_items_total", Help: "Blocks and checkpoints that failed verification.",
 		}),
 		conflictingCheckpoints: factory.NewCounter(prometheus.CounterOpts{
-			Name: "fedledger_mirror_conflicting_checkpoints_total", Help: "Checkpoints with five valid signatures on another history.",
+			Name: "fedledger_mirror_conflicting_checkpoints_total", Help: "Checkpoints with a quorum of valid signatures on another history.",
 		}),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "fedledger_mirror_commit_seconds", Help: "Time to write and sync one group of blocks.",

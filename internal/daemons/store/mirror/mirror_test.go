@@ -170,7 +170,7 @@ func TestMirrorThatKnowsNoKeyOfAValidatorGetsItsBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0)
 		network.AppendRound(2)
-		keys := network.ValidatorKeys
+		keys := slices.Clone(network.ValidatorKeys)
 		for depotIndex := range network.ValidatorKeys { // Only the servers have the new keys, so the mirror never learns them.
 			network.ValidatorKeys[depotIndex] = testchain.DeriveKey("rotated", depotIndex)
 		}
@@ -251,7 +251,7 @@ func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
 		network.AppendRound(2)
 		changeHeight := network.AppendNext().Block.Header.Height - 1
 		certificate := &network.Blocks[changeHeight+1].Certificate
-		certificate.Signatures = testchain.SignMessage(&network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
+		certificate.Signatures = testchain.SignMessage(network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
 		network.PublishBlocks()
 		follower := startMirror(t, network, crashfs.New())
 		testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })

@@ -23,6 +23,9 @@ import (
 // aggregation is the work of this store on one manifest: the committed one, or a speculative one
 // before the cutoff. It executes the steps of a sumexchange.Exchange.
 type aggregation struct {
+	// maxAttestationCount limits a stream: one attestation for each holder set, the total and the model.
+	maxAttestationCount int
+
 	*Publisher
 	snapshot    *chain.Snapshot
 	manifest    *protocol.Manifest
@@ -79,6 +82,7 @@ func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapsho
 		set.ctx, set.cancel = context.WithCancel(ctx)
 		a.sets[holders] = set
 	}
+	a.maxAttestationCount = len(blobSizes) + 2
 	a.exchange = sumexchange.New(sumexchange.Config{
 		Committee:  snapshot.GetCommittee(),
 		DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes, MinExchangedSize: int64(minSummedCount) * blobSize,
@@ -125,7 +129,7 @@ func (a *aggregation) run(ctx, roundContext context.Context) {
 	a.tasks.Wait()
 	a.applyInput(func(exchange *sumexchange.Exchange) {
 		for depotIndex := range exchange.ListConflictingSigners().All() {
-			a.metrics.RecordMisbehavior(depotIndex, "attestation contradicts three other depots")
+			a.metrics.RecordMisbehavior(depotIndex, "attestation contradicts f + 1 other depots")
 		}
 		if exchange.IsTotalReplicated() {
 			a.offers.retainTotal()

@@ -64,9 +64,9 @@ func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Pee
 	stream, streamWriter := io.Pipe()
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.CloseWithError(ctx.Err()) })()
-	go copyAttestationStream(ctx, a.config.Peers, store, a.offers.manifestHash, streamWriter)
+	go a.copyAttestationStream(ctx, store, streamWriter)
 	reader := bufio.NewReader(stream)
-	for range maxAttestationCount + 1 {
+	for range a.maxAttestationCount + 1 {
 		frame, err := protocol.ReadFrame(reader, maxAttestationSize)
 		if err != nil {
 			return err
@@ -78,20 +78,22 @@ func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Pee
 		a.hasPeerAttestation.Store(true)
 		a.addAttestation(store, attestation)
 	}
-	return protocol.Errorf(protocol.CodeMalformed, "stream has more than %d attestations", maxAttestationCount)
+	return protocol.Errorf(protocol.CodeMalformed, "stream has more than %d attestations", a.maxAttestationCount)
 }
 
 // copyAttestationStream outlives ctx until an honest store has ended its stream, because
 // cancelling the request would cost the next round a TLS handshake.
-func copyAttestationStream(ctx context.Context, pool *peers.Pool, store peers.Peer, manifest protocol.Hash, writer *io.PipeWriter) {
+func (a *aggregation) copyAttestationStream(ctx context.Context, store peers.Peer, writer *io.PipeWriter) {
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(offerRetention+aggregationWaitTimeout, cancel) })()
-	response, err := pool.Send(requestContext, store, peers.Control, transport.Request{Path: formatAttestationsPath(manifest)})
+	request := transport.Request{Path: formatAttestationsPath(a.offers.manifestHash)}
+	response, err := a.config.Peers.Send(requestContext, store, peers.Control, request)
 	if err == nil {
 		defer response.Body.Close()
 		if _, err = io.Copy(writer, response.Body); ctx.Err() != nil {
-			_, _ = io.CopyN(io.Discard, response.Body, maxAttestationCount*maxAttestationSize) // A failure only closes the connection.
+			maxSize := int64(a.maxAttestationCount) * maxAttestationSize
+			_, _ = io.CopyN(io.Discard, response.Body, maxSize) // A failure only closes the connection.
 		}
 	}
 	writer.CloseWithError(err)

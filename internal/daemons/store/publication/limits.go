@@ -39,10 +39,4 @@ const (
 	maxTemporarySums = 4
 	// maxAttestationSize limits one frame of an attestation stream.
 	maxAttestationSize = 512
-	// maxAttestationCount limits a stream: one attestation for each holder set, the total
-	// and the model.
-	maxAttestationCount = MaxHolderSetCount + 2
 )
-
-// MaxHolderSetCount is the number of holder sets of one round with write_quorum 3 or 4.
-const MaxHolderSetCount = 35

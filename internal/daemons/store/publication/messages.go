@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"slices"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -38,20 +37,20 @@ func formatSumPath(manifest protocol.Hash, resource string, holderSets ...protoc
 	return fmt.Sprintf("%s%s/%s/%x", aggregationPrefix, manifest, resource, encodedSets)
 }
 
-// ParseHolderSets parses the path wildcard holders: 1 to MaxHolderSetCount subsets of committee in
+// ParseHolderSets parses the path wildcard holders: one or more subsets of committee in
 // ascending order, as hexadecimal varints.
 func ParseHolderSets(committee protocol.Committee, text string) (holderSets []protocol.DepotSet, err error) {
 	encodedSets, err := hex.DecodeString(text)
-	for len(encodedSets) > 0 && err == nil && len(holderSets) < MaxHolderSetCount {
+	for len(encodedSets) > 0 && err == nil {
 		value, size := binary.Uvarint(encodedSets)
 		isCanonical := size == len(binary.AppendUvarint(nil, value))
-		if !isCanonical || value&^uint64(committee) != 0 || len(holderSets) > 0 && uint64(slices.Max(holderSets)) >= value {
+		if !isCanonical || value&^uint64(committee) != 0 || len(holderSets) > 0 && uint64(holderSets[len(holderSets)-1]) >= value {
 			return nil, protocol.Errorf(protocol.CodeMalformed, "holders is %.80q, expected depot sets in ascending order", text)
 		}
 		holderSets, encodedSets = append(holderSets, protocol.DepotSet(value)), encodedSets[size:]
 	}
-	if err != nil || len(holderSets) == 0 || len(encodedSets) > 0 {
-		return nil, protocol.Errorf(protocol.CodeMalformed, "holders is %.80q, expected 1 to %d hexadecimal sets", text, MaxHolderSetCount)
+	if err != nil || len(holderSets) == 0 {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "holders is %.80q, expected hexadecimal depot sets", text)
 	}
 	return holderSets, nil
 }

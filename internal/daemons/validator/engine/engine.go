@@ -319,6 +319,7 @@ func (e *Engine) GetStatus() Status {
 		Height:            e.getHeight(),
 		View:              e.instance.GetView(),
 		Leader:            e.instance.GetLeader(),
+		PeerCount:         e.listOtherValidators().Len(),
 		LivePeerCount:     (e.listOtherValidators() &^ e.listStalePeers()).Len(),
 		PendingEntryCount: e.pool.getEntryCount(),
 		CheckpointSize:    e.checkpoints.getLatestSize(),

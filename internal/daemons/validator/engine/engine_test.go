@@ -194,7 +194,7 @@ func TestSyncRefusesUncommittedBlocks(t *testing.T) {
 	for name, mutate := range map[string]func(*testEngine, *protocol.CommittedBlock){
 		"prepare certificate": func(e *testEngine, c *protocol.CommittedBlock) {
 			c.Certificate.Vote.Type = protocol.VotePrepare
-			c.Certificate.Signatures = testchain.SignMessage(&e.ledger.ValidatorKeys, testchain.FirstQuorum, c.Certificate.Vote.BuildMessage(e.ledger.Network.ID))
+			c.Certificate.Signatures = testchain.SignMessage(e.ledger.ValidatorKeys, testchain.FirstQuorum, c.Certificate.Vote.BuildMessage(e.ledger.Network.ID))
 		},
 		"forged signature": func(_ *testEngine, c *protocol.CommittedBlock) { c.Certificate.Signatures.Signatures[0][0] ^= 1 },
 		"other header":     func(_ *testEngine, c *protocol.CommittedBlock) { c.Block.Header.Time++ },

@@ -16,7 +16,7 @@ import (
 // as much as possible, and changes nothing, so that it can be repeated.
 func (e *testEngine) buildCostlyMessages() map[Kind]*Message {
 	forgeCertificate := func(vote protocol.Vote) protocol.VoteCertificate {
-		signatures := testchain.SignMessage(&e.ledger.ValidatorKeys, testchain.FirstQuorum, vote.BuildMessage(e.ledger.Network.ID))
+		signatures := testchain.SignMessage(e.ledger.ValidatorKeys, testchain.FirstQuorum, vote.BuildMessage(e.ledger.Network.ID))
 		signatures.Signatures[testcommittee.Quorum-1][0] ^= 1
 		return protocol.VoteCertificate{Vote: vote, Signatures: signatures}
 	}

@@ -87,6 +87,8 @@ type Status struct {
 	Height uint64
 	View   uint64
 	Leader int
+	// PeerCount is the number of other validators.
+	PeerCount int
 	// LivePeerCount is the number of other validators that vote and are not stale.
 	LivePeerCount int
 	// ReachedPeerCount is the number of those peers that do not find this validator stale.

@@ -29,7 +29,7 @@ from fedledger_audit.log import Log
 from fedledger_audit.merkle import extend_frontier, extract_frontier, hash_header, hash_value
 from fedledger_audit.model import Layout
 from fedledger_audit.proposal_records import RollBack, RoundModel, SignedProposal
-from fedledger_audit.reader import MIN_HEAD_COUNT, Reader
+from fedledger_audit.reader import Reader
 from fedledger_audit.restore import restore_chain
 from fedledger_audit.sources import Sources
 from fedledger_audit.task_records import DEFAULT_TASK
@@ -90,10 +90,10 @@ class Auditor:
         ):  # Each repetition has a later head.
             roster = reader.fetch_roster(reader.head.last.state.roster)
             reader = Reader(Sources.from_roster(roster), reader.log, task, reader.head)
-        if reader.head_count < MIN_HEAD_COUNT:
+        if reader.head_count < reader.min_head_count:
             raise UnavailableError(
-                f"{reader.head_count} of the required {MIN_HEAD_COUNT} depots served a valid head; "
-                "to audit the copy of one depot, name it with --store"
+                f"{reader.head_count} of the required {reader.min_head_count} depots served "
+                "a valid head; to audit the copy of one depot, name it with --store"
             )
         return reader
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from fedledger_audit import vrf
-from fedledger_audit.codec import DEPOT_COUNT, has_extension
+from fedledger_audit.codec import has_extension
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.genesis_records import (
     ZERO,
@@ -13,7 +13,7 @@ from fedledger_audit.genesis_records import (
     UnitRegistry,
     ValidatorSet,
 )
-from fedledger_audit.governance import Governor
+from fedledger_audit.governance import Governor, trim_sequences
 from fedledger_audit.ledger_records import (
     AvailabilityCertificate,
     Block,
@@ -46,7 +46,12 @@ from fedledger_audit.rounds import (
     compute_unit_gaps,
 )
 from fedledger_audit.samples import Samples, check_capacity, draw_samples
-from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
+from fedledger_audit.signatures import (
+    build_message,
+    compute_quorum,
+    count_tolerated_faults,
+    verify_multi_signature,
+)
 from fedledger_audit.task_records import (
     TASK_FIELDS,
     TaskDirectory,
@@ -59,8 +64,6 @@ from fedledger_audit.units import UnitHasher
 from fedledger_audit.validation import check_encoding_version, check_range
 from fedledger_audit.versions import check_version_rules, merge_action, upgrade_config
 
-MODEL_THRESHOLD = 3
-MAX_DEMOTED_DEPOTS = 2
 MAX_TIME_MS = 253_402_300_799_999
 MIN_DEFAULT_TIMEOUT_MS = 5000
 ModelAction = (
@@ -100,13 +103,17 @@ class Chain:
         self.update_count = 0
         self.unit_hasher = UnitHasher()
 
+    @property
+    def depot_count(self) -> int:
+        return len(self.governor.roster)
+
     def apply_block(self, block: Block) -> list[RoundResult]:
         """Applies a block that Log.verify_block accepts, and returns the finished rounds."""
         header, entries = block.header, block.entries
         require_equal(header.height, self.header.height + 1, "header.height")
         require_equal(header.parent, hash_header(self.header), "header.parent")
         check_range(header.time_ms, self.header.time_ms + 1, MAX_TIME_MS, "header.time_ms")
-        check_range(header.proposer, 0, DEPOT_COUNT - 1, "header.proposer")
+        check_range(header.proposer, 0, self.depot_count - 1, "header.proposer")
         old = self.state.round
         effects = BlockEffects(old.phase == "open" and header.time_ms >= old.deadline_ms)
         for entry in entries:
@@ -148,22 +155,29 @@ class Chain:
         return hash_bytes(vrf.verify_proof(vrf_key, alpha, header.seed_proof))
 
     def _list_seed_order(self) -> list[int]:
-        demoted = [index for index in range(DEPOT_COUNT) if self.state.demoted_depots >> index & 1]
-        check_range(len(demoted), 0, MAX_DEMOTED_DEPOTS, "the number of demoted depots")
-        others = [index for index in range(DEPOT_COUNT) if index not in demoted]
+        demoted = [
+            index for index in range(self.depot_count) if self.state.demoted_depots >> index & 1
+        ]
+        check_range(
+            len(demoted),
+            0,
+            count_tolerated_faults(self.depot_count),
+            "the number of demoted depots",
+        )
+        others = [index for index in range(self.depot_count) if index not in demoted]
         first = self.state.round.number % len(others)
         return others[first:] + others[:first] + demoted
 
     def _demote_silent_depot(self) -> None:
         state = self.state
-        is_silent = state.revealed_seed_priority < DEPOT_COUNT
+        is_silent = state.revealed_seed_priority < self.depot_count
         if state.version > 3 and state.round.phase != "genesis" and is_silent:
-            is_full = state.demoted_depots.bit_count() == MAX_DEMOTED_DEPOTS
+            is_full = state.demoted_depots.bit_count() == count_tolerated_faults(self.depot_count)
             demoted = (0 if is_full else state.demoted_depots) | 1 << self._list_seed_order()[0]
             self.state = replace(state, demoted_depots=demoted)
 
     def _reveal_seed(self, header: Header) -> None:
-        priority = DEPOT_COUNT - self._list_seed_order().index(header.proposer)
+        priority = self.depot_count - self._list_seed_order().index(header.proposer)
         if priority > self.state.revealed_seed_priority:
             seed = self._verify_seed_proof(header)
             self.state = replace(self.state, revealed_seed=seed, revealed_seed_priority=priority)
@@ -214,7 +228,9 @@ class Chain:
         )
         if isinstance(action, ModelAction):
             task = task_set.tasks[index]
-            task.apply_action(merge_action(proposal, task.next_config), self.state)
+            task.apply_action(
+                merge_action(proposal, task.next_config), self.state, self.depot_count
+            )
         elif isinstance(action, SetTaskStatus):
             task_set.set_status(index, action.status)
         elif isinstance(action, AbandonRound):
@@ -252,7 +268,9 @@ class Chain:
         if signed.attestations is not None:
             keys = self._list_store_keys()
             message = build_message("staging", self.network_id, hash_value(signed.proposal))
-            verify_multi_signature(keys, message, signed.attestations, QUORUM, "the staged model")
+            verify_multi_signature(
+                keys, message, signed.attestations, compute_quorum(len(keys)), "the staged model"
+            )
 
     def _certify_model(self, task: Task, certificate: ModelCertificate) -> None:
         statement, current = certificate.statement, task.state.round
@@ -263,7 +281,11 @@ class Chain:
         require_equal(statement.manifest, current.manifest, "the certified manifest")
         message, keys = build_message("model", self.network_id, statement), self._list_store_keys()
         verify_multi_signature(
-            keys, message, certificate.attestations, MODEL_THRESHOLD, "the model certificate"
+            keys,
+            message,
+            certificate.attestations,
+            count_tolerated_faults(len(keys)) + 1,
+            "the model certificate",
         )
         task.certified_model = statement.model
         task.set_phase("finished")
@@ -422,7 +444,7 @@ def start_chain(file: GenesisFile) -> Chain:
     """Returns the chain at height 0."""
     genesis, network_id = file.genesis, file.network_id
     units, unit_hasher = UnitRegistry(genesis.units, ()), UnitHasher()
-    governance = Governance(0, (0,) * DEPOT_COUNT, (), hash_value(genesis.config))
+    governance = Governance(0, trim_sequences([]), (), hash_value(genesis.config))
     validators = ValidatorSet(0, 0, tuple(depot.validator_key for depot in genesis.depots))
     first = Round(0, "genesis", 0, 0, 0, network_id, ZERO, 0, genesis.model, 0, ZERO)
     state = State(

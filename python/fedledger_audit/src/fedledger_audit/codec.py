@@ -21,7 +21,9 @@ import numpy as np
 from fedledger_audit.errors import VerificationError, require, require_equal
 
 LATEST_VERSION = 5
-DEPOT_COUNT = 7
+MIN_DEPOT_COUNT = 4
+DEFAULT_DEPOT_COUNT = 7
+MAX_DEPOT_COUNT = 16
 MAX_NESTING_DEPTH = 16
 MAX_ARRAY_LENGTH = 1 << 23
 MAX_MAP_LENGTH = 23
@@ -52,7 +54,7 @@ U32 = Annotated[int, range(1 << 32)]
 U64 = Annotated[int, range(1 << 64)]
 I64 = Annotated[int, range(-(1 << 63), 1 << 63)]
 F32 = Annotated[U32, Kind.FLOAT]
-DepotSet = Annotated[int, range(1 << DEPOT_COUNT), Kind.DEPOT_SET]
+DepotSet = Annotated[int, range(1 << MAX_DEPOT_COUNT), Kind.DEPOT_SET]
 Hash = Annotated[bytes, Length(32)]
 Key = Hash
 Signature = Annotated[bytes, Length(64)]
@@ -247,7 +249,7 @@ def _convert_json(annotation: object, document: Any) -> object:
     if get_origin(base) is tuple:
         return [_convert_json(get_args(base)[0], element) for element in document or []]
     if Kind.DEPOT_SET in constraints:
-        return sum(1 << range(DEPOT_COUNT).index(index) for index in set(document or []))
+        return sum(1 << range(MAX_DEPOT_COUNT).index(index) for index in set(document or []))
     if Kind.FLOAT in constraints:
         return _round_to_float(Decimal(document))
     if base is bytes:

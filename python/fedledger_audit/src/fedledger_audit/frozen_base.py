@@ -40,7 +40,7 @@ class FrozenBaseReader:
                     require_equal(self.hasher.digest(), self.base.hash, "the frozen base's hash")
                     return
             attempt = 0 if self.piece_count > first_piece else attempt + 1
-        raise summarize_errors(errors)
+        raise summarize_errors(errors, self.sources.max_faulty_count)
 
     def _read_rest(self, location: str, timeout: float) -> None:
         sources, offset = self.sources, self.piece_count * FROZEN_PIECE_SIZE

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from fedledger_audit.codec import (
-    DEPOT_COUNT,
     F32,
     I64,
     U8,
@@ -53,14 +52,14 @@ class Depot:
     endpoints: Endpoints
 
 
-Roster = Annotated[tuple[Depot, ...], Length(DEPOT_COUNT)]
+Roster = tuple[Depot, ...]
 
 
 @dataclass(frozen=True)
 class ValidatorSet:
     epoch: U64
     change_height: U64
-    keys: Annotated[tuple[Key, ...], Length(DEPOT_COUNT)]
+    keys: tuple[Key, ...]
 
 
 @dataclass(frozen=True)

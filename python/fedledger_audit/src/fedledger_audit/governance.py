@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import replace
 
-from fedledger_audit.codec import DEPOT_COUNT
+from fedledger_audit.codec import DEFAULT_DEPOT_COUNT, MAX_DEPOT_COUNT
 from fedledger_audit.errors import VerificationError, require, require_equal
 from fedledger_audit.genesis_records import (
     ZERO,
@@ -32,7 +32,12 @@ from fedledger_audit.proposal_records import (
     Upgrade,
     WaitingUnit,
 )
-from fedledger_audit.signatures import QUORUM, build_message, verify_signature
+from fedledger_audit.signatures import (
+    build_message,
+    compute_quorum,
+    count_tolerated_faults,
+    verify_signature,
+)
 from fedledger_audit.validation import (
     MAX_UNIT_COUNT,
     check_ascending,
@@ -47,12 +52,16 @@ from fedledger_audit.validation import (
 MAX_MESSAGE_SIZE = 1_047_552
 MAX_UNITS_PER_PROPOSAL = 5000
 MAX_DELEGATE_COUNT = 256
-MAX_REPLACED_DEPOTS = 2
 MAX_ENDPOINT_CHANGES = 8
-SWAP_WAITING_ROUNDS = 3
 MAX_REGISTRY_SIZE = 190 << 20
 UNIT_OVERHEAD_SIZE = 37
 DAY_MS = 86_400_000
+
+
+def trim_sequences(sequences: list[int]) -> tuple[int, ...]:
+    """Returns depot_sequences, which ends at the last nonzero element or at the seventh."""
+    length = max([DEFAULT_DEPOT_COUNT, *(i + 1 for i, value in enumerate(sequences) if value)])
+    return (*sequences, *[0] * length)[:length]
 
 
 class Governor:
@@ -65,14 +74,14 @@ class Governor:
         self.next_revoked = {unit.key: unit for unit in units.revoked}
         self.waiting = {waiting.unit.key: waiting for waiting in governance.waiting_units}
         self.sequence = governance.sequence
-        self.depot_sequences = list(governance.depot_sequences)
+        self.depot_sequences = [*governance.depot_sequences, *[0] * MAX_DEPOT_COUNT]
         self.delegates = {delegate.key: delegate for delegate in governance.delegates}
         self.upgrade = governance.upgrade
         self.replaced_depots: set[int] = set()
         self.endpoint_changes: Counter[int] = Counter()
 
     def build_governance(self, next_config: bytes = ZERO, next_tasks: bytes = ZERO) -> Governance:
-        sequences, delegates = tuple(self.depot_sequences), tuple(self.delegates.values())
+        sequences, delegates = trim_sequences(self.depot_sequences), tuple(self.delegates.values())
         waiting = tuple(self.waiting.values())
         return Governance(
             self.sequence, sequences, delegates, next_config, self.upgrade, waiting, next_tasks
@@ -109,7 +118,7 @@ class Governor:
         for index, depot in enumerate(self.roster):
             if depot.validator_key != previous_roster[index].validator_key:
                 supporters &= ~(1 << index)
-        if supporters.bit_count() < QUORUM:
+        if supporters.bit_count() < compute_quorum(len(self.roster)):
             self.upgrade = replace(self.upgrade, supporters=supporters)
             return None
         self.upgrade = None
@@ -122,7 +131,7 @@ class Governor:
         proposal = signed.proposal
         match proposal.action:
             case SetEndpoints(depot_index=index):
-                check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+                check_range(index, 0, len(self.roster) - 1, "depot_index")
                 keys, threshold = {self.roster[index].operator_key}, 1
                 last_sequence = self.depot_sequences[index]
                 self.depot_sequences[index] = proposal.sequence
@@ -132,7 +141,7 @@ class Governor:
                 last_sequence = self.delegates[key].sequence
                 self.delegates[key] = replace(self.delegates[key], sequence=proposal.sequence)
             case SupportUpgrade(index):
-                check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+                check_range(index, 0, len(self.roster) - 1, "depot_index")
                 if self.upgrade is None or self.upgrade.supporters >> index & 1:
                     raise VerificationError(f"no upgrade awaits the support of depot {index}")
                 keys, threshold = {self.roster[index].validator_key}, 1
@@ -140,7 +149,10 @@ class Governor:
                 supporters = self.upgrade.supporters | 1 << index
                 self.upgrade = replace(self.upgrade, supporters=supporters)
             case _:
-                keys, threshold = {depot.operator_key for depot in self.roster}, QUORUM
+                keys, threshold = (
+                    {depot.operator_key for depot in self.roster},
+                    compute_quorum(len(self.roster)),
+                )
                 last_sequence, self.sequence = self.sequence, proposal.sequence
         require_equal(proposal.sequence, last_sequence + 1, "the proposal's sequence number")
         check_encoding_version(proposal.action, proposal.version)
@@ -167,7 +179,7 @@ class Governor:
                 )
                 overwritten = self.roster[index].endpoints
             case ReplaceDepot(index, depot):
-                check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+                check_range(index, 0, len(self.roster) - 1, "depot_index")
                 overwritten = self.next_roster[index].endpoints
                 if overwritten == depot.endpoints:
                     return
@@ -231,9 +243,14 @@ class Governor:
             self.next_revoked[key] = self.next_active.pop(key)
 
     def _replace_depot(self, index: int, depot: Depot) -> None:
-        check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+        check_range(index, 0, len(self.roster) - 1, "depot_index")
         self.replaced_depots.add(index)
-        check_range(len(self.replaced_depots), 1, MAX_REPLACED_DEPOTS, "the replaced depot count")
+        check_range(
+            len(self.replaced_depots),
+            1,
+            count_tolerated_faults(len(self.roster)),
+            "the replaced depot count",
+        )
         self.next_roster[index] = depot
         check_roster(tuple(self.next_roster))
 
@@ -256,7 +273,7 @@ class Governor:
         self._enroll_units((Unit(swap.new_key, self.next_revoked[swap.old_key].name),))
         if version > 2:
             unit = self.next_active.pop(swap.new_key)
-            self.waiting[unit.key] = WaitingUnit(unit, SWAP_WAITING_ROUNDS)
+            self.waiting[unit.key] = WaitingUnit(unit, count_tolerated_faults(len(self.roster)) + 1)
             check_range(len(self.waiting), 1, MAX_UNITS_PER_PROPOSAL, "the waiting unit count")
 
     def _set_endpoints(self, index: int, endpoints: Endpoints) -> None:

@@ -23,7 +23,7 @@ from fedledger_audit.merkle import (
     hash_leaf,
     hash_value,
 )
-from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
+from fedledger_audit.signatures import build_message, compute_quorum, verify_multi_signature
 from fedledger_audit.validation import check_range
 
 COMMIT_VOTE = 3
@@ -77,7 +77,9 @@ class Log:
         root = base64.b64encode(checkpoint.root).decode()
         body = f"fedledger/log/{self.network_id.hex()}\n{checkpoint.size}\n{root}\n".encode()
         keys = self.get_validators(checkpoint.size - 1).keys
-        verify_multi_signature(keys, body, head.checkpoint.signatures, QUORUM, "the checkpoint")
+        verify_multi_signature(
+            keys, body, head.checkpoint.signatures, compute_quorum(len(keys)), "the checkpoint"
+        )
         verify_header_proof(head.last, checkpoint, checkpoint.size - 1)
         self._check_validators(head.last.header)
 
@@ -86,7 +88,9 @@ class Log:
         subject = f"the commit certificate of block {header.height}"
         message = build_message("vote", self.network_id, vote)
         keys = self.get_validators(header.height).keys
-        verify_multi_signature(keys, message, certificate.signatures, QUORUM, subject)
+        verify_multi_signature(
+            keys, message, certificate.signatures, compute_quorum(len(keys)), subject
+        )
         require_equal(vote.type, COMMIT_VOTE, f"the vote type of {subject}")
         require_equal(vote.height, header.height, f"the height of {subject}")
         require_equal(vote.block, hash_header(header), f"the block hash of {subject}")

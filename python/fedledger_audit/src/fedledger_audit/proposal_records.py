@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from fedledger_audit.codec import (
-    DEPOT_COUNT,
     I64,
     U8,
     U32,
@@ -259,7 +258,7 @@ class WaitingUnit:
 @dataclass(frozen=True)
 class Governance:
     sequence: U64
-    depot_sequences: Annotated[tuple[U64, ...], Length(DEPOT_COUNT)]
+    depot_sequences: tuple[U64, ...]
     delegates: tuple[Delegate, ...]
     next_config: Hash
     upgrade: Annotated[PendingUpgrade | None, Extension(1)] = None

@@ -30,8 +30,8 @@ from fedledger_audit.task_records import (
     load_directory,
     load_task_state,
 )
+from fedledger_audit.validation import check_roster
 
-MIN_HEAD_COUNT = 3  # One of three depots is honest, so two cannot hide rounds with an old head.
 MAX_CURRENT_HEAD_AGE_MS = 10_000  # Twice the interval of the blocks of an idle network.
 PAGE_LENGTH = 256
 BLOCK_RANGE_LENGTH = 64
@@ -69,7 +69,8 @@ class Reader:
         self.sources = sources
         self.log = log
         self.task = task
-        min_count = MIN_HEAD_COUNT if sources.is_roster else 1
+        # One of f + 1 depots is honest, so f cannot hide rounds with an old head.
+        self.min_head_count = min_count = sources.max_faulty_count + 1 if sources.is_roster else 1
         heads = sources.fetch_values(
             "/v1/head", MAX_RECORD_SIZE, self._verify_head, len(sources.groups), min_count
         )
@@ -174,7 +175,9 @@ class Reader:
 
     def fetch_roster(self, digest: bytes) -> Roster:
         roster_type: Any = Roster
-        return tuple(self.fetch_object(roster_type, digest))
+        roster = tuple(self.fetch_object(roster_type, digest))
+        check_roster(roster)
+        return roster
 
     def fetch_header_proof(self, height: int) -> HeaderProof:
         def verify(data: bytes) -> HeaderProof:

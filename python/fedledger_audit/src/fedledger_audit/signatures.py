@@ -9,7 +9,13 @@ from fedledger_audit.codec import encode
 from fedledger_audit.errors import VerificationError, require, require_equal
 from fedledger_audit.genesis_records import MultiSignature
 
-QUORUM = 5
+
+def count_tolerated_faults(depot_count: int) -> int:
+    return (depot_count - 1) // 3
+
+
+def compute_quorum(depot_count: int) -> int:
+    return depot_count - count_tolerated_faults(depot_count)
 
 
 def build_message(domain: str, network_id: bytes, body: object) -> bytes:
@@ -26,6 +32,7 @@ def verify_signature(key: bytes, message: bytes, signature: bytes, subject: str)
 def verify_multi_signature(
     keys: Sequence[bytes], message: bytes, multi: MultiSignature, threshold: int, subject: str
 ) -> None:
+    require(multi.signers >> len(keys) == 0, f"{subject} has a signer that is no depot")
     signer_keys = [key for index, key in enumerate(keys) if multi.signers >> index & 1]
     require_equal(len(multi.signatures), len(signer_keys), f"the signature count of {subject}")
     require(len(signer_keys) >= threshold, f"{subject} has fewer than {threshold} signers")

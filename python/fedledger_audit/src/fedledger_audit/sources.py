@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from fedledger_audit.errors import AuditError, FaultyCopyError, UnavailableError, VerificationError
 from fedledger_audit.genesis_records import Roster
+from fedledger_audit.signatures import count_tolerated_faults
 from fedledger_audit.transfer import URL_PREFIXES, DeadlineError, RetryableError, read_file
 
 # The timeout of a whole response grows by TIMEOUT_FACTOR when most groups exceed it.
@@ -17,7 +18,7 @@ INITIAL_TIMEOUT_SECONDS = 10.0
 MAX_TIMEOUT_SECONDS = 640.0
 TIMEOUT_FACTOR = 4
 ATTEMPT_COUNT = 4
-MAX_FAULTY_COUNT = 2
+MAX_FAULTY_MIRROR_COUNT = 2
 RETRY_DELAY_SECONDS = 0.5
 # The initial costs of consecutive groups differ by this, so a short audit uses one source.
 COST_STEP_SECONDS = 5.0
@@ -35,11 +36,13 @@ class Group:
     cost: float
 
 
-def summarize_errors(errors: dict[tuple[Group, str], AuditError]) -> AuditError:
+def summarize_errors(
+    errors: dict[tuple[Group, str], AuditError], max_faulty_count: int
+) -> AuditError:
     """Returns the error of a path that no source served intact. Invalid data comes first."""
     invalid = {key: error for key, error in errors.items() if isinstance(error, VerificationError)}
     first = next(iter((invalid or errors).values()))
-    if 0 < len({group for group, _ in invalid}) <= MAX_FAULTY_COUNT and len(invalid) < len(errors):
+    if 0 < len({group for group, _ in invalid}) <= max_faulty_count and len(invalid) < len(errors):
         return FaultyCopyError(str(first))
     return first
 
@@ -61,6 +64,12 @@ class Sources:
     def is_roster(self) -> bool:
         """Reports whether the groups are the depots. Only a mirror may redirect."""
         return not self.follows_redirects
+
+    @property
+    def max_faulty_count(self) -> int:
+        return (
+            count_tolerated_faults(len(self.groups)) if self.is_roster else MAX_FAULTY_MIRROR_COUNT
+        )
 
     @classmethod
     def from_roster(cls, roster: Roster) -> "Sources":
@@ -86,7 +95,9 @@ class Sources:
             time.sleep(attempt * RETRY_DELAY_SECONDS)
             for group, location in candidates:
                 # A faulty depot could list many slow stores, so only one of them delays a result.
-                is_spare = len(values) > MAX_FAULTY_COUNT and any(key[0] is group for key in errors)
+                is_spare = len(values) > self.max_faulty_count and any(
+                    key[0] is group for key in errors
+                )
                 if group not in values and len(values) < count and not is_spare:
                     try:
                         values[group] = self._request_value(group, location, path, max_size, verify)
@@ -104,7 +115,7 @@ class Sources:
             if not candidates:
                 break
         if not values:
-            raise summarize_errors(errors)
+            raise summarize_errors(errors, self.max_faulty_count)
         if count > 1:  # Other paths may be missing at an honest store.
             self._report_unreachable({key: e for key, e in errors.items() if key[0] not in values})
         return [*values.values()]

@@ -79,15 +79,15 @@ class Task:
     def is_overdue(self, network_round: Round) -> bool:
         return self.manifest is not None and self.state.round.number < network_round.number
 
-    def apply_action(self, action: Action, network: State) -> None:
+    def apply_action(self, action: Action, network: State, depot_count: int) -> None:
         """Applies an action that changes the config, the model, the release or the retention."""
         pending_model, actions = self.changes.model, self.changes.release_actions
         release = self.state.release
         match action:
             case Parameters():
-                self._set_next_config(Config(action, self.next_config.schema))
+                self._set_next_config(Config(action, self.next_config.schema), depot_count)
             case SetEncoding():
-                self._set_next_config(set_encoding(self.next_config, action))
+                self._set_next_config(set_encoding(self.next_config, action), depot_count)
             case RollBack(number, model, schema):
                 self._check_retained_model(number, "the rollback round")
                 require_equal(schema, hash_schema(self.next_config.schema), "the rollback schema")
@@ -96,7 +96,7 @@ class Task:
                     forced = RoundModel(number, model, hash_value(self.next_config))
                 pending_model, actions = model, replace(actions, rollback=action, forced=forced)
             case ReplaceModel(config, model):
-                self._set_next_config(config)
+                self._set_next_config(config, depot_count)
                 pending_model, actions = model, replace(actions, is_replaced=True, rollback=None)
             case HoldRelease():
                 require(network.round.number > 0, "a hold precedes round 1")
@@ -109,8 +109,8 @@ class Task:
                 self.state = replace(self.state, retention=action, retention_period_ms=period)
         self.changes = PendingChanges(pending_model, actions)
 
-    def _set_next_config(self, config: Config) -> None:
-        check_config(config)
+    def _set_next_config(self, config: Config, depot_count: int) -> None:
+        check_config(config, depot_count)
         is_own = not self.state.task or copy_network_parameters(config, self.next_config) == config
         require(is_own, f"task {self.state.task} changes a parameter of the network")
         self.next_config = config

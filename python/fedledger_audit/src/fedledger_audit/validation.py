@@ -6,7 +6,14 @@ from collections.abc import Hashable, Iterable
 from dataclasses import replace
 from itertools import pairwise
 
-from fedledger_audit.codec import DEPOT_COUNT, decode_float, decode_json, has_extension
+from fedledger_audit.codec import (
+    DEFAULT_DEPOT_COUNT,
+    MAX_DEPOT_COUNT,
+    MIN_DEPOT_COUNT,
+    decode_float,
+    decode_json,
+    has_extension,
+)
 from fedledger_audit.encodings import ENCODINGS, is_sliced
 from fedledger_audit.errors import UsageError, require, require_equal
 from fedledger_audit.genesis_records import (
@@ -25,7 +32,7 @@ from fedledger_audit.genesis_records import (
 )
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.proposal_records import SetEncoding
-from fedledger_audit.signatures import build_message, verify_multi_signature
+from fedledger_audit.signatures import build_message, count_tolerated_faults, verify_multi_signature
 from fedledger_audit.units import is_paged
 
 MAX_UNIT_COUNT = 1 << 20
@@ -69,6 +76,7 @@ def check_endpoints(endpoints: Endpoints) -> None:
 
 
 def check_roster(roster: Roster) -> None:
+    check_range(len(roster), MIN_DEPOT_COUNT, MAX_DEPOT_COUNT, "the depot count")
     keys = [ZERO]
     for depot in roster:
         check_name(depot.name)
@@ -154,8 +162,9 @@ def check_encoding_version(value: object, version: int) -> None:
     require(version > 2 or not any(map(is_sliced, names)), "a sliced encoding needs version 3")
 
 
-def check_config(config: Config) -> None:
+def check_config(config: Config, depot_count: int) -> None:
     check_schema(config.schema)
+    fault_count = count_tolerated_faults(depot_count)
     parameters = config.parameters
     period = parameters.round_period_ms
     for name, minimum, maximum in (
@@ -164,7 +173,7 @@ def check_config(config: Config) -> None:
         ("sample_size", 1, 32_767),
         ("min_updates", 1, parameters.sample_size),
         ("replay_window", 0, 2016),
-        ("write_quorum", 3, 5),
+        ("write_quorum", fault_count + 1, 2 * fault_count + 1),
         ("min_block_interval_ms", 0, min(5000, period // 4)),
         ("view_timeout_ms", 10, 60_000),
         ("max_clock_skew_ms", 1, period // 20),
@@ -193,7 +202,9 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     check_encoding_version(genesis, genesis.version)
     check_name(genesis.name)
     check_roster(genesis.depots)
-    check_config(genesis.config)
+    if genesis.version < 5:
+        require_equal(len(genesis.depots), DEFAULT_DEPOT_COUNT, "the depot count before version 5")
+    check_config(genesis.config, len(genesis.depots))
     check_range(len(genesis.units), 0, MAX_UNIT_COUNT, "the unit count")
     check_ascending((unit.key for unit in genesis.units), "the unit keys")
     for unit in genesis.units:
@@ -211,5 +222,5 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     require_equal(file.network_id, network_id, "network_id")
     message = build_message("genesis", file.network_id, file.genesis.version)
     keys = [depot.operator_key for depot in genesis.depots]
-    verify_multi_signature(keys, message, file.signatures, DEPOT_COUNT, "the genesis file")
+    verify_multi_signature(keys, message, file.signatures, len(keys), "the genesis file")
     return file

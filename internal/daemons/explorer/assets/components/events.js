@@ -35,7 +35,7 @@ function describeScore(score) {
   return `Candidate of round ${formatCount(round)}: ${VERDICT_LABELS[verdict]}.${scores}`;
 }
 
-export const VALIDATOR_NOTE = "Validators are those whose votes this depot kept for the block. Any five suffice, so another depot or a command may name others.";
+export const VALIDATOR_NOTE = "Validators are those whose votes this depot kept for the block. Any quorum suffices, so another depot or a command may name others.";
 
 export function createEventTable(events, emptyText) {
   return [createTable([

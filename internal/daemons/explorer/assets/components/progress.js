@@ -30,7 +30,7 @@ function createTimeline({ time_ms: time, round }) {
 export function createRoundProgress(overview) {
   const { round, min_updates: minUpdates } = overview;
   const updateCount = (overview.task ?? overview.header).update_count;
-  if (round.phase === "genesis") return createNote("The first round opens when five depots are running.");
+  if (round.phase === "genesis") return createNote("The first round opens when more than two thirds of the depots are running.");
   const sampledCount = Math.max(1, round.sampled_count);
   return [
     html.header({}, html.h2({}, createRoundLink(round.number, `Round ${formatCount(round.number)}`)), createPhaseBadge(overview)),

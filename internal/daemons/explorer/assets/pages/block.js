@@ -54,7 +54,7 @@ export async function loadPage({ id, query, overview }) {
         { title: "Content hash", getCell: ({ hash }) => hash && createShortHash(hash) },
         { title: "Signed by", getCell: ({ attesters, signers }) => (signers ? createSignerList(signers) : listDepots(attesters)) },
       ], entries, "No entries."))),
-      createVerificationCard(overview, `block ${height}`, "This checks that five validators signed the block and that the signed log includes it, and prints its hash and entries."),
+      createVerificationCard(overview, `block ${height}`, "This checks that a quorum of validators signed the block and that the signed log includes it, and prints its hash and entries."),
     ],
   };
 }

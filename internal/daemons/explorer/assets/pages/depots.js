@@ -7,6 +7,11 @@ import { createVerificationCard } from "../components/verification.js";
 import { html } from "../dom.js";
 import { formatCount, formatPercent } from "../format.js";
 
+function describeQuorum(depotCount) {
+  const faultCount = Math.floor((depotCount - 1) / 3);
+  return `${depotCount - faultCount} of the ${depotCount} depots sign every block, so training continues with any ${faultCount} down.`;
+}
+
 function createStoreTable(depots) {
   const createStatusColumn = (title, formatStatus) => ({ title, isNumeric: true, getCell: ({ status }) => status && formatStatus(status) });
   return createTable([
@@ -27,7 +32,7 @@ export async function loadPage({ overview }) {
   return {
     title: "Depots",
     content: [
-      createPageHeader("Network", "Depots", html.p({}, "Five of the seven depots sign every block, so training continues if any two fail.")),
+      createPageHeader("Network", "Depots", html.p({}, describeQuorum(depots.length))),
       createHealthSection(
         createCard(describeHealthyCount(depots), undefined, createDepotDiagram(depots)),
         createCard("Stores", undefined, createNote("Each store reports its own condition, without a signature."), createStoreTable(depots))),

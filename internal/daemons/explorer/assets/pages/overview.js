@@ -23,7 +23,7 @@ function listOverrides(overview, roundEvents) {
 function createIntroduction({ released, ...overview }, roundEvents) {
   return html.div({ class: "introduction" },
     html.h1({}, overview.task ? `Bus stops train the task ${overview.task.name}.` : "Bus stops train one model.", " Anyone can check it."),
-    html.p({}, "Each stop learns from its own sensors, and keeps its data. Seven depots record every contribution in this ledger."),
+    html.p({}, "Each stop learns from its own sensors, and keeps its data. Independent depots record every contribution in this ledger."),
     createDefinitions("statistics", [
       ["Active units", formatCount(overview.active_unit_count)],
       ["Round period", formatDuration(overview.round_period_ms)],
