@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,10 +142,13 @@ func computeSum(values []float64) (sum float64) {
 	return sum
 }
 
-// countDepots returns the number of depots of Network. Without one, any number of DepotWeights is right.
+// countDepots returns the number of depots of Network. Without one, DepotWeights may imply any valid number.
 func (c *Config) countDepots() int {
-	if c.Network == nil {
-		return cmp.Or(len(c.DepotWeights), protocol.DefaultDepotCount)
+	switch {
+	case c.Network != nil:
+		return c.Network.Genesis.Depots.GetCommittee().Len()
+	case len(c.DepotWeights) >= protocol.MinDepotCount:
+		return len(c.DepotWeights)
 	}
-	return c.Network.Genesis.Depots.GetCommittee().Len()
+	return protocol.DefaultDepotCount
 }

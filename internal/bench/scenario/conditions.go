@@ -139,13 +139,13 @@ type activeFault struct {
 }
 
 // addToConditions applies f to the conditions of node, which need not be a target.
-func (f *activeFault) addToConditions(node devnet.Node, conditions *nodeConditions) {
+func (f *activeFault) addToConditions(committee protocol.Committee, node devnet.Node, conditions *nodeConditions) {
 	isTarget := f.depots.Contains(node.DepotIndex) && f.matchesProcess(node)
 	switch {
 	case f.Action == ActionPartition:
 		otherSide := f.depots
 		if isTarget {
-			otherSide = protocol.DepotSet(1<<protocol.MaxDepotCount-1) &^ f.depots
+			otherSide = committee.GetMembers() &^ f.depots
 		}
 		if isTarget || !f.IsOneWay {
 			conditions.LostSends |= otherSide

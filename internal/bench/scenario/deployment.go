@@ -84,7 +84,7 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 	parameters := devnet.NewShortRoundParameters(period.ToDuration(), bounds)
 	parameters.SampleSize, parameters.MinUpdates = s.Rounds.SampleSize, s.Rounds.MinUpdates
 	parameters.HasDitheredCopies = s.hasDitheredCopies()
-	parameters.WriteQuorum, parameters.ReleaseInterval = s.Rounds.WriteQuorum, s.Rounds.ReleaseInterval
+	parameters.WriteQuorum, parameters.ReleaseInterval = s.getWriteQuorum(), s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
 	if interval := s.Rounds.MinBlockInterval; interval != nil {
 		parameters.MinBlockInterval = protocol.NewMilliseconds(interval.ToDuration())

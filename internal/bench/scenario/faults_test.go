@@ -78,8 +78,8 @@ func TestPartitionLosesTheSameDirectionAtBothEnds(t *testing.T) {
 	} {
 		fault := activeFault{Fault: &Fault{Action: ActionPartition, IsOneWay: isOneWay}, depots: side}
 		var inside, outside nodeConditions
-		fault.addToConditions(devnet.Node{DepotIndex: 1}, &inside)
-		fault.addToConditions(devnet.Node{DepotIndex: 2}, &outside)
+		fault.addToConditions(protocol.DefaultCommittee, devnet.Node{DepotIndex: 1}, &inside)
+		fault.addToConditions(protocol.DefaultCommittee, devnet.Node{DepotIndex: 2}, &outside)
 		if actual := [2]byzantine.Conditions{inside.Conditions, outside.Conditions}; !reflect.DeepEqual(actual, expected) {
 			t.Errorf("one_way = %v: conditions are %+v, expected %+v", isOneWay, actual, expected)
 		}

@@ -242,7 +242,7 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	if err := protocol.CheckDepotCount(scenario.Depots.Count, scenario.ProtocolVersion); err != nil {
 		return nil, fmt.Errorf("%s: depots.count: %w", fileName, err)
 	}
-	scenario.Rounds.WriteQuorum = cmp.Or(scenario.Rounds.WriteQuorum, uint8(scenario.getCommittee().GetWriteQuorum()))
+	scenario.Rounds.WriteQuorum = scenario.getWriteQuorum()
 	if scenario.RandomFaults.Depots == nil {
 		scenario.RandomFaults.Depots = slices.Collect(scenario.getCommittee().All())
 	}
@@ -259,6 +259,10 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 }
 
 func (s *Scenario) getCommittee() protocol.Committee { return protocol.NewCommittee(s.Depots.Count) }
+
+func (s *Scenario) getWriteQuorum() uint8 {
+	return cmp.Or(s.Rounds.WriteQuorum, uint8(s.getCommittee().GetWriteQuorum()))
+}
 
 func (s *Scenario) validate() error {
 	const maxRoundCount, maxMegabits = 1_000_000, 1e6

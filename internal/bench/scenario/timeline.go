@@ -255,7 +255,7 @@ func (t *timeline) updateFaults(change func()) (err error) {
 	for _, node := range t.nodes {
 		conditions := nodeConditions{LinkMbits: t.getLinkMbits(node)}
 		for _, fault := range t.activeFaults {
-			fault.addToConditions(node, &conditions)
+			fault.addToConditions(t.getCommittee(), node, &conditions)
 		}
 		err = errors.Join(err, t.writeConditions(node, conditions))
 	}

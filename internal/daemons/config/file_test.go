@@ -78,7 +78,7 @@ func TestLoadNamesInvalidKey(t *testing.T) {
 		{NewStore(), "data_directory = ''", "data_directory is empty"},
 		{NewUnit(), "", "data_file and trainer_command"},
 		{NewUnit(), "data_file = 'a.csv'\nmodel_file = './a.csv'", "model_file would overwrite"},
-		{NewUnit(), "data_file = 'a.csv'\npreferred_depots = [7]", "preferred_depots holds 7"},
+		{NewUnit(), "data_file = 'a.csv'\npreferred_depots = [16]", "preferred_depots holds 16"},
 	} {
 		if _, err := loadText(t, testCase.text, testCase.settings); err == nil || !strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("Load(%.60q) returned %v, expected an error with %q", testCase.text, err, testCase.expected)

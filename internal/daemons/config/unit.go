@@ -29,7 +29,7 @@ type Unit struct {
 	SkipModelAfterTraining bool     `toml:"skip_model_after_training" comment:"Version 1 only: updates model_file only every model_refresh_hours, not after each training. With exact_model,\nthis saves one download per sampled round."`
 	PinnedRound            int64    `toml:"pinned_round" comment:"Keeps model_file at the model of this round; 0 is the genesis model. -1 follows releases."`
 	MonthlyLimitMB         uint32   `toml:"monthly_limit_mb" comment:"Megabytes that the unit may send and receive per calendar month. 0 means no limit."`
-	PreferredDepots        []int    `toml:"preferred_depots" comment:"Indexes, from 0 to 6, of the depots to try first. Empty chooses at random."`
+	PreferredDepots        []int    `toml:"preferred_depots" comment:"Indexes, from 0, of the depots to try first. Empty chooses at random."`
 	MirrorURLs             []string `toml:"mirror_urls" comment:"Stores or caches to read from instead of the stores on the ledger. Uploads never go there."`
 
 	// Sensor has the keys of Declaration. A generated file omits it, so that keys can be appended to that file.

@@ -18,11 +18,7 @@ func requireViolation(t *testing.T, result Result) {
 }
 
 func TestViewsCannotFork(t *testing.T) {
-	validatorCounts := []int{4, 5, 6, 7, 10}
-	if *isLarge {
-		validatorCounts = append(validatorCounts, 16)
-	}
-	for _, count := range validatorCounts {
+	for _, count := range []int{4, 5, 6, 7, 10, 16} {
 		result := ViewModel{ValidatorCount: count}.FindFork()
 		if result.Trace != nil {
 			t.Fatalf("%d validators fork after: %s", count, strings.Join(result.Trace, ", "))

@@ -135,7 +135,7 @@ func (m mutation) requireNoViolation(t *testing.T) {
 func (m mutation) requireSimulationFailure(t *testing.T) {
 	waitForRunSlot(t)
 	executable := m.buildExecutable(t, "./internal/testing/simulation", "test", "-c")
-	command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestSeeds$",
+	command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestSeeds$", "-depots", cmp.Or(m.depotCount, "7"),
 		"-seed-count", cmp.Or(m.seedCount, simulationSeedCount), "-stop-pattern", m.simulationFailure)
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	output, err := command.CombinedOutput()

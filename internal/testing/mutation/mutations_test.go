@@ -27,6 +27,8 @@ type mutation struct {
 	simulationFailure string
 	// seedCount, unless empty, replaces simulationSeedCount. CI runs 3000 seeds on the unchanged product.
 	seedCount string
+	// depotCount, unless empty, replaces the seven depots of the simulation.
+	depotCount string
 }
 
 const doubleVoteFailure = "signs vote .* after one for block|a commit vote and a timeout vote"
@@ -44,6 +46,8 @@ func buildFixedAbstention(abstainThrough string) []replacement {
 	`}}
 }
 
+var smallQuorum = []replacement{{"protocol/committee.go", "max(1, c.Len()-c.GetMaxFaultyCount())", "c.GetWriteQuorum()"}}
+
 var mutations = []mutation{
 	{
 		name:              "quorum_of_four",
@@ -51,6 +55,15 @@ var mutations = []mutation{
 		scenario:          "no-quorum.toml",
 		rules:             []history.Rule{history.RuleQuorum, history.RuleStall},
 		simulationFailure: "fork at height",
+	},
+	// 2f + 1 equals n - f at 4, 7, 10, 13 and 16 depots, so only the other counts show this bug.
+	{
+		name: "write_quorum_in_consensus_of_five", replacements: smallQuorum,
+		simulationFailure: "fork at height", depotCount: "5",
+	},
+	{
+		name: "write_quorum_in_consensus_of_six", replacements: smallQuorum,
+		simulationFailure: "fork at height", depotCount: "6",
 	},
 	{
 		name: "attestation_without_fsync",

@@ -108,7 +108,7 @@ func (c *checker) checkNewBlock(commit engine.Commit) {
 }
 
 func (c *checker) checkSignatures(keys *protocol.DepotKeys, message []byte, signatures protocol.MultiSignature, threshold int) {
-	if err := signatures.CheckSigners(protocol.DefaultCommittee, threshold); err != nil {
+	if err := signatures.CheckSigners(keys.GetCommittee(), threshold); err != nil {
 		c.world.reportViolation("signatures on %q: %v", message, err)
 	}
 	for depotIndex, signature := range signatures.All() {

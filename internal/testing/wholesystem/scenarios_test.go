@@ -105,3 +105,27 @@ func TestRandomSchedules(t *testing.T) {
 		runInParallel(t, fmt.Sprint(seed), text, hostileOptions)
 	}
 }
+
+// runByzantineScenario runs the reduced byzantine.toml with depotCount depots, of which f consecutive ones collude.
+func runByzantineScenario(t *testing.T, depotCount int) {
+	type table = map[string]any
+	var settings table
+	testutil.RequireNoError(t, toml.Unmarshal(reduceFleet(t, "byzantine.toml", 8), &settings))
+	settings["depots"] = table{"count": depotCount}
+	settings["faults"].([]any)[0].(table)["depots"] = []int{2, 3, 4, 5, 6}[:(depotCount-1)/3]
+	runInParallel(t, fmt.Sprint(depotCount), testutil.RequireValue(toml.Marshal(settings)), wholesystem.Options{})
+}
+
+// At 5 depots the quorums of consensus and of an update differ, and at 10 a depot set needs two bytes.
+func TestExternalByzantineDepotsAtOtherCounts(t *testing.T) {
+	t.Parallel()
+	runByzantineScenario(t, 5)
+	runByzantineScenario(t, 10)
+}
+
+// The name of TestByzantineDepotsAtManyCounts keeps it out of CI.
+func TestByzantineDepotsAtManyCounts(t *testing.T) {
+	for _, depotCount := range []int{4, 5, 6, 10, 16} {
+		runByzantineScenario(t, depotCount)
+	}
+}
