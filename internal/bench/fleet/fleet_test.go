@@ -24,6 +24,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -256,7 +257,7 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		"unknown kind":     {ArrivalSeconds: Distribution{Kind: "normal"}},
 		"missing kind":     {LinkMbits: Distribution{Mean: 1}},
 		"max below min":    {TrainingSeconds: Distribution{Kind: "uniform", Min: 2}},
-		"six weights":      {DepotWeights: []float64{1, 1, 1, 1, 1, 1}},
+		"six weights":      {DepotWeights: []float64{1, 1, 1, 1, 1, 1}, Network: testchain.NewFixture(testchain.Options{}).Network},
 		"unknown workload": {Workload: "other"},
 	} {
 		if Run(t.Context(), config) == nil {

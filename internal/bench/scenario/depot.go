@@ -124,7 +124,7 @@ func (s *Scenario) estimateStoreBytes() float64 {
 		load = slices.Max(s.Rounds.Loads)
 	}
 	uploadCount := float64(load) * (1 - s.Fleet.Dropout.BeforeDownload - s.Fleet.Dropout.AfterDownload)
-	roundBytes := uploadCount * float64(s.buildSchema().GetBlobSize()) * float64(s.Rounds.WriteQuorum)
+	roundBytes := uploadCount * float64(s.buildSchema().GetBlobSize()) * float64(s.getWriteQuorum())
 	storeCount := (s.Depots.Count - len(s.Depots.Stopped)) * s.Depots.StoreCount
 	return diskMarginFactor * roundBytes * float64(roundCount+1) / float64(storeCount)
 }

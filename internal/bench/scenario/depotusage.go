@@ -89,7 +89,7 @@ func (m *merger) computeLimit(record *roundRecord, faultyDepots protocol.DepotSe
 	schema, stores := m.scenario.buildSchema(), m.listHonestStores(faultyDepots)
 	limit := LimitReport{LinkCount: len(stores), DownloadBytes: record.openingDownloadBytes}
 	for _, task := range record.listTasks() {
-		replicaCount := uint64(task.Summary.CommittedCount) * uint64(m.scenario.Rounds.WriteQuorum-1)
+		replicaCount := uint64(task.Summary.CommittedCount) * uint64(m.scenario.getWriteQuorum()-1)
 		limit.ReplicaBytes += replicaCount * uint64(m.scenario.buildTaskConfig(task.Summary.Task).Schema.GetBlobSize())
 	}
 	var totalRate, maxRate float64

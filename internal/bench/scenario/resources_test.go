@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
@@ -27,7 +28,7 @@ func TestCoresAreDividedAmongDepots(t *testing.T) {
 			nodes = append(nodes, devnet.Node{DepotIndex: depotIndex})
 		}
 		assignment, err := test.limits.divideCores(cores, nodes, 1)
-		actual := fmt.Sprint(assignment)
+		actual := strings.Replace(fmt.Sprint(assignment), strings.Repeat(" []", protocol.MaxDepotCount-7)+"]", "]", 1)
 		if err != nil {
 			actual = err.Error()
 		}

@@ -242,7 +242,6 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	if err := protocol.CheckDepotCount(scenario.Depots.Count, scenario.ProtocolVersion); err != nil {
 		return nil, fmt.Errorf("%s: depots.count: %w", fileName, err)
 	}
-	scenario.Rounds.WriteQuorum = scenario.getWriteQuorum()
 	if scenario.RandomFaults.Depots == nil {
 		scenario.RandomFaults.Depots = slices.Collect(scenario.getCommittee().All())
 	}

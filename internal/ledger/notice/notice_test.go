@@ -267,3 +267,33 @@ func TestMarkersRestoreBothProofsForAllSizes(t *testing.T) {
 		}
 	}
 }
+
+// The 11 signatures of 16 depots take 384 bytes more than those of seven, and do not compress.
+func TestNoticeOfSixteenDepotsNeedsAtMostTwoDatagrams(t *testing.T) {
+	for _, test := range []struct{ depotCount, taskCount, maxPartCount int }{{16, 1, 2}, {16, 16, 2}} {
+		options := testchain.Options{DepotCount: test.depotCount, UnitCount: 200, Config: testchain.NewConfig(3)}
+		ledger := testchain.NewLedger(testchain.NewFixture(options))
+		ledger.AppendNext()
+		for index := range test.taskCount - 1 {
+			action := protocol.AddTask{Config: ledger.Network.Genesis.Config, Model: testchain.DeriveModel(0)}
+			ledger.AppendNext(ledger.SignAddTask(protocol.TaskName(fmt.Sprint("task-", index)), action))
+		}
+		appendDitheredRound(ledger)
+		var sizes []int
+		for baseSize := appendDitheredRound(ledger); len(sizes) < 12; {
+			headSize := appendDitheredRound(ledger)
+			built, dictionary := buildNotice(ledger, baseSize, headSize)
+			compressed, received := built.Compress(dictionary), []byte{}
+			for range test.maxPartCount {
+				if len(received) < len(compressed) {
+					datagram := notice.FormatPart(notice.Nonce{}, headSize, compressed, uint16(len(received)), notice.MaxDatagramSize)
+					received = append(received, testutil.RequireValue(protocol.Decode[notice.Part](datagram)).Data...)
+				}
+			}
+			restored := testutil.RequireValue(notice.Decompress(received, dictionary))
+			testutil.RequireEqual(t, "notice", protocol.Encode(restored), protocol.Encode(built))
+			baseSize, sizes = headSize, append(sizes, len(compressed))
+		}
+		t.Logf("%+v: %d to %d bytes", test, slices.Min(sizes), slices.Max(sizes))
+	}
+}

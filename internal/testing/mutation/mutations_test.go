@@ -46,7 +46,11 @@ func buildFixedAbstention(abstainThrough string) []replacement {
 	`}}
 }
 
-var smallQuorum = []replacement{{"protocol/committee.go", "max(1, c.Len()-c.GetMaxFaultyCount())", "c.GetWriteQuorum()"}}
+// smallQuorum misleads the checker too, which would otherwise end each run at its first certificate, before a fork.
+var smallQuorum = []replacement{
+	{"protocol/committee.go", "max(1, c.Len()-c.GetMaxFaultyCount())", "c.GetWriteQuorum()"},
+	{"internal/testing/testchain/fixture.go", "f.CountDepots() - f.GetMaxFaultyCount()", "2*f.GetMaxFaultyCount() + 1"},
+}
 
 var mutations = []mutation{
 	{

@@ -15,7 +15,7 @@ func (w *world) scheduleSplitFaults(depotOrder []int, endTime time.Duration) {
 		w.nodes[depotIndex].role = roleTwin
 		w.addTwin(w.nodes[depotIndex])
 	}
-	honestCount := w.fixture.GetQuorum()
+	honestCount := w.fixture.CountDepots() - w.fixture.GetMaxFaultyCount()
 	for _, depotIndex := range depotOrder[w.fixture.GetMaxFaultyCount():][:honestCount/2-drawElement(w, 1, 0, 0)] {
 		w.nodes[depotIndex].isSeparated = true
 	}

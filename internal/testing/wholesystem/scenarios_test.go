@@ -116,11 +116,10 @@ func runByzantineScenario(t *testing.T, depotCount int) {
 	runInParallel(t, fmt.Sprint(depotCount), testutil.RequireValue(toml.Marshal(settings)), wholesystem.Options{})
 }
 
-// At 5 depots the quorums of consensus and of an update differ, and at 10 a depot set needs two bytes.
-func TestExternalByzantineDepotsAtOtherCounts(t *testing.T) {
+// At 9 depots the quorums of consensus and of an update differ, and a depot set needs two bytes.
+func TestExternalByzantineDepotsAmongNine(t *testing.T) {
 	t.Parallel()
-	runByzantineScenario(t, 5)
-	runByzantineScenario(t, 10)
+	runByzantineScenario(t, 9)
 }
 
 // The name of TestByzantineDepotsAtManyCounts keeps it out of CI.
