@@ -30,12 +30,14 @@ func fetchStoreOutputs(ctx context.Context, lightClient *client.Client, getStatu
 	return stores
 }
 
-// loadLastRounds sets s.Tasks, and s.lastOpenedSummary unless task, which has view, has not had a round recently.
+// loadLastRounds sets s.Tasks, and s.lastOpenedSummary if task, which has view, is active and has a recent round.
 func (s *statusOutput) loadLastRounds(ctx context.Context, task *client.Task, view *client.View) (err error) {
 	if view.GetState().HasTasks() {
 		if s.Tasks, err = collectTasks(ctx, task.Client, view, task.GetName()); err == nil {
 			selected, _ := findTask(s.Tasks, task.GetName()) // collectTasks includes it.
-			s.lastOpenedSummary = selected.getLastRound()
+			if selected.Status == protocol.TaskActive { // The last round of another one says nothing about the network.
+				s.lastOpenedSummary = selected.getLastRound()
+			}
 		}
 	} else if s.lastOpenedSummary = view.LastSummary; view.LastSummary != nil && view.LastSummary.Reason == protocol.ReasonSkipped {
 		s.lastOpenedSummary, err = task.GetSummary(ctx, view.LastSummary.FirstRound-1)
