@@ -40,7 +40,10 @@ func (l *UnstoredLedger) recordBaseModel(root *chain.Result, _ *protocol.Committ
 		result := root.SelectTask(task)
 		round := &result.Snapshot.State.Round
 		_, wasReused := l.ReusedModels[round.BaseModel]
-		if result.HasOpenedRound && (wasReused || len(result.Summaries) == 0 || result.Summaries[0].Model != round.BaseModel) {
+		// An added task may start from a model of another one, and its first summary names that model.
+		isInitial := round.BaseModel == result.Snapshot.GetTaskSpec().Initial.Model
+		if result.HasOpenedRound &&
+			(wasReused || isInitial || len(result.Summaries) == 0 || result.Summaries[0].Model != round.BaseModel) {
 			l.ReusedModels = maps.Clone(l.ReusedModels)
 			l.ReusedModels[round.BaseModel] = root.Snapshot.State.Round.Number
 		}
