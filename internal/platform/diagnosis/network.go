@@ -337,6 +337,10 @@ func (a *assessment) checkRounds() *NetworkHealth {
 	case last != nil && last.Reason == protocol.ReasonTooFewUpdates && a.Header.UpdateCount < a.Parameters.MinUpdates:
 		return newHealth(NetworkStalled, CauseTooFewUpdates, "Look for silent and failing stops in the explorer, and for refused uploads in the stores' metrics.",
 			"round %d was void with %d saved updates, and %d are needed", last.Round, last.CommittedCount, a.Parameters.MinUpdates)
+	case len(a.State.Tasks.Overdue) > 0:
+		return newHealth(NetworkDegraded, CauseModelOverdue,
+			"Start stopped stores. If an update is lost, run `fedledger proposal create abandon ROUND --task NAME`.",
+			"%d of the tasks cannot train, because the model of an earlier round is missing", len(a.State.Tasks.Overdue))
 	case remaining > 2*period:
 		return newHealth(NetworkDegraded, CauseDistantDeadline, "Abandoned rounds have moved it. Wait, or change round_period and then abandon this round.",
 			"the deadline of round %d is %s away, with a round period of %s", current.Number, formatDuration(remaining), period.ToDuration())

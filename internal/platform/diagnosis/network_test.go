@@ -95,6 +95,7 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 		{0, CauseModelOverdue, "Stalled: round 1 has no model 11s after", func(f *healthFixture) {
 			f.State.Round.Phase, f.State.Round.Deadline = protocol.PhaseAggregating, f.Header.Time-11_000
 		}},
+		{0, CauseModelOverdue, "Degraded: 1 of the tasks", func(f *healthFixture) { f.State.Tasks.Overdue = []uint16{3} }},
 		{0, CauseDistantDeadline, "Degraded: the deadline of round 1 is 30s away", func(f *healthFixture) { f.State.Round.Deadline += 20_000 }},
 		{0, CauseNone, "Healthy", func(f *healthFixture) { f.saturateDisks(5, 60) }},
 		{0, CauseNone, "Healthy", func(f *healthFixture) { f.saturateDisks(0, 100) }},
