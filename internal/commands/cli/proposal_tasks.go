@@ -139,6 +139,11 @@ func (f *addTaskFlags) copySource(command *cobra.Command, action *protocol.AddTa
 			return err
 		}
 	}
+	if state := ledger.view.GetState(); model.Round < state.ModelsRetainedFrom &&
+		model.Model != state.Round.BaseModel && model.Model != state.Release.Released.Model {
+		return protocol.Errorf(protocol.CodeExpired, "model of round %d has expired; task %s retains models from round %d",
+			model.Round, f.source, state.ModelsRetainedFrom)
+	}
 	modelConfig, err := ledger.client.GetConfig(command.Context(), model.Config)
 	if err != nil {
 		return err

@@ -123,3 +123,14 @@ func TestTaskCommandsWithMistakes(t *testing.T) {
 		}
 	})
 }
+
+func TestTaskCannotStartFromAnExpiredModel(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := serveFleet(t)
+		f.AppendNext(f.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+		f.runReader(t, exitExpired, "model of round 1 has expired",
+			strings.Fields("proposal create add-task a --from-task default --round 1 --output proposal.json")...)
+		f.commitCreatedProposal(t, "start the task", "add-task b --from-task default --round 2")
+		f.commitCreatedProposal(t, "start the task", "add-task c --from-task default --round 0") // It is released.
+	})
+}
