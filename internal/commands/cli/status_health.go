@@ -35,7 +35,7 @@ func (s *statusOutput) loadLastRounds(ctx context.Context, task *client.Task, vi
 	if view.GetState().HasTasks() {
 		if s.Tasks, err = collectTasks(ctx, task.Client, view, task.GetName()); err == nil {
 			selected, _ := findTask(s.Tasks, task.GetName()) // collectTasks includes it.
-			if selected.Status == protocol.TaskActive { // The last round of another one says nothing about the network.
+			if selected.Status == protocol.TaskActive {      // The last round of another one says nothing about the network.
 				s.lastOpenedSummary = selected.getLastRound()
 			}
 		}
