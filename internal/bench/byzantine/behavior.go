@@ -100,6 +100,8 @@ const (
 	TwoUpdates Behavior = "two_updates"
 	// FalseHistory uploads on an unknown base model. It must not commit.
 	FalseHistory Behavior = "false_history"
+	// OtherTask uploads an update and a score for a task that has not sampled the unit. They must not commit.
+	OtherTask Behavior = "other_task"
 	// ConnectionFlood holds 256 silent connections to each store, a quarter of them unread model
 	// downloads.
 	ConnectionFlood Behavior = "connection_flood"
@@ -126,7 +128,7 @@ var (
 	// TunedBehaviors would only weaken a mix of DepotBehaviors, with which they take turns, so a fault must name them.
 	TunedBehaviors = []Behavior{AttestBarely, ThrottleBarely, StallLast}
 	UnitBehaviors  = []Behavior{
-		CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood, PrefetchFlood,
+		CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, OtherTask, ConnectionFlood, RequestFlood, PrefetchFlood,
 	}
 )
 

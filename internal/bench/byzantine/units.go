@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -21,8 +22,8 @@ import (
 // UnitConfig describes the compromised units of a network.
 type UnitConfig struct {
 	Network *protocol.Network
-	// Config is the ledger configuration of the rounds that are attacked.
-	Config *protocol.Config
+	// Configs holds, for each task, the ledger configuration of the rounds that are attacked.
+	Configs map[protocol.TaskName]*protocol.Config
 	// Keys holds enrolled keys, and Behaviors elements of UnitBehaviors.
 	Keys      []*protocol.PrivateKey
 	Behaviors []Behavior
@@ -38,10 +39,13 @@ type attacker struct {
 	UnitConfig
 	reader *client.Client
 	http   *transport.Client
+	// objects caches those that the samples of one round need.
+	objects map[protocol.Hash][]byte
 	// attackCount rotates the behaviors among the sampled units.
 	attackCount uint64
-	// previous is the manifest of the latest attacked round, or nil.
-	previous *protocol.Manifest
+	// views holds the tasks of the latest attacked round, and previous the last manifest of each task.
+	views    []*client.View
+	previous map[protocol.TaskName]*protocol.Manifest
 }
 
 // attempt is what one compromised unit did in one round.
@@ -54,24 +58,23 @@ type attempt struct {
 	isInvalid bool
 }
 
-// RunUnits attacks every round that has config.Config and checks its manifest, until ctx ends.
+// RunUnits attacks every round that has one of config.Configs and checks its manifests, until ctx ends.
 func RunUnits(ctx context.Context, config UnitConfig) error {
 	reader, err := client.Open(config.Network, client.Options{DialContext: config.Stack.Dial})
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	a := &attacker{UnitConfig: config, reader: reader}
+	a := &attacker{UnitConfig: config, reader: reader, previous: map[protocol.TaskName]*protocol.Manifest{}}
 	a.http = config.Stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: floodConnectionCount})
 	defer a.http.Close()
 	var attempts []attempt
-	var attackedRound uint64
 	err = devnet.FollowRounds(ctx, reader, func(result *client.SyncResult) (isDone bool, err error) {
-		if attackedRound > 0 {
-			err = a.checkAttempts(ctx, attackedRound, attempts)
+		for _, view := range a.views {
+			err = errors.Join(err, a.checkAttempts(ctx, view.GetState().Task, view.GetRound().Number, attempts))
 		}
-		if err == nil && result.View.GetState().Config == protocol.HashValue(config.Config) {
-			attackedRound, attempts = result.View.GetRound().Number, a.attackRound(ctx, result.View)
+		if err == nil && result.View.GetState().Config == protocol.HashValue(config.Configs[protocol.DefaultTask]) {
+			attempts = a.attackRound(ctx, result.View)
 		}
 		return false, err
 	})
@@ -81,27 +84,64 @@ func RunUnits(ctx context.Context, config UnitConfig) error {
 	return err
 }
 
+// loadViews returns the tasks that are open in view with the expected configuration.
+func (a *attacker) loadViews(ctx context.Context, view *client.View) (views []*client.View) {
+	for _, name := range slices.Sorted(maps.Keys(a.Configs)) {
+		// A task that has not started or is unavailable is not attacked in this round.
+		taskView, err := a.reader.SelectTask(name).LoadView(ctx, view)
+		if err == nil && taskView.GetRound().Phase == protocol.PhaseOpen &&
+			taskView.GetState().Config == protocol.HashValue(a.Configs[name]) {
+			views = append(views, taskView)
+		}
+	}
+	return views
+}
+
+// findView returns the element of a.views for which search finds key, or nil.
+func (a *attacker) findView(ctx context.Context, key *protocol.PrivateKey,
+	search func(*protocol.State, protocol.PublicKey, protocol.ObjectSource) (protocol.TaskName, bool, error),
+) *client.View {
+	for _, view := range a.views {
+		name, isSampled, _ := search(&view.Head.Last.State, key.GetPublicKey(), func(hash protocol.Hash) (data []byte, err error) {
+			if data = a.objects[hash]; data == nil {
+				data, err = a.reader.GetObject(ctx, hash)
+				a.objects[hash] = data
+			}
+			return data, err
+		})
+		if isSampled && name == view.GetState().Task {
+			return view
+		}
+	}
+	return nil
+}
+
 // attackRound returns by the deadline of the round of view.
 func (a *attacker) attackRound(ctx context.Context, view *client.View) []attempt {
 	ctx, cancel := context.WithTimeout(ctx, a.reader.GetTimeLeft())
 	defer cancel()
-	round := view.GetRound()
-	keys := slices.DeleteFunc(slices.Clone(a.Keys), func(key *protocol.PrivateKey) bool { return !round.IsSampled(key.GetPublicKey()) })
+	a.views, a.objects = a.loadViews(ctx, view), map[protocol.Hash][]byte{}
+	keys := slices.DeleteFunc(slices.Clone(a.Keys), func(key *protocol.PrivateKey) bool {
+		return a.findView(ctx, key, (*protocol.State).FindSampledTask) == nil
+	})
 	attempts := make([]attempt, len(keys))
 	var group sync.WaitGroup
 	for index, key := range keys {
 		a.attackCount++
-		behavior := selectBehavior(a.Behaviors, a.attackCount, CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory)
+		behavior := selectBehavior(a.Behaviors, a.attackCount, CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, OtherTask)
 		attempts[index] = attempt{behavior: behavior, unit: key.GetPublicKey()}
-		group.Go(func() { a.submitUpdate(ctx, key, *round, &attempts[index]) })
+		taskView := a.findView(ctx, key, (*protocol.State).FindSampledTask)
+		group.Go(func() { a.submitUpdate(ctx, key, taskView, &attempts[index]) })
 	}
 	for depotIndex := range a.Network.Genesis.Depots.All() {
 		if slices.Contains(a.Behaviors, ConnectionFlood) {
 			group.Go(func() { a.floodConnections(ctx, view, depotIndex) })
 		}
 		for _, key := range a.Keys {
-			if slices.Contains(a.Behaviors, PrefetchFlood) && view.GetState().IsSampledNext(key.GetPublicKey()) {
-				group.Go(func() { a.floodPrefetches(ctx, view, depotIndex, key) })
+			if !slices.Contains(a.Behaviors, PrefetchFlood) {
+				break
+			} else if taskView := a.findView(ctx, key, (*protocol.State).FindNextSampledTask); taskView != nil {
+				group.Go(func() { a.floodPrefetches(ctx, taskView, depotIndex, key) })
 			}
 		}
 		if slices.Contains(a.Behaviors, RequestFlood) {
@@ -112,21 +152,23 @@ func (a *attacker) attackRound(ctx context.Context, view *client.View) []attempt
 	return attempts
 }
 
-// buildBlob returns a blob within the bound that is unique to key, round and variant.
-func (a *attacker) buildBlob(key *protocol.PrivateKey, round uint64, variant int) []byte {
-	blob := make([]byte, a.Config.Schema.GetBlobSize())
-	values := protocol.HashValue([]any{key.GetPublicKey(), round, variant})
+// buildBlob returns a blob within the bound that is unique to key, the round of view and variant.
+func (a *attacker) buildBlob(key *protocol.PrivateKey, view *client.View, variant int) []byte {
+	schema := &a.Configs[view.GetState().Task].Schema
+	blob := make([]byte, schema.GetBlobSize())
+	values := protocol.HashValue([]any{key.GetPublicKey(), view.GetRound().Number, variant})
 	binary.LittleEndian.PutUint16(blob, 1)
-	copy(update.NewChunk(a.Config.Schema.Groups[0].Encoding, blob).GetCodes(), values[:])
+	copy(update.NewChunk(schema.Groups[0].Encoding, blob).GetCodes(), values[:])
 	return blob
 }
 
 // submitUpdate performs the behavior of result, and notes there what the manifest must show.
-func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, round protocol.Round, result *attempt) {
-	blobs := [][]byte{a.buildBlob(key, round.Number, 0)}
+func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, view *client.View, result *attempt) {
+	blobs, name := [][]byte{a.buildBlob(key, view, 0)}, view.GetState().Task
+	envelopes := []protocol.Envelope{view.NewEnvelope(key.GetPublicKey(), math.MaxFloat32)}
 	switch result.behavior {
 	case CraftedValues: // The largest magnitude in every element, which overflows a naive sum.
-		for elementIndex, chunk := range update.ComputeLayout(&a.Config.Schema).SplitBlob(blobs[0]) {
+		for elementIndex, chunk := range update.ComputeLayout(&a.Configs[name].Schema).SplitBlob(blobs[0]) {
 			// The first chunk makes the blob unique. Zero is the lowest code of a rotated chunk.
 			if chunk.SetMultiplier(math.MaxUint16); elementIndex > 0 && !chunk.IsRotated() {
 				copy(chunk.GetCodes(), bytes.Repeat([]byte{1 << 7}, protocol.ChunkLength))
@@ -134,25 +176,34 @@ func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, r
 		}
 		result.expectedRule = protocol.RuleL2Bound
 	case OldEnvelope:
-		round.Number, result.isInvalid = round.Number-1, true
+		envelopes[0].Round, result.isInvalid = envelopes[0].Round-1, true
 	case FalseHistory:
-		round.BaseModel.Model, result.isInvalid = protocol.HashValue(round.Number), true
+		envelopes[0].BaseModel, result.isInvalid = protocol.HashValue(envelopes[0].Round), true
+	case OtherTask: // Its own update under another name, and one that is valid in the other task but for the sample.
+		envelopes[0].Task, result.isInvalid = "unknown", true
+		if other := a.views[(slices.Index(a.views, view)+1)%len(a.views)]; other != view {
+			envelopes[0].Task = other.GetState().Task
+			envelopes = append(envelopes, other.NewEnvelope(key.GetPublicKey(), math.MaxFloat32))
+			if blobs = append(blobs, a.buildBlob(key, other, 0)); other.GetState().Release.IsScoring() {
+				envelopes[1].Score = protocol.NewScore(2, 1)
+			}
+		}
 	case OldContent:
-		if !a.fetchOldBlob(ctx, blobs[0]) {
+		if !a.fetchOldBlob(ctx, name, blobs[0]) {
 			return
 		}
 		result.expectedRule = protocol.RuleReplayedContent
 	case TwoUpdates:
-		blobs = append(blobs, a.buildBlob(key, round.Number, 1))
+		blobs = append(blobs, a.buildBlob(key, view, 1))
 	default:
 		return
 	}
 	var uploads sync.WaitGroup
 	for depotIndex := range a.Network.Genesis.Depots.All() {
-		blob := blobs[depotIndex%len(blobs)]
+		blob, unsigned := blobs[depotIndex%len(blobs)], envelopes[depotIndex%len(envelopes)]
 		uploads.Go(func() {
-			envelope := client.NewUpdate(a.Network.ID, key, &round, blob, math.MaxFloat32).Envelope
-			if a.sendRequest(ctx, depotIndex, a.buildUpload(depotIndex, key, envelope, blob)) {
+			signed, _ := client.SignUpdate(a.Network.ID, key, unsigned, bytes.NewReader(blob), int64(len(blob))) // It reads memory.
+			if a.sendRequest(ctx, depotIndex, a.buildUpload(depotIndex, key, signed.Envelope, blob)) {
 				a.Activations.record(result.behavior)
 			}
 		})
@@ -161,12 +212,13 @@ func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, r
 }
 
 // fetchOldBlob fills buffer with an update that the previous round included.
-func (a *attacker) fetchOldBlob(ctx context.Context, buffer []byte) bool {
-	if a.previous == nil {
+func (a *attacker) fetchOldBlob(ctx context.Context, name protocol.TaskName, buffer []byte) bool {
+	previous := a.previous[name]
+	if previous == nil {
 		return false
 	}
-	updates := a.previous.ListIncludedUpdates()
-	return len(updates) > 0 && a.reader.GetBlob(ctx, a.previous.Round, &updates[0], buffer) == nil
+	updates := previous.ListIncludedUpdates()
+	return len(updates) > 0 && a.reader.SelectTask(name).GetBlob(ctx, previous.Round, &updates[0], buffer) == nil
 }
 
 func (a *attacker) getTarget(depotIndex int) transport.Target {
@@ -185,21 +237,23 @@ func (a *attacker) sendRequest(ctx context.Context, depotIndex int, request tran
 	return err == nil || isRefused
 }
 
-// checkAttempts compares attempts with the manifest of round.
-func (a *attacker) checkAttempts(ctx context.Context, round uint64, attempts []attempt) error {
+// checkAttempts compares attempts with the manifest of the task with name in round.
+func (a *attacker) checkAttempts(ctx context.Context, name protocol.TaskName, round uint64, attempts []attempt) error {
+	var manifest *protocol.Manifest
 	err := client.RetryWhileUnavailable(ctx, func() (err error) {
-		a.previous, err = a.reader.GetManifest(ctx, round)
+		manifest, err = a.reader.SelectTask(name).GetManifest(ctx, round)
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	a.previous[name] = manifest
 	for _, attempt := range attempts {
 		var actualRule protocol.ExclusionRule
-		if exclusion := a.previous.FindExclusion(attempt.unit); exclusion != nil {
+		if exclusion := manifest.FindExclusion(attempt.unit); exclusion != nil {
 			actualRule = exclusion.Rule
 		}
-		if a.previous.FindUpdate(attempt.unit) != nil && (attempt.isInvalid || actualRule != attempt.expectedRule) {
+		if manifest.FindUpdate(attempt.unit) != nil && (attempt.isInvalid || actualRule != attempt.expectedRule) {
 			a.OnViolation(fmt.Errorf("round %d committed the %s update of unit %s with exclusion rule %q",
 				round, attempt.behavior, attempt.unit, actualRule))
 		}

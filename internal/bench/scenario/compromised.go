@@ -28,8 +28,12 @@ func (l *loadShard) runCompromisedUnits(ctx context.Context, sourceAddresses []n
 	}
 	var activations byzantine.Activations
 	defer func() { l.log.record(Event{Activations: activations.GetCounts()}) }()
+	configs := map[protocol.TaskName]*protocol.Config{}
+	for _, name := range l.listTaskNames() {
+		configs[name] = l.buildTaskConfig(name)
+	}
 	return byzantine.RunUnits(ctx, byzantine.UnitConfig{
-		Network: l.network, Config: l.buildConfig(), Keys: l.listCompromisedKeys(), Behaviors: l.Compromised.Behaviors,
+		Network: l.network, Configs: configs, Keys: l.listCompromisedKeys(), Behaviors: l.Compromised.Behaviors,
 		Stack: transport.Stack{Dial: l.Runtime.newDialer(cmp.Or(sourceAddresses...))}, Activations: &activations,
 		OnViolation: func(err error) { l.log.recordViolation("%v", err) },
 	})

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -76,7 +77,7 @@ func (h *History) CommitUpdate(envelope protocol.SignedEnvelope, blob []byte) (e
 	h.Modify(func(ledger *testchain.Ledger) {
 		snapshot := ledger.Chain.GetSnapshot()
 		var squaredNorms []uint64
-		if squaredNorms, err = update.ComputeSquaredNorms(&snapshot.Config.Schema, blob); err != nil {
+		if squaredNorms, err = update.ComputeSquaredNorms(&snapshot.SelectTask(envelope.Envelope.Task).Config.Schema, blob); err != nil {
 			return
 		}
 		entry := ledger.CertifyEnvelope(envelope, squaredNorms, testchain.FirstQuorum)
@@ -92,20 +93,48 @@ func (h *History) CommitUpdate(envelope protocol.SignedEnvelope, blob []byte) (e
 func (h *History) FinishRounds(count int) {
 	h.Modify(func(ledger *testchain.Ledger) {
 		for range count {
-			snapshot := ledger.AppendCutoff().Snapshot
-			if snapshot.Manifest == nil {
-				continue
+			ledger.AppendCutoff()
+			var certificates []protocol.Entry
+			for _, task := range ledger.ListTasks(protocol.PhaseAggregating) {
+				snapshot := task.GetView()
+				manifest, schema := snapshot.Manifest, &snapshot.Config.Schema
+				sum, updates := aggregate.NewSum(schema), manifest.ListIncludedUpdates()
+				for _, included := range updates {
+					slice := schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, included.Unit)
+					requireSuccess(sum.AddBlobs(slice, h.content[included.Blob]))
+				}
+				base := h.getFiles(snapshot.State.Round.BaseModel)
+				h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, manifest.Round, base, sum, updates)))
+				certificates = append(certificates, task.CertifyModel(h.files.Hashes))
 			}
-			sum, updates := aggregate.NewSum(&snapshot.Config.Schema), snapshot.Manifest.ListIncludedUpdates()
-			for _, included := range updates {
-				requireSuccess(sum.AddBlobs(snapshot.Config.Schema.SelectSlice(snapshot.Manifest.Round, snapshot.Manifest.BaseModel.Model, included.Unit), h.content[included.Blob]))
-			}
-			h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, h.files, sum, updates)))
-			ledger.AppendNext(ledger.CertifyModel(h.files.Hashes))
-			if base := ledger.Chain.GetSnapshot().State.Round.BaseModel; base != h.files.Hashes { // Training has returned.
-				h.files = &aggregate.Files{Hashes: base, Model: h.content[base.Model], Quantized: h.content[base.Quantized], Optimizer: h.content[base.Optimizer]}
+			if len(certificates) > 0 {
+				h.files = h.getFiles(ledger.AppendNext(certificates...).Snapshot.State.Round.BaseModel)
 			}
 		}
+	})
+}
+
+func (h *History) getFiles(model protocol.ModelHashes) *aggregate.Files {
+	return &aggregate.Files{
+		Hashes: model, Model: h.content[model.Model], Quantized: h.content[model.Quantized], Optimizer: h.content[model.Optimizer],
+	}
+}
+
+// AddTask commits the task with name, whose model is that of the genesis with initialWeight in its first element.
+// change, unless nil, modifies an action with the configuration of the genesis.
+func (h *History) AddTask(name protocol.TaskName, initialWeight float32, change func(*protocol.AddTask)) {
+	h.Modify(func(ledger *testchain.Ledger) {
+		genesis := &h.Network.Genesis
+		action := protocol.AddTask{Config: genesis.Config}
+		if change != nil {
+			change(&action)
+		}
+		model := testutil.RequireValue(tensor.Parse(h.content[genesis.Model.Model])).Clone()
+		model.Tensors[0].Floats[0], model.FrozenBase = initialWeight, protocol.Hash{}
+		defaultFiles := h.files
+		h.installFiles(testutil.RequireValue(aggregate.NewInitialFiles(&action.Config.Schema, model.Encode())))
+		action.Model, h.files = h.files.Hashes, defaultFiles
+		ledger.AppendNext(ledger.SignAddTask(name, action))
 	})
 }
 

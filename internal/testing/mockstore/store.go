@@ -145,7 +145,7 @@ func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	transport.ProtectConnection(request, authorization.Envelope.Envelope.Unit)
-	blob, err := s.receiveSegments(writer, request, &authorization.Envelope.Envelope, snapshot.Config.Schema.GetBlobSize())
+	blob, err := s.receiveSegments(writer, request, &authorization.Envelope.Envelope, snapshot.SelectTask(authorization.Envelope.Envelope.Task).Config.Schema.GetBlobSize())
 	if err == nil {
 		err = history.CommitUpdate(authorization.Envelope, blob)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 var (
@@ -42,6 +43,8 @@ type DaemonReport struct {
 	StartCount int
 	// ReceiptRounds holds the round of each receipt that the daemon's client verified.
 	ReceiptRounds []uint64
+	// ReceiptTasks holds the task of each of them.
+	ReceiptTasks []protocol.TaskName
 	// LostCopyRounds holds each round before which Options.DaemonLinkMbits has deleted the daemon's copy.
 	LostCopyRounds []uint64
 	// InvalidResponseCount counts the responses that failed its verification.
@@ -98,6 +101,7 @@ func (s *system) runDaemon(ctx context.Context, daemonIndex, unitIndex int, obse
 		observe(event)
 		if event.Kind == client.EventReceipt {
 			report.ReceiptRounds = append(report.ReceiptRounds, event.Round)
+			report.ReceiptTasks = append(report.ReceiptTasks, event.Receipt.Certificate.Envelope.Envelope.Task)
 		} else if event.Kind == client.EventHead && s.options.DaemonLinkMbits > 0 {
 			state, unitKey := &event.Head.Last.State, key.GetPublicKey()
 			nextRound := state.Round.Number + 1

@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/testing/wholesystem"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 var (
@@ -43,6 +44,23 @@ func TestUnitDaemonsSaveUpdatesBesideFaults(t *testing.T) {
 	// About 40 updates are due, of which the faults cost a few.
 	if receiptCount < 20 || restartCount == 0 {
 		t.Fatalf("the daemons have %d receipts and %d restarts, expected at least 20 and 1", receiptCount, restartCount)
+	}
+}
+
+func TestUnitDaemonsAndCompromisedUnitsFollowTasks(t *testing.T) {
+	result := requireNoViolation(t, testutil.RequireValue(os.ReadFile("testdata/tasks.toml")), hostileOptions)
+	t.Logf("unit daemons: %+v", result.Daemons)
+	receiptCounts := map[protocol.TaskName]int{}
+	for _, daemon := range result.Daemons {
+		for _, name := range daemon.ReceiptTasks {
+			receiptCounts[name]++
+		}
+	}
+	// About 18 updates are due in each task.
+	for _, name := range []protocol.TaskName{protocol.DefaultTask, "a", "b"} {
+		if receiptCounts[name] < 5 {
+			t.Errorf("the daemons have %d receipts for task %s, expected at least 5", receiptCounts[name], name)
+		}
 	}
 }
 
