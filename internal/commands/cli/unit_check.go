@@ -127,7 +127,7 @@ func (c *unitChecker) checkKey(context.Context) (detail string, err error) {
 
 func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
 	result, err := c.client.Client.SyncAll(ctx)
-	if err == nil {
+	if err == nil && c.client.GetName() == protocol.DefaultTask { // checkTask loads any other.
 		_, err = c.client.LoadView(ctx, result.View)
 	}
 	if err != nil {
@@ -144,7 +144,7 @@ func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
 }
 
 func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
-	view := c.client.GetView()
+	view := c.client.Client.GetView()
 	enrolled, err := c.client.FindUnit(ctx, view.GetState().Units, c.key)
 	if protocol.GetErrorCode(err) == protocol.CodeUnknownUnit {
 		record, err := client.GetTypedObject[protocol.Governance](ctx, c.client.Client, view.GetState().Governance)
@@ -155,8 +155,8 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, 1+c.client.GetCommittee().GetSwapWaitingRounds()), nil
 		}
 	}
-	name, isSampled, sampleErr := view.Head.Last.State.FindSampledTask(c.key, c.client.NewObjectSource(ctx))
-	detail := fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetNetworkRound().Number, isSampled)
+	name, isSampled, sampleErr := view.GetState().FindSampledTask(c.key, c.client.NewObjectSource(ctx))
+	detail := fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetRound().Number, isSampled)
 	if isSampled && view.GetState().HasTasks() {
 		detail += ", for task " + name.String()
 	}
@@ -166,7 +166,11 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 // checkTask selects the settings with which the unit runs a task other than "default".
 func (c *unitChecker) checkTask(ctx context.Context) (string, error) {
 	name, configuredNames := c.client.GetName(), c.settings.ListTaskNames()
-	directory, err := c.client.ListTasks(ctx, c.client.GetView())
+	view, err := c.client.LoadView(ctx, c.client.Client.GetView())
+	if err != nil {
+		return "", err
+	}
+	directory, err := c.client.ListTasks(ctx, view)
 	if err != nil {
 		return "", err
 	}
@@ -175,7 +179,7 @@ func (c *unitChecker) checkTask(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("the configuration has no section [tasks.%s], so the unit does not run %s", provider, name)
 	}
 	c.settings, c.isExperiment = c.settings.SelectTask(provider), provider != name
-	index, _ := directory.FindTask(name) // checkConnectivity has found it.
+	index, _ := directory.FindTask(name) // LoadView has found it.
 	isEligible, err := directory.Tasks[index].IsEligible(c.key, c.client.NewObjectSource(ctx))
 	return fmt.Sprintf("%s; this unit is eligible: %t; trainer and data of %s", directory.Tasks[index].Status, isEligible,
 		provider), err

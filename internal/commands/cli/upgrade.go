@@ -160,6 +160,10 @@ func (l *governedLedger) printReadiness(writer io.Writer, readiness *readinessOu
 	seenCount, activeCount := readyCount+uint64(readiness.NotReadyCount), uint64(len(l.state.Next.Units.Active))
 	printLine(writer, "%d of %d recently seen units are ready (%d%%); %d %s, and %d were not seen in the last %d rounds",
 		readyCount, seenCount, 100*readyCount/max(seenCount, 1), readiness.NotReadyCount, consequence, activeCount-min(seenCount, activeCount), httpapi.RecentRoundCount)
+	if task := readiness.addedTask; task != nil && len(task.Units) > 0 { // At best, the ready units are the listed ones.
+		activeCount = uint64(len(task.Units))
+		readyCount = min(readyCount, activeCount)
+	}
 	if sampledCount := readyCount * min(uint64(parameters.SampleSize), activeCount) / max(activeCount, 1); sampledCount < uint64(parameters.MinUpdates) {
 		printLine(writer, "warning: a sample would hold about %s, but min_updates is %d, so rounds would be void", formatCount(sampledCount, "ready unit"), parameters.MinUpdates)
 	}

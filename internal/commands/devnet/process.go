@@ -46,7 +46,8 @@ func (c systemChild) Signal(signal os.Signal) error { return c.Process.Signal(si
 // Process is a child process. Its methods are safe for concurrent use.
 type Process struct {
 	// Name is ProcessSpec.Name.
-	Name      string
+	Name string
+	// arguments restart the process in a shell.
 	arguments []string
 	child     Child
 	logPath   string
@@ -76,8 +77,12 @@ type Supervisor struct {
 // Start starts a process.
 func (s *Supervisor) Start(spec ProcessSpec) (*Process, error) {
 	pathPrefix := filepath.Join(s.Directory, spec.Name)
+	arguments := spec.Arguments
+	if len(spec.Environment) > 0 {
+		arguments = slices.Concat([]string{"env"}, spec.Environment, arguments)
+	}
 	process := &Process{
-		Name: spec.Name, arguments: spec.Arguments, logPath: pathPrefix + ".log", exited: make(chan struct{}),
+		Name: spec.Name, arguments: arguments, logPath: pathPrefix + ".log", exited: make(chan struct{}),
 	}
 	if s.StartChild != nil {
 		if err := s.addProcess(process, func() (Child, error) { return s.StartChild(spec) }); err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -42,11 +43,34 @@ func TestExternalRollingUpgrade(t *testing.T) {
 	u.runOldCommand("audit")
 	u.runCommand("proposal show old-proposal.json")
 	u.activateWithOutdatedUnit()
+	u.addTasks()
 	u.checkOldFiles()
 	u.requireBothAudits(1, u.finishRound())
 	if lines := u.searchLogs(`level=ERROR.*role=(store|validator)|misbehaved|panic|damage`); len(lines) > 0 {
 		t.Errorf("honest daemons with intact disks logged %q", lines)
 	}
+}
+
+// addTasks lets the units of the old release's files run a configured task and an experiment.
+func (u *upgradeTest) addTasks() {
+	u.applyProposal("parameters --sample-size 20 --min-updates 3") // Only the early simulator still runs.
+	keptModel := testutil.RequireValue(os.ReadFile(lateUnitModelPath))
+	editConfig(u.t, config.NewUnit(), lateUnit+".toml", lateUnit+".toml", func(settings *config.Unit) {
+		settings.Tasks = map[string]config.UnitTask{"second": {TrainerDirectory: "."}}
+	})
+	u.restartUnit(lateUnit, executable)
+	keys := []string{"key", u.runCommand("unit init --directory unit-0"), u.runCommand("unit init --directory unit-1")}
+	testutil.RequireNoError(u.t, os.WriteFile("second.csv", []byte(strings.Join(keys, "\n")), 0o600))
+	u.applyProposal("add-task second --from-task default --round 2 --units second.csv --sample-size 2 --min-updates 1")
+	u.waitForLog(earlyUnit, `msg="update saved" role=unit task=second`)
+	u.waitForLog(lateUnit, `msg="update saved" role=unit task=second`)
+	u.finishRound()
+	u.waitForStores()
+	u.runCommand("audit --task second")
+	runProgram(u.t, "python3", "-m", "fedledger_audit", "--genesis", "genesis.json", "--task", "second")
+	taskModel := testutil.RequireValue(os.ReadFile("unit-1/unit-data/model-second.safetensors"))
+	requireEqual(u.t, "the task has the model of default", false, bytes.Equal(keptModel, taskModel))
+	requireEqual(u.t, "default keeps its model", true, bytes.Equal(keptModel, testutil.RequireValue(os.ReadFile(lateUnitModelPath))))
 }
 
 // activateWithOutdatedUnit leaves the late unit on the old release until after the activation.
