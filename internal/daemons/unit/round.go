@@ -67,12 +67,12 @@ func (d *Daemon) contributeIfSampled(ctx context.Context, view *client.View) {
 	var sampled *task
 	var taskView *client.View
 	err := client.RetryWhileUnavailable(untilDeadline, func() (err error) {
-		if name, isSampled, err = d.client.FindSampledTask(untilDeadline, view); isSampled && name != protocol.DefaultTask {
-			err = d.updateRunningTasks(untilDeadline, view)
+		if name, isSampled, err = d.client.FindSampledTask(ctx, view); isSampled && name != protocol.DefaultTask {
+			err = d.updateRunningTasks(ctx, view)
 		}
 		if sampled = findTask(d.runningTasks, name); err == nil && isSampled && sampled != nil {
 			sampled.dueRound = 0
-			taskView, err = sampled.client.LoadView(untilDeadline, view)
+			taskView, err = sampled.client.LoadView(ctx, view)
 		}
 		return err
 	})
