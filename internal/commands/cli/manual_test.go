@@ -89,6 +89,7 @@ func TestManualCommandsAndFlagsExist(t *testing.T) {
 			}
 			command.InitDefaultHelpFlag()
 			for _, word := range rest {
+				word, _, _ = strings.Cut(word, "=")
 				if name, isFlag := strings.CutPrefix(word, "--"); isFlag && command.Flag(name) == nil {
 					t.Errorf("%s: %q has no flag %s", path, command.CommandPath(), word)
 				}
