@@ -71,10 +71,11 @@ func planSteps(ctx context.Context, summaries *summaryLog, selected []*protocol.
 
 // Approximate encoded sizes in bytes, for the download estimate.
 const (
-	// estimatedBlockSize is a header and a commit certificate.
-	estimatedBlockSize = 540
-	// estimatedCertificateSize is an availability certificate.
-	estimatedCertificateSize = 520
+	// estimatedBlockSize is a header and a commit certificate, without signatures.
+	estimatedBlockSize = 210
+	// estimatedCertificateSize is an availability certificate without attestations.
+	estimatedCertificateSize = 190
+	encodedSignatureSize     = 66
 	// estimatedRecordSize and estimatedKeySize are an update and a sampled unit in a manifest.
 	estimatedRecordSize = 82
 	estimatedKeySize    = 34
@@ -82,9 +83,10 @@ const (
 
 func (a *auditor) estimatePlan(ctx context.Context, steps []step) (Plan, error) {
 	var plan Plan
+	blockSize := estimatedBlockSize + encodedSignatureSize*uint64(a.source.client.GetCommittee().GetQuorum())
 	var modelHash, baseHash protocol.Hash
 	for _, step := range steps {
-		plan.DownloadBytes += (step.lastHeight - step.openHeight) * estimatedBlockSize
+		plan.DownloadBytes += (step.lastHeight - step.openHeight) * blockSize
 		summary := step.summary
 		if summary == nil {
 			continue
@@ -94,7 +96,8 @@ func (a *auditor) estimatePlan(ctx context.Context, steps []step) (Plan, error) 
 			return Plan{}, location{summary.Round, summary.OpenHeight}.wrapFetchError(fmt.Sprint("config ", summary.Config), err)
 		}
 		manifestSize := uint64(summary.CommittedCount)*estimatedRecordSize + uint64(summary.SampledCount)*estimatedKeySize
-		plan.DownloadBytes += uint64(summary.CommittedCount) * estimatedCertificateSize
+		certificateSize := estimatedCertificateSize + encodedSignatureSize*uint64(config.Parameters.WriteQuorum)
+		plan.DownloadBytes += uint64(summary.CommittedCount) * certificateSize
 		if !step.isSelected { // The chain is restored, with the manifests of the replay window.
 			plan.DownloadBytes += min(summary.Index, uint64(config.Parameters.ReplayWindow)) * manifestSize
 			continue

@@ -76,8 +76,8 @@ const (
 	maxUnconfirmedRequests = 2
 	// maxEpoch limits the transitions that one source can make a client fetch.
 	maxEpoch = 4096
-	// maxRosterSize and maxConfigSize limit those ledger objects.
-	maxRosterSize = 64 << 10
+	// maxRosterSize and maxConfigSize limit those ledger objects. The largest roster has 110 KB.
+	maxRosterSize = 128 << 10
 	maxConfigSize = 1 << 20
 	// maxUnverifiedObjectSize limits the memory that an endless response to GetObject occupies.
 	// A larger object, a registry of over 300,000 units, is fetched twice: first for its size.

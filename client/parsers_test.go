@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,5 +89,17 @@ func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {
 	second := sources.listForUpload(1, protocol.PublicKey{})
 	if last := second[len(second)-1]; countGroups(first) != testcommittee.DepotCount || last.depotIndex != 0 || last == first[0] {
 		t.Fatalf("order is %v and then %v, expected the sibling of the failed store last", first, second)
+	}
+}
+
+func TestLargestRosterFitsItsLimit(t *testing.T) {
+	name, address := strings.Repeat("n", protocol.MaxNameSize), strings.Repeat("a", protocol.MaxAddressSize)
+	stores := slices.Repeat([]protocol.Store{{Name: name, Address: address}}, protocol.MaxStoresPerDepot)
+	var roster protocol.Roster
+	for depotIndex := range roster {
+		roster[depotIndex] = protocol.Depot{Name: name, Endpoints: protocol.Endpoints{ValidatorAddress: address, Stores: stores}}
+	}
+	if size := len(protocol.Encode(&roster)); size > maxRosterSize {
+		t.Errorf("roster has %d bytes, expected at most %d", size, maxRosterSize)
 	}
 }

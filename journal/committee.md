@@ -12,11 +12,9 @@ The price is that a vacant slot holds the zero key, whose signatures anyone can 
 `FindDepot`, `ListKeys` and the merging of checkpoints therefore exclude it, and loops use `Roster.All`. Holder sets in peer
 paths are varints, which equal the former bytes up to seven depots.
 
-Other counts still need the following:
+[depot-counts.md](depot-counts.md) has the other counts. A committee that changes while the network runs still needs the following:
 
-- The uses of `DefaultDepotCount` and `DefaultCommittee`: roster validation, `preferred_depots`, `genesis create`, the
-  devnet and the harness.
-- `MaxHolderSetCount`, which is 35, and `notice.MaxAttesterCount`, which is 7.
+- `Roster.Validate`, the Python auditor and the history checker assume that the depots occupy the first slots, and a
+  restored snapshot must have the committee of the genesis.
 - A store fixes its number of feeds at its start.
 - `Client.GetConfig` checks the `write_quorum` of a past config against the current committee.
-- The tuning of transfers, which was measured only for f = 2, and comments that count depots in words.

@@ -153,3 +153,29 @@ func TestGenesisMergeWritesAFileWithoutALargeUnitList(t *testing.T) {
 		requireOutput(t, exitFailure, "omits the unit list", commandLine)
 	}
 }
+
+func TestGenesisTakesFourToSixteenDepots(t *testing.T) {
+	t.Chdir(t.TempDir())
+	units := "key,name\n" + protocol.GeneratePrivateKey().GetPublicKey().String() + ",Main St\n"
+	testutil.RequireNoError(t, os.WriteFile("units.csv", []byte(units), 0o600))
+	create := "genesis create --name transit --units units.csv --min-updates 1"
+	expectedTexts := map[int]string{
+		4:  "4 depots, of which 1 may be faulty: 3 sign a block or a proposal, 3 store an update, 2 sign a model",
+		6:  "6 depots, of which 1 may be faulty: 5 sign a block or a proposal, 3 store an update, 2 sign a model",
+		16: "16 depots, of which 5 may be faulty: 11 sign a block or a proposal, 11 store an update, 6 sign a model",
+	}
+	for count := 1; count <= 17; count++ {
+		operatorKey := requireOutput(t, exitSuccess, "", fmt.Sprintf("key generate operator-%d.key", count))
+		requireOutput(t, exitSuccess, "", fmt.Sprintf(
+			"depot init --name d%[1]d --host d%[1]d.invalid --directory d%[1]d --operator-key %s", count, operatorKey))
+		create += fmt.Sprintf(" d%d/depot.json", count)
+		if count < 4 || count > 16 {
+			requireOutput(t, exitUsage, "between 4 and 16", create)
+		} else if expectedText := expectedTexts[count]; expectedText != "" {
+			path := t.TempDir() + "/genesis.json"
+			requireOutput(t, exitUsage, "write_quorum is 12", create+" --write-quorum 12")
+			requireOutput(t, exitSuccess, expectedText, create+" --output "+path)
+			requireOutput(t, exitSuccess, expectedText, "genesis show "+path)
+		}
+	}
+}

@@ -47,7 +47,7 @@ const (
 	// idle, becomes anonymous again.
 	protectionLifetime = 2 * time.Minute
 	// connectionSharesPerPeerKey divides the connection limit into the share that one peer
-	// key protects from eviction: the seven depots together hold less than half.
+	// key protects from eviction: the faulty depots together hold less than a third.
 	connectionSharesPerPeerKey = 16
 	// addressBucketCount is the number of queues into which source addresses are hashed.
 	addressBucketCount = 256

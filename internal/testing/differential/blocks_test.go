@@ -96,6 +96,9 @@ func (m *blockMutator) addTrial(block protocol.Block) {
 // drawEndpointsChange returns a change of depot 0 or 1, or its replacement, with the base that its author has seen.
 func (m *blockMutator) drawEndpointsChange() protocol.Entry {
 	snapshot, depotIndex := m.Chain.GetSnapshot(), m.random.IntN(2)
+	if m.CountDepots() != protocol.DefaultDepotCount {
+		depotIndex *= m.CountDepots() - 1 // The last depot changes the length of depot_sequences.
+	}
 	depot := snapshot.Roster[depotIndex]
 	baseEndpoints := protocol.HashValue(&depot.Endpoints)
 	depot.Endpoints.ValidatorAddress = fmt.Sprint("moved.invalid:", 1+m.random.IntN(3))
@@ -187,12 +190,13 @@ func nonNil[T any](pointer *T) any {
 	return pointer
 }
 
-// Most histories reach version 5. Each one runs a second time with tasks.
+// Most histories reach version 5. Each one runs a second time with tasks. The last ones have other depot counts.
 func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 	const stepCount, trialsPerStep = 100, 12
-	for index := range 2 * *mutationSeedCount {
-		seed, hasTasks := index/2, index%2 == 1
-		t.Run(fmt.Sprint(seed, hasTasks), func(t *testing.T) {
+	depotCounts := append(slices.Repeat([]int{protocol.DefaultDepotCount}, 2*int(*mutationSeedCount)), 5, 4, 16, 9)
+	for index, depotCount := range depotCounts {
+		seed, hasTasks := uint64(index/2), index%2 == 1
+		t.Run(fmt.Sprint(seed, hasTasks, depotCount), func(t *testing.T) {
 			t.Parallel()
 			version, config := []uint64{4, 3, 5, 1, 4, 2}[seed%6], testchain.NewConfig(8)
 			config.Schema.Tensors[0].Shape = []uint32{2500}
@@ -200,6 +204,9 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 			if hasTasks {
 				options.Version, options.UnitCount, config.Parameters.SampleSize = protocol.Version5-seed%2, 30, 3
 				config.Parameters.MinUpdates = 1
+			}
+			if depotCount != protocol.DefaultDepotCount {
+				options.Version, options.DepotCount = protocol.Version5, depotCount
 			}
 			m := &blockMutator{History: testhistory.New(options), hasTasks: hasTasks,
 				random: rand.New(rand.NewPCG(seed, 1))}

@@ -20,7 +20,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -79,7 +78,7 @@ func drawAction(history *testhistory.History, random *rand.Rand) protocol.Action
 		}
 		return protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{key}}}
 	case 10:
-		return history.SignDepotReplacement(random.IntN(testcommittee.DepotCount), fmt.Sprint("depot-at-", snapshot.Header.Height)).Proposal.Proposal.Action
+		return history.SignDepotReplacement(random.IntN(history.CountDepots()), fmt.Sprint("depot-at-", snapshot.Header.Height)).Proposal.Proposal.Action
 	case 11:
 		config.Schema.Tensors = slices.Clone(config.Schema.Tensors)
 		config.Schema.Tensors[0].Shape = []uint32{1025 + uint32(snapshot.Header.Height)}
@@ -132,7 +131,7 @@ func appendRandomProposals(history *testhistory.History, random *rand.Rand, acti
 			history.AppendNext(entry)
 		}
 	}
-	for depotIndex := range testcommittee.DepotCount {
+	for depotIndex := range history.CountDepots() {
 		if upgrade := history.Chain.GetSnapshot().Governance.Upgrade; upgrade.Version > 0 && !upgrade.Supporters.Contains(depotIndex) && random.IntN(2) == 0 {
 			history.AppendNext(history.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(depotIndex)}}))
 		}

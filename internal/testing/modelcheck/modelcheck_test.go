@@ -82,10 +82,10 @@ func TestNoHonestKeyVotesTwice(t *testing.T) {
 		validatorCount, changeCount                   int
 		height, lostDiskCount, ledgerReplacementCount uint8
 	}
-	allBounds := []bounds{{7, 1, 3, 1, 0}, {4, 1, 4, 1, 1}, {4, 2, 3, 1, 0}, {4, 1, 3, 2, 0}, {5, 1, 3, 1, 0}, {6, 0, 3, 1, 0}}
+	allBounds := []bounds{{7, 1, 3, 1, 0}, {4, 1, 4, 1, 1}, {4, 2, 3, 1, 0}, {4, 1, 3, 2, 0}, {5, 1, 3, 1, 0}, {6, 1, 3, 1, 0}}
 	if *isLarge {
 		allBounds = append(allBounds, bounds{7, 1, 4, 1, 0}, bounds{4, 2, 4, 1, 0}, bounds{4, 1, 4, 2, 0}, bounds{4, 1, 3, 3, 0},
-			bounds{6, 1, 3, 1, 0}, bounds{10, 0, 3, 1, 0}, bounds{16, 0, 2, 1, 0})
+			bounds{10, 1, 3, 1, 0}, bounds{16, 1, 2, 1, 0})
 	}
 	for _, limit := range allBounds {
 		t.Run(fmt.Sprintf("%+v", limit), func(t *testing.T) {

@@ -182,7 +182,7 @@ func (h *History) appendUpdates(task *testchain.Ledger, round *Round) {
 		path := httpapi.FormatBlobPath(roundNumber, key.GetPublicKey())
 		h.content[path], h.blobTasks[path] = blob, task.Task
 		entries[position] = task.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms,
-			testchain.FirstQuorum<<(position%3))
+			protocol.DepotSet(1<<(2*h.GetMaxFaultyCount()+1)-1)<<(position%(h.GetMaxFaultyCount()+1)))
 		if round.Score != protocol.ScoreAbsent {
 			entries[position] = h.AddScore(entries[position], round.Score)
 		}
@@ -219,7 +219,7 @@ func (h *History) ForgeBlock(height uint64, edit func(*protocol.Block)) {
 		header, vote := &committed.Block.Header, &committed.Certificate.Vote
 		header.Parent = h.Blocks[height-1].Block.Header.ComputeHash()
 		vote.Block = header.ComputeHash()
-		committed.Certificate.Signatures = testchain.SignMessage(h.ValidatorKeys, testchain.FirstQuorum, vote.BuildMessage(h.Network.ID))
+		committed.Certificate.Signatures = testchain.SignMessage(h.ValidatorKeys, h.GetFirstQuorum(), vote.BuildMessage(h.Network.ID))
 		snapshot := *h.Results[height].Snapshot
 		snapshot.Header, snapshot.BlockHash = *header, vote.Block
 		h.Results[height].Snapshot = &snapshot

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -73,5 +74,13 @@ func TestRecentBlocksAreExemptAgainForOneRebuildPerDay(t *testing.T) {
 		if isExempt := budget.GetDelay(test.now) == 0; isExempt != test.isExempt {
 			t.Errorf("blocks requested at %v are exempt: %t, expected %t", test.now, isExempt, test.isExempt)
 		}
+	}
+}
+
+func TestAllowanceCoversTheCheckpointOfTheLargestCommittee(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{DepotCount: protocol.MaxDepotCount}))
+	ledger.AppendNext()
+	if size := len(protocol.Encode(ledger.SignCheckpoint(2))); size > checkpointAllowance {
+		t.Errorf("checkpoint has %d bytes, expected at most %d", size, checkpointAllowance)
 	}
 }

@@ -60,8 +60,8 @@ const (
 	RecentBlockCount = 16384
 	// exemptionRenewalInterval keeps the repetitions of the recent blocks near budgetBytesPerSecond.
 	exemptionRenewalInterval = 24 * time.Hour
-	// checkpointAllowance covers the checkpoint that follows a block in a feed.
-	checkpointAllowance = 512
+	// checkpointAllowance covers the checkpoint that follows a block in a feed, with up to 11 signatures.
+	checkpointAllowance = 1024
 )
 
 // Limits on ending a batch of updates before or after min_block_interval.
