@@ -4,9 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -37,6 +39,20 @@ func TestArchiveOfASecondTaskVerifies(t *testing.T) {
 	testutil.RequireEqual(t, "other tasks", report.OtherTasks, []protocol.TaskName{protocol.DefaultTask, "fraction"})
 	if aggregatedCount == 0 || !slices.Contains(reasons, protocol.ReasonSkipped) {
 		t.Errorf("archive has %d models and the reasons %q, expected a model and a skipped round", aggregatedCount, reasons)
+	}
+}
+
+func TestArchiveOfASecondTaskNeedsItsIntactFrozenBase(t *testing.T) {
+	f := newFixture(t, protocol.Version5)
+	reader := f.openClient(f.getPath("task-archive"), "")
+	state := testutil.RequireValue(reader.SelectTask("second").Sync(t.Context())).View.GetState()
+	name := "task-archive" + httpapi.FormatModelPath(state.Round.BaseModel.FrozenBase)
+	damaged := f.readFile(name)
+	damaged[len(damaged)-1] ^= 1
+	testutil.RequireNoError(t, os.WriteFile(f.getPath(name), damaged, 0o600))
+	_, err := audit.Run(t.Context(), reader, audit.Options{Task: "second", IsArchive: true})
+	if err == nil || !strings.Contains(err.Error(), "does not belong to the frozen base") {
+		t.Errorf("audit gives the error %v, expected one about the frozen base", err)
 	}
 }
 

@@ -3,7 +3,8 @@
 The data directories and the receipt are those after the first rounds. The network then resumes,
 trains with every encoding, releases a model, returns to it, commits every kind of proposal but
 upgrade and time-offset, corrects a rollback, and runs four tasks. It is exported as the archive of
-the default task, and as a continuous archive of the last rounds of the task "second".
+the default task, and as a continuous archive of the last rounds of the task "second", which has a
+frozen base.
 """
 
 import json
@@ -18,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from safetensors.numpy import save_file
+from safetensors.numpy import load_file, save_file
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 TIMEOUT_SECONDS = 120
@@ -56,7 +57,7 @@ class Network:
         self.run_command(f"proposal create {action} --output {file_name}")
         for key_file in key_files:
             self.run_command(f"proposal sign {file_name} --key {key_file}")
-        model_flag = "--model batchnorm.safetensors" if action.startswith("replace-model") else ""
+        model_flag = f"--model {action.split()[1]}" if action.startswith("replace-model") else ""
         self.run_command(f"proposal submit {file_name} {model_flag}")
 
     def generate_key(self, name: str) -> str:
@@ -122,6 +123,19 @@ def write_batchnorm_model(path: Path) -> None:
     save_file(tensors, path)
 
 
+def add_frozen_base(network: Network) -> None:
+    """Adds a tensor that is just large enough for a base. The built-in trainer never reads it."""
+    network.run_command("model get --task second --training --output second.safetensors")
+    tensors = load_file(network.directory / "second.safetensors")
+    tensors["base"] = np.arange(2**18 + 1).astype(np.uint8)
+    save_file(tensors, network.directory / "adapted.safetensors")
+    network.commit_proposal(
+        "replace-model adapted.safetensors --task second --freeze base --l2-bound 1 "
+        "--encoding 1bit/8"
+    )
+    network.wait_for_round(is_aggregated, "second")
+
+
 def copy_data_directories(network: Network, output_directory: Path) -> None:
     receipt = min(network.directory.glob("unit-*/unit-data/receipts/*.json"))
     shutil.copy(receipt, output_directory / "receipt.json")
@@ -183,7 +197,8 @@ def run_tasks(network: Network) -> tuple[int, int]:
     (network.directory / "listed.csv").write_text(
         "\n".join(["key", *(u["key"] for u in units[:4])])
     )
-    small_sample = "--from-task second --sample-size 1 --min-updates 1"
+    source_round = max(r["round"] for r in network.list_rounds("second") if is_aggregated(r))
+    small_sample = f"--from-task second --round {source_round} --sample-size 1 --min-updates 1"
     network.commit_proposal("resume-task second")
     network.commit_proposal(f"add-task listed {small_sample} --units listed.csv --round-interval 2")
     network.commit_proposal(f"add-task fraction {small_sample} --fraction 0.9")
@@ -198,6 +213,7 @@ def run_tasks(network: Network) -> tuple[int, int]:
 def commit_proposals(network: Network) -> None:
     network.wait_for_round(has_bound_exclusion)
     expire_first_round(network)
+    add_frozen_base(network)
     network.commit_proposal("pause-task second")
     write_batchnorm_model(network.directory / "batchnorm.safetensors")
     network.commit_proposal(
