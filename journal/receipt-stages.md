@@ -35,8 +35,14 @@ with its store, the three phases took 75 to 100 ms in a burst and 40 ms after it
 | A full batch is due at once, and the surplus of large blocks counts toward later batches | Median 279 to 202 ms without a fault, and 271 to 202 beside two known hostile depots | About 30 instead of 8 blocks in such a burst; at most one more per 32 updates |
 | Submissions every 15 instead of 50 ms | Median 214 to 199 ms | More messages in a burst |
 | A holder whose average lag exceeds an honest one's by 75 ms is avoided | Two holders that attest 225 ms late get 7% instead of all of the updates, at ten a second. In the bursts after the first, the median is 399 and 388 instead of 437 and 447 ms. | Five links then carry all replicas |
-| A checkpoint is signed after the ledger write, without waiting for the vote log | Beside an fsync of 0.5 s, 1.63 instead of 2.00 s for the median block of the validator's test | |
+| A checkpoint is signed after the ledger write, without waiting for votes at the next height | Beside an fsync of 0.5 s, 1.63 instead of 2.00 s for the median block of the validator's test | |
 | Before a slow block, a batch continues while updates arrive | Beside that fsync, a burst takes one block instead of two | |
+
+The first form of that checkpoint rule was unsafe. A validator's own commit vote can complete its certificate before the
+vote log has that vote. Three such validators and two hostile ones could complete a checkpoint; after losing power and
+`ledger/`, the three could time out in the same view, and another block could commit. The signature now also waits for
+the validator's votes up to its height. The slow validator's test still gives 1.63 s, because that vote is confirmed
+during the ledger write.
 
 A fixed "32 updates end a batch" would have left the last updates of a burst waiting 150 ms, and those set the round
 time. The surplus comes from committed blocks, so all validators agree on it. No message changed. A leader of 0.4.0

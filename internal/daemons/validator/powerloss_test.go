@@ -72,6 +72,27 @@ func (c *sendChecker) checkMessage(message *engine.Message) {
 	if size := c.node.validator.db.GetSize(); height >= size {
 		c.t.Errorf("%s sent a message of kind %d that needs block %d, but has %d durable blocks",
 			c.node.address, message.GetKind(), height, size)
+	} else if message.Checkpoint != nil {
+		c.checkCertificateVote(message.Checkpoint.Checkpoint.Size - 1)
+	}
+}
+
+// checkCertificateVote checks that the loss of the ledger would not undo the commit certificate of height.
+func (c *sendChecker) checkCertificateVote(height uint64) {
+	data, err := c.node.validator.db.GetEncodedBlock(height)
+	if err != nil {
+		return // The ledger starts at a later snapshot.
+	}
+	certificate := testutil.RequireValue(protocol.Decode[protocol.CommittedBlock](data)).Certificate
+	keys := c.node.validator.db.GetValidatorHistory().GetSigners(height).Keys
+	depotIndex, isMember := keys.FindDepot(c.node.config.Key.GetPublicKey())
+	if !isMember || !certificate.Signatures.Signers.Contains(depotIndex) || c.sentVotes[certificate.Vote] {
+		return
+	}
+	// Without a complete signing record, the recovery keeps the key from contradicting the vote.
+	if isDurable, isComplete := c.findDurableVote(certificate.Vote); isComplete && !isDurable {
+		c.t.Errorf("%s signed a checkpoint that needs the vote %+v, which a power loss would drop",
+			c.node.address, certificate.Vote)
 	}
 }
 
@@ -84,6 +105,13 @@ func (c *sendChecker) checkNewVote(vote protocol.Vote) {
 		}
 	}
 	c.sentVotes[vote] = true
+	if isDurable, _ := c.findDurableVote(vote); !isDurable {
+		c.t.Errorf("%s sent the vote %+v, which a power loss would drop", c.node.address, vote)
+	}
+}
+
+// findDurableVote reports whether the vote log after a power loss covers vote, and has a complete signing record.
+func (c *sendChecker) findDurableVote(vote protocol.Vote) (isDurable, isComplete bool) {
 	log := testutil.RequireValue(votelog.Open(crashfs.Crash(c.fs), "/data/"+voteLogFileName,
 		c.node.config.Key.GetPublicKey(), slog.New(slog.DiscardHandler)))
 	defer log.Close()
@@ -92,9 +120,7 @@ func (c *sendChecker) checkNewVote(vote protocol.Vote) {
 		signed := testutil.RequireValue(protocol.Decode[consensus.Message](data)).GetSignedVote()
 		return signed != nil && signed.Vote == vote
 	})
-	if !isStored && vote.Height > content.SigningRecord.AbstainThrough {
-		c.t.Errorf("%s sent the vote %+v, which a power loss would drop", c.node.address, vote)
-	}
+	return isStored || vote.Height <= content.SigningRecord.AbstainThrough, content.SigningRecord.IsComplete
 }
 
 // startCheckedNode starts a node on checker.fs, with fsyncs of a random duration up to maxLatency.

@@ -37,7 +37,15 @@ func (s *checkpointState) getLatestSize() uint64 {
 // GetCheckpoint returns the largest checkpoint with a quorum of signatures, or nil.
 func (e *Engine) GetCheckpoint() *protocol.SignedCheckpoint { return e.checkpoints.latest }
 
-func (e *Engine) getDurableSize() uint64 { return e.storedHeight + 1 }
+// getDurableSize returns the log size up to which checkpoints are signed. It excludes a stored block while a vote at
+// its height is unreleased: the commit certificate may need that vote, and the loss of power and of the ledger would
+// undo it. Votes at later heights cause no wait.
+func (e *Engine) getDurableSize() uint64 {
+	if len(e.unreleasedVoteHeights) > 0 {
+		return min(e.storedHeight+1, e.unreleasedVoteHeights[0])
+	}
+	return e.storedHeight + 1
+}
 
 func (e *Engine) getCheckpointSigners(size uint64) *protocol.DepotKeys {
 	return &e.config.Storage.GetValidatorHistory().GetSigners(size - 1).Keys

@@ -72,13 +72,16 @@ type Engine struct {
 	durableHeight uint64
 	// storedHeight is that of the last block which is durable in Storage, and at least durableHeight.
 	storedHeight uint64
-	peers        peerTable
-	pool         pool
-	forwarding   forwarding
-	latency      latencyWindow
-	sync         syncState
-	restart      restartState
-	checkpoints  checkpointState
+	// unreleasedVoteHeights holds, for each unreleased Ready with hasVote, the lowest height of its votes.
+	unreleasedVoteHeights []uint64
+
+	peers       peerTable
+	pool        pool
+	forwarding  forwarding
+	latency     latencyWindow
+	sync        syncState
+	restart     restartState
+	checkpoints checkpointState
 	// surplusCount is the number of updates by which the blocks of the round have exceeded full batches.
 	surplusCount int
 	// missedViewCounts holds the number of failed views of each leader since its last block.
@@ -209,7 +212,7 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 }
 
 // MarkStored tells the engine that commits are durable in Storage. The caller then runs a Step, which signs their
-// checkpoints. Such a signature is no vote, so it does not wait for the vote log.
+// checkpoints up to getDurableSize.
 func (e *Engine) MarkStored(commits []Commit) {
 	for _, commit := range commits {
 		e.storedHeight = commit.Result.Snapshot.Header.Height
@@ -217,7 +220,12 @@ func (e *Engine) MarkStored(commits []Commit) {
 }
 
 // MarkDurable tells the engine that a WriteQueue has released ready, whose blocks it then serves.
-func (e *Engine) MarkDurable(ready *Ready) { e.durableHeight = ready.Status.Height }
+func (e *Engine) MarkDurable(ready *Ready) {
+	e.durableHeight = ready.Status.Height
+	if ready.hasVote {
+		e.unreleasedVoteHeights = e.unreleasedVoteHeights[1:]
+	}
+}
 
 // runConsensus ticks the instance, and those of the next heights while they commit.
 func (e *Engine) runConsensus() {
@@ -249,6 +257,9 @@ func (e *Engine) collectOutput() {
 	for _, record := range output.Records {
 		e.ready.Records = append(e.ready.Records, protocol.Encode(record))
 		e.restart.hasUnwrittenVote = e.restart.hasUnwrittenVote || record.GetSignedVote() != nil
+	}
+	if e.restart.hasUnwrittenVote && !e.ready.hasVote {
+		e.ready.hasVote, e.unreleasedVoteHeights = true, append(e.unreleasedVoteHeights, e.getHeight()+1)
 	}
 	for _, send := range output.Sends {
 		recipients := make([]protocol.PublicKey, 0, send.To.Len())

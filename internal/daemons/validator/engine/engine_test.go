@@ -48,14 +48,7 @@ func newTestEngine(t testing.TB, record SigningRecord) *testEngine {
 
 func (e *testEngine) deliverMessage(depotIndex int, message *Message) *Ready {
 	e.Receive(e.now, e.ledger.ValidatorKeys[depotIndex].GetPublicKey(), message)
-	ready, err := e.Step(e.now)
-	testutil.RequireNoError(e.t, err)
-	batch := e.db.NewBatch()
-	for _, commit := range ready.Commits {
-		batch.AppendBlock(commit.Result, commit.Certificate)
-	}
-	testutil.RequireNoError(e.t, batch.Commit())
-	e.MarkStored(ready.Commits)
+	ready := e.runLedgerWrite()
 	e.MarkDurable(ready)
 	return ready
 }

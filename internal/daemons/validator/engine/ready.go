@@ -53,6 +53,8 @@ type Ready struct {
 	// SigningRecord, unless nil, and Records form a VoteChange.
 	SigningRecord *SigningRecord
 	Records       [][]byte
+	// hasVote is true if the step has signed a proposal or a vote.
+	hasVote bool
 
 	Sends []Send
 	// Peers replaces the list of peers unless it is nil.
