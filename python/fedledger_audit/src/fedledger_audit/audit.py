@@ -164,7 +164,7 @@ class Auditor:
     def _replay_round(self, summary: Summary) -> dict[int, RoundResult]:
         """Applies the block that opens the round, unless it is the last applied, and the rest."""
         if summary.index == 0:  # That of an added task has the blocks of the round that added it.
-            if self.options.task:
+            if self.options.task and summary.reason == "skipped":
                 self._restore_chain(summary.open_height)
             else:
                 self._apply_blocks(1)
