@@ -19,7 +19,8 @@ func (v *View) GetReleasedModel() protocol.RoundModel {
 // GetTrainingModel returns the base model of the current round, with the number of the round
 // before it. FindModelRound returns the number to show to users.
 func (v *View) GetTrainingModel() protocol.RoundModel {
-	return protocol.RoundModel{Round: max(v.GetRound().Number, 1) - 1, Model: v.GetRound().BaseModel, Config: v.GetState().Config}
+	round := v.getModelRound()
+	return protocol.RoundModel{Round: max(round.Number, 1) - 1, Model: round.BaseModel, Config: v.GetState().Config}
 }
 
 // SelectTrainingFile is GetTrainingFile with the dithered copy of unit, if the base model has one.

@@ -123,3 +123,13 @@ func TestExplanationFindsTheTaskOfAUnit(t *testing.T) {
 		testutil.RequireEqual(t, "status", explanation.Status, client.StatusCounted)
 	}
 }
+
+func TestClientViewNamesTheRoundOfAnOverdueDefaultTask(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
+	ledger.AppendNext()
+	ledger.Append(ledger.AppendAwaitedRound())
+	view := &client.View{Head: *ledger.GetHead(uint64(len(ledger.Blocks)))}
+	testutil.RequireEqual(t, "round of the network", view.GetRound().Number, 4)
+	testutil.RequireEqual(t, "round of the training file", view.GetTrainingFile().Round, 2)
+	testutil.RequireEqual(t, "round of the training model", view.GetTrainingModel().Round, 1)
+}

@@ -42,6 +42,12 @@ func (v *View) GetRound() *protocol.Round { return &v.GetState().Round }
 // GetNetworkRound returns the current round of the network. That of a task is earlier while it is overdue.
 func (v *View) GetNetworkRound() *protocol.Round { return &v.Head.Last.State.Round }
 
+// getModelRound returns the round that starts from the base model of v. While the task "default" is overdue, that
+// precedes GetRound in a view of the Client.
+func (v *View) getModelRound() protocol.Round {
+	return cmp.Or(v.GetState().DefaultRound, v.GetState().Round)
+}
+
 // NewEnvelope returns the envelope of an update of unit for the task and the round of v. SignUpdate completes it.
 func (v *View) NewEnvelope(unit protocol.PublicKey, loss float32) protocol.Envelope {
 	round := v.GetRound()
@@ -55,8 +61,8 @@ func (v *View) GetHeight() uint64 { return v.Head.Last.Header.Height }
 
 // GetQuantizedFile returns the 8-bit copy of the base model of the current round.
 func (v *View) GetQuantizedFile() ModelFile {
-	state := v.GetState()
-	return ModelFile{Hash: state.Round.BaseModel.Quantized, Round: state.Round.Number, Config: state.Config, task: state.Task}
+	state, round := v.GetState(), v.getModelRound()
+	return ModelFile{Hash: round.BaseModel.Quantized, Round: round.Number, Config: state.Config, task: state.Task}
 }
 
 // GetTrainingFile is GetQuantizedFile for a sampled unit, which has a deadline.
