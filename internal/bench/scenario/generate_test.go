@@ -78,6 +78,14 @@ func TestGeneratedScenariosPairEveryTaskProposalWithEveryFault(t *testing.T) {
 	testutil.RequireEqual(t, "number of pairs", len(pairs), len(randomActions)*len(perTaskActions))
 }
 
+func TestInvalidTaskNamesAreRefused(t *testing.T) {
+	for _, name := range []string{"default", "A", ""} {
+		if _, err := Parse("test", []byte("fleet = {units = 9000}\ntasks = [{name = '"+name+"'}]")); err == nil {
+			t.Errorf("task name %q is accepted", name)
+		}
+	}
+}
+
 func TestTaskProposalsThatCannotCommitAreRefused(t *testing.T) {
 	for faults, expected := range map[string]string{
 		`{action = "pause_task"}`:                                                   "task is default, expected a name",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/bench/history"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -70,7 +72,9 @@ func (o *observer) run(ctx context.Context) error {
 					return err
 				}
 				event.Ordinal = ordinal
-				if summary.Reason == protocol.ReasonTooFewUpdates && summary.TimeOffset > 0 {
+				if summary.TimeOffset > 0 && slices.ContainsFunc(event.listTasks(), func(task *devnet.FinishedRound) bool {
+					return task.Summary.Reason == protocol.ReasonTooFewUpdates
+				}) {
 					if event.OffsetDuringRound, err = o.measureOffsetDuringRound(ctx, summary); err != nil {
 						return err
 					}

@@ -35,6 +35,10 @@ func (s *Scenario) validateTasks() error {
 		if task.Name == protocol.DefaultTask || slices.Index(s.listTaskNames(), task.Name) <= index {
 			err = fmt.Errorf("name %s is missing or repeated", task.Name)
 		}
+		// The TOML decoder does not call UnmarshalText for a string type.
+		if parsed, parseErr := protocol.ParseTaskName(task.Name.String()); parsed != task.Name {
+			err = cmp.Or(parseErr, fmt.Errorf("name %s is reserved", task.Name))
+		}
 		if err = cmp.Or(err, checkRange("fraction", task.Fraction, 0, 1)); err == nil {
 			err = s.buildTaskConfig(task.Name).Validate(s.getCommittee())
 		}

@@ -56,7 +56,7 @@ func TestExternalFaultScenarios(t *testing.T) {
 	for _, fileName := range []string{
 		"faults/deadline.toml", "faults/outages.toml", "faults/lost-disks.toml",
 		"faults/partition.toml", "faults/stopped-pairs.toml", "faults/power-loss.toml", "faults/clock-steps.toml",
-		"faults/stalls.toml", "faults/sliced.toml", "faults/tasks.toml",
+		"faults/stalls.toml", "faults/sliced.toml", "faults/tasks.toml", "faults/overdue-tasks.toml",
 	} {
 		runInParallel(t, fileName, readScenario(fileName), wholesystem.Options{})
 	}
