@@ -46,3 +46,19 @@ A datagram carries about 1,365 bytes of a notice. These are the compressed sizes
 
 Each signature adds 64 incompressible bytes, so a notice of 16 depots takes two parts. One datagram would need
 aggregated signatures.
+
+## Cost
+
+One run each of `fedledger-bench run` on four cores of a busy machine, so only bytes and CPU time are comparable: 400 units
+send 200,000 parameters as `int8`, and f depots use `worst_holders`. Each run saved every update.
+
+| Depots | MB per period | CPU seconds of all depots | Per depot |
+| --- | --- | --- | --- |
+| 4 | 334 | 6.5 | 1.6 |
+| 7 | 513 | 11.8 | 1.7 |
+| 10 | 718 | 19.3 | 1.9 |
+| 16 | 1,293 | 38.0 | 2.4 |
+
+Hostile entry stores choose among 4,368 holder sets at 16 depots, against 21 at seven. A set that is too small for a sum
+is fetched as blobs, so the exchange of sums saves less. This is unmeasured at full size, and the tuning of transfers was
+measured only for f = 2.

@@ -38,7 +38,7 @@ func (f *explorerFixture) checkPrivateNames(b *browser) {
 		b.waitForText(".record-links", expected)
 	}
 	b.openPage(f.url + "/blocks/1")
-	b.waitForText("main", "Any five suffice")
+	b.waitForText("main", "Any quorum suffices")
 	b.openPage(f.url + "/search?text=evil")
 	b.followLink("Search the ledger")
 	b.waitForText("main", hostileNames[2])
