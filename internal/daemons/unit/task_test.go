@@ -103,6 +103,7 @@ func TestReleaseOfATaskIsInstalledAtItsOwnPathAndThatOfAnExperimentNowhere(t *te
 				state, schema := u.getSnapshot().SelectTask("b").State.Release, &u.network.Network.Genesis.Config.Schema
 				testutil.RequireEqual(t, "the unit's scores have released a model", state.Released.Round > 0, true)
 				u.requireModel(mockstore.NewModel(300).Encode())
+				testutil.RequireEqual(t, "a model was overwritten", strings.Contains(u.getLog(), "damaged"), false)
 				expected := testutil.RequireValue(aggregate.DecodeQuantized(schema, u.network.GetContent(state.Released.Model.Quantized))).Encode()
 				actual, _ := vfs.ReadFile(u.fs, "/unit/model-b.safetensors")
 				testutil.RequireEqual(t, "the release is installed", string(actual) == string(expected), !isExperiment)
@@ -186,22 +187,35 @@ func TestHangingEvaluationIsRepeatedEverMoreRarely(t *testing.T) {
 	})
 }
 
-func TestFrozenBaseOfAnotherTaskIsKept(t *testing.T) {
-	base := newTestBase(1, 1)
-	runInVirtualTime(t, taskOptions, func(t *testing.T, u *testUnit) {
-		u.setFaults(base.serveWith(nil))
-		u.config.Tasks = map[protocol.TaskName]TaskConfig{"a": {Trainer: &u.trainer}, "b": {Trainer: &u.trainer}}
-		for _, name := range []protocol.TaskName{"a", "b"} {
-			u.network.AddTask(name, 1, func(action *protocol.AddTask) { action.Config.Schema = *base.options.Schema })
-		}
-		u.network.FinishRounds(1)
-		for range 2 {
-			u.startDaemon()
-			u.runOpenRound()
-			u.runOpenRound()
-			u.stop()
-			testutil.RequireEqual(t, "the unit has the base", u.hasBase(base), true)
-		}
-		testutil.RequireEqual(t, "requests", base.takeStarts(), []int{0})
-	})
+// The unit is not eligible for "a", so only the experiment needs the base unless "c" installs a model.
+func TestFrozenBaseOfAnotherTaskIsKeptAndShared(t *testing.T) {
+	for _, names := range [][]protocol.TaskName{{"a", "experiment"}, {"a", "experiment", "c"}} {
+		t.Run(fmt.Sprint(names), func(t *testing.T) {
+			base := newTestBase(1, 1)
+			runInVirtualTime(t, taskOptions, func(t *testing.T, u *testUnit) {
+				u.setFaults(base.serveWith(nil))
+				u.config.Tasks = map[protocol.TaskName]TaskConfig{"a": {Trainer: &u.trainer}, "c": {Trainer: &u.trainer}}
+				for _, name := range names {
+					u.network.AddTask(name, 1, func(action *protocol.AddTask) {
+						action.Config.Schema, action.Config.Parameters.SampleSize = *base.options.Schema, 1
+						switch name {
+						case "a":
+							action.Units = []protocol.PublicKey{u.network.UnitKeys[1].GetPublicKey()}
+						case "experiment":
+							action.Source = &names[0]
+						}
+					})
+					u.network.FinishRounds(1)
+				}
+				for range 2 {
+					u.startDaemon()
+					u.runOpenRound()
+					u.runOpenRound()
+					u.stop()
+					testutil.RequireEqual(t, "the unit has the base", u.hasBase(base), true)
+				}
+				testutil.RequireEqual(t, "requests", base.takeStarts(), []int{0})
+			})
+		})
+	}
 }
