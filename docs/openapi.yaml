@@ -162,7 +162,7 @@ paths:
       parameters:
         - {name: segment, in: query, description: Serves the frames from this index instead of the plain file, schema: {type: integer}}
         - {name: segment_count, in: query, description: Limits the number of those frames, schema: {type: integer}}
-        - {name: base, in: query, description: Hash of an 8-bit copy from which the store may send all remaining frames as patches. For a dithered copy they start from the same variant of it, schema: {type: string}}
+        - {name: base, in: query, description: Hash of an 8-bit copy from which the store may send those frames as patches. For a dithered copy they start from the same variant of it, schema: {type: string}}
         - $ref: "#/components/parameters/hash"
         - $ref: "#/components/parameters/Range"
       responses:
