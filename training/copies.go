@@ -17,8 +17,8 @@ import (
 // the copy is recent. journal/prefetch.md has the traffic and the round time for other limits.
 const (
 	// maxRecentCopyProduct limits the size of a recent copy in bytes times its age in rounds, so its patch has at
-	// most about 270 KB.
-	maxRecentCopyProduct = 24_000_000
+	// most about 310 KB.
+	maxRecentCopyProduct = 30_000_000
 	// A sample above referenceSampleSize lowers that limit in proportion, because its patches share the depots' links.
 	referenceSampleSize = 2000
 )

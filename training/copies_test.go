@@ -31,10 +31,10 @@ func TestCachePrefetchesOnlyForAnOldCopyAndKeepsTheResult(t *testing.T) {
 		firstFile, changed := lightClient.GetView().GetQuantizedFile(), model.Clone()
 		changed.Tensors[0].Floats[0] = 1
 		network.ReplaceModel(changed, config.Parameters.TrainerConfig)
-		network.FinishRounds(9)
-		testutil.RequireEqual(t, "requests at an age of 11 rounds", countRequests(prefetchCopy), 0)
+		network.FinishRounds(12)
+		testutil.RequireEqual(t, "requests at an age of 14 rounds", countRequests(prefetchCopy), 0)
 		network.FinishRounds(1)
-		testutil.RequireEqual(t, "requests at an age of 12 rounds", countRequests(prefetchCopy), 1)
+		testutil.RequireEqual(t, "requests at an age of 15 rounds", countRequests(prefetchCopy), 1)
 		getCopy(firstFile)
 		getTrainingCopy := func() { getCopy(lightClient.GetView().GetTrainingFile()) }
 		testutil.RequireEqual(t, "requests for the prefetched copy after another", countRequests(getTrainingCopy), 0)
