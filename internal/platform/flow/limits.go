@@ -156,6 +156,8 @@ const (
 	// repeated by later transfers, and needs only a rest of minProbedSize.
 	probeSpacing  = 64 * protocol.SegmentSize
 	minProbedSize = 4 * protocol.SegmentSize
+	// minPlausibleRate, in bytes per second, is below the slowest link of the design, 0.1 Mbit/s.
+	minPlausibleRate = 10e3
 	// Probes are minProbeLeadCount leads apart. With fewer, full honest links cause them.
 	minProbeLeadCount = 4
 	// A known slow rate doubles with rateDoublingSize bytes that were moved without a comparison. A transfer below

@@ -266,16 +266,19 @@ func (r *Race) scheduleProbe(now time.Time) {
 	active := r.active
 	elapsed, remainingSize := now.Sub(active.startTime), active.expectedSize-active.size
 	isMeasurable := active.size >= minComparedSegments*protocol.SegmentSize
-	if active.probeInterval > 0 || r.config.SufficientRate == 0 || !isMeasurable {
+	// Stalled honest sources can lower the demands below any link. Only the bytes of an honest one confirm that.
+	isImplausible := elapsed > computeDuration(active.size+protocol.SegmentSize, minPlausibleRate) &&
+		r.countMeasured(active.sourceID) < r.faultyCount && remainingSize > minComparedSegments*protocol.SegmentSize
+	if active.probeInterval > 0 || r.config.SufficientRate == 0 || !isMeasurable && !isImplausible {
 		return
 	}
 	rate := float64(active.size) / max(elapsed, minBurstDuration).Seconds()
 	linkRate := max(rate, r.burstRate, r.priorRate)
 	interval := max(minProbeLeadCount*active.maxLead, computeDuration(probeSpacing, linkRate))
 	interval <<= min(r.probeCount/(r.faultyCount+1), maxAskDelayDoublings)
-	if min(elapsed, computeDuration(remainingSize, rate)) > interval {
+	if isMeasurable && min(elapsed, computeDuration(remainingSize, rate)) > interval {
 		active.probeInterval, active.probeTime = interval, now
-	} else if active.isRelaxed && r.isUnconfirmed(active.sourceID) && remainingSize > minProbedSize {
+	} else if isImplausible || active.isRelaxed && r.isUnconfirmed(active.sourceID) && remainingSize > minProbedSize {
 		active.probeInterval, active.probeTime = max(elapsed, r.config.HedgeDelay), now
 	}
 }

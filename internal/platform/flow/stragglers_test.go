@@ -118,3 +118,12 @@ func TestSmallTransferWithinAHedgeDelayLeavesNoSlowRate(t *testing.T) {
 		}
 	}
 }
+
+// A congested round leaves a slow known rate, and each stalled honest source divides it.
+func TestUnitWithASlowKnownRateLeavesASourceBelowAnyLink(t *testing.T) {
+	const size, throttledRate, maxDuration = 8 * protocol.SegmentSize, 5400, 30 * time.Second
+	_, duration, _ := simulateTransfer(newDownloadConfig(30e3), size, selectRates(0, 0, throttledRate, throttledRate, 2e7))
+	if duration > maxDuration {
+		t.Errorf("transfer took %v, expected at most %v", duration, maxDuration)
+	}
+}
