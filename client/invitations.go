@@ -31,7 +31,7 @@ func (c *Client) attachTokens(ctx context.Context, seed protocol.Hash) context.C
 		return ctx
 	}
 	return transport.WithTokens(ctx, func(storeKey protocol.PublicKey) (transport.Token, bool) {
-		tokens, counts := notice.ComputeTokens(c.network.ID, c.unitKey, storeKey, seed), &c.handshakeCounts
+		tokens, counts := notice.ComputeSecret(c.unitKey, storeKey).DeriveTokens(c.network.ID, seed), &c.handshakeCounts
 		counts.mutex.Lock()
 		defer counts.mutex.Unlock()
 		if counts.seed != seed || counts.byStoreKey == nil {
@@ -85,7 +85,7 @@ var errNoDatagrams = errors.New("client sends no datagram to this source")
 func (s *pollSet) waitForInvitation(ctx context.Context, store source, isPrimary bool,
 ) (notice.InvitationStatus, error) {
 	c := s.client
-	tokens := notice.ComputeTokens(c.network.ID, c.unitKey, store.target.Key, s.seed)
+	tokens := notice.ComputeSecret(c.unitKey, store.target.Key).DeriveTokens(c.network.ID, s.seed)
 	if tokens == nil || len(c.listRoutes([]source{store}, routeDatagram)) == 0 {
 		return 0, errNoDatagrams
 	}

@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,6 +17,9 @@ func (s *Store) openNotices() error {
 	s.notices = notices.NewService(notices.Options{
 		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.mirror.GetDB(), GetHead: s.getNoticeHead,
 		Admit: s.admission.WaitForNotices, Logger: c.Logger, Registerer: c.Registerer,
+		AdmitKeyExchanges: func(ctx context.Context) error {
+			return s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkPrefetch})
+		},
 		IsNearConnectionLimit: transport.IsNearConnectionLimit, AdmitInvitations: func(ctx context.Context) {
 			// The units of a closed round get their invitations too, and so learn of the next round.
 			_ = s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkInvitation})
@@ -42,15 +47,18 @@ func (s *Store) serveDatagrams(ctx context.Context) error {
 func (s *Store) announceSamples(ctx context.Context) error {
 	for ctx.Err() == nil {
 		state := s.mirror.GetHead().GetState()
-		delayContext, cancel := context.WithTimeout(ctx, state.Round.GetDuration()/tokenDelayDivisor)
-		if s.mirror.WaitForRound(delayContext, state.Round.Number).GetState().Round.Number == state.Round.Number {
+		roundContext, endRound := context.WithCancel(ctx)
+		var announcement sync.WaitGroup
+		announcement.Go(func() {
+			err := notify.WaitForDuration(roundContext, state.Round.GetDuration()/tokenDelayDivisor)
 			// A snapshot of a later round announces another sample, and its head follows at once.
-			if snapshot := s.mirror.GetSnapshot(); snapshot.State.NextSeed == state.NextSeed {
-				s.notices.AnnounceSample(ctx, state.NextSeed, listNextSample(snapshot))
+			if snapshot := s.mirror.GetSnapshot(); err == nil && snapshot.State.NextSeed == state.NextSeed {
+				s.notices.AnnounceSample(roundContext, state.NextSeed, listNextSample(snapshot))
 			}
-		}
-		cancel()
+		})
 		s.mirror.WaitForRound(ctx, state.Round.Number)
+		endRound()
+		announcement.Wait()
 		s.notices.OpenRound()
 	}
 	return nil

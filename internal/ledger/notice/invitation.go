@@ -22,16 +22,19 @@ type Tokens struct {
 	Handshakes [MaxHandshakeTokens]Nonce
 }
 
-// ComputeTokens returns the tokens of a unit and a depot for the sample of seed. One of them passes its key and
-// the other one's public key. The result is nil if otherKey is no point, or has a small order.
-func ComputeTokens(networkID protocol.Hash, key *protocol.PrivateKey, otherKey protocol.PublicKey, seed protocol.Hash,
-) *Tokens {
-	point, isPoint := x25519.EdPublicKeyToX25519(otherKey[:])
-	if !isPoint {
-		return nil
-	}
-	secret, err := x25519.X25519(x25519.EdPrivateKeyToX25519([]byte(key.ToEd25519())), point)
-	if err != nil {
+// Secret is the X25519 secret of a unit and a depot. It is empty if a key is no point, or has a small order.
+type Secret []byte
+
+// ComputeSecret returns the same result for the unit's key with the depot's public key, and for the reverse.
+func ComputeSecret(key *protocol.PrivateKey, otherKey protocol.PublicKey) Secret {
+	point, _ := x25519.EdPublicKeyToX25519(otherKey[:]) // X25519 refuses the nil of an invalid key.
+	secret, _ := x25519.X25519(x25519.EdPrivateKeyToX25519([]byte(key.ToEd25519())), point)
+	return secret
+}
+
+// DeriveTokens returns the tokens for the sample of seed, or nil if secret is empty.
+func (secret Secret) DeriveTokens(networkID, seed protocol.Hash) *Tokens {
+	if len(secret) == 0 {
 		return nil
 	}
 	mac, message := hmac.New(sha256.New, secret), protocol.BuildSignedMessage(domainTokens, networkID, seed)

@@ -164,14 +164,15 @@ func BenchmarkCompress(b *testing.B) {
 func TestTokensAreSharedOnlyByOneUnitAndOneDepotForOneSample(t *testing.T) {
 	unit, store, other := testchain.DeriveKey("unit", 0), testchain.DeriveKey("store", 0), testchain.DeriveKey("store", 1)
 	networkID, seed := protocol.Hash{1}, protocol.Hash{2}
-	tokens := notice.ComputeTokens(networkID, unit, store.GetPublicKey(), seed)
-	testutil.RequireEqual(t, "tokens of the store", notice.ComputeTokens(networkID, store, unit.GetPublicKey(), seed), tokens)
+	tokens := notice.ComputeSecret(unit, store.GetPublicKey()).DeriveTokens(networkID, seed)
+	storeTokens := notice.ComputeSecret(store, unit.GetPublicKey()).DeriveTokens(networkID, seed)
+	testutil.RequireEqual(t, "tokens of the store", storeTokens, tokens)
 	distinct := map[notice.Nonce]bool{}
 	for _, computed := range []*notice.Tokens{
-		tokens, notice.ComputeTokens(networkID, unit, other.GetPublicKey(), seed),
-		notice.ComputeTokens(networkID, other, store.GetPublicKey(), seed),
-		notice.ComputeTokens(seed, unit, store.GetPublicKey(), seed),
-		notice.ComputeTokens(networkID, unit, store.GetPublicKey(), networkID),
+		tokens, notice.ComputeSecret(unit, other.GetPublicKey()).DeriveTokens(networkID, seed),
+		notice.ComputeSecret(other, store.GetPublicKey()).DeriveTokens(networkID, seed),
+		notice.ComputeSecret(unit, store.GetPublicKey()).DeriveTokens(seed, seed),
+		notice.ComputeSecret(unit, store.GetPublicKey()).DeriveTokens(networkID, networkID),
 	} {
 		for _, token := range append(computed.Handshakes[:], computed.Invitation) {
 			distinct[token] = true
@@ -180,7 +181,7 @@ func TestTokensAreSharedOnlyByOneUnitAndOneDepotForOneSample(t *testing.T) {
 	testutil.RequireEqual(t, "distinct tokens", len(distinct), 5*(1+notice.MaxHandshakeTokens))
 	// The first has a small order, so anyone would know its secret. The second is no point.
 	for _, key := range []protocol.PublicKey{{1}, {2}} {
-		testutil.RequireEqual(t, "tokens of an invalid key", notice.ComputeTokens(networkID, store, key, seed), nil)
+		testutil.RequireEqual(t, "tokens of an invalid key", notice.ComputeSecret(store, key).DeriveTokens(networkID, seed), nil)
 	}
 }
 
@@ -203,7 +204,7 @@ func FuzzDecodeInvitation(f *testing.F) {
 func BenchmarkComputeTokens(b *testing.B) {
 	unit, store := testchain.DeriveKey("unit", 0).GetPublicKey(), testchain.DeriveKey("store", 0)
 	for b.Loop() {
-		notice.ComputeTokens(protocol.Hash{}, store, unit, protocol.Hash{})
+		notice.ComputeSecret(store, unit).DeriveTokens(protocol.Hash{}, protocol.Hash{})
 	}
 }
 

@@ -1,6 +1,7 @@
 package notices
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -41,13 +42,22 @@ type invitationQueue struct {
 	queue   []*invitee
 }
 
-// AnnounceSample computes the tokens of units for the round that opens next, at one key exchange each.
+// AnnounceSample computes the tokens of units for the round that opens next. A unit whose secret is not cached needs
+// a key exchange. It gets no token, and so holds long polls, if Options.AdmitKeyExchanges has failed before.
 func (s *Service) AnnounceSample(ctx context.Context, seed protocol.Hash, units []protocol.PublicKey) {
 	announced := &sample{byInvitationToken: map[notice.Nonce]*invitee{}, handshakeTokens: map[notice.Nonce]struct{}{}}
+	var admissionErr error
+	exchangeCount := 0
 	for _, unit := range units {
-		if ctx.Err() != nil {
-			return
-		} else if tokens := notice.ComputeTokens(s.options.NetworkID, s.options.Key, unit, seed); tokens != nil {
+		secret, isCached := s.secrets.Get(unit)
+		if !isCached && admissionErr == nil && exchangeCount%keyExchangesPerAdmission == 0 {
+			admissionErr = cmp.Or(ctx.Err(), s.options.AdmitKeyExchanges(ctx))
+		}
+		if !isCached && admissionErr == nil {
+			secret, exchangeCount = notice.ComputeSecret(s.options.Key, unit), exchangeCount+1
+			s.secrets.Add(unit, secret)
+		}
+		if tokens := secret.DeriveTokens(s.options.NetworkID, seed); tokens != nil {
 			announced.byInvitationToken[tokens.Invitation] = &invitee{sample: announced}
 			for _, token := range tokens.Handshakes {
 				announced.handshakeTokens[token] = struct{}{}

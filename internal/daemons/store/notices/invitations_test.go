@@ -2,6 +2,7 @@ package notices_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -19,8 +20,8 @@ type invitationFixture struct {
 	*fixture
 	socket net.Conn
 	// admissions receives one element for each batch that the store has room for.
-	admissions  chan struct{}
-	isNearLimit atomic.Bool
+	admissions                chan struct{}
+	isNearLimit, isOverloaded atomic.Bool
 }
 
 func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) {
@@ -30,6 +31,12 @@ func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) 
 			NetworkID: f.Network.ID, Key: f.StoreKeys[0], Ledger: f, GetHead: f.head.Load,
 			AdmitInvitations:      func(ctx context.Context) { _ = notify.WaitForChannel(ctx, f.admissions) },
 			IsNearConnectionLimit: f.isNearLimit.Load,
+			AdmitKeyExchanges: func(context.Context) error {
+				if f.isOverloaded.Load() {
+					return errors.New("round has closed")
+				}
+				return nil
+			},
 		})
 		units := []protocol.PublicKey{f.UnitKeys[0].GetPublicKey(), f.UnitKeys[1].GetPublicKey()}
 		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units)
@@ -39,7 +46,8 @@ func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) 
 }
 
 func (f *invitationFixture) computeTokens(unitIndex int) *notice.Tokens {
-	return notice.ComputeTokens(f.Network.ID, f.UnitKeys[unitIndex], f.StoreKeys[0].GetPublicKey(), protocol.Hash{1})
+	secret := notice.ComputeSecret(f.UnitKeys[unitIndex], f.StoreKeys[0].GetPublicKey())
+	return secret.DeriveTokens(f.Network.ID, protocol.Hash{1})
 }
 
 func (f *invitationFixture) formatRequest(unitIndex int, kind notice.Kind) []byte {
@@ -115,5 +123,15 @@ func TestStoreWithoutACurrentHeadAsksForALongPoll(t *testing.T) {
 	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
 		f.head.Store(nil)
 		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindInvitation)), notice.StatusConnect)
+	})
+}
+
+func TestOverloadedStoreHasTokensOnlyForCachedSecrets(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		f.isOverloaded.Store(true)
+		units := []protocol.PublicKey{f.UnitKeys[2].GetPublicKey(), f.UnitKeys[0].GetPublicKey()}
+		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units)
+		actual := f.listStatuses(f.formatRequest(2, notice.KindInvitation), f.formatRequest(0, notice.KindInvitation))
+		requireStatuses(t, actual, notice.StatusConnect, notice.StatusQueued)
 	})
 }

@@ -14,6 +14,9 @@ const (
 	datagramsPerAdmission = 32
 	// invitationsPerAdmission gives 6,400 invitations a second. Most reach units that another depot has served.
 	invitationsPerAdmission = 4
+	// keyExchangesPerAdmission cost about as much as a TLS handshake. maxCachedSecrets take about 200 bytes each.
+	keyExchangesPerAdmission = 8
+	maxCachedSecrets         = 32768
 	// coalescingDelay is the time for which a busy socket collects datagrams; see journal/notices.md. At 10,000 a
 	// second they fit the default buffer of the kernel. A read that took over maxQueuedReadDuration found none queued.
 	coalescingDelay       = 10 * time.Millisecond

@@ -45,6 +45,8 @@ type Options struct {
 	Admit func(ctx context.Context) error
 	// AdmitInvitations blocks until the store has room for invitationsPerAdmission more units, or ctx ends.
 	AdmitInvitations func(ctx context.Context)
+	// AdmitKeyExchanges blocks until no work of the open round waits. It fails once that round has closed.
+	AdmitKeyExchanges func(ctx context.Context) error
 	// IsNearConnectionLimit stops the invitations before the opening.
 	IsNearConnectionLimit func() bool
 	Logger                *slog.Logger
@@ -58,6 +60,7 @@ type Service struct {
 	dictionaries *lru.Cache[uint64, notice.Dictionary]
 	metrics      metrics
 	invitations  invitationQueue
+	secrets      *lru.Cache[protocol.PublicKey, notice.Secret]
 }
 
 // noticeKey holds everything that determines a compressed notice.
@@ -85,6 +88,9 @@ func NewService(options Options) *Service {
 	if options.Admit == nil {
 		options.Admit = context.Context.Err
 	}
+	if options.AdmitKeyExchanges == nil {
+		options.AdmitKeyExchanges = context.Context.Err
+	}
 	if options.AdmitInvitations == nil {
 		options.AdmitInvitations = func(context.Context) {}
 	}
@@ -109,6 +115,7 @@ func NewService(options Options) *Service {
 	}}
 	// New fails only for a size below 1.
 	s.notices, _ = lru.New[noticeKey, []byte](maxCachedNotices)
+	s.secrets, _ = lru.New[protocol.PublicKey, notice.Secret](maxCachedSecrets)
 	s.dictionaries, _ = lru.New[uint64, notice.Dictionary](maxCachedDictionaries)
 	return s
 }
