@@ -21,7 +21,9 @@ const (
 	// timeout longer than the one before, up to maxViewPace, which bounds the growth of the records.
 	MaxUnpacedViews = 128
 	maxViewPace     = time.Minute
-	// maxAttachedTimeouts certificates fit a message beside the largest block. A proposal that needs
-	// more holds only the last MaxFutureViews, and its recipients must know the others.
-	maxAttachedTimeouts = 1024
+	// MaxAttachmentsSize is the space of a proposal beside the largest block.
+	MaxAttachmentsSize = 512 << 10
+	// Timeout certificates with maxAttachedSignatures fit that space: 1,024 certificates of seven depots. A proposal
+	// that needs more holds only the last MaxFutureViews, and its recipients must know the others.
+	maxAttachedSignatures = 5120
 )

@@ -179,7 +179,8 @@ func (in *Instance) receiveProposal(sender int, proposal *Proposal) {
 func (in *Instance) receiveJustification(proposal *Proposal) bool {
 	vote := &proposal.Signed.Vote
 	preparedView := getPreparedView(proposal.Prepared)
-	if preparedView >= vote.View || uint64(len(proposal.Timeouts)) != countAttachedTimeouts(vote.View-preparedView-1) {
+	if preparedView >= vote.View ||
+		uint64(len(proposal.Timeouts)) != countAttachedTimeouts(in.committee, vote.View-preparedView-1) {
 		return false
 	}
 	if prepared := proposal.Prepared; prepared == nil {

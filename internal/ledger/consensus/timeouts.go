@@ -16,8 +16,8 @@ func removeTimeouts(proposal *Proposal) *Proposal {
 	return &stored
 }
 
-func countAttachedTimeouts(failedViewCount uint64) uint64 {
-	if failedViewCount > maxAttachedTimeouts {
+func countAttachedTimeouts(committee protocol.Committee, failedViewCount uint64) uint64 {
+	if failedViewCount > uint64(maxAttachedSignatures/committee.GetQuorum()) {
 		return MaxFutureViews
 	}
 	return failedViewCount
@@ -26,7 +26,8 @@ func countAttachedTimeouts(failedViewCount uint64) uint64 {
 // attachTimeouts returns a copy of this validator's proposal for its peers.
 func (in *Instance) attachTimeouts(proposal *Proposal) *Proposal {
 	sent, endView := removeTimeouts(proposal), proposal.Signed.Vote.View
-	for view := endView - countAttachedTimeouts(endView-getPreparedView(proposal.Prepared)-1); view < endView; view++ {
+	attachedCount := countAttachedTimeouts(in.committee, endView-getPreparedView(proposal.Prepared)-1)
+	for view := endView - attachedCount; view < endView; view++ {
 		sent.Timeouts = append(sent.Timeouts, *in.findCertificate(view, protocol.VoteTimeout))
 	}
 	return sent

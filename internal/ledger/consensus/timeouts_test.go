@@ -42,6 +42,30 @@ func TestProposalAfterManyViewsIsSmallAndAcceptedOnlyWithEveryTimeout(t *testing
 	}
 }
 
+func TestAttachmentsFitBesideTheLargestBlockAtEveryDepotCount(t *testing.T) {
+	for depotCount := protocol.MinDepotCount; depotCount <= protocol.MaxDepotCount; depotCount++ {
+		committee, maxCount := protocol.NewCommittee(depotCount), uint64(0)
+		for failedViewCount := range uint64(10_000) {
+			maxCount = max(maxCount, countAttachedTimeouts(committee, failedViewCount))
+		}
+		certificate := protocol.VoteCertificate{
+			Vote: protocol.Vote{Type: protocol.VoteTimeout, Height: protocol.MaxLogSize, View: maxCount},
+		}
+		for depotIndex := depotCount - committee.GetQuorum(); depotIndex < depotCount; depotIndex++ {
+			certificate.Signatures = certificate.Signatures.Add(depotIndex, protocol.Signature{})
+		}
+		timeouts := slices.Repeat([]protocol.VoteCertificate{certificate}, int(maxCount))
+		size := len(protocol.Encode(&Message{Proposal: &Proposal{Prepared: &certificate, Timeouts: timeouts}}))
+		if size > MaxAttachmentsSize {
+			t.Errorf("%d depots attach %d bytes, expected at most %d", depotCount, size, MaxAttachmentsSize)
+		}
+		// Validators of earlier releases reject a proposal with any other count.
+		if depotCount == protocol.DefaultDepotCount && maxCount != 1024 {
+			t.Errorf("%d depots attach up to %d certificates, expected 1024", depotCount, maxCount)
+		}
+	}
+}
+
 func TestStalledValidatorRepeatsOnlyTheTimeoutsThatAPeerNeedsNext(t *testing.T) {
 	v := newTestValidator(t)
 	v.failViews(301)

@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -10,7 +11,7 @@ import (
 const (
 	// MaxMessageSize limits a message with blocks or entries. A proposal also holds the
 	// timeout certificates of a limited number of failed views.
-	MaxMessageSize = protocol.MaxBlockSize + 512<<10
+	MaxMessageSize = protocol.MaxBlockSize + consensus.MaxAttachmentsSize
 	// maxControlMessageSize limits every other message.
 	maxControlMessageSize = 4 << 10
 	// MaxSmallMessageSize is the size above which a message is a Transfer.
