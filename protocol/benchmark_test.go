@@ -33,3 +33,10 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkSign(b *testing.B) {
+	key, message := protocol.GeneratePrivateKey(), make([]byte, 200)
+	for b.Loop() {
+		key.Sign(message)
+	}
+}

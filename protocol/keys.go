@@ -63,7 +63,7 @@ func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text, "signature") }
 
 // PrivateKey is an Ed25519 private key. Formatting it prints only the public key.
-type PrivateKey struct{ key ed25519.PrivateKey }
+type PrivateKey struct{ key voi.PrivateKey }
 
 // GeneratePrivateKey returns a random key.
 func GeneratePrivateKey() *PrivateKey {
@@ -74,17 +74,17 @@ func GeneratePrivateKey() *PrivateKey {
 
 // NewPrivateKey derives a key from an RFC 8032 seed.
 func NewPrivateKey(seed [ed25519.SeedSize]byte) *PrivateKey {
-	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+	return &PrivateKey{key: voi.NewKeyFromSeed(seed[:])}
 }
 
 // GetPublicKey returns the public half of k.
 func (k *PrivateKey) GetPublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
 
 // ToEd25519 exposes the key for TLS and for key files.
-func (k *PrivateKey) ToEd25519() ed25519.PrivateKey { return k.key }
+func (k *PrivateKey) ToEd25519() ed25519.PrivateKey { return []byte(k.key) }
 
 // Sign signs message, which comes from BuildSignedMessage or is a checkpoint body.
-func (k *PrivateKey) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.key, message)) }
+func (k *PrivateKey) Sign(message []byte) Signature { return Signature(voi.Sign(k.key, message)) }
 
 // Format implements fmt.Formatter, so that no verb prints the secret.
 func (k PrivateKey) Format(state fmt.State, _ rune) {

@@ -96,3 +96,12 @@ func FuzzVerifyAgreesWithStandardLibrary(f *testing.F) {
 		requireStandardVerdict(t, protocol.PublicKey(padded[:32]), message, protocol.Signature(padded[32:]))
 	})
 }
+
+func TestSignAgreesWithStandardLibrary(t *testing.T) {
+	for size := range 300 {
+		key, message := testchain.DeriveKey("store", size), slices.Repeat([]byte{byte(size)}, size)
+		if actual, expected := key.Sign(message), ed25519.Sign(key.ToEd25519(), message); actual != protocol.Signature(expected) {
+			t.Fatalf("signature of %d bytes is %x, expected %x", size, actual, expected)
+		}
+	}
+}
