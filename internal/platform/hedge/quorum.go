@@ -77,8 +77,10 @@ func (q Quorum[Source, Value]) Run(ctx context.Context) *Result[Source, Value] {
 			return q.AreSiblings(answer.Source, asked)
 		})
 	}
+	// A request to a sibling of an answer cannot add one, so it must not keep another source unasked.
+	countUsefulRequests := func() int { return len(slices.DeleteFunc(slices.Clone(result.Open), hasAnswered)) }
 	canStart := func(next Source) bool {
-		hasRoom := len(result.Answers)+len(result.Open)-spareCount < q.AnswerCount
+		hasRoom := len(result.Answers)+countUsefulRequests()-spareCount < q.AnswerCount
 		if q.CanStart != nil {
 			hasRoom = q.CanStart(next, hasRoom, result)
 		}
@@ -96,7 +98,7 @@ func (q Quorum[Source, Value]) Run(ctx context.Context) *Result[Source, Value] {
 				outcomes <- Outcome[Source, Value]{next, value, err, time.Since(askTime)}
 			})
 			continue
-		} else if !slices.ContainsFunc(result.Open, func(asked Source) bool { return !hasAnswered(asked) }) {
+		} else if countUsefulRequests() == 0 {
 			break
 		}
 		var hedgeTimer <-chan time.Time

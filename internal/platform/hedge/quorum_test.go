@@ -61,6 +61,19 @@ func TestSiblingsCountAsOneAnswer(t *testing.T) {
 	}
 }
 
+func TestOpenRequestToASiblingOfAnAnswerKeepsNoOtherSourceUnasked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		values, _ := Quorum[string, string]{
+			Sources: []string{"a-silent", "a1", "b"}, Ask: askNamedSource, AnswerCount: 2, SpareCount: 1,
+			GetHedgeDelay: func(string, *Result[string, string]) time.Duration { return time.Second },
+			AreSiblings:   func(a, b string) bool { return a[0] == b[0] },
+		}.Run(t.Context()).ListValues()
+		if expected := []string{"a1", "b"}; !slices.Equal(values, expected) {
+			t.Errorf("answers are %q, expected %q", values, expected)
+		}
+	})
+}
+
 func TestCancelledQuorumReportsItsOpenRequestsAndStartsNoOther(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
