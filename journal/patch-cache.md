@@ -41,8 +41,9 @@ prefetch, and likewise wait for theirs.
 | Only recent bases are free | After an outage, all honest units have old bases. Signed requests therefore share a quota of twice the number of recent patches. |
 | **The age of the base, from the ledger's index** | It orders the evictions too, and no request can change it. |
 
-The first encoding from a recent base is free for anyone, so a proxy can fetch it. The most that hostile clients can buy is thus what the old
-design spent in every round, twice that with signatures, and four tenths of a core. In a test, 6,000 signed requests for 3,000 old bases cause
+The first encoding from a recent base was at first free for anyone, so that a proxy could fetch it. One anonymous reader could then force 120
+encodings per round, task and store, so it now needs the signature of a sampled unit. A proxy has the budget of its address, and gets every cached patch.
+Compromised units can buy twice what the old design spent in every round, and anonymous clients four tenths of a core. In a test, 6,000 signed requests for 3,000 old bases cause
 at most 395 encodings, and no recent patch is encoded twice. They can still spend the quota and the budget, and an honest unit with an old base then gets a whole copy.
 
 The first 64 MiB stay in memory, so the patches of an opening and small models never wait for a disk. Files are not synced, and no

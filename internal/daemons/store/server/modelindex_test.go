@@ -35,14 +35,19 @@ func TestResultOfARoundIsPublishedAlthoughAReplacementFollows(t *testing.T) {
 	}
 }
 
-func TestOnlyRecentBasesOfTrainingCopiesAreFreeForAnyone(t *testing.T) {
-	const openRound, recentCount = 1000, recentAgeFactor * referenceCopyAge
+// newDitheredIndex returns an index of openRound, and its base model, which has dithered copies.
+func newDitheredIndex(openRound uint64) (*modelIndex, *protocol.ModelHashes) {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
 	snapshot := *ledger.AppendNext().Snapshot
 	model := &snapshot.State.Round.BaseModel
 	snapshot.State.Round.Number, model.Quantized = openRound, protocol.Hash{9}
 	model.Dithered = [protocol.DitheredCopyCount]protocol.Hash{{1}, {2}}
-	index := newModelIndex(&snapshot, func(*protocol.State) []protocol.Summary { return nil })
+	return newModelIndex(&snapshot, func(*protocol.State) []protocol.Summary { return nil }), model
+}
+
+func TestOnlyBasesInUseAreFreeForAnyone(t *testing.T) {
+	const openRound, recentCount = 1000, recentAgeFactor * referenceCopyAge
+	index, model := newDitheredIndex(openRound)
 	for name, test := range map[string]struct {
 		base, target protocol.Hash
 		age          uint64
@@ -50,7 +55,8 @@ func TestOnlyRecentBasesOfTrainingCopiesAreFreeForAnyone(t *testing.T) {
 		expected     patchDemand
 	}{
 		"base in use":        {model.Quantized, model.Dithered[0], 0, false, patchDemand{freeCount: math.MaxInt, rank: openRound, isUrgent: true}},
-		"recent base":        {protocol.Hash{3}, model.Dithered[1], recentCount, false, patchDemand{freeCount: math.MaxInt, rank: openRound - recentCount}},
+		"recent base":        {protocol.Hash{3}, model.Dithered[1], recentCount, false, patchDemand{rank: openRound - recentCount}},
+		"recent, signed":     {protocol.Hash{3}, model.Dithered[1], recentCount, true, patchDemand{freeCount: math.MaxInt, rank: openRound - recentCount}},
 		"old base":           {protocol.Hash{3}, model.Dithered[1], recentCount + 1, false, patchDemand{rank: openRound - recentCount - 1}},
 		"old base, signed":   {protocol.Hash{3}, model.Dithered[1], 900, true, patchDemand{freeCount: 4 * recentCount, rank: 100}},
 		"8-bit copy":         {protocol.Hash{3}, model.Quantized, 1, false, patchDemand{}},

@@ -83,6 +83,36 @@ func TestAnonymousReadersGetATenthOfACore(t *testing.T) {
 	})
 }
 
+func TestAnonymousRequestsForRecentBasesGetATenthOfACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const openRound, recentCount, encodingDuration = 1000, recentAgeFactor * referenceCopyAge, 200 * time.Millisecond
+		var cache patchCache
+		index, model := newDitheredIndex(openRound)
+		// requestRecentPatches returns the number of encodings for every recent base and every variant.
+		requestRecentPatches := func(isSigned bool) (encodingCount int) {
+			for age := range uint64(recentCount) {
+				for _, hash := range model.Dithered {
+					target, _ := index.findCopy(hash)
+					key := patchKey{patchBase{protocol.HashValue(age), target.variant}, target}
+					cache.getPatch(index.assessDemand(key, openRound-1-age, isSigned), nil, func() (*encodedPatch, error) {
+						encodingCount++
+						time.Sleep(encodingDuration)
+						return &encodedPatch{body: patch.JoinRecords(1, [][]byte{{0}}), cacheLimit: maxPatchMemoryBytes}, nil
+					})
+				}
+			}
+			return encodingCount
+		}
+		anonymousCount := requestRecentPatches(false)
+		limit := 1 + float64(publicPatchBurst/encodingDuration)/(1-publicPatchCoreShare)
+		if anonymousCount == 0 || float64(anonymousCount) > limit {
+			t.Errorf("one address caused %d encodings, expected 1 to %.0f", anonymousCount, limit)
+		}
+		testutil.RequireEqual(t, "encodings for sampled units", requestRecentPatches(true),
+			recentCount*protocol.DitheredCopyCount-anonymousCount)
+	})
+}
+
 func TestOnlyTheTargetsOfATaskThatUnitsStillNeedAreRetained(t *testing.T) {
 	var cache patchCache
 	current, released := protocol.Hash{1}, protocol.Hash{2}

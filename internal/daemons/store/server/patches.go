@@ -94,7 +94,7 @@ func (i *modelIndex) assessDemand(key patchKey, baseRound uint64, isSigned bool)
 	if isBaseUsed || isForTraining {
 		demand.rank = baseRound
 	}
-	if isBaseUsed || isForTraining && isRecent {
+	if isBaseUsed || isSigned && isForTraining && isRecent {
 		demand.freeCount = math.MaxInt
 	} else if isSigned { // After an outage, honest units have as many old bases as there are recent ones.
 		demand.freeCount = 2 * protocol.DitheredCopyCount * recentCount
