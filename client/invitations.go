@@ -80,8 +80,8 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, erro
 
 var errNoDatagrams = errors.New("client sends no datagram to this source")
 
-// waitForInvitation returns the first status of store other than notice.StatusQueued. It fails if store does not
-// confirm one of the first maxUnconfirmedRequests.
+// waitForInvitation returns the first status of store other than notice.StatusQueued. It fails if store
+// confirms none of maxUnconfirmedRequests, at the start or after a silence of maxStorePause.
 func (s *pollSet) waitForInvitation(ctx context.Context, store source, isPrimary bool,
 ) (notice.InvitationStatus, error) {
 	c := s.client
@@ -143,14 +143,21 @@ type invitationSchedule struct {
 	// kind is that of the latest request, and unconfirmedCount counts the requests since the last confirmation.
 	kind             notice.Kind
 	unconfirmedCount int
-	isConfirmed      bool
+	// isConfirmed is set from a confirmation until the store has been silent for maxStorePause since silenceTime.
+	isConfirmed bool
+	silenceTime time.Duration
 }
 
-// planRequest returns the kind of the request at elapsed, and the timeout of its confirmation. That is zero if the
-// store has never answered. One that has may only be paused, and its queue of datagrams recovers first.
+// planRequest returns the kind of the request at elapsed, and the timeout of its confirmation. That is zero for an
+// unconfirmed store. A confirmed one may only be paused, and its queue of datagrams recovers first.
 func (s *invitationSchedule) planRequest(elapsed time.Duration) (notice.Kind, time.Duration) {
 	if s.kind = notice.KindInvitation; elapsed >= s.connectionDelay {
 		s.kind = notice.KindEarlyInvitation
+	}
+	if s.unconfirmedCount == 0 {
+		s.silenceTime = elapsed
+	} else if s.isConfirmed && elapsed-s.silenceTime > maxStorePause {
+		s.isConfirmed, s.unconfirmedCount = false, 0
 	}
 	if s.unconfirmedCount++; s.unconfirmedCount <= maxUnconfirmedRequests {
 		return s.kind, s.hedgeDelay

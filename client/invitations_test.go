@@ -138,6 +138,24 @@ func TestSampledUnitPollsOverTLSWhereNoDatagramIsAnswered(t *testing.T) {
 	})
 }
 
+func TestSampledUnitPollsOverTLSOnceAConfirmedStoreStaysSilent(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		time.AfterFunc(time.Second, func() { setDatagramFaults(u.network.Stores[:], mockstore.DropDatagrams) })
+		testutil.RequireEqual(t, "delay of an early opening", u.waitForOpening(t, period/4), 0)
+	})
+}
+
+func TestPauseOfAConfirmedStoreCausesNoHandshake(t *testing.T) {
+	for offset := time.Second; offset < time.Minute; offset += 4 * time.Second {
+		runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+			time.AfterFunc(offset, func() { setDatagramFaults(u.network.Stores[:], mockstore.DropDatagrams) })
+			time.AfterFunc(offset+14*time.Second, func() { setDatagramFaults(u.network.Stores[:], nil) })
+			testutil.RequireEqual(t, "delay", u.waitForOpening(t, period/2), 0)
+			testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
+		})
+	}
+}
+
 func TestDownloadOpensNoConnectionToADepotThatHasNotInvitedTheUnit(t *testing.T) {
 	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
 		setDatagramFaults(u.network.Stores[1:], repeatStatus(notice.StatusQueued, 1))
