@@ -27,8 +27,8 @@ handshake with a token is a stage of the signed work, directly after the uploads
 | A valid one | 206 | One lookup |
 | Per sampled unit in all seven stores | 820, for three datagram queues and one hello | 670, before the opening |
 
-A flood would have bought a key exchange for each packet of the encrypted hello. Tokens cost 1.0 core-second of a
-Default round, computed from a profile at half its size. Behind 300 handshakes of a flood at its own address, a
+A flood would have bought a key exchange for each packet of the encrypted hello. Without cached secrets, tokens cost 1.0
+core-second of a Default round, computed from a profile at half its size. Behind 300 handshakes of a flood at its own address, a
 handshake with a token waits for at most two starts, and one without for all 300.
 
 Giving those handshakes a share of their own failed the simulation of a flood: each further share takes starts from
@@ -74,6 +74,29 @@ so an update of 42 KB shows 168 KB/s on any link. After three sources that becam
 depot then got 760 instead of 250 ms. In virtual time, with 300 of 600 units sampled and two hostile depots, the
 longest transfer time of five rounds fell from 1.95 to 1.20 s, in one run each. On links of 0.1 to 5 Mbit/s, the
 bytes per saved update stayed within 3%.
+
+**A source below any link is probed.** In the Tasks workload, one unit accepted 5 KB/s from a hostile depot for 43 s
+on idle links. A slow known rate and two stalled sources reproduce that in `flow`: 53 s for 256 KiB, and now under 30.
+The run recorded no rates, so that cause is inferred. A depot that stays just above 10 KB/s still holds such a unit.
+
+## Overload got worse
+
+I expected invitations to help a saturated processor, and they did not. These are the updates saved in shortened
+overload scenarios, side by side on 32 AMD EPYC cores, in alternating runs: six before, and three of each later
+build. The later builds also have other changes, such as the batching of blocks.
+
+| Scenario and load | Before | Tokens outside the scheduler | Admitted, with cached secrets |
+| --- | --- | --- | --- |
+| `cpu-sweep`, 2,000 | 492 to 1,370 | 264 to 478 | 516 to 763 |
+| Two rounds of 5,000 | 646 to 1,181 | 126 to 534 | 458 to 772 |
+| Then 250 | 233 to 250 | 150 to 234 | 198 to 246 |
+| `cpu-short`, two rounds of 2,500 | 81 to 262 | 79 to 168 | 128 to 208 |
+| `descriptors` on four cores, 2,000 | 573 to 934 | 765 to 915 | 683 to 938 |
+| The same on two cores; void rounds | 1 to 76; one | 0 to 9; three | 0 to 32; two |
+
+At first, the key exchanges for a sample of 5,000 took 32% of the stores' processor. They now wait for idle time like
+a prefetch, and a store keeps 32,768 secrets. The rest of the loss was not isolated. The first suspect is that seven
+stores share one core here, and each computes its tokens whenever its own queue is empty.
 
 ## Built and not kept, or not built
 
