@@ -22,7 +22,7 @@ That identity matters in two places, which keep TLS. A comparison of three depot
 one, so a plain head never counts in it. A failure must be attributable, so after a failed or stale plain
 answer the unit blames nobody and checks in with TLS for twelve periods. The same fallback covers stores of
 0.2.0. Whoever is on the path can thus do what one hostile depot could, and learns the size of the unit's
-checkpoint.
+checkpoint. Beyond check-ins, that party can [identify a sampled unit, or stall it](open-leads.md#invitations).
 
 ## Result
 

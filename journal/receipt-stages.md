@@ -45,7 +45,8 @@ the validator's votes up to its height. The slow validator's test still gives 1.
 during the ledger write.
 
 A fixed "32 updates end a batch" would have left the last updates of a burst waiting 150 ms, and those set the round
-time. The surplus comes from committed blocks, so all validators agree on it. No message changed. A leader of 0.4.0
+time. The surplus comes from committed blocks, so validators agree on it, except that a restarted one counts from 0
+until the next round. No message changed. A leader of 0.4.0
 still waits for its interval, until a newer validator forwards an update to it.
 
 Spread uploads make no more blocks than before. These are rounds of 300 s with 1,400 updates, in virtual time:

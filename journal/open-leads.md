@@ -1,0 +1,156 @@
+# Open leads
+
+These bugs, regressions and untested cases are open. The subjects, and the entries of each, are in order of severity.
+*Reproduced* means seen in a test or a run, *read* means derived from the code and not run, and *known* means a
+limit of the design or a missing feature. Paths that begin with `store/`, `unit/` or `validator/` are in
+`internal/daemons/`, `flow/` is in `internal/platform/`, `cli/` in `internal/commands/`, and `bench/` in `internal/`.
+
+## Overload and thin links
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| **Regression.** With seven stores on one core, a load of 5,000 saves 458 to 772 updates at 6f75858c, against 646 to 1,181 at a11a8293. The next round of 250 saves 198 to 246, against 233 to 250. The cause is not isolated; the first suspect is the computation of tokens. `make slow` was not run with these builds. | `store/notices/invitations.go` | Reproduced with a shortened `scenarios/overload/cpu-sweep.toml`; see [one-connection.md](one-connection.md#overload-got-worse). |
+| Depots on thin links beside two throttling depots save 22% of the updates without prefetch and 32% with it, at 14 to 23 connections per unit. The warm-up round without faults took 100 s for about 100 MB. | Not isolated | Reproduced in virtual time, before invitations existed: 6,000 units, 600 sampled, 1M parameters, a period of 60 s, 8 Mbit/s per depot. |
+| In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. Their check-ins probably fall back to TLS. | `client/checkin.go`, not traced | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
+| In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
+| The pacer is charged whole messages, so a blob of 42 KB counts as 64 KB. The capacity estimate of a link of 4.1 MB/s swings between 4 and 9 MB/s. | `store/replication/outbound.go` | Reproduced in virtual time at 33 Mbit/s. |
+| Storm publishes its model of 8 MB slowly. The pacer already prioritizes it; the suspect is the reader's six new connections per depot in the `WorkHandshake` queue. | `flow/admission.go` | Seen at full size, not reproduced at a smaller one. |
+| One queued upload stops all prefetch at a store, which compromised units could exploit. | `takeResources` in `flow/admission.go` | Read |
+| The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
+
+## Invitations
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| An on-path party rewrites every status of all depots to `StatusQueued`. The unit waits indefinitely, although TLS works. The party must suppress the true responses; injection or replay alone does not suffice. | `client/invitations.go` | Reproduced; see [below](#reproductions). |
+| The request kinds 3 and 4 and the ALPN prefix are cleartext, and samples are public. An observer of an address identifies its unit by intersecting about five samples, with 20,000 units and a tenth sampled. Transfer sizes allowed that in 0.4.0 too. | `client/invitations.go` | Read |
+| A request that is replayed from another address redirects the pushed invitation, and one with kind 4 makes the store invite early. The unit learns its status at its next request: 1 s after the deadline, or up to 25 s after an early opening. The comment on `notice.Tokens` omits this. | `store/notices/invitations.go` | Read |
+| A unit that starts to wait in the first tenth of a round, because it is new or sampled twice in a row, finds no tokens yet. It holds a TLS poll at its first depot for that round. | `store/notices/invitations.go` | Seen with new units in [one-connection.md](one-connection.md#each-step-alone) |
+
+## Hostile and slow sources
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| Two hostile depots claim segments of an upload whose only honest witness is down or has lost them. The unit declines all other depots for a third of the time left, 100 of 300 s, and then saves its update. A unit that needs the other two thirds would lose the round. The claims resemble those of two busy honest witnesses, so only a shorter timeout helps. | `wouldWasteSegments` in `client/upload.go` | Reproduced; see [below](#reproductions). |
+| A congested round, or three slow depots in a first download, lowers the known rate. A hostile depot just above that rate and 10 KB/s then keeps the unit. After 220 KB at 30 KB/s, an upload of 2 MB takes 67 s instead of 1 s, and one of 262 KB takes 8.7 s. | `flow/race.go`, `minPlausibleRate` | Reproduced; see [below](#reproductions) and [stragglers.md](stragglers.md). |
+| A link that slows tenfold costs at most 4 s and three changes of source, once. With downloads of 58 KB at 0.5 Mbit/s the old rate stays, and each download changes its source once. | `flow/race.go` | Reproduced; see [below](#reproductions). |
+| A small upload at a throttling entry depot is repeated after a hedge delay of 250 to 500 ms, not after a few measured round trips. | `flow/race.go` | Known |
+| The health query has its own fan-out instead of `hedge.AskAll`. | `store/query/health.go` | Read |
+
+## Frozen bases
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| A store attests a staged model if a file has the name of its base, without hashing it. It ignores an upload of the correct file until a read or a scrub has deleted the damaged one. Hashing 4 GB can exceed the client's `stagingTimeout` of 30 s. | `store/modelsync/staging.go`, `frozenbase.go` | Reproduced: in `frozenbase_test.go`, overwrite the base with `baseFile[1:]` and stage the model. The error is nil, expected `not_yet_available`. |
+| `replace-model` with a new base takes effect within a round, but 4 GB take hours on a unit's link, so rounds are void. A fix needs an activation round in the proposal and a public announcement, in the ledger and both auditors. | `internal/ledger/chain/staging.go` | Known |
+| Replays of a signed proposal with its public base can hold any number of drafts of 4 GB at a store until one upload completes. | `store/modelsync/frozenbase.go` | Read |
+| Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
+| `model get` drops `fedledger_lookup_tables`, so `replace-model` with its file recognizes tables by name. | `cli/model.go` | Read |
+| The disk and traffic check of `proposal create` covers a frozen base, but no large trainable model. On a network that is a few seconds old it prints "0 of 0 recently seen units", because stores cache the fleet counts. | `cli/proposal_check.go` | Known |
+| A sampled unit that is still downloading its base logs `outcome=failed` and reports the cause `link`. | `unit/frozenbase.go` | Known |
+| `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/model_file.go` | Known |
+| The expiry of a base by its own task's retention shares the check of model files, but has no test. | `GetFrozenPiece` in `client/frozenbase.go` | Untested |
+
+## Tasks
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| While a task is overdue, the handover of a removed store does not complete, because that store may hold the only attested model. `status` does not give the reason. Leftover and unreferenced model files stay too. | `store/repair/handover.go`, `cli/status_handover.go` | Reproduced: `TestHandoverCompletesOnceTheOverdueRoundIsAbandoned` |
+| While `default` is overdue, changes of the network's parameters (the period, `write_quorum`, `aggregation_timeout`) wait with it. | `internal/ledger/chain/tasks.go` | Read |
+| A task that is overdue for very many rounds, or 16 samples of the maximum size, can exceed the 256 MB of a continuous archive's segment. | `internal/platform/archive/` | Known, untested |
+| A round after a task's removal is permanently "not finished", with the retryable exit status 3, also in the Python auditor. `status` shows the task's last idle round and deadline as current. | `cli/`, `audit/`, `python/fedledger_audit` | Reproduce with `model get` or `audit` and `--task REMOVED --round N`. |
+| Health judges `too_few_updates` for one task, and compares its `min_updates` with the updates of all tasks. Stores take the first active task, and `status` that of `--task`. `RoundVoid` and `status --wait` cover the others. | `store/query/health.go`, `cli/status_health.go` | Read |
+| The verdict `degraded` with `model_overdue` names no task, and takes precedence over `depot_faults` and `content_lost`. | `internal/platform/diagnosis/network.go` | Known |
+| A paused task never advances its retention, so scrubs and rechecks iterate over every later round. | `store/repair/` | Read, unmeasured |
+| A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |
+| The readiness of `add-task` counts the whole fleet: "3 of 190 ready (1%)" for a list of three ready units. With `--units`, its warning assumes that the ready units are the listed ones. | `cli/proposal_tasks.go` | Reproduced |
+| A report has the union of all tasks' architectures, at most six, and one last failure without a task. `replace-model` can thus count a unit whose other trainer declares the architecture. | `unit/report.go` | Known |
+| `[tasks.NAME]` without `trainer_command` takes the top-level trainer, also for an experiment whose source is another task. | `unit/task.go` | Known |
+| Abandoning one task while others are open does not close its round before the cutoff. | `internal/ledger/chain/tasks.go` | Known |
+| An eligible list is fixed, so it lacks the new key of a swapped unit. A fraction is a range of the first two key bytes, so whoever generates a key chooses its arm. A tie at the limit leaves a sample one unit short, with probability (eligible units) / 2^31 per draw. | `internal/ledger/chain/sample.go` | Known |
+| A network has 1,024 task names in its lifetime, and the name of a removed task is not reusable. A release tag has 16 bits, so an unsampled unit misses one change in 65,536 until the next change or its next sampled round. | `protocol/` | Known |
+| Snapshot sync copies the pages of an eligible list only when it fills the gap behind the snapshot. | `internal/ledger/ledgersync/` | Known |
+| `Task.LoadView` makes three serial requests, and not to the depot that has invited the unit, which can cost a connection. `downloadInStripes` loads the view again for each download, in about four round trips. | `client/task.go`, `client/stripes.go` | Read |
+| Blobs of different sizes in one batch are fsynced one size after another. | `writeBatch` in `store/blobfiles/batch.go` | Read; unmeasured with different schemas on a slow disk |
+| The notice of 16 tasks fits a datagram with 34 bytes to spare, measured with synthetic hashes. | `internal/ledger/notice/` | Untested with the tallies of real scoring |
+| The explorer's fault list and a unit's missed rounds are per task. The events of an overdue task can be out of round order, so its round page may omit one. | `store/query/` | Read |
+| A paused task's idle rounds read "void (skipped)" in `status` and `audit`. `add-task --model` needs `--l2-bound`, and two arms of an experiment need `--sequence` to start together. The help of `--task` ends with "(default default)". | `cli/` | Known |
+
+## Patches and prefetch
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| Compromised units can use up the signed quota for bases older than 6 × units / sample rounds. Honest units with such bases then get whole copies. Anonymous encodings within the budget count against that quota too. | `countEncodedKeys` in `store/server/patchcache.go` | Read |
+| With a full disk and 64 MiB of patches in memory, a further patch is served once and then counts as evicted. Beyond the public budget, its units get whole copies. | `store/server/patchcache.go` | Read |
+| Units cannot prefetch a pending replacement or rollback. The next round costs each sampled unit nearly a whole copy: 16 MB instead of 3 at 21M parameters. | `client/prefetch.go` | Known |
+| After `replace-model` with the same config, a small copy still counts as recent, so its unit does not prefetch for up to 14 rounds. | `training/copies.go` | Known |
+| A pending download of the first model, a release or a candidate precedes the prefetch, and can cost a slow unit that round. | `unit/background.go` | Known |
+
+## Consensus and receipts
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| With saturated processors, a burst has 46 to 53 blocks under the batch rule, against 23 to 31 under the former one. Median receipts took 1.1 to 3.0 s against 1.2 to 2.3 s, and depots 10.6 to 14.6 core-seconds against 11.9 to 13.5. | `validator/engine/` | Three alternating runs: 1,400 units, 10,000 parameters, a period of 10 s, four shared cores. The times are inconclusive at a load average of 60 to 185. |
+| In one of those runs, about one block in six committed above view 1 in every round. One leader probably stayed marked as late. | `validator/engine/lateleaders.go` | Seen once, not isolated |
+| If a third leader misses a view with the same count as two late ones, nobody is skipped until the hostile ones fail again. | `validator/engine/lateleaders.go` | Known |
+| A leader that proposes just inside the short timer is never marked as late, and adds 20 to 70 ms to the median. | `validator/engine/lateleaders.go` | Reproduced in virtual time |
+| In a warm-up round without a fault, receipts paused from 1.15 to 1.55 s after the first completed upload, probably from false leader timeouts or CPU steal. The observer would have to record the view and the proposer of each block. | `bench/scenario/` | Seen once on separate machines |
+| A slow validator signed its checkpoint 1.5 s instead of 0.5 s after the commit. Its ledger write had extra fsyncs, probably from Pebble's log rotation. | `internal/ledger/ledgerdb/` | One of five rounds, not isolated |
+| A restarted validator counts the surplus of updates from 0 until the next round. As leader it then waits for a forwarded update. | `validator/engine/` | Read |
+
+## Other depot counts
+
+[committee.md](committee.md) lists what a change of the count in a running network still needs.
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| At 16 depots, hostile entry stores choose among 4,368 holder sets. The memory of running sums and the publication time are unknown at full size, with `worst_holders` and `int8`. | `store/runningsums/` | Unmeasured |
+| A subtotal's path with more than about 2,600 holder sets exceeds the header limit of 16 KiB; the store should then repeat its sibling's work. No run had several stores per depot at a count other than seven. | `store/publication/` | Untested |
+| `viewsPerDoubling` is 7 and `proposedViewWeight` 3 at every count. From 10 depots, three consecutive hostile leaders can double the view timer, contrary to the comment. That costs only time, and max(7, n) would restore the bound. | `internal/ledger/consensus/limits.go` | Read |
+| A notice needs two datagrams at 16 depots (1.5 to 1.7 KB), and sometimes from 10. | `internal/ledger/notice/` | Measured |
+| `downloadFraction` and `unitDownloadFraction` are tuned for f = 2. | `flow/limits.go` | Untested at other counts |
+| A proposal reserves 1,024 bytes for signatures, and 11 to 16 need about 1,100 to 1,600. The largest enrollments and task lists have about 850 KB, and so do not reach the limit. | `internal/ledger/governance/authorization.go` | Calculated |
+| Many comments and pages give the thresholds of seven depots in words. `genesis create` with three descriptors prints only "accepts between 4 and 16 arg(s), received 3". | `cli/genesis.go` | Known |
+
+## Processor time of stores
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| Running sums hash each blob again with SHA-256: about 10 core-seconds of Reference, three times the addition. A CRC from the upload would suffice. | `ReadBlob` in `store/blobfiles/read.go` | Calculated |
+| The scrub of model files takes 9% of the stores' CPU time in a reduced Large. `checkContent` takes 6% in Default at half its size, mostly for the scrub. | `store/repair/`, `store/modelfiles/modelfiles.go` | Profiled |
+
+## Tests and the harness
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| The task rules of the Python auditor and of the history checker were not written independently of the ledger's, so their agreement is weaker evidence. | `python/fedledger_audit`, `bench/history/` | Known |
+| The history checker may refuse a download of an idle task's base model. | `checkDownloads` in `bench/history/clients.go` | Read |
+| The promise check prints "0 recomputed models" without naming its file limit of 1 MiB as the cause. | `bench/history/` | Reproduced |
+| Scenario files cannot pause `default`, and have no round intervals. `task = "default"` in a fault is refused; omit the key. go-toml does not call `UnmarshalText` for string types, so each `TaskName` in TOML needs `ParseTaskName`. | `bench/scenario/` | Known |
+| `fedledger-bench generate` and `transfersim` have only seven depots. `checks.all_stopped_pairs` tries every set of f depots, 4,368 at 16. | `bench/scenario/`, `internal/testing/transfersim/` | Known |
+| A unit that checks in too late for its prefetch is reported with an old copy, even if that is recent: 1,210 units after an outage. | `bench/fleet/` | Reproduced |
+| `devnet` has no flag for its first port. About nine lines of the tests of tasks exceed 120 columns. | | Known |
+
+## Reproductions
+
+**Rewritten invitations.** In `client/invitations_test.go`, inside `runInvitedUnit`: four minutes before the deadline,
+call `setDatagramFaults(u.network.Stores[:], repeatStatus(notice.StatusQueued, 1))`, and one second after it
+`u.network.FinishRounds(1)`. `u.WaitForCheckIn(ctx, u.round)` returns only at the context's timeout of three periods.
+
+**A failed witness.** In the package `client_test`, use `mockstore.RunInVirtualTime` with a model of
+`5 * largeElementCount` elements. Store 1 gets `mockstore.NeverRespond()`, and store 2 is stopped. Store 0 gets a
+fault on `/v1/uploads/` that reads the segments with `transport.ReadSegments`. At the start, and after each of the first
+12, it calls `transport.WriteProgress` with proofs that `protocol.SignProgress` makes for the depots 0, 1 and 2. It
+then discards the rest and blocks. Measure the duration of `Client.Submit`.
+
+**A low known rate, and a link that slows.** With the functions of `flow/stragglers_test.go`:
+
+```go
+race, _, _ := simulateTransfer(newDownloadConfig(0), 220_000, selectRates(30e3, 30e3, 30e3, 2e7))
+config := NewRaceConfig(300 * time.Second)
+config.KnownRate, config.SufficientRate = race.GetRate(), SufficientUploadRate
+_, duration, _ := simulateTransfer(config, 2e6, selectRates(30e3, 30e3, 2e7)) // 67 s
+
+// Repeat this download with the rate of the previous race as the known rate.
+race, duration, _ = simulateTransfer(newDownloadConfig(625e3), 58_000, selectRates(62.5e3))
+```
