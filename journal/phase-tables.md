@@ -198,3 +198,60 @@ Default needs a fifth less CPU time. **Reference needs about 9% more** than in t
 ## After prefetch, invitations and shorter receipts
 
 The question: prefetch lowers the link limits of National, Large and Storm below their goals. Do rounds follow, and do the prefetches themselves fit into a period beside the round and its audit? Does the Tasks workload run at its full size? One machine cannot say, for the reasons above.
+
+Each workload ran once, and Default and Tasks twice, on one set of machines. Large is from 14569a2d, National and Storm from 5f7cbb67, and the columns Default and Tasks from e5cb9fc8, with ten load machines. The builds also have the patch cache, the straggler rules and the shorter batches, so the table does not separate the gain of one change; [prefetch.md](prefetch.md) and its neighbors do. Default ran at a period of 20 s and Large at 90 s. All runs saved every update, and passed their audits and the promise check. The final probes of Storm and of Tasks had no time for 3,887 and 8,362 to 10,110 replicas.
+
+| | Default, two hostile | Large | National | Tasks | Storm: before | During | After |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Round time** = transfer + publication, s | 2.51 = 2.12 + 0.38 | 14.74 = 13.84 + 0.90 | 16.51 = 15.78 + 0.73 | 22.96 = 19.13 + 3.83 | 14.30 = 12.98 + 1.32 | 40.06 = 39.05 + 1.01 | 12.29 = 11.01 + 1.27 |
+| **Limit** / without prefetch | 1.07 / 1.64 | 14.02 / 27.44 | 13.92 / 44.00 | 18.65 / 37.12 | 8.84 / 26.21 | 8.81 / 26.07 | 8.82 / 26.10 |
+| Downloads + replicas, MB | 116 + 242 | 2756 + 4659 | 3001 + 5269 | 4001 + 7147 | 1737 + 3529 | 1737 + 3511 | 1737 + 3516 |
+| Honest links × measured MB/s | 5 × 118.6 | 5 × 122.3 | 5 × 124.8 | 5 × 124.0 | 5 × 125.8 | 5 × 125.8 | 5 × 125.8 |
+| Whole period: MB / depot core-seconds | 1198 / 62.1 | 21203 / 322.8 | 34819 / 455.6 | 33102 / 943.4 | 25409 / 814.1 | 37832 / 1175.3 | 24234 / 853.5 |
+| Units with a prefetched / recent / old copy | 658 / 1342 / 0 | 2000 / 0 / 0 | 12000 / 0 / 0 | 13263 / 2737 / 0 | 30000 / 0 / 0 | 30000 / 0 / 0 | 30000 / 0 / 0 |
+| Prefetch finished, s: 50% / 90% / last | -13.19 / -8.89 / -7.81 | -30.29 / -19.32 / -8.71 | -60.69 / -44.31 / -25.38 | -72.35 / -50.70 / -12.58 | -73.37 / -53.46 / -48.33 | -41.18 / -27.09 / -17.95 | -70.21 / -51.54 / -19.05 |
+| **Units that have finished, s: 50% / 90% / last** |  |  |  |  |  |  |  |
+| Know of the round | 0.21 / 0.43 / 0.91 | 0.20 / 0.31 / 0.44 | 6.41 / 11.74 / 14.22 | 4.94 / 12.14 / 18.05 | 2.60 / 6.72 / 11.42 | 3.15 / 6.77 / 17.01 | 3.13 / 6.32 / 9.62 |
+| Hold the model | 0.48 / 0.95 / 1.65 | 6.76 / 11.72 / 13.12 | 7.53 / 13.68 / 15.41 | 8.38 / 16.46 / 18.79 | 3.98 / 10.19 / 12.32 | 4.81 / 10.92 / 33.02 | 4.14 / 8.58 / 10.27 |
+| Have sent the last byte | 0.53 / 0.99 / 1.61 | 7.46 / 12.52 / 13.55 | 7.86 / 13.91 / 15.52 | 9.61 / 16.78 / 19.00 | 4.23 / 10.28 / 12.35 | 4.95 / 11.32 / 36.62 | 4.21 / 8.63 / 10.29 |
+| Hold a receipt | 1.82 / 1.93 / 2.12 | 8.12 / 13.07 / 13.84 | 9.19 / 14.64 / 15.78 | 10.39 / 17.35 / 19.13 | 8.49 / 10.98 / 12.98 | 8.87 / 12.90 / 39.05 | 6.07 / 9.54 / 11.01 |
+| **Single requests, s: median / p99** |  |  |  |  |  |  |  |
+| Download | 0.22 / 0.82 | 6.55 / 12.60 | 0.80 / 7.92 | 0.85 / 16.38 | 0.15 / 10.51 | 0.32 / 11.65 | 0.14 / 8.06 |
+| Upload to its last byte | 0.04 / 0.14 | 0.67 / 1.61 | 0.23 / 2.63 | 0.39 / 2.85 | 0.07 / 0.74 | 0.08 / 1.63 | 0.05 / 0.28 |
+| Last byte to receipt | 1.08 / 1.68 | 0.64 / 1.12 | 0.87 / 2.43 | 0.67 / 1.22 | 2.90 / 6.02 | 3.02 / 9.41 | 1.01 / 3.41 |
+| **Time of the units up to 90% of the receipts, %** |  |  |  |  |  |  |  |
+| Computing / receiving / sending | 0 / 5 / 0 | 0 / 6 / 8 | 0 / 2 / 2 | 0 / 10 / 7 | 0 / 0 / 0 | 0 / 2 / 0 | 0 / 0 / 0 |
+| Waiting for the notice / download / upload / receipt | 16 / 12 / 3 / 64 | 2 / 75 / 1 / 8 | 73 / 11 / 2 / 10 | 56 / 17 / 1 / 6 | 41 / 20 / 2 / 37 | 41 / 20 / 2 / 35 | 57 / 20 / 1 / 22 |
+| Their machines: cores busy / stolen | 17-26 / 2-60 | 37-44 / 1-32 | 20-27 / 1-14 | 31-43 / 5-38 | 43-55 / 2-37 | 74-90 / 2-15 | 42-55 / 1-37 |
+| **Time of the honest depots up to the same 90%, %** |  |  |  |  |  |  |  |
+| Computing / sending / on disk | 31 / 40 / 0 | 1 / 97 / 0 | 12 / 82 / 0 | 6 / 91 / 0 | 31 / 61 / 0 | 19 / 75 / 0 | 13 / 81 / 0 |
+| Cores busy / stolen | 35-47 / 10-30 | 30-35 / 3-33 | 34-45 / 1-50 | 48-58 / 3-23 | 68-76 / 1-13 | 66-74 / 2-20 | 67-72 / 1-14 |
+| MB/s sent | 51-72 | 118-122 | 103-122 | 112-123 | 85-119 | 99-124 | 108-124 |
+| **Why the last were last: first 90% / last 10% / last unit** |  |  |  |  |  |  |  |
+| Waiting for the notice, s | 0.22 / 0.60 / 0.61 | 0.20 / 0.24 / 0.31 | 5.73 / 12.61 / 13.81 | 5.92 / 4.86 / 0.48 | 3.20 / 3.31 / 0.60 | 3.34 / 5.41 / 12.68 | 3.18 / 4.69 / 6.62 |
+| Waiting for the download, s | 0.18 / 0.27 / 0.20 | 5.47 / 11.53 / 11.88 | 0.92 / 1.65 / 1.33 | 1.33 / 5.98 / 6.87 | 0.87 / 7.50 / 11.10 | 1.41 / 5.13 / 3.07 | 0.81 / 4.35 / 3.09 |
+| Receiving, s | 0.08 / 0.13 / 0.05 | 0.48 / 0.53 / 0.45 | 0.19 / 0.19 / 0.19 | 0.47 / 6.39 / 9.97 | 0.02 / 0.05 / 0.02 | 0.10 / 1.39 / 10.59 | 0.02 / 0.05 / 0.03 |
+| Waiting for the receipt, s | 1.06 / 0.91 / 1.21 | 0.68 / 0.45 / 0.48 | 1.00 / 0.64 / 0.30 | 0.71 / 0.52 / 0.13 | 3.15 / 0.45 / 1.24 | 3.13 / 3.50 / 5.88 | 1.36 / 0.83 / 1.25 |
+| Connections | 3.6 / 3.2 / 5.0 | 4.3 / 5.5 / 5.0 | 5.6 / 6.6 / 5.0 | 3.1 / 4.5 / 6.0 | 6.8 / 5.8 / 8.0 | 4.5 / 6.0 / 8.0 | 3.1 / 4.2 / 7.0 |
+| Prefer a faulty depot, % | 66 / 71 / 100 | 63 / 100 / 100 | 62 / 100 / 100 | 63 / 95 / 100 | 66 / 71 / 0 | 63 / 96 / 100 | 63 / 99 / 100 |
+| On one load machine, % | 12 / 86 / 100 | 28 / 47 / 100 | 10 / 12 / 100 | 10 / 12 / 100 | 10 / 11 / 100 | 11 / 50 / 100 | 10 / 12 / 100 |
+
+| | 13510133, or 0.4.0 † | Now | Goal |
+| --- | --- | --- | --- |
+| Default, two hostile: rounds, s | 2.75, 2.42, 2.23 | 2.17, 2.16, 2.70 at 14569a2d; 2.51, 2.18, 2.36 | 2.0 |
+| Default: depot core-seconds per period | 55 to 71 | 50 to 62 | |
+| Large: rounds; publication, s | 31.7, 33.7; 4.9 | 14.3, 14.7; 0.9 | 20; 2.5 |
+| Large: depot core-seconds; store peak, GB | 874, 523; 1.85 | 325, 323; 0.97 | 250; 1.5 |
+| National: rounds, s | 49.1, 49.0 † | 16.5, 16.5 | 20 |
+| National: GB and depot core-seconds per period | 32.2 and 1,004 † | 34.8 and 456 | |
+| Storm: the rounds before, during and after it, s | 30, 77, 28 | 14.3, 40.1, 12.3 | 15 |
+| Storm: publication, s | 5.2 to 7.7 | 1.0 to 1.3 | |
+| Storm: p99 to the notice; p99 of a catch-up, s | 15.6; 26 | 6.3; 19.6 | 15; 60 |
+| Tasks: rounds, s | Impossible | 28.2, 55.4 at 14569a2d; 22.2, 23.0 | 30 |
+| Warm-up round, in which no unit has prefetched: Large, National, Storm, Tasks, s | | 29, 46, 24, 43 | |
+
+- **Prefetch moves the bytes out of the round, and a period moves 7 to 11% more than in the earlier runs.** Large, National and Tasks are within 1.05 to 1.25 times their new limit, and depots send for 82 to 97% of the time. Every prefetch ended at least 8 s before the opening. The warm-up rounds show what a round costs after a restart of the fleet or a replacement of the model. Large is at its limit partly because the observer takes the model from five links, while the limit counts one.
+- **Replicas are now 63 to 68% of the bytes in a round.** More gain needs more links per depot, or smaller updates.
+- **Default did not change measurably.** Its units wait for a receipt during 46 to 64% of their time. The second run had up to 60% steal on load machines and 30% on depots, which had been nearly free of it an hour earlier.
+- **The round in the storm still has a tail of 26 s.** 90% hold a receipt after 12.9 s. The last unit lost time in every stage and preferred a hostile depot. Half of the last tenth ran on one load machine, and those were 74 to 90% busy, so the setup still hides how much of the tail is the product's. Stores are at their limits of descriptors and memory in all three rounds, and their cores are 66 to 76% busy, so a receipt takes 3 s.
+- **One stranded unit cost the first Tasks run 32 s.** All others had a receipt after 21 s. It received a patch of 250 KB for 43 s, and preferred a hostile depot. Units [now probe](one-connection.md) a source below 10 KB/s, and the second run had no such unit. That run also had ten load machines instead of four, so it does not prove the fix.

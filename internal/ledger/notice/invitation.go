@@ -14,7 +14,8 @@ const domainTokens protocol.Domain = "admission-tokens"
 
 // Tokens lets a store recognize a sampled unit by one lookup, before it spends a key exchange or a signature on the
 // sender. Each token is a MAC under the X25519 secret of the two keys, so no third party can compute one, or link it
-// to the unit or to another token. A token grants only a position in a queue, and so its replay gains nothing else.
+// to the unit or to another token. A token grants only a position in a queue. Its replay can take that position, or
+// redirect the invitation, which delays the unit.
 type Tokens struct {
 	// Invitation is the nonce of every request for an invitation.
 	Invitation Nonce
