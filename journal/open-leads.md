@@ -24,7 +24,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | An on-path party rewrites every status of all depots to `StatusQueued`. The unit waits indefinitely, although TLS works. The party must suppress the true responses; injection or replay alone does not suffice. | `client/invitations.go` | Reproduced; see [below](#reproductions). |
 | The request kinds 3 and 4 and the ALPN prefix are cleartext, and samples are public. An observer of an address identifies its unit by intersecting about five samples, with 20,000 units and a tenth sampled. Transfer sizes allowed that in 0.4.0 too. | `client/invitations.go` | Read |
-| A request that is replayed from another address redirects the pushed invitation, and one with kind 4 makes the store invite early. The unit learns its status at its next request: 1 s after the deadline, or up to 25 s after an early opening. The comment on `notice.Tokens` omits this. | `store/notices/invitations.go` | Read |
+| A request that is replayed from another address redirects the pushed invitation, and one with kind 4 makes the store invite early. The unit learns its status at its next request: 1 s after the deadline, or up to 25 s after an early opening. | `store/notices/invitations.go` | Read |
 | A unit that starts to wait in the first tenth of a round, because it is new or sampled twice in a row, finds no tokens yet. It holds a TLS poll at its first depot for that round. | `store/notices/invitations.go` | Seen with new units in [one-connection.md](one-connection.md#each-step-alone) |
 
 ## Hostile and slow sources

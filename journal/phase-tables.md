@@ -255,3 +255,44 @@ Each workload ran once, and Default and Tasks twice, on one set of machines. Lar
 - **Default did not change measurably.** Its units wait for a receipt during 46 to 64% of their time. The second run had up to 60% steal on load machines and 30% on depots, which had been nearly free of it an hour earlier.
 - **The round in the storm still has a tail of 26 s.** 90% hold a receipt after 12.9 s. The last unit lost time in every stage and preferred a hostile depot. Half of the last tenth ran on one load machine, and those were 74 to 90% busy, so the setup still hides how much of the tail is the product's. Stores are at their limits of descriptors and memory in all three rounds, and their cores are 66 to 76% busy, so a receipt takes 3 s.
 - **One stranded unit cost the first Tasks run 32 s.** All others had a receipt after 21 s. It received a patch of 250 KB for 43 s, and preferred a hostile depot. Units [now probe](one-connection.md) a source below 10 KB/s, and the second run had no such unit. That run also had ten load machines instead of four, so it does not prove the fix.
+
+### Default without faults, and Reference
+
+One run each of e5cb9fc8 on the same machines, at periods of 20 and 90 s. Reference keeps no copies, so it has no prefetch. Both saved every update, and passed their audits and the promise check.
+
+| | Default, healthy | Reference, two hostile |
+| --- | --- | --- |
+| **Round time** = transfer + publication, s | 1.90 = 1.34 + 0.55 | 31.19 = 30.04 + 1.15 |
+| **Limit** / without prefetch | 0.91 / 1.33 | 25.88 / 25.88 |
+| Downloads + replicas, MB | 116 + 237 | 4063 + 11530 |
+| Honest links × measured MB/s | 7 × 112.7 | 5 × 122.7 |
+| Whole period: MB / depot core-seconds | 1182 / 51.7 | 22308 / 336.2 |
+| Units with a prefetched / recent / old copy | 618 / 1382 / 0 | 0 / 0 / 2000 |
+| **Units that have finished, s: 50% / 90% / last** |  |  |
+| Know of the round | 0.19 / 0.40 / 0.69 | 3.28 / 12.25 / 16.12 |
+| Hold the model | 0.39 / 0.71 / 0.98 | 9.45 / 17.61 / 20.41 |
+| Have sent the last byte | 0.48 / 0.76 / 1.01 | 14.76 / 26.86 / 29.61 |
+| Hold a receipt | 1.15 / 1.24 / 1.34 | 16.14 / 27.97 / 30.04 |
+| **Single requests, s: median / p99** |  |  |
+| Download | 0.20 / 0.50 | 3.83 / 15.23 |
+| Upload to its last byte | 0.05 / 0.23 | 5.76 / 10.58 |
+| Last byte to receipt | 0.66 / 0.99 | 1.15 / 3.39 |
+| **Time of the units up to 90% of the receipts, %** |  |  |
+| Computing / receiving / sending | 0 / 8 / 0 | 0 / 9 / 25 |
+| Waiting for the notice / download / upload / receipt | 19 / 9 / 6 / 58 | 31 / 17 / 11 / 7 |
+| Their machines: cores busy / stolen | 20-35 / 0-46 | 7-12 / 2-45 |
+| **Time of the honest depots up to the same 90%, %** |  |  |
+| Computing / sending / on disk | 25 / 49 / 0 | 10 / 73 / 0 |
+| Cores busy / stolen | 30-44 / 2-52 | 25-35 / 11-50 |
+| MB/s sent | 69-83 | 96-104 |
+| **Why the last were last: first 90% / last 10% / last unit** |  |  |
+| Waiting for the notice, s | 0.20 / 0.34 / 0.20 | 4.29 / 13.16 / 14.44 |
+| Waiting for the download, s | 0.10 / 0.15 / 0.11 | 2.71 / 4.24 / 3.84 |
+| Receiving, s | 0.09 / 0.15 / 0.15 | 1.46 / 1.10 / 1.38 |
+| Waiting for the receipt, s | 0.67 / 0.52 / 0.69 | 1.28 / 1.07 / 0.47 |
+| Connections | 2.1 / 1.7 / 2.0 | 5.2 / 9.1 / 9.0 |
+| Prefer a faulty depot, % | 0 / 0 / 0 | 61 / 99 / 100 |
+| On one load machine, % | 12 / 29 / 100 | 11 / 16 / 100 |
+
+- **Default without faults takes 1.90, 1.80 and 1.85 s**, against 2.05 to 2.32 s for 0.4.0 on other machines, and a goal of 1.3 s. A receipt still takes 0.5 to 0.7 s at the median, and publication 0.3 to 0.55 s. Depots lost up to 55% of their CPU time to steal.
+- **Reference takes 28.1, 26.1 and 31.2 s**, which is 1.10, 1.05 and 1.21 times the limit, against a goal of 1.1. It has no stranded unit: the last receipt follows 90% of them by 1.1 to 2.1 s. In the worst round, the depots sent only 96 to 104 MB/s, and had 11 to 50% steal.
