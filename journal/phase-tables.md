@@ -296,3 +296,14 @@ One run each of e5cb9fc8 on the same machines, at periods of 20 and 90 s. Refere
 
 - **Default without faults takes 1.90, 1.80 and 1.85 s**, against 2.05 to 2.32 s for 0.4.0 on other machines, and a goal of 1.3 s. A receipt still takes 0.5 to 0.7 s at the median, and publication 0.3 to 0.55 s. Depots lost up to 55% of their CPU time to steal.
 - **Reference takes 28.1, 26.1 and 31.2 s**, which is 1.10, 1.05 and 1.21 times the limit, against a goal of 1.1. It has no stranded unit: the last receipt follows 90% of them by 1.1 to 2.1 s. In the worst round, the depots sent only 96 to 104 MB/s, and had 11 to 50% steal.
+
+## Store counts, depot counts and large models
+
+The questions, for none of which one machine has the cores or the links:
+
+1. Where do the stores of Storm and the validators of Default spend their time on machines of their own? Their profiles on a shared machine show a different bottleneck.
+2. Does National on 28 stores approach its link limit, and if not, what does each store repeat?
+3. Do 4, 10 and 16 depots keep the ratio to the limit that seven have?
+4. What breaks first at 205 million parameters with a full sample?
+
+Each needs one machine with 8 cores per store, and four to ten load machines.
