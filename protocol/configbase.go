@@ -43,8 +43,8 @@ func (p *Proposal) MergeConfig(current *Config) (Config, error) {
 		selectField := func(parameters *Parameters) reflect.Value {
 			return reflect.ValueOf(parameters).Elem().FieldByIndex(field.Index)
 		}
-		// A list has one element per group or tensor, so it belongs to one schema.
-		isList := field.Type.Kind() == reflect.Slice
+		// A list of numbers has one element per group or tensor, so it belongs to one schema.
+		isList := field.Type == reflect.TypeFor[[]Float32]()
 		switch proposed := selectField(&merged.Parameters); {
 		case isList && p.Action.ReplaceModel != nil:
 		case HashValue(proposed.Interface()) == HashValue(selectField(&p.Base.Parameters).Interface()):

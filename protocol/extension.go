@@ -125,7 +125,7 @@ func (u *CommittedUpdate) UnmarshalCBOR(data []byte) error {
 // library, which has already grown to the size of a manifest.
 func (m *Manifest) MarshalCBOR() ([]byte, error) {
 	data, err := encodingMode.Marshal((*plainManifest)(m))
-	if err == nil && m.TaskExtension == (TaskExtension{}) {
+	if err == nil && m.ManifestExtension == (ManifestExtension{}) {
 		data[0]--
 		data = data[:len(data)-1]
 	}

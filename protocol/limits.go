@@ -122,6 +122,8 @@ const (
 	MaxTaskListLength = 25000
 	// BucketCount is the number of values of PublicKey.GetBucket.
 	BucketCount = 1 << 16
+	// MaxMetricCount limits the metrics of a task.
+	MaxMetricCount = 16
 	// MaxRoundInterval limits round_interval.
 	MaxRoundInterval = 100000
 )

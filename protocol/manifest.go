@@ -57,7 +57,14 @@ type Manifest struct {
 	// BoundUsage has one element per group and describes the included updates.
 	BoundUsage []BoundUsage `json:"bound_usage"`
 
-	TaskExtension `cbor:"extension" version:"5"`
+	ManifestExtension `cbor:"extension" version:"5"`
+}
+
+// ManifestExtension holds the fields that version 5 adds to Manifest.
+type ManifestExtension struct {
+	Task TaskName `cbor:"1,keyasint,omitempty,omitzero" json:"task,omitzero"`
+	// Metrics is the hash of the array of MetricStatistics, or zero if the task declares no metrics.
+	Metrics Hash `cbor:"2,keyasint,omitempty,omitzero" json:"metrics,omitzero"`
 }
 
 // FindUpdate returns the committed update of unit, or nil.

@@ -65,6 +65,10 @@ type ParametersExtension struct {
 	RoundInterval uint32 `cbor:"13,keyasint,omitempty,omitzero" json:"round_interval,omitzero" version:"5"`
 	// AggregationTimeout, unless zero, is the result of GetAggregationTimeout.
 	AggregationTimeout Milliseconds `cbor:"14,keyasint,omitempty,omitzero" json:"aggregation_timeout_ms,omitzero" version:"5"`
+	// Metrics declares the values that an envelope may hold.
+	Metrics []MetricSpec `cbor:"20,keyasint,omitempty,omitzero" json:"metrics,omitzero" version:"5"`
+	// HasUnmaskedExampleCounts is MetricSpec.IsUnmasked for Envelope.ExampleCount.
+	HasUnmaskedExampleCounts bool `cbor:"21,keyasint,omitempty,omitzero" json:"unmasked_example_counts,omitzero" version:"5"`
 }
 
 // NewParameters returns the default parameters for roundPeriod and l2Bounds.
@@ -128,6 +132,7 @@ func (c *Config) Validate(committee Committee) error {
 		checkRange("aggregation_timeout_ms", p.AggregationTimeout, 0, 7*day),
 		checkRange("size of time_zone", len(p.TimeZone), 0, MaxNameSize),
 		checkRange("size of trainer_config", len(p.TrainerConfig), 0, MaxTrainerConfigSize),
+		CheckMetricSpecs(p.Metrics),
 	}
 	errs = append(errs, c.checkAggregationRules()...)
 	for _, bound := range p.L2Bounds {

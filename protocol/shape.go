@@ -185,6 +185,9 @@ func (s *shape) matchesHead(majorType byte, argument uint64) bool {
 		}
 		return majorType == cborArray && argument <= uint64(len(s.fields)) && argument >= uint64(len(s.fields)-s.optionalCount)
 	case reflect.String:
+		if s.valueType == reflect.TypeFor[MetricValues]() {
+			return majorType == cborBytes
+		}
 		return majorType == cborText
 	case reflect.Bool, reflect.Float32, reflect.Float64:
 		return majorType == cborSimple

@@ -211,4 +211,6 @@ type SummaryExtension struct {
 	// Released is set if the round changed the released model, by Decision or by a proposal.
 	Released RoundModel `cbor:"3,keyasint,omitempty,omitzero" json:"released,omitzero"`
 	Task     TaskName   `cbor:"4,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
+	// Metrics is that of the manifest of an aggregated round. It is a hash, because every notice holds a summary.
+	Metrics Hash `cbor:"5,keyasint,omitempty,omitzero" json:"metrics,omitzero" version:"5"`
 }

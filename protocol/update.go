@@ -23,6 +23,10 @@ type EnvelopeExtension struct {
 	Score Score `cbor:"1,keyasint,omitempty,omitzero" json:"score,omitzero"`
 	// Task is the one that samples Unit. The unit and the holders sign it, so a receipt proves it.
 	Task TaskName `cbor:"2,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
+	// ExampleCount is the number of examples on which the unit claims to have trained, or zero.
+	ExampleCount uint32 `cbor:"3,keyasint,omitempty,omitzero" json:"example_count,omitzero" version:"5"`
+	// Metrics has no effect on the model.
+	Metrics MetricValues `cbor:"4,keyasint,omitempty,omitzero" json:"metrics,omitzero" version:"5"`
 }
 
 // SignedEnvelope is an envelope with the signature of its unit.
@@ -116,7 +120,7 @@ type ModelStatement struct {
 	TaskExtension `cbor:"extension" version:"5"`
 }
 
-// TaskExtension holds the field that version 5 adds to ModelStatement and Manifest.
+// TaskExtension holds the field that version 5 adds to ModelStatement.
 type TaskExtension struct {
 	Task TaskName `cbor:"1,keyasint,omitempty,omitzero" json:"task,omitzero"`
 }

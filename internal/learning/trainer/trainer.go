@@ -42,6 +42,8 @@ type Request struct {
 	// Config is the trainer_config of the round.
 	Config string
 	Clock  Clock
+	// MetricNames lists the metrics that the task declares, so that a trainer need not compute others.
+	MetricNames []string
 	// IsLocal marks an evaluation whose result stays on the unit, and so uses the inputs of a
 	// forecast: exact counts in the built-in trainer, and noisy ones in a trainer command.
 	IsLocal bool
@@ -55,6 +57,10 @@ type Result struct {
 	Model *tensor.Model
 	// Loss is finite. It is published on the ledger.
 	Loss float32
+	// ExampleCount is the number of training examples, or zero. Only a task that weights updates publishes it.
+	ExampleCount int
+	// Metrics holds further values by name. Only those that the task declares, and within their ranges, are published.
+	Metrics map[string]float64
 }
 
 // Trainer trains a model on the data of one unit. Calls are sequential.

@@ -95,10 +95,13 @@ func (b *blockBuilder) closeRound() {
 		if b.needsModel(index) {
 			phase = protocol.PhaseAggregating
 		}
-		view, groupCount := next.State, len(next.governed.GetTask(index).Config.Schema.Groups)
+		view, config := next.State, next.governed.GetTask(index).Config
 		view.SetTaskFields(&task.state)
-		task.manifest = round.BuildManifest(&view, &next.Header, task.sample, groupCount,
-			round.SelectUpdates(b.chain.updates, view.Task))
+		updates := round.SelectUpdates(b.chain.updates, view.Task)
+		task.manifest = round.BuildManifest(&view, &next.Header, task.sample, len(config.Schema.Groups), updates)
+		if specs := config.Parameters.Metrics; len(specs) > 0 {
+			task.manifest.Metrics = b.addObject(round.ComputeMetrics(specs, updates))
+		}
 		task.state.Round.Phase, task.state.Round.Manifest = phase, b.addObject(task.manifest)
 		b.result.Manifests = append(b.result.Manifests, task.manifest)
 		b.result.ManifestHashes = append(b.result.ManifestHashes, task.state.Round.Manifest)
@@ -141,7 +144,7 @@ func (b *blockBuilder) finishRound(index int) *protocol.Summary {
 	default:
 		summary.Outcome, summary.Model = protocol.OutcomeAggregated, *task.model
 		summary.IncludedCount = uint32(len(manifest.Updates) - len(manifest.Exclusions))
-		summary.MedianLoss = round.ComputeMedianLoss(manifest)
+		summary.MedianLoss, summary.Metrics = round.ComputeMedianLoss(manifest), manifest.Metrics
 	}
 	if manifest != nil {
 		summary.CommittedCount = uint32(len(manifest.Updates))

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
@@ -90,6 +92,12 @@ func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
 	if err := round.CheckEnvelope(current, s.Units, task != nil, envelope); err != nil ||
 		s.State.Version == protocol.Version1 {
 		return err
+	}
+	if envelope.Metrics != "" {
+		config := s.governed.GetTask(slices.Index(s.tasks, task)).Config
+		if err := envelope.Metrics.Check(config.Parameters.Metrics); err != nil {
+			return err
+		}
 	}
 	return envelope.Unit.CheckSignerStrength() // Version 1 enrolled any key.
 }

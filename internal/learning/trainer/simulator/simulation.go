@@ -55,6 +55,9 @@ type Simulation struct {
 type Update struct {
 	StopIndex int
 	Loss      float32
+	// ExampleCount and Metrics are those of the envelope.
+	ExampleCount uint32
+	Metrics      protocol.MetricValues
 	// Delta is the change of the model before clipping. EncodeUpdate replaces it with Blob, which
 	// stays nil if the change is too small to encode.
 	Delta []float32
