@@ -74,7 +74,7 @@ func (c *Client) GetConfig(ctx context.Context, hash protocol.Hash) (*protocol.C
 		older = slices.Delete(older, index, index+1)
 	} else if config, err := fetchObject[protocol.Config](ctx, c, c.sources.listForRead(), hash, maxConfigSize); err != nil {
 		return nil, err
-	} else if err := config.Validate(c.GetCommittee()); err != nil {
+	} else if err := config.Validate(protocol.AnyCommittee); err != nil {
 		return nil, markInvalid(err)
 	} else {
 		used.config = config

@@ -16,6 +16,9 @@ type Committee DepotSet
 // DefaultCommittee occupies the first DefaultDepotCount slots.
 const DefaultCommittee Committee = 1<<DefaultDepotCount - 1
 
+// AnyCommittee stands for the unknown committee of a past round in Config.Validate.
+const AnyCommittee Committee = 0
+
 // NewCommittee returns the committee of a genesis with depotCount depots, which is 0 to MaxDepotCount.
 func NewCommittee(depotCount int) Committee { return Committee(uint32(1)<<depotCount - 1) }
 
@@ -90,11 +93,14 @@ type SlotArray[Element any] [MaxDepotCount]Element
 
 func (a *SlotArray[Element]) listEncodedElements() []Element {
 	length, minLength := len(a), DefaultDepotCount
+	isZero := func(element any) bool { return reflect.ValueOf(element).Elem().IsZero() }
 	switch any(&a[0]).(type) {
-	case *Depot, *PublicKey:
+	case *Depot:
+		minLength, isZero = MinDepotCount, func(element any) bool { return element.(*Depot).isZero() }
+	case *PublicKey:
 		minLength = MinDepotCount
 	}
-	for length > minLength && reflect.ValueOf(&a[length-1]).Elem().IsZero() {
+	for length > minLength && isZero(&a[length-1]) {
 		length--
 	}
 	return a[:length]

@@ -29,8 +29,11 @@ func (g *Genesis) Validate() error {
 	if err := g.Depots.Validate(); err != nil {
 		return err
 	}
-	if err := CheckDepotCount(g.Depots.GetCommittee().Len(), g.Version); err != nil {
+	committee := g.Depots.GetCommittee()
+	if err := CheckDepotCount(committee.Len(), g.Version); err != nil {
 		return err
+	} else if committee != NewCommittee(committee.Len()) {
+		return Errorf(CodeInvalidValue, "depots has a vacant slot")
 	}
 	if err := checkRange("number of units", len(g.Units), 0, MaxUnitCount); err != nil {
 		return err
@@ -43,7 +46,7 @@ func (g *Genesis) Validate() error {
 			return Errorf(CodeInvalidValue, "unit %s is repeated or not sorted by key", unit.Key)
 		}
 	}
-	return g.Config.Validate(g.Depots.GetCommittee())
+	return g.Config.Validate(committee)
 }
 
 // computeID returns the network ID, and the hash of the unit list if the ID covers the list through that.

@@ -65,6 +65,8 @@ func (a *Action) CheckKeyStrength() error {
 		return a.SwapUnit.NewKey.CheckStrength()
 	case a.ReplaceDepot != nil:
 		return a.ReplaceDepot.Depot.CheckKeyStrength()
+	case a.AddDepot != nil:
+		return a.AddDepot.CheckKeyStrength()
 	case a.SetDelegate != nil && a.SetDelegate.SwapsPerDay > 0:
 		return a.SetDelegate.Key.CheckStrength()
 	default:

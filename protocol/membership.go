@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"regexp"
@@ -56,6 +57,12 @@ func (d *Depot) Validate() error {
 		return fmt.Errorf("depot %q: %w", d.Name, err)
 	}
 	return nil
+}
+
+// isZero reports whether d is that of a vacant slot. Its Stores are nil, or empty once it is decoded.
+func (d *Depot) isZero() bool {
+	return d.Name == "" && d.Endpoints.ValidatorAddress == "" && len(d.Endpoints.Stores) == 0 &&
+		cmp.Or(d.OperatorKey, d.ValidatorKey, d.VRFKey, d.StoreKey) == PublicKey{}
 }
 
 // Roster lists the depots by index. Keys change only when a round opens; endpoints
@@ -119,15 +126,15 @@ func (keys *DepotKeys) FindDepot(key PublicKey) (depotIndex int, isFound bool) {
 	return depotIndex, depotIndex >= 0
 }
 
-// Validate checks every depot, and that no name or key occurs twice. At least MinDepotCount depots must
-// occupy the first slots.
+// Validate checks the number of depots, every depot, and that no name or key occurs twice.
 func (r *Roster) Validate() error {
 	names := map[string]bool{}
 	keys := map[PublicKey]bool{{}: true}
-	depots := (*SlotArray[Depot])(r).listEncodedElements()
-	for depotIndex := range depots {
-		depot := &depots[depotIndex]
-		if err := depot.Validate(); err != nil {
+	for depotIndex := range r {
+		depot := &r[depotIndex]
+		if depot.isZero() {
+			continue
+		} else if err := depot.Validate(); err != nil {
 			return err
 		}
 		if names[depot.Name] {
@@ -141,7 +148,7 @@ func (r *Roster) Validate() error {
 			keys[key] = true
 		}
 	}
-	return nil
+	return CheckDepotCount(len(names), LatestVersion)
 }
 
 // Validate checks the addresses and the store names.

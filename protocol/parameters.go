@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"time"
 	"unicode/utf8"
@@ -115,6 +116,7 @@ func (c *Config) Validate(committee Committee) error {
 	}
 	p := &c.Parameters
 	const day = 24 * 60 * 60 * 1000
+	smallest, largest := cmp.Or(committee, NewCommittee(MinDepotCount)), cmp.Or(committee, NewCommittee(MaxDepotCount))
 	errs := []error{
 		checkRange("round_period_ms", p.RoundPeriod, 100, 7*day),
 		checkRange("min_round_duration_ms", p.MinRoundDuration, 1, p.RoundPeriod),
@@ -123,7 +125,7 @@ func (c *Config) Validate(committee Committee) error {
 		checkRange("number of l2_bounds", len(p.L2Bounds), len(c.Schema.Groups), len(c.Schema.Groups)),
 		checkRange("momentum", p.Momentum.ToFloat(), 0, maxMomentum),
 		checkRange("replay_window", p.ReplayWindow, 0, MaxReplayWindow),
-		checkRange("write_quorum", int(p.WriteQuorum), committee.GetWeakQuorum(), committee.GetWriteQuorum()),
+		checkRange("write_quorum", int(p.WriteQuorum), smallest.GetWeakQuorum(), largest.GetWriteQuorum()),
 		checkRange("min_block_interval_ms", p.MinBlockInterval, 0, min(5000, p.RoundPeriod/4)),
 		checkRange("view_timeout_ms", p.ViewTimeout, 10, 60000),
 		checkRange("max_clock_skew_ms", p.MaxClockSkew, 1, p.RoundPeriod/20),

@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Action is a union of the governance actions: exactly one field is set.
 type Action struct {
@@ -33,6 +36,11 @@ type Action struct {
 	// These actions take effect when the next round opens.
 	AddTask       *AddTask       `cbor:"18,keyasint,omitempty" json:"add_task,omitempty" version:"5"`
 	SetTaskStatus *SetTaskStatus `cbor:"19,keyasint,omitempty" json:"set_task_status,omitempty" version:"5"`
+
+	// These actions lead to a DepotChange. AddDepot with the name and keys of a leaving depot cancels its removal.
+	AddDepot           *Depot          `cbor:"20,keyasint,omitempty" json:"add_depot,omitempty" version:"5"`
+	RemoveDepot        *RemoveDepot    `cbor:"21,keyasint,omitempty" json:"remove_depot,omitempty" version:"5"`
+	SupportDepotChange *SupportUpgrade `cbor:"22,keyasint,omitempty" json:"support_depot_change,omitempty" version:"5"`
 }
 
 // Validate checks that exactly one field is set.
@@ -41,8 +49,11 @@ func (a *Action) Validate() error {
 		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
 		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil, a.SetTimeOffset != nil,
 		a.Upgrade != nil, a.SupportUpgrade != nil, a.HoldRelease != nil, a.ForceRelease != nil, a.SetEncoding != nil,
-		a.AddTask != nil, a.SetTaskStatus != nil)
+		a.AddTask != nil, a.SetTaskStatus != nil, a.AddDepot != nil, a.RemoveDepot != nil, a.SupportDepotChange != nil)
 }
+
+// GetSupport returns the field of an action that a validator signs, or nil.
+func (a *Action) GetSupport() *SupportUpgrade { return cmp.Or(a.SupportUpgrade, a.SupportDepotChange) }
 
 // EnrollUnits activates units that are not active.
 type EnrollUnits struct {
@@ -212,6 +223,10 @@ type GovernanceExtension struct {
 	WaitingUnits []WaitingUnit `cbor:"2,keyasint,omitempty,omitzero" json:"waiting_units,omitzero" version:"3"`
 	// NextTasks is the hash of the TaskDirectory of the next round, or zero if no proposal has ever changed it.
 	NextTasks Hash `cbor:"3,keyasint,omitempty,omitzero" json:"next_tasks,omitzero" version:"5"`
+	// DepotChange is nil unless one is pending. Its value is never modified.
+	DepotChange *DepotChange `cbor:"4,keyasint,omitempty,omitzero" json:"depot_change,omitzero" version:"5"`
+	// DepotChangeRound is the last round of the previous committee, or zero if there is none.
+	DepotChangeRound uint64 `cbor:"5,keyasint,omitempty,omitzero" json:"depot_change_round,omitzero" version:"5"`
 }
 
 // WaitingUnit is the new unit of a SwapUnit action that is not active yet.
@@ -260,6 +275,12 @@ func (g *Governance) GetNextSequence(action *Action) (uint64, error) {
 			return 0, Errorf(CodeProposalReplayed, "no upgrade awaits the support of depot %d", depotIndex)
 		}
 		return g.Upgrade.Sequence, nil
+	case action.SupportDepotChange != nil:
+		depotIndex := action.SupportDepotChange.DepotIndex
+		if g.DepotChange == nil || g.DepotChange.Supporters.Contains(int(depotIndex)) {
+			return 0, Errorf(CodeProposalReplayed, "no depot change awaits the support of depot %d", depotIndex)
+		}
+		return g.DepotChange.Sequence, nil
 	default:
 		return g.Sequence + 1, nil
 	}

@@ -6,8 +6,8 @@ type Upgrade struct {
 	Version uint64   `json:"version"`
 }
 
-// SupportUpgrade records that a validator can run the version of the pending upgrade. That
-// validator alone signs it, with the sequence number of the Upgrade proposal.
+// SupportUpgrade records that a validator can run the version of the pending upgrade, or is ready for the pending
+// DepotChange. That validator alone signs it, with the sequence number of the supported proposal.
 type SupportUpgrade struct {
 	_          struct{} `cbor:",toarray"`
 	DepotIndex uint8    `json:"depot_index"`

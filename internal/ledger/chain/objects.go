@@ -112,8 +112,10 @@ func Restore(network *protocol.Network, header *protocol.Header, source ObjectSo
 	if err := roster.Validate(); err != nil {
 		return nil, err
 	}
-	if actual, expected := roster.GetCommittee(), network.Genesis.Depots.GetCommittee(); actual != expected {
-		return nil, protocol.Errorf(protocol.CodeInvalidValue, "roster has %d depots, expected %d", actual.Len(), expected.Len())
+	if committee := roster.GetCommittee(); committee != validators.Keys.GetCommittee() ||
+		state.Version < protocol.Version5 && committee != protocol.DefaultCommittee {
+		return nil, protocol.Errorf(protocol.CodeInvalidValue,
+			"roster has the slots %016b, which the validator set or protocol version %d lacks", committee, state.Version)
 	}
 	governed, views, err := governance.LoadState(state, roster, units, source)
 	if err != nil {

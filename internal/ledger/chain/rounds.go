@@ -170,9 +170,11 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 	next, header := &b.next, &b.next.Header
 	previous, previousGoverned := next.State.Round, next.governed
 	// finished is nil for a task that keeps its round, because it is overdue or has ended.
-	finished := make([]*protocol.Summary, len(next.tasks))
+	finished, hasOverdueTask := make([]*protocol.Summary, len(next.tasks)), false
 	for index, task := range next.tasks {
-		if task.state.Round.Phase != protocol.PhaseAggregating && !next.hasEnded(index) {
+		if task.state.Round.Phase == protocol.PhaseAggregating {
+			hasOverdueTask = true
+		} else if !next.hasEnded(index) {
 			finished[index] = b.finishRound(index)
 		}
 	}
@@ -185,7 +187,8 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 			OpenHeight: previous.OpenHeight,
 		})
 	}
-	governed, newVersion := next.governed.OpenRound(func(index int) bool { return finished[index] == nil })
+	governed, newVersion := next.governed.OpenRound(previous.Number, hasOverdueTask,
+		func(index int) bool { return finished[index] == nil })
 	next.setGovernance(governed)
 	next.State.Tasks.Directory = next.Governance.NextTasks
 	if newVersion != 0 {
@@ -211,6 +214,9 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 	header.UpdateCount, b.result.HasOpenedRound = 0, true
 
 	if keys := *next.Roster.GetValidatorKeys(); keys != next.Validators.Keys {
+		if keys.GetCommittee() != next.GetCommittee() {
+			next.State.DemotedDepots = 0 // It holds at most f members.
+		}
 		next.Validators = protocol.ValidatorSet{Epoch: next.Validators.Epoch + 1, ChangeHeight: header.Height, Keys: keys}
 		b.result.HasChangedValidators = true
 	}

@@ -50,6 +50,14 @@ type Snapshot struct {
 // GetCommittee returns the depots of Roster, whose validators sign the next block.
 func (s *Snapshot) GetCommittee() protocol.Committee { return s.Validators.Keys.GetCommittee() }
 
+// GetPeerRoster returns Roster with the depot that waits to join.
+func (s *Snapshot) GetPeerRoster() *protocol.Roster { return s.governed.GetPeerRoster() }
+
+// GetPlacement returns the assignment of blobs to the depots of Roster.
+func (s *Snapshot) GetPlacement() protocol.Placement {
+	return protocol.Placement{Committee: s.GetCommittee(), ChangeRound: s.Governance.DepotChangeRound}
+}
+
 // setGovernance sets the fields that derive from governed.
 func (s *Snapshot) setGovernance(governed *governance.State) {
 	if governed.Current.Roster != s.Roster {

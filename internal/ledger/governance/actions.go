@@ -20,6 +20,9 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 	case action.SupportUpgrade != nil:
 		s.Record.Upgrade.Supporters = s.Record.Upgrade.Supporters.Add(int(action.SupportUpgrade.DepotIndex))
 		return nil
+	case action.SupportDepotChange != nil:
+		s.setDepotChangeSupporters(s.Record.DepotChange.Supporters.Add(int(action.SupportDepotChange.DepotIndex)))
+		return nil
 	}
 	s.Record.Sequence = proposal.Sequence
 	switch {
@@ -31,6 +34,10 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 		return s.changeConfig(proposal)
 	case action.ReplaceDepot != nil:
 		return s.replaceDepot(action.ReplaceDepot)
+	case action.AddDepot != nil:
+		return s.addDepot(action.AddDepot)
+	case action.RemoveDepot != nil:
+		return s.removeDepot(action.RemoveDepot)
 	case action.RollBackModel != nil:
 		return s.rollBackModel(context, action.RollBackModel)
 	case action.ReplaceModel != nil:
@@ -120,8 +127,8 @@ func (s *State) replaceDepot(action *protocol.ReplaceDepot) error {
 	roster := *s.Next.Roster
 	roster[action.DepotIndex] = action.Depot
 	s.Next.Roster = &roster
-	// The zero Depot in the last slot would give a valid roster with a smaller committee.
-	return cmp.Or(action.Depot.Validate(), roster.Validate())
+	// The zero Depot would give a valid roster with a smaller committee.
+	return cmp.Or(action.Depot.Validate(), s.Record.DepotChange.IncludeJoiningDepot(&roster).Validate())
 }
 
 func (s *State) setEndpoints(action *protocol.SetEndpoints) error {

@@ -7,7 +7,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// GetAuthority returns the keys that may sign action and the number of signatures needed.
+// GetAuthority returns the keys that may sign action and the number of signatures needed. roster includes a joining
+// depot only for SupportDepotChange.
 func GetAuthority(roster *protocol.Roster, action *protocol.Action) (keys []protocol.PublicKey, threshold int, err error) {
 	if err := action.Validate(); err != nil {
 		return nil, 0, err
@@ -20,11 +21,11 @@ func GetAuthority(roster *protocol.Roster, action *protocol.Action) (keys []prot
 		return []protocol.PublicKey{roster[action.SetEndpoints.DepotIndex].OperatorKey}, 1, nil
 	case action.SwapUnit != nil:
 		return []protocol.PublicKey{action.SwapUnit.Delegate}, 1, nil
-	case action.SupportUpgrade != nil:
-		if err := checkDepotIndex(roster, action.SupportUpgrade.DepotIndex); err != nil {
+	case action.GetSupport() != nil:
+		if err := checkDepotIndex(roster, action.GetSupport().DepotIndex); err != nil {
 			return nil, 0, err
 		}
-		return []protocol.PublicKey{roster[action.SupportUpgrade.DepotIndex].ValidatorKey}, 1, nil
+		return []protocol.PublicKey{roster[action.GetSupport().DepotIndex].ValidatorKey}, 1, nil
 	default:
 		return roster.GetOperatorKeys().ListKeys(), roster.GetCommittee().GetQuorum(), nil
 	}
@@ -33,7 +34,11 @@ func GetAuthority(roster *protocol.Roster, action *protocol.Action) (keys []prot
 // CheckSignatures checks that enough keys of the action's authority, and no others, signed the
 // proposal. It requires at most maxThreshold signatures.
 func (s *State) CheckSignatures(context Context, signed *protocol.SignedProposal, maxThreshold int) error {
-	keys, threshold, err := GetAuthority(s.Current.Roster, &signed.Proposal.Action)
+	roster := s.Current.Roster
+	if signed.Proposal.Action.SupportDepotChange != nil {
+		roster = s.GetPeerRoster()
+	}
+	keys, threshold, err := GetAuthority(roster, &signed.Proposal.Action)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -100,9 +101,9 @@ func listSigners(signed *protocol.SignedProposal, roster *protocol.Roster) (sign
 	switch action := &signed.Proposal.Action; {
 	case action.SwapUnit != nil:
 		return []Signer{{Key: action.SwapUnit.Delegate, Role: "delegate", Name: fmt.Sprintf("delegate %.12s", action.SwapUnit.Delegate)}}
-	case action.SupportUpgrade != nil:
-		depot := &roster[action.SupportUpgrade.DepotIndex]
-		return []Signer{{Key: depot.ValidatorKey, Role: "validator", Name: depot.Name}}
+	case action.GetSupport() != nil:
+		name := cmp.Or(roster[action.GetSupport().DepotIndex].Name, "the joining depot")
+		return []Signer{{Key: signed.Signatures[0].Key, Role: "validator", Name: name}}
 	}
 	for _, depot := range roster.All() {
 		if slices.ContainsFunc(signed.Signatures, func(signature protocol.KeySignature) bool { return signature.Key == depot.OperatorKey }) {
@@ -131,6 +132,12 @@ func describeAction(action *protocol.Action, roster *protocol.Roster, round uint
 		return "set_encoding", fmt.Sprintf("encode the updates of group %s as %s", action.SetEncoding.Group, action.SetEncoding.Encoding)
 	case action.ReplaceDepot != nil:
 		return "replace_depot", fmt.Sprintf("replace depot %s with %s", roster[action.ReplaceDepot.DepotIndex].Name, action.ReplaceDepot.Depot.Name)
+	case action.AddDepot != nil:
+		return "add_depot", "add depot " + action.AddDepot.Name
+	case action.RemoveDepot != nil:
+		return "remove_depot", "remove depot " + action.RemoveDepot.Name
+	case action.SupportDepotChange != nil:
+		return "support_depot_change", "support the change of depots"
 	case action.RollBackModel != nil:
 		discarded := fmt.Sprint("round ", round)
 		if first := action.RollBackModel.Round + 1; first < round {

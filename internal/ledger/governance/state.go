@@ -48,8 +48,12 @@ func NewState(settings Settings, record *protocol.Governance, retention protocol
 }
 
 // OpenRound returns the state in which the pending changes are in force, and the protocol version
-// that takes effect, or 0.
-func (s *State) OpenRound(keepsRound func(taskIndex int) bool) (opened *State, newVersion uint64) {
+// that takes effect, or 0. lastRound is the number of the round that ends.
+func (s *State) OpenRound(lastRound uint64, hasOverdueTask bool, keepsRound func(taskIndex int) bool,
+) (opened *State, newVersion uint64) {
+	if s.Record.DepotChange != nil {
+		s = s.advanceDepotChange(lastRound, hasOverdueTask)
+	}
 	record := s.Record
 	if slices.ContainsFunc(record.Delegates, func(d protocol.Delegate) bool { return d.SwapsPerDay != d.NextSwapsPerDay }) {
 		record = cloneRecord(record)
@@ -64,7 +68,7 @@ func (s *State) OpenRound(keepsRound func(taskIndex int) bool) (opened *State, n
 		opened.activateWaitingUnits()
 	}
 	if record.Upgrade.Version != 0 {
-		newVersion = opened.activateUpgrade(s.Current.Roster)
+		newVersion = opened.activateUpgrade(s.listRekeyedValidators())
 	}
 	return opened, newVersion
 }

@@ -76,11 +76,15 @@ func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.U
 				spec.Name, view.Task)
 		}
 		views[index], task.Retention = view, view.Retention
-		if task.Config, err = loadConfig(source, view.Config, roster); err != nil {
+		committee := roster.GetCommittee()
+		if spec.HasEnded(view) { // It keeps the write_quorum of its last round.
+			committee = protocol.AnyCommittee
+		}
+		if task.Config, err = loadConfig(source, view.Config, committee); err != nil {
 			return nil, nil, err
 		}
 		if task.NextConfig = task.Config; view.GetNextConfig(record) != view.Config {
-			task.NextConfig, err = loadConfig(source, view.GetNextConfig(record), roster)
+			task.NextConfig, err = loadConfig(source, view.GetNextConfig(record), committee)
 		}
 		err = cmp.Or(err, loadOptional(source, view.PendingChanges, &task.PendingChanges))
 		if err == nil && spec.Status != protocol.TaskRemoved {
@@ -90,15 +94,16 @@ func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.U
 			return nil, nil, err
 		}
 	}
-	return loaded.SelectTask(0), views, nil
+	return loaded.SelectTask(0), views, loaded.checkLoadedDepotChange()
 }
 
-func loadConfig(source protocol.ObjectSource, hash protocol.Hash, roster *protocol.Roster) (*protocol.Config, error) {
+func loadConfig(source protocol.ObjectSource, hash protocol.Hash, committee protocol.Committee,
+) (*protocol.Config, error) {
 	config, err := protocol.LoadObject[protocol.Config](source, hash)
 	if err != nil {
 		return nil, err
 	}
-	return config, config.Validate(roster.GetCommittee())
+	return config, config.Validate(committee)
 }
 
 // loadOptional sets *value to the object with hash, unless hash is zero.

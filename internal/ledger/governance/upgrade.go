@@ -14,16 +14,12 @@ func (s *State) requestUpgrade(context Context, version uint64) error {
 	return nil
 }
 
-// activateUpgrade modifies s, a private copy for the round that follows previousRoster. It returns
+// activateUpgrade modifies s, a private copy for the round in which the validator keys of rekeyed change. It returns
 // the version that takes effect, or 0.
-func (s *State) activateUpgrade(previousRoster *protocol.Roster) uint64 {
+func (s *State) activateUpgrade(rekeyed protocol.DepotSet) uint64 {
 	s.Record = cloneRecord(s.Record)
 	upgrade := &s.Record.Upgrade
-	for depotIndex := range upgrade.Supporters.All() {
-		if s.Next.Roster[depotIndex].ValidatorKey != previousRoster[depotIndex].ValidatorKey {
-			upgrade.Supporters = upgrade.Supporters.Remove(depotIndex)
-		}
-	}
+	upgrade.Supporters &^= rekeyed
 	version := upgrade.Version
 	if upgrade.Supporters.Len() < s.GetCommittee().GetQuorum() {
 		return 0

@@ -93,7 +93,7 @@ func (l *Ledger) Append(time protocol.Timestamp, entries ...protocol.Entry) *cha
 	vote := protocol.Vote{Type: protocol.VoteCommit, Height: result.Block.Header.Height, View: 1, Block: result.Snapshot.BlockHash}
 	l.Chain.Commit(result)
 	l.recordBlock(result, protocol.VoteCertificate{
-		Vote: vote, Signatures: l.signMessage(&parent.Validators.Keys, l.GetFirstQuorum(), vote.BuildMessage(l.Network.ID)),
+		Vote: vote, Signatures: l.signMessage(&parent.Validators.Keys, selectQuorum(parent), vote.BuildMessage(l.Network.ID)),
 	})
 	return result
 }
@@ -141,9 +141,10 @@ func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
 	snapshot := l.GetView()
 	statement := protocol.ModelStatement{Round: snapshot.State.Round.Number, Manifest: snapshot.State.Round.Manifest, Model: model}
 	statement.Task = l.Task
+	signers := selectFirst(snapshot.GetCommittee(), protocol.Committee.GetWeakQuorum)
 	return protocol.Entry{Model: &protocol.ModelCertificate{
 		Statement:    statement,
-		Attestations: l.signMessage(snapshot.StoreKeys, 1<<(l.GetMaxFaultyCount()+1)-1, statement.BuildMessage(l.Network.ID)),
+		Attestations: l.signMessage(snapshot.StoreKeys, signers, statement.BuildMessage(l.Network.ID)),
 	}}
 }
 
@@ -158,9 +159,9 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 	if action.IsPerTask() {
 		signed.Proposal.Task = l.Task
 	}
-	signers := snapshot.Roster.GetOperatorKeys()[:l.GetQuorum()]
-	if action.SupportUpgrade != nil {
-		signers = []protocol.PublicKey{snapshot.Roster[action.SupportUpgrade.DepotIndex].ValidatorKey}
+	signers := snapshot.Roster.GetOperatorKeys().ListKeys()[:snapshot.GetCommittee().GetQuorum()]
+	if support := action.GetSupport(); support != nil {
+		signers = []protocol.PublicKey{snapshot.GetPeerRoster()[support.DepotIndex].ValidatorKey}
 	} else if action.SetEndpoints != nil {
 		signers = []protocol.PublicKey{snapshot.Roster[action.SetEndpoints.DepotIndex].OperatorKey}
 	} else if action.SwapUnit != nil {
@@ -170,7 +171,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 		signed.AddSignature(l.Network.ID, l.privateKeys[signer])
 	}
 	if action.GetInstalledModel() != nil && snapshot.State.Version > protocol.Version1 {
-		signed.Attestations = new(l.signMessage(snapshot.StoreKeys, l.GetFirstQuorum(), signed.Proposal.BuildStagingMessage(l.Network.ID)))
+		signed.Attestations = new(l.signMessage(snapshot.StoreKeys, selectQuorum(snapshot), signed.Proposal.BuildStagingMessage(l.Network.ID)))
 	}
 	return protocol.Entry{Proposal: signed}
 }
@@ -178,7 +179,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 // RenewSignatures signs a modified entry again with those of its signers whose keys the ledger has.
 func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
 	renewAttestations := func(attestations *protocol.MultiSignature, message []byte) {
-		if attestations != nil && attestations.Signers>>l.CountDepots() == 0 {
+		if attestations != nil && attestations.Signers&^l.Chain.GetSnapshot().GetCommittee().GetMembers() == 0 {
 			*attestations = l.signMessage(l.Chain.GetSnapshot().StoreKeys, attestations.Signers, message)
 		}
 	}
@@ -204,15 +205,16 @@ func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
 // BuildNext returns a block at time with those of entries that are valid, without committing it.
 func (l *Ledger) BuildNext(time protocol.Timestamp, entries ...protocol.Entry) *chain.Result {
 	parent := l.Chain.GetSnapshot()
-	proposer := (int(parent.Header.Proposer) + 1) % l.CountDepots()
+	proposer := parent.GetCommittee().GetSuccessor(int(parent.Header.Proposer), 1)
 	return l.Chain.Build(entries, time, proposer, l.privateKeys[parent.Validators.Keys[proposer]])
 }
 
 // SignCheckpoint returns the checkpoint of size, signed by the first five validators.
 func (l *Ledger) SignCheckpoint(size uint64) *protocol.SignedCheckpoint {
 	body := protocol.Checkpoint{Size: size, Root: testutil.RequireValue(checkpoint.ComputeRoot(size, &l.Log))}
-	signers := &l.Results[max(size, 2)-2].Snapshot.Validators.Keys
-	return &protocol.SignedCheckpoint{Checkpoint: body, Signatures: l.signMessage(signers, l.GetFirstQuorum(), body.BuildMessage(l.Network.ID))}
+	parent := l.Results[max(size, 2)-2].Snapshot
+	signatures := l.signMessage(&parent.Validators.Keys, selectQuorum(parent), body.BuildMessage(l.Network.ID))
+	return &protocol.SignedCheckpoint{Checkpoint: body, Signatures: signatures}
 }
 
 // GetHeaderProof returns the proof of the header at height in the log of size.
@@ -269,18 +271,17 @@ func (l *Ledger) GetObject(hash protocol.Hash) ([]byte, error) {
 // CertifyUpdates returns distinct in-bound updates of the first count sampled units.
 func (l *Ledger) CertifyUpdates(count int) (entries []protocol.Entry) {
 	snapshot := l.GetView()
+	holders := selectFirst(snapshot.GetCommittee(), protocol.Committee.GetWriteQuorum)
 	for _, key := range l.ListSampledKeys()[:count] {
 		blob := protocol.HashValue([]any{snapshot.State.Round.Number, key.GetPublicKey()})
-		entries = append(entries, l.CertifyUpdate(key, blob, make([]uint64, len(snapshot.Config.Schema.Groups)), 1<<(2*l.GetMaxFaultyCount()+1)-1))
+		entries = append(entries, l.CertifyUpdate(key, blob, make([]uint64, len(snapshot.Config.Schema.Groups)), holders))
 	}
 	return entries
 }
 
 // SignDepotReplacement returns the proposal that gives a depot the keys derived from name.
 func (l *Ledger) SignDepotReplacement(depotIndex int, name string) protocol.Entry {
-	operatorKey, validatorKey, storeKey := DeriveKey(name, 0), DeriveKey(name, 1), DeriveKey(name, 2)
-	l.AddKeys(operatorKey, validatorKey, storeKey)
 	return l.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{
-		DepotIndex: uint8(depotIndex), Depot: NewDepot(name, operatorKey, validatorKey, storeKey),
+		DepotIndex: uint8(depotIndex), Depot: l.DeriveDepot(name),
 	}})
 }
