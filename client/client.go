@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/platform/archive"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -124,10 +125,8 @@ type Client struct {
 	openingPolls    atomic.Pointer[pollSet]
 	// deferralPauseEnd is nil until a unit has yielded to others for too long.
 	deferralPauseEnd atomic.Pointer[time.Time]
-	// The rates are results of flow.Race.GetRate.
-	downlinkRate, uplinkRate atomic.Int64
-	// minDownlinkRate is flow.Race.GetMinRate of the latest download.
-	minDownlinkRate atomic.Int64
+	// The rates are nil until a transfer has measured them.
+	downlinkRates, uplinkRates atomic.Pointer[flow.LinkRates]
 	// downloadSource completed the download of the training copy. Submit clears it.
 	downloadSource atomic.Pointer[source]
 

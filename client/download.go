@@ -71,7 +71,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 		d.hasher = sha256.New()
 	}
 	if d.hasPriority {
-		config = c.getRaceConfig(c.downlinkRate.Load())
+		config = c.getRaceConfig(c.downlinkRates.Load())
 		config.IsResumableDownload = true
 	} else if d.prefetchRound > 0 {
 		config = c.getPrefetchRaceConfig()
@@ -99,8 +99,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 		return err
 	})
 	if err == nil && d.hasPriority && d.receivedSize.Load() >= minMeasuredSize {
-		c.downlinkRate.Store(int64(race.GetRate()))
-		c.minDownlinkRate.Store(int64(race.GetMinRate()))
+		c.downlinkRates.Store(new(race.GetLinkRates()))
 	}
 	if err == nil && d.urgentRound > 0 {
 		c.downloadSource.Store(new(d.lastSource))
@@ -139,7 +138,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 			return errRangeIgnored
 		}
 		// What other sources have delivered since the request arrives a second time.
-		isPrompt := time.Since(askTime) < d.client.getRaceConfig(0).HedgeDelay
+		isPrompt := time.Since(askTime) < d.client.getRaceConfig().HedgeDelay
 		if !isPrompt && !d.isSingleSource.Load() && d.receivedSize.Load()-receivedSize > flow.MaxRepeatedDownloadSize {
 			return errOutdatedResponse
 		}

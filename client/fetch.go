@@ -60,7 +60,7 @@ func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, m
 	var verified []byte
 	race, isSmall := flow.NewRace(c.GetCommittee(), c.getDelayedRaceConfig()), maxSize <= httpapi.MaxProofSize
 	if isSmall {
-		race = flow.NewRace(c.GetCommittee(), c.getRaceConfig(0))
+		race = flow.NewRace(c.GetCommittee(), c.getRaceConfig())
 	} else {
 		ctx = withMaxBodySize(ctx, maxSize)
 	}
@@ -117,7 +117,7 @@ func fetchValue[T any](ctx context.Context, c *Client, sources []source, path st
 func fetchProvenValue[T any](ctx context.Context, c *Client, sources []source, path string,
 	verify func(context.Context, source, *timeouts, *T) error,
 ) (verified *T, err error) {
-	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.GetCommittee(), c.getRaceConfig(0)), func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
+	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.GetCommittee(), c.getRaceConfig()), func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		value, err := requestProof[T](ctx, c, source, limits, transport.Request{Path: path})
 		if err == nil {
 			err = verify(ctx, source, limits, value)

@@ -181,7 +181,7 @@ func (c *Client) listHedgedProvers(prover source) []source {
 func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source, limits *timeouts, path string, verify func(*T) error) (verified *T, err error) {
 	failures := map[source]error{}
 	err = hedge.Run(ctx, hedge.Plan[source]{
-		Race: flow.NewRace(c.GetCommittee(), c.getRaceConfig(0)), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
+		Race: flow.NewRace(c.GetCommittee(), c.getRaceConfig()), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
 		Try: func(ctx context.Context, prover source, attempt *hedge.Attempt) error {
 			defer c.demoteIfOvertaken(ctx, prover)
 			proof, err := requestProof[T](ctx, c, prover, limits, transport.Request{Path: path})

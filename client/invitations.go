@@ -65,7 +65,7 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, erro
 		return c.pollSource(transport.WithPollHandshakes(ctx), poll.source, s.afterRound)
 	}
 	if status == notice.StatusOpened && !s.isDecided() {
-		noticeContext, cancel := context.WithTimeout(ctx, c.getRaceConfig(0).ResultDelay)
+		noticeContext, cancel := context.WithTimeout(ctx, c.getRaceConfig().ResultDelay)
 		defer cancel()
 		head, err := c.fetchNotice(noticeContext, routedSource{poll.source, routeDatagram}, c.GetView())
 		if err == nil && head.getRound() > s.afterRound {
@@ -97,7 +97,7 @@ func (s *pollSet) waitForInvitation(ctx context.Context, store source, isPrimary
 	}
 	schedule := invitationSchedule{
 		dueDelay: c.estimateTimeUntilRound(s.afterRound), connectionDelay: math.MaxInt64,
-		hedgeDelay: c.getRaceConfig(0).HedgeDelay,
+		hedgeDelay: c.getRaceConfig().HedgeDelay,
 	}
 	if c.GetView().GetRound().Number > s.afterRound {
 		schedule.dueDelay = 0

@@ -85,7 +85,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
 	}
 	// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
-	config := c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))
+	config := c.getRaceConfig(c.uplinkRates.Load(), c.downlinkRates.Load())
 	config.SufficientRate = min(config.SufficientRate, flow.SufficientUploadRate)
 	return s.run(c.attachTokens(ctx, view.GetNetworkRound().Seed), flow.NewRace(c.GetCommittee(), config))
 }
@@ -100,7 +100,7 @@ func (c *Client) WaitForOutcome(ctx context.Context, round uint64, unit protocol
 		return nil, fmt.Errorf("%w: round %d is not closed", ErrUnavailable, round)
 	}
 	s := c.newSubmission(&protocol.Envelope{Round: round, Unit: unit})
-	return s.run(ctx, flow.NewRace(c.GetCommittee(), c.getRaceConfig(0)))
+	return s.run(ctx, flow.NewRace(c.GetCommittee(), c.getRaceConfig()))
 }
 
 func (c *Client) newSubmission(envelope *protocol.Envelope) *submission {
@@ -111,7 +111,7 @@ func (s *submission) run(ctx context.Context, race *flow.Race) (*protocol.Receip
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.offerToDepots(race)
 	if s.hasSentLastByte.Load() && s.update.Size >= minMeasuredSize {
-		s.client.uplinkRate.Store(int64(race.GetRate()))
+		s.client.uplinkRates.Store(new(race.GetLinkRates()))
 	}
 	s.pollGroup.Wait()
 	s.finish(nil, newCancellationError(ctx, fmt.Sprintf("submit the update of round %d", s.envelope.Round)))

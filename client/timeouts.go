@@ -51,13 +51,19 @@ func (t *timeouts) recordFailure(committee protocol.Committee, err error) {
 
 func isTimeout(err error) bool { return errors.Is(err, transport.ErrStalled) }
 
-// getRaceConfig returns the timing of a transfer for which a change of the source costs few bytes.
-func (c *Client) getRaceConfig(knownRate int64) flow.RaceConfig {
+// getRaceConfig returns the timing of a transfer for which a change of the source costs few bytes. It has the
+// first known rate of candidates, each of which may be nil.
+func (c *Client) getRaceConfig(candidates ...*flow.LinkRates) flow.RaceConfig {
 	config := flow.NewRaceConfig(c.getRoundPeriod())
 	if timeout := c.failoverTimeout; timeout > 0 {
 		config = flow.RaceConfig{HedgeDelay: timeout / hedgesPerFailoverTimeout, ResultDelay: timeout, TargetDuration: timeout}
 	}
-	config.KnownRate, config.MinRate = float64(knownRate), float64(c.minDownlinkRate.Load())
+	for _, rates := range candidates {
+		if rates != nil && config.KnownRate == 0 {
+			config.LinkRates = *rates
+		}
+	}
+	config.MinRate = cmp.Or(c.downlinkRates.Load(), &flow.LinkRates{}).MinRate
 	return config
 }
 

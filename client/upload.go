@@ -69,7 +69,7 @@ func (u *segmentUpload) withdraw(err error) {
 	if u.isGranted {
 		u.cancel()
 	} else {
-		time.AfterFunc(u.client.getRaceConfig(0).HedgeDelay, u.cancel)
+		time.AfterFunc(u.client.getRaceConfig().HedgeDelay, u.cancel)
 	}
 }
 

@@ -32,7 +32,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | Two hostile depots claim segments of an upload whose only honest witness is down or has lost them. The unit declines all other depots for a third of the time left, 100 of 300 s, and then saves its update. A unit that needs the other two thirds would lose the round. The claims resemble those of two busy honest witnesses, so only a shorter timeout helps. | `wouldWasteSegments` in `client/upload.go` | Reproduced; see [below](#reproductions). |
-| A congested round, or three slow depots in a first download, lowers the known rate. A hostile depot just above that rate and 10 KB/s then keeps the unit. After 220 KB at 30 KB/s, an upload of 2 MB takes 67 s instead of 1 s, and one of 262 KB takes 8.7 s. | `flow/race.go`, `minPlausibleRate` | Reproduced; see [below](#reproductions) and [stragglers.md](stragglers.md). |
+| Three slow depots in a first transfer of 1 MiB or more, or in two large transfers in a row, establish a low rate. A hostile depot just above it then keeps the unit, until the rate has doubled. It also keeps any transfer below 1 MiB: 262 KB take 8.7 s at 30 KB/s. | `flow/race.go` | Reproduced; see [stragglers.md](stragglers.md#a-tentative-rate). |
 | A link that slows tenfold costs at most 4 s and three changes of source, once. With downloads of 58 KB at 0.5 Mbit/s the old rate stays, and each download changes its source once. | `flow/race.go` | Reproduced; see [below](#reproductions). |
 | A small upload at a throttling entry depot is repeated after a hedge delay of 250 to 500 ms, not after a few measured round trips. | `flow/race.go` | Known |
 | The health query has its own fan-out instead of `hedge.AskAll`. | `store/query/health.go` | Read |
@@ -143,14 +143,9 @@ fault on `/v1/uploads/` that reads the segments with `transport.ReadSegments`. A
 12, it calls `transport.WriteProgress` with proofs that `protocol.SignProgress` makes for the depots 0, 1 and 2. It
 then discards the rest and blocks. Measure the duration of `Client.Submit`.
 
-**A low known rate, and a link that slows.** With the functions of `flow/stragglers_test.go`:
+**A link that slows.** With the functions of `flow/stragglers_test.go`:
 
 ```go
-race, _, _ := simulateTransfer(newDownloadConfig(0), 220_000, selectRates(30e3, 30e3, 30e3, 2e7))
-config := NewRaceConfig(300 * time.Second)
-config.KnownRate, config.SufficientRate = race.GetRate(), SufficientUploadRate
-_, duration, _ := simulateTransfer(config, 2e6, selectRates(30e3, 30e3, 2e7)) // 67 s
-
 // Repeat this download with the rate of the previous race as the known rate.
 race, duration, _ = simulateTransfer(newDownloadConfig(625e3), 58_000, selectRates(62.5e3))
 ```

@@ -102,6 +102,17 @@ Two runs with them took 33.8 and 35.7 s.
 The same workload in `wholesystem`, with 0.1% loss and a period of 100 s, strands no unit with either build: 40.7 and 40.4 s beside
 `throttle`, and 32.6 and 32.1 s beside `throttle_barely` and `stall_last`.
 
+## A tentative rate
+
+After a download of 220 KB at which three depots gave 30 KB/s, two throttling depots held an upload of 2 MB for 67 s. A
+rate that has halved, or that a transfer below 1 MiB has first shown, is now *tentative*: the next transfer of at least
+1 MiB applies the confirmation rule once more. That upload takes 4.5 s. Over 300 transfers, slow links waste at most 1.8%.
+
+| Tried | Why it failed |
+| --- | --- |
+| Every new rate is tentative | A cellular unit's first upload repeats the comparison of its download. It waited 6.0 s at p99 instead of under 2 s, and the slowest links wasted 511 instead of 234 KB. |
+| Small transfers confirm too | They end after one probe, so the rate stays tentative: 30% waste with 220 KB at 0.1 Mbit/s. |
+
 ## Open
 
 - A unit that has measured three slow depots probes no transfer below 4 MiB, unless it has seen a burst.

@@ -24,10 +24,17 @@ type RaceConfig struct {
 	// IsResumableDownload is set for a download that another source continues at the same byte. Each of its
 	// grants becomes active, so before GetTakeoverTime the caller reports one only after its first segment.
 	IsResumableDownload bool
+	LinkRates
+}
+
+// LinkRates is what earlier transfers have shown about the link. The zero value is an unknown link.
+type LinkRates struct {
 	// KnownRate is Race.GetRate of an earlier transfer, in bytes per second, or zero.
 	KnownRate float64
 	// MinRate is Race.GetMinRate of an earlier transfer, or zero. It matters only without KnownRate.
 	MinRate float64
+	// IsTentative is set if only one comparison has shown KnownRate. Honest sources may have been congested then.
+	IsTentative bool
 }
 
 // NewRaceConfig returns the timing of a client in a network with roundPeriod.
@@ -257,7 +264,8 @@ func (r *Race) getReferenceRate(sourceID int) float64 {
 
 // isUnconfirmed reports whether no honest source need have shown the rate of the link, if sourceID is hostile.
 func (r *Race) isUnconfirmed(sourceID int) bool {
-	return r.config.KnownRate == 0 && r.countMeasured(sourceID) < r.faultyCount
+	isDoubted := r.config.KnownRate == 0 || r.config.IsTentative && r.totalSize >= minRecomparedSize
+	return isDoubted && r.countMeasured(sourceID) < r.faultyCount
 }
 
 // scheduleProbe makes a probe due although the active source is timely, if the rest of the transfer can repay it.
@@ -388,4 +396,12 @@ func (r *Race) GetRate() float64 {
 	default:
 		return rate * (1 + min(1, float64(r.totalSize)/rateDoublingSize))
 	}
+}
+
+// GetLinkRates returns RaceConfig.LinkRates of the next transfer. A rate that has halved, or that a small transfer
+// has first shown, stays tentative until a later transfer has compared sources again.
+func (r *Race) GetLinkRates() LinkRates {
+	rate, isCompared := r.GetRate(), len(r.measurements) > r.faultyCount
+	isNew := r.config.KnownRate == 0 && r.totalSize < minRecomparedSize || rate < r.config.KnownRate/2
+	return LinkRates{KnownRate: rate, MinRate: r.GetMinRate(), IsTentative: isNew || r.config.IsTentative && !isCompared}
 }

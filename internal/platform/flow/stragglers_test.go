@@ -87,10 +87,10 @@ func TestSlowLinkRarelyChangesItsSource(t *testing.T) {
 	const transferCount, maxWasteFraction = 300, 0.02
 	for _, linkRate := range []float64{12_500, 125_000} {
 		for _, size := range []int{58_000, 220_000, 1_100_000, 2_000_000} {
-			knownRate, changeCount := 0.0, 0
+			config, changeCount := newDownloadConfig(0), 0
 			for range transferCount {
-				race, _, turnCount := simulateTransfer(newDownloadConfig(knownRate), size, selectRates(linkRate))
-				knownRate, changeCount = race.GetRate(), changeCount+turnCount-1
+				race, _, turnCount := simulateTransfer(config, size, selectRates(linkRate))
+				config.LinkRates, changeCount = race.GetLinkRates(), changeCount+turnCount-1
 			}
 			fraction := float64(changeCount*2*protocol.SegmentSize) / float64(transferCount*size)
 			t.Logf("link of %.0f B/s, size %d: %.2f%% waste", linkRate, size, 100*fraction)
@@ -125,5 +125,19 @@ func TestUnitWithASlowKnownRateLeavesASourceBelowAnyLink(t *testing.T) {
 	_, duration, _ := simulateTransfer(newDownloadConfig(30e3), size, selectRates(0, 0, throttledRate, throttledRate, 2e7))
 	if duration > maxDuration {
 		t.Errorf("transfer took %v, expected at most %v", duration, maxDuration)
+	}
+}
+
+// All sources of one transfer were congested. The next one starts at two that throttle it just above that rate.
+func TestThrottlerAboveARateOfOneComparisonIsLeft(t *testing.T) {
+	const slowRate, fastRate, maxDuration = 30e3, 2e7, 6 * time.Second
+	for _, knownRate := range []float64{0, 8e6} {
+		race, _, _ := simulateTransfer(newDownloadConfig(knownRate), 220_000, selectRates(slowRate))
+		config := NewRaceConfig(300 * time.Second)
+		config.LinkRates, config.SufficientRate = race.GetLinkRates(), SufficientUploadRate
+		_, duration, _ := simulateTransfer(config, 2e6, selectRates(slowRate, slowRate, fastRate))
+		if duration > maxDuration {
+			t.Errorf("after knownRate %.0f, transfer took %v, expected at most %v", knownRate, duration, maxDuration)
+		}
 	}
 }

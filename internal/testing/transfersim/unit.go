@@ -76,15 +76,15 @@ func (u *unit) startPolls() {
 func (u *unit) receiveOpening(depotIndex int) {
 	u.pollingDepots, u.openedDepots = u.pollingDepots.Remove(depotIndex), u.openedDepots.Add(depotIndex)
 	if u.openedDepots.Len() == 1 {
-		u.startRace(0, 0)
+		u.startRace(flow.LinkRates{})
 	} else if index := slices.IndexFunc(u.attempts, func(waiting *attempt) bool { return waiting.store.depotIndex == depotIndex }); index >= 0 {
 		u.attempts[index].sendRequest()
 	}
 }
 
-func (u *unit) startRace(knownRate, minRate float64) {
+func (u *unit) startRace(rates flow.LinkRates) {
 	config := flow.NewRaceConfig(u.Period)
-	config.KnownRate, config.MinRate = knownRate, minRate
+	config.LinkRates = rates
 	if config.IsResumableDownload = u.submitTime.IsZero(); !config.IsResumableDownload {
 		config.SufficientRate = flow.SufficientUploadRate
 	}
@@ -134,7 +134,7 @@ func (u *unit) finishDownload(depotIndex int) {
 	if u.willUpload {
 		u.scheduleEvent(u.trainingTime, func() {
 			u.submitTime = u.now
-			u.startRace(race.GetRate(), race.GetMinRate())
+			u.startRace(race.GetLinkRates())
 		})
 	}
 }
