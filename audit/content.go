@@ -184,6 +184,9 @@ func compareModels(at location, committed, recomputed protocol.ModelHashes) erro
 		return at.newFailure("model has the frozen base %s, but its schema has %s", committed.FrozenBase,
 			recomputed.FrozenBase)
 	}
+	if committed.HasSecondMoments != recomputed.HasSecondMoments {
+		return at.newFailure("second_moments is %t on the ledger, but not when recomputed", committed.HasSecondMoments)
+	}
 	if committed.BoundReduction != recomputed.BoundReduction {
 		return at.newFailure("bound_reduction is %d on the ledger, but %d when recomputed", committed.BoundReduction, recomputed.BoundReduction)
 	}
@@ -230,10 +233,10 @@ func (b *blobAuditor) addAllBlobs(ctx context.Context) (err error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	for range b.workerCount {
 		group.Go(func() error {
-			return b.runWorker(groupCtx, func(sliceIndex int, blob []byte) error {
+			return b.runWorker(groupCtx, func(summand protocol.Summand, blob []byte) error {
 				sumMutex.Lock()
 				defer sumMutex.Unlock()
-				return sum.AddBlobs(sliceIndex, blob)
+				return sum.AddBlobs(summand, blob)
 			})
 		})
 	}
@@ -244,7 +247,7 @@ func (b *blobAuditor) addAllBlobs(ctx context.Context) (err error) {
 }
 
 // runWorker audits blobs until none is left.
-func (b *blobAuditor) runWorker(ctx context.Context, addBlob func(sliceIndex int, blob []byte) error) error {
+func (b *blobAuditor) runWorker(ctx context.Context, addBlob func(summand protocol.Summand, blob []byte) error) error {
 	manifest, schema := b.round.manifest, &b.round.config.Schema
 	blob := make([]byte, schema.GetBlobSize())
 	for ctx.Err() == nil {
@@ -252,10 +255,10 @@ func (b *blobAuditor) runWorker(ctx context.Context, addBlob func(sliceIndex int
 		if index >= len(manifest.Updates) {
 			return nil
 		}
-		sliceIndex := schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, manifest.Updates[index].Unit)
-		isSummed, err := b.auditBlob(ctx, index, sliceIndex, blob)
+		summand := b.round.config.ComputeSummand(manifest.Round, manifest.BaseModel.Model, &manifest.Updates[index])
+		isSummed, err := b.auditBlob(ctx, index, summand.SliceIndex, blob)
 		if isSummed {
-			err = addBlob(sliceIndex, blob)
+			err = addBlob(summand, blob)
 		}
 		if err != nil {
 			return err

@@ -55,7 +55,10 @@ func (m *modelVersion) closeFiles() {
 
 // computeNextModel returns the result of round, in scratch files.
 func computeNextModel(round *replayedStep, base *modelVersion, sum *aggregate.Sum) (_ *modelVersion, err error) {
-	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&round.config.Schema)
+	schema, included := &round.config.Schema, round.manifest.ListIncludedUpdates()
+	modelSize, quantizedSize, _ := aggregate.GetFileSizes(schema)
+	optimizerSize := aggregate.GetOptimizerSize(schema,
+		aggregate.HasNextSecondMoments(round.config, &base.hashes, included))
 	result, outputs := &modelVersion{}, [len(modelFileNames)]durable.Scratch{}
 	for index, size := range []int{modelSize, quantizedSize, optimizerSize} {
 		if outputs[index], err = durable.CreateScratch("", size); err != nil {
@@ -65,8 +68,7 @@ func computeNextModel(round *replayedStep, base *modelVersion, sum *aggregate.Su
 		result.files[index] = modelFile{io.NewSectionReader(outputs[index], 0, int64(size)), outputs[index]}
 	}
 	result.hashes, err = aggregate.WriteNextModel(round.config, round.manifest.Round, base.getVersion(), sum,
-		round.manifest.ListIncludedUpdates(), aggregate.Outputs{Model: outputs[0], Quantized: outputs[1],
-			Optimizer: outputs[2]})
+		included, aggregate.Outputs{Model: outputs[0], Quantized: outputs[1], Optimizer: outputs[2]})
 	if err != nil {
 		result.closeFiles()
 		return nil, err

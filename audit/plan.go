@@ -108,8 +108,7 @@ func (a *auditor) estimatePlan(ctx context.Context, steps []step) (Plan, error) 
 			continue
 		}
 		schema := &config.Schema
-		modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(schema)
-		versionSize := uint64(modelSize) + uint64(quantizedSize) + uint64(optimizerSize)
+		versionSize := aggregate.GetVersionSize(config)
 		if modelHash == (protocol.Hash{}) && summary.Outcome == protocol.OutcomeAggregated {
 			plan.DownloadBytes += versionSize // The first base model.
 		}

@@ -63,14 +63,17 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 	if err != nil {
 		return 0, err
 	}
-	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&config.Schema)
+	modelSize, quantizedSize, maxOptimizerSize := aggregate.GetFileSizes(&config.Schema)
+	if c.unitKey != nil {
+		maxOptimizerSize = 0 // A unit needs no second moments, and pays for what a hostile source sends.
+	}
 	file.Base = convertBase(file.Base, file.Variant)
 	partial.selectFile(file, &config.Schema, c.GetView(), destination == nil)
 	transfer := &download{
 		client:       c,
 		path:         httpapi.FormatModelPath(file.Hash),
 		expectedHash: file.Hash,
-		maxSize:      int64(max(modelSize, quantizedSize, optimizerSize)),
+		maxSize:      int64(max(modelSize, quantizedSize, maxOptimizerSize)),
 		destination:  destination,
 		base:         file.Base,
 		prefix:       partial.prefix,
@@ -93,7 +96,7 @@ func (c *Client) downloadModel(ctx context.Context, file ModelFile, destination 
 			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
 		}
 	}
-	if c.SelectTask(file.task).downloadInStripes(ctx, transfer, modelSize, optimizerSize) {
+	if c.SelectTask(file.task).downloadInStripes(ctx, transfer, &config.Schema) {
 		partial.recordTransfer(transfer, nil)
 		c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})
 		return transfer.size, nil

@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // stripesPerDepot requests to each of five depots fill 200 Mbit/s at 0.1% loss.
@@ -17,7 +19,7 @@ const stripesPerDepot = 6
 // to the float32 files of a model in use or just published, whose sizes are known, and never to a unit: the
 // handshakes would cost cellular data, and a fleet would multiply the connections of every store.
 // After a failure, the caller's download from one source at a time finds the precise error.
-func (t *Task) downloadInStripes(ctx context.Context, transfer *download, modelSize, optimizerSize int) bool {
+func (t *Task) downloadInStripes(ctx context.Context, transfer *download, schema *protocol.Schema) bool {
 	c := t.Client
 	if !transfer.hasSegments || c.unitKey != nil {
 		return false
@@ -33,6 +35,7 @@ func (t *Task) downloadInStripes(ctx context.Context, transfer *download, modelS
 	if model == nil || transfer.expectedHash == model.Quantized {
 		return false
 	}
+	modelSize, _, _ := aggregate.GetFileSizes(schema)
 	file := hedge.StripedFile[source]{
 		Hash: transfer.expectedHash, Size: modelSize, RequestsPerSource: stripesPerDepot,
 		ReadFrames: func(ctx context.Context, store source, query string, frames []byte) error {
@@ -44,7 +47,7 @@ func (t *Task) downloadInStripes(ctx context.Context, transfer *download, modelS
 		OnCorruption: func(store source, err error) { _ = c.recordFailure(store, markInvalid(err)) },
 	}
 	if transfer.expectedHash == model.Optimizer {
-		file.Size = optimizerSize
+		file.Size = aggregate.GetOptimizerSize(schema, model.HasSecondMoments)
 	}
 	for _, store := range c.sources.listForRead() {
 		if !slices.ContainsFunc(file.Sources, store.hasGroupOf) {

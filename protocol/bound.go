@@ -15,6 +15,9 @@ type ModelHashesExtension struct {
 	Dithered [DitheredCopyCount]Hash `cbor:"2,keyasint,omitempty,omitzero" json:"dithered,omitzero" version:"3"`
 	// FrozenBase is the hash of Schema.FrozenBase, so whatever retains this version retains its base.
 	FrozenBase Hash `cbor:"3,keyasint,omitempty,omitzero" json:"frozen_base,omitzero" version:"5"`
+	// HasSecondMoments marks the optimizer state of adam or yogi. A round whose optimizer has the other kind
+	// of state starts a new one, so any version can be the base of any optimizer.
+	HasSecondMoments bool `cbor:"4,keyasint,omitempty,omitzero" json:"second_moments,omitzero" version:"5"`
 }
 
 // GetMinBoundScale returns the lower end of the committed range of the bound's scale.

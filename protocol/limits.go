@@ -102,7 +102,9 @@ const (
 	// MaxParameterCount limits the elements of all tensors of a schema. An I64 element counts twice,
 	// so that the size of every model file fits a 32-bit int.
 	MaxParameterCount = 1 << 28
-	// maxVersion4ParameterCount is that limit before version 5, in which every element counts once.
+	// MaxSecondMomentCount limits the weights of adam and yogi, whose state then fits MaxModelFileSize.
+	MaxSecondMomentCount = MaxParameterCount / 2
+	// maxVersion4ParameterCount is MaxParameterCount before version 5, in which every element counts once.
 	maxVersion4ParameterCount = 1 << 26
 	// MaxModelFileSize limits a model, its 8-bit copy and its optimizer state.
 	MaxModelFileSize = 4*MaxParameterCount + 4<<20

@@ -14,9 +14,21 @@ type CommittedUpdate struct {
 	CommittedUpdateExtension `cbor:"extension" version:"2"`
 }
 
-// CommittedUpdateExtension holds the fields that version 2 adds to CommittedUpdate.
+// CommittedUpdateExtension holds the fields that later versions add to CommittedUpdate.
 type CommittedUpdateExtension struct {
 	Score Score `cbor:"1,keyasint,omitempty,omitzero" json:"score,omitzero"`
+	// ExampleCount is that of the envelope.
+	ExampleCount uint32 `cbor:"2,keyasint,omitempty,omitzero" json:"example_count,omitzero" version:"5"`
+}
+
+// BuildRecord returns the element of a manifest for c.
+func (c *AvailabilityCertificate) BuildRecord() CommittedUpdate {
+	envelope := &c.Envelope.Envelope
+	return CommittedUpdate{
+		Unit: envelope.Unit, Blob: envelope.Blob, Loss: envelope.Loss, SquaredNorms: c.SquaredNorms,
+		Holders:                  c.Attestations.Signers,
+		CommittedUpdateExtension: CommittedUpdateExtension{Score: envelope.Score, ExampleCount: envelope.ExampleCount},
+	}
 }
 
 // ExclusionRule names a bound rule.

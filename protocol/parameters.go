@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 	"unicode/utf8"
 )
@@ -20,7 +21,7 @@ type Parameters struct {
 	MinUpdates uint32 `json:"min_updates"`
 	// L2Bounds holds the L2 bound of each tensor group.
 	L2Bounds []Float32 `json:"l2_bounds"`
-	// Momentum is the coefficient of the server optimizer.
+	// Momentum is the decay of the server optimizer's velocity or first moment.
 	Momentum Float32 `json:"momentum"`
 	// ReplayWindow is the number of earlier rounds whose blob hashes are excluded.
 	ReplayWindow uint32 `json:"replay_window"`
@@ -66,6 +67,12 @@ type ParametersExtension struct {
 	RoundInterval uint32 `cbor:"13,keyasint,omitempty,omitzero" json:"round_interval,omitzero" version:"5"`
 	// AggregationTimeout, unless zero, is the result of GetAggregationTimeout.
 	AggregationTimeout Milliseconds `cbor:"14,keyasint,omitempty,omitzero" json:"aggregation_timeout_ms,omitzero" version:"5"`
+	// ServerOptimizer is, if zero, SGD with momentum and a learning rate of 1.
+	ServerOptimizer ServerOptimizer `cbor:"15,keyasint,omitempty,omitzero" json:"server_optimizer,omitzero" version:"5"`
+	// MaxExampleCount, unless zero, weights each update by its example count up to this cap. It is off by default,
+	// because attackers claim the cap. Set it if units differ much in their amount of data. journal/weighting.md has
+	// the gain and the cost.
+	MaxExampleCount uint32 `cbor:"16,keyasint,omitempty,omitzero" json:"max_example_count,omitzero" version:"5"`
 	// Metrics declares the values that an envelope may hold.
 	Metrics []MetricSpec `cbor:"20,keyasint,omitempty,omitzero" json:"metrics,omitzero" version:"5"`
 	// HasUnmaskedExampleCounts is MetricSpec.IsUnmasked for Envelope.ExampleCount.
@@ -136,7 +143,7 @@ func (c *Config) Validate(committee Committee) error {
 		checkRange("size of trainer_config", len(p.TrainerConfig), 0, MaxTrainerConfigSize),
 		CheckMetricSpecs(p.Metrics),
 	}
-	errs = append(errs, c.checkAggregationRules()...)
+	errs = slices.Concat(errs, c.checkAggregationRules(), c.checkServerOptimizer())
 	for _, bound := range p.L2Bounds {
 		errs = append(errs, checkRange("l2_bound", bound.ToFloat(), minL2Bound, maxL2Bound))
 	}

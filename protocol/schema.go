@@ -241,7 +241,7 @@ type ModelHashes struct {
 	Model Hash `json:"model"`
 	// Quantized is the 8-bit copy that units download.
 	Quantized Hash `json:"quantized"`
-	// Optimizer is the momentum state.
+	// Optimizer is the state of the server optimizer.
 	Optimizer Hash `json:"optimizer"`
 
 	ModelHashesExtension `cbor:"extension" version:"2"`

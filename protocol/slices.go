@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "slices"
 
 // Sliced encodings are EncodingRotated1Bit, of which a unit sends one of 2, 4 or 8 equal slices of
 // the codes of every chunk. They need protocol version 3. See journal/sliced-updates.md.
@@ -49,8 +46,7 @@ func (s *Schema) CountSlices() int {
 // baseModel. That hash is unknown when a key is enrolled, so a unit cannot choose its slice. The
 // result is below CountSlices, and therefore 0 without a sliced group.
 func (s *Schema) SelectSlice(roundNumber uint64, baseModel Hash, unit PublicKey) int {
-	digest := HashBytes(slices.Concat(baseModel[:], binary.LittleEndian.AppendUint64(nil, roundNumber), unit[:]))
-	return int(digest[0]) % s.CountSlices()
+	return int(hashUnitInRound(roundNumber, baseModel, unit)[0]) % s.CountSlices()
 }
 
 // Minimums for one slice of a default encoding. They keep the held-out loss within 1% of that of

@@ -77,10 +77,20 @@ func (h *roundHistory) computeModelExtension(quantized []byte) extension {
 	if base := getField[[]any](h.config.Schema.Extension, frozenBaseKey); len(base) > 0 {
 		fields[frozenBaseHashKey] = base[0]
 	}
+	if h.config.Parameters.getOptimizer().Name != "" {
+		fields[secondMomentsKey] = true
+	}
 	if len(fields) == 0 {
 		return ""
 	}
 	return extension(encode(fields))
+}
+
+func (t tensorLayout) getUsedLength() int {
+	if getField[bool](t.Extension, lookupTableKey) {
+		return min(t.elementCount, maxLookupRowCount*int(t.Shape[1]))
+	}
+	return t.elementCount
 }
 
 // limitCoordinates returns the elements of the sum for tensor after the limit per coordinate.
@@ -94,11 +104,7 @@ func (l schemaLayout) limitCoordinates(p *parameters, tensor tensorLayout, steps
 			groupLength += other.elementCount
 		}
 	}
-	tensorLength := tensor.elementCount
-	if getField[bool](tensor.Extension, lookupTableKey) {
-		tensorLength = min(tensorLength, maxLookupRowCount*int(tensor.Shape[1]))
-	}
-	spreadLength := max(tensorLength, min(groupLength, minSpreadLength))
+	spreadLength := max(tensor.getUsedLength(), min(groupLength, minSpreadLength))
 	limit, limited := int64(math.Ceil(coordinateLimit*stepsPerBound*divisor/math.Sqrt(float64(spreadLength)))), make([]int64, len(steps))
 	for index, step := range steps {
 		limited[index] = min(max(step, -limit), limit)

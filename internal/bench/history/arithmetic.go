@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -110,25 +111,31 @@ func (l schemaLayout) computeSquaredNorms(vector []int64) []uint64 {
 type modelFiles struct{ model, quantized, optimizer []byte }
 
 // computeNextModel applies the optimizer. The schema is unchanged, so the model keeps its header.
-func computeNextModel(config *config, boundScale int64, base modelFiles, sum []int64, includedCount int) (modelFiles, error) {
+func computeNextModel(config *config, boundScale int64, base modelFiles, sum []int64, divisor float64) (modelFiles, error) {
 	layout, model, optimizer := computeLayout(config.Schema), base.model, base.optimizer
 	dataStart := len(model) - layout.modelSize
-	if dataStart < modelHeaderStart || littleEndian.Uint64(model) != uint64(dataStart-modelHeaderStart) || len(optimizer) != len(optimizerPrefix)+layout.optimizerSize {
+	rule, hadMoments := config.Parameters.getOptimizer(), bytes.HasPrefix(optimizer, []byte(momentsPrefix))
+	if dataStart < modelHeaderStart || littleEndian.Uint64(model) != uint64(dataStart-modelHeaderStart) ||
+		len(optimizer) != len(layout.newOptimizerState(hadMoments)) {
 		return modelFiles{}, fmt.Errorf("a model of %d bytes and an optimizer state of %d bytes do not match the schema", len(model), len(optimizer))
 	}
 	next := modelFiles{slices.Clone(model), []byte(quantizedPrefix), slices.Clone(optimizer)}
-	parameters := config.Parameters
-	divisor := float64(max(includedCount, int(parameters.MinUpdates)))
+	parameters, isReset := config.Parameters, hadMoments != (rule.Name != "")
+	if isReset {
+		next.optimizer = layout.newOptimizerState(!hadMoments)
+	}
 	for _, tensor := range layout.tensors {
 		weights := next.model[dataStart+tensor.modelOffset:][:tensor.elementCount*tensor.elementSize]
 		if tensor.Group >= 0 {
-			scale := float64(config.getBound(tensor.Group, boundScale)) / (stepsPerBound * divisor)
+			bound := float64(config.getBound(tensor.Group, boundScale))
+			scale, state := bound/(stepsPerBound*divisor), next.optimizer[len(optimizerPrefix):]
 			steps := layout.limitCoordinates(&parameters, tensor, sum[tensor.vectorIndex:][:tensor.elementCount], divisor)
 			if tensor.Dtype == "I64" {
 				tensor.updateIntegers(weights, steps, scale)
 			} else {
-				velocities := next.optimizer[len(optimizerPrefix)+tensor.optimizerOffset:]
-				tensor.updateFloats(weights, velocities, steps, float32(scale), math.Float32frombits(parameters.Momentum))
+				computeChange := rule.bindState(&parameters, bound/math.Sqrt(layout.countUsedElements(tensor.Group)),
+					state, tensor.optimizerOffset/4, isReset)
+				tensor.updateFloats(weights, steps, float32(scale), computeChange)
 			}
 		}
 		switch {
@@ -154,12 +161,11 @@ func (t tensorLayout) updateIntegers(weights []byte, steps []int64, scale float6
 }
 
 // updateFloats converts every product explicitly, which forbids a fused multiply-add.
-func (t tensorLayout) updateFloats(weights, velocities []byte, steps []int64, scale, momentum float32) {
+func (t tensorLayout) updateFloats(weights []byte, steps []int64, scale float32, computeChange changeFunction) {
 	for index, step := range steps {
 		change := float32(float32(step) * scale)
 		if t.hasMomentum {
-			change = float32(momentum*readFloat(velocities, index)) + change
-			littleEndian.PutUint32(velocities[4*index:], math.Float32bits(change))
+			change = computeChange(index, change)
 		}
 		weight := readFloat(weights, index) + change
 		if t.IsNonNegative && math.Signbit(float64(weight)) {

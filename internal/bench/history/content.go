@@ -115,8 +115,9 @@ func (c *checker) sumIncludedBlobs(history *roundHistory) (sum []int64, isComple
 		if sum == nil {
 			sum = make([]int64, len(vector))
 		}
+		weight := history.computeWeight(key)
 		for index, element := range vector {
-			sum[index] += element
+			sum[index] += weight * element
 		}
 	}
 	return sum, isComplete
@@ -124,13 +125,13 @@ func (c *checker) sumIncludedBlobs(history *roundHistory) (sum []int64, isComple
 
 func (c *checker) recomputeModel(history *roundHistory, sum []int64) {
 	expected := history.BaseModel
-	if includedCount := len(history.updates) - len(history.exclusions); includedCount > 0 {
+	if len(history.updates) > len(history.exclusions) {
 		base := modelFiles{c.record.Bodies[expected.Model], c.record.Bodies[expected.Quantized], c.record.Bodies[expected.Optimizer]}
 		if base.model == nil || base.quantized == nil || base.optimizer == nil {
 			return
 		}
 		computeLayout(history.config.Schema).invertRotation(sum, history.Number)
-		files, err := computeNextModel(history.config, history.getBoundScale(), base, sum, includedCount)
+		files, err := computeNextModel(history.config, history.getBoundScale(), base, sum, history.computeDivisor())
 		if err != nil {
 			c.reportf(RuleModel, "base model of round %d: %v", history.Number, err)
 			return

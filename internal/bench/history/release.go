@@ -241,11 +241,3 @@ func (r *release) applyScores(history *roundHistory, initialModel modelHashes) d
 	}
 	return result
 }
-
-// copyScore returns the extension of the committed update whose envelope has the extension source.
-func copyScore(source extension) extension {
-	if score := getField[uint](source, envelopeScoreKey); score > 0 {
-		return extension(encode(map[int]uint{envelopeScoreKey: score}))
-	}
-	return ""
-}

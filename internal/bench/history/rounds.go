@@ -303,7 +303,7 @@ func (c *checker) closeRound(history *roundHistory, cutoff header, manifestHash 
 		envelope := update.Signed.Envelope
 		expected.Updates = append(expected.Updates, committedUpdate{
 			Unit: key, Blob: envelope.Blob, Loss: envelope.Loss, SquaredNorms: update.SquaredNorms, Holders: update.Attestations.Signers,
-			Extension: copyScore(envelope.Extension),
+			Extension: buildRecordExtension(envelope.Extension),
 		})
 		history.task.replays[envelope.Blob] = history.Number
 		if excluded, isExcluded := history.exclusions[key]; isExcluded {

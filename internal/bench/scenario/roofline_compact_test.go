@@ -24,7 +24,7 @@ func BenchmarkCompactRoofline(b *testing.B) {
 	sums := make([]*aggregate.Sum, runtime.GOMAXPROCS(0))
 	for index := range sums {
 		sums[index] = aggregate.NewSum(schema)
-		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(0, blob), sums[index].Negate()))
+		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(protocol.Summand{Weight: 1}, blob), sums[index].Negate()))
 	}
 	key, message := testchain.DeriveKey("roofline", 0), make([]byte, 180)
 	publicKey, signature := key.GetPublicKey(), key.Sign(message)
@@ -36,7 +36,7 @@ func BenchmarkCompactRoofline(b *testing.B) {
 		{"patch-tls-s", sampledCount, newTransferOperation(b, modelCopy[:patchSize])},
 		{"check-in-s", unitCount, newTransferOperation(b, modelCopy[:headSize])},
 		{"norm-s", rooflineReplicaCount, func(int, int) error { _, err := update.ComputeSquaredNorms(schema, blob); return err }},
-		{"sum-s", rooflineReplicaCount, func(workerIndex, _ int) error { return sums[workerIndex].AddBlobs(0, blob) }},
+		{"sum-s", rooflineReplicaCount, func(workerIndex, _ int) error { return sums[workerIndex].AddBlobs(protocol.Summand{Weight: 1}, blob) }},
 		{"signature-s", rooflineSignatureCount - attestationCount, func(int, int) error { publicKey.Verify(message, signature); return nil }},
 		{"attestation-s", attestationCount, func(int, int) error { publicKey.VerifyWithTable(message, signature); return nil }},
 	}

@@ -47,7 +47,7 @@ func BenchmarkRoofline(b *testing.B) {
 	for index := range sums {
 		sums[index] = aggregate.NewSum(schema)
 		// These operations map the pages of both of its arrays.
-		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(0, blob), sums[index].Negate()))
+		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(protocol.Summand{Weight: 1}, blob), sums[index].Negate()))
 	}
 	key, message := testchain.DeriveKey("roofline", 0), make([]byte, 180)
 	signature := key.Sign(message)
@@ -55,7 +55,7 @@ func BenchmarkRoofline(b *testing.B) {
 		{"hash-s", rooflineHashCount, func(int, int) error { sha256.Sum256(blob); return nil }},
 		{"tls-s", rooflineTransferCount, newTransferOperation(b, blob)},
 		{"norm-s", rooflineReplicaCount, func(int, int) error { _, err := update.ComputeSquaredNorms(schema, blob); return err }},
-		{"sum-s", rooflineReplicaCount, func(workerIndex, _ int) error { return sums[workerIndex].AddBlobs(0, blob) }},
+		{"sum-s", rooflineReplicaCount, func(workerIndex, _ int) error { return sums[workerIndex].AddBlobs(protocol.Summand{Weight: 1}, blob) }},
 		{"signature-s", rooflineSignatureCount, func(int, int) error { key.GetPublicKey().Verify(message, signature); return nil }},
 	}
 	for b.Loop() {

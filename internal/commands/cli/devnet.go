@@ -90,6 +90,7 @@ func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags.Uint32Var(&settings.MinUpdates, "min-updates", 0, "`N` updates below which a round is void (default: half of the units, at most 500)")
 	flags.DurationVar(&settings.RoundPeriod, "period", 0, "round period (default: chosen from the number of cores and the trainer)")
 	addEncodingFlag(flags, &settings.EncodingName)
+	addOptimizerFlags(flags, &settings.ServerOptimizer, &settings.MaxExampleCount)
 	flags.Float32Var(&settings.L2Bound, "l2-bound", 0, "`BOUND` on the L2 norm of an update's weights (default: chosen from the model)")
 	return flags
 }

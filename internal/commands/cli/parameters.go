@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 	"strings"
@@ -26,7 +27,8 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Var((*boundsValue)(&p.L2Bounds), "l2-bound", "L2 bound of each tensor group, separated by commas (see calibrate)")
 	flags.Var((*float32Value)(&p.MinBoundRatio), "min-bound-ratio", "fraction of --l2-bound to which the bound of weights follows smaller updates; 0 fixes it (new networks: 0.25)")
 	flags.Var((*float32Value)(&p.CoordinateLimit), "coordinate-limit", "limit of a weight's mean update, in bounds spread evenly over its tensor; 0 sets none (new networks: 0.5)")
-	flags.Var((*float32Value)(&p.Momentum), "momentum", "momentum of the server optimizer")
+	flags.Var((*float32Value)(&p.Momentum), "momentum", "decay of the server optimizer's velocity or first moment")
+	addOptimizerFlags(flags, &p.ServerOptimizer, &p.MaxExampleCount)
 	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed; --sample-size lowers it to 2,097,152 blobs")
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
 	flags.BoolVar(&p.IsPretrained, "pretrained", p.IsPretrained, "keep the initial model until a candidate scores no worse; give --pretrained=false for random weights (new networks: true with --model)")
@@ -40,6 +42,17 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Lookup("stop-names").DefValue = ""
 	flags.StringVar(&p.TrainerConfig, "trainer-config", p.TrainerConfig, "`TEXT` that units pass to their trainer")
 	return flags
+}
+
+func addOptimizerFlags(flags *pflag.FlagSet, optimizer *protocol.ServerOptimizer, maxExampleCount *uint32) {
+	flags.Var((*optimizerNameValue)(&optimizer.Name), "server-optimizer",
+		"rule that applies the mean update, `sgd|adam|yogi`; a change resets the next two parameters")
+	flags.Var((*float32Value)(&optimizer.LearningRate), "server-learning-rate",
+		"learning rate of the server optimizer; 0 is 1 for sgd, and follows the bound for adam and yogi")
+	flags.Var((*float32Value)(&optimizer.Epsilon), "server-epsilon",
+		"constant that adam and yogi add to the root of the second moment; 0 follows the learning rate")
+	flags.Uint32Var(maxExampleCount, "max-example-count", *maxExampleCount,
+		"weight each update by its example count, capped at `N`; 0 weights all equally")
 }
 
 // maxDefaultReplayHashCount limits sample_size times replay_window unless --replay-window is given.
@@ -66,6 +79,9 @@ func (f *parameterFlags) overrideParameters(parameters protocol.Parameters) (pro
 	}
 	if f.flags.Changed("sample-size") {
 		parameters.ReplayWindow = min(parameters.ReplayWindow, maxDefaultReplayHashCount/max(1, f.values.SampleSize))
+	}
+	if f.flags.Changed("server-optimizer") && f.values.ServerOptimizer.Name != parameters.ServerOptimizer.Name {
+		parameters.ServerOptimizer = protocol.ServerOptimizer{}
 	}
 	var errs []error
 	target := bindParameterFlags(&parameters)
@@ -124,6 +140,19 @@ func (v *float32Value) Set(text string) error {
 	value, err := strconv.ParseFloat(strings.TrimSpace(text), 32)
 	*v = float32Value(protocol.NewFloat32(float32(value)))
 	return err
+}
+
+type optimizerNameValue protocol.OptimizerName
+
+func (*optimizerNameValue) Type() string     { return "name" }
+func (v *optimizerNameValue) String() string { return cmp.Or(string(*v), "sgd") }
+
+func (v *optimizerNameValue) Set(text string) error {
+	if text != "sgd" && text != string(protocol.OptimizerAdam) && text != string(protocol.OptimizerYogi) {
+		return errors.New("expected sgd, adam or yogi")
+	}
+	*v = optimizerNameValue(strings.TrimPrefix(text, "sgd"))
+	return nil
 }
 
 type boundsValue []protocol.Float32

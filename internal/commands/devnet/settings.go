@@ -57,6 +57,9 @@ type Settings struct {
 	TaskNames            []string      `json:"task_names,omitempty"`
 	EncodingName         string        `json:"encoding,omitempty"`
 
+	ServerOptimizer protocol.ServerOptimizer `json:"server_optimizer,omitzero"`
+	MaxExampleCount uint32                   `json:"max_example_count,omitempty"`
+
 	// TrainerDirectory is the working directory in which the devnet was created.
 	TrainerDirectory string `json:"trainer_directory"`
 	// KeySeed is random, so every devnet has its own network ID.
@@ -172,6 +175,8 @@ func (s *Settings) buildConfig() (*protocol.Config, *modelfile.Source, error) {
 	committee := protocol.NewCommittee(s.DepotCount)
 	ledgerConfig.Parameters.TimeZone, ledgerConfig.Parameters.WriteQuorum = s.TimeZone, uint8(committee.GetWriteQuorum())
 	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
+	ledgerConfig.Parameters.ServerOptimizer = s.ServerOptimizer
+	ledgerConfig.Parameters.MaxExampleCount = s.MaxExampleCount
 	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
 		return nil, nil, err
 	}

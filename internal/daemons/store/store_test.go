@@ -113,7 +113,7 @@ func TestStoreWithoutRoomForTheNextModelRefusesUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{}).startDepots(testcommittee.AllDepots)
 		node, schema := c.getNode(0), &c.Chain.GetSnapshot().Config.Schema
-		requiredBytes := blobfiles.DefaultReserveBytes + uint64(schema.GetBlobSize()) + aggregate.GetVersionSize(schema)
+		requiredBytes := blobfiles.DefaultReserveBytes + uint64(schema.GetBlobSize()) + aggregate.GetVersionSize(&protocol.Config{Schema: *schema})
 		node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: requiredBytes - 1, TotalBytes: 1 << 40})
 		testchain.RequireCode(t, c.requireRefusal(node, c.buildUpload(node, c.newUpdate(0, 0))), protocol.CodeDiskFull)
 		testutil.RequireEqual(t, "disk is full", node.Daemon.GetStatus().IsDiskFull, true)

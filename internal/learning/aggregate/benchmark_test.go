@@ -42,7 +42,7 @@ func BenchmarkSum(b *testing.B) {
 					sum := aggregate.NewSum(schema)
 					sum.Scheduler = tiles.NewScheduler(b.Context())
 					for index := range blobCount {
-						testutil.RequireNoError(b, sum.AddBlobs(index%schema.CountSlices(), blobs[index%len(blobs)]))
+						testutil.RequireNoError(b, sum.AddBlobs(protocol.Summand{SliceIndex: index % schema.CountSlices(), Weight: 1}, blobs[index%len(blobs)]))
 					}
 					testutil.RequireValue(sum.Encode())
 				}
@@ -60,7 +60,7 @@ func BenchmarkPublication(b *testing.B) {
 			config, base := newVectorRound(length, protocol.EncodingSliced8)
 			part, total := aggregate.NewSum(&config.Schema), aggregate.NewSum(&config.Schema)
 			for index, blob := range newBlobsAtTheBound(&config.Schema, 64) {
-				testutil.RequireNoError(b, part.AddBlobs(index%8, blob))
+				testutil.RequireNoError(b, part.AddBlobs(protocol.Summand{SliceIndex: index % 8, Weight: 1}, blob))
 			}
 			testutil.RequireNoError(b, total.MergeEncoded(testutil.RequireValue(part.Encode())))
 			total.Scheduler = tiles.NewScheduler(b.Context())

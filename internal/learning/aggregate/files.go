@@ -25,10 +25,11 @@ func (m MemoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	return copy(m[offset:], data), nil
 }
 
-func collectFiles(schema *protocol.Schema, write func(Outputs) (protocol.ModelHashes, error)) (*Files, error) {
-	modelSize, quantizedSize, optimizerSize := GetFileSizes(schema)
+func collectFiles(schema *protocol.Schema, hasSecondMoments bool, write func(Outputs) (protocol.ModelHashes, error),
+) (*Files, error) {
+	modelSize, quantizedSize, _ := GetFileSizes(schema)
 	model, quantized := make(MemoryFile, modelSize), make(MemoryFile, quantizedSize)
-	optimizer := make(MemoryFile, optimizerSize)
+	optimizer := make(MemoryFile, GetOptimizerSize(schema, hasSecondMoments))
 	hashes, err := write(Outputs{model, quantized, optimizer})
 	if err != nil {
 		return nil, err
@@ -38,7 +39,7 @@ func collectFiles(schema *protocol.Schema, write func(Outputs) (protocol.ModelHa
 
 // NewInitialFiles is WriteInitialModel in memory.
 func NewInitialFiles(schema *protocol.Schema, safetensors []byte) (*Files, error) {
-	return collectFiles(schema, func(outputs Outputs) (protocol.ModelHashes, error) {
+	return collectFiles(schema, false, func(outputs Outputs) (protocol.ModelHashes, error) {
 		return WriteInitialModel(nil, schema, bytes.NewReader(safetensors), outputs)
 	})
 }
@@ -47,7 +48,8 @@ func NewInitialFiles(schema *protocol.Schema, safetensors []byte) (*Files, error
 func ComputeNextModel(config *protocol.Config, roundNumber uint64, base *Files, sum *Sum,
 	included []protocol.CommittedUpdate,
 ) (*Files, error) {
-	return collectFiles(&config.Schema, func(outputs Outputs) (protocol.ModelHashes, error) {
+	hasSecondMoments := HasNextSecondMoments(config, &base.Hashes, included)
+	return collectFiles(&config.Schema, hasSecondMoments, func(outputs Outputs) (protocol.ModelHashes, error) {
 		return WriteNextModel(config, roundNumber, base.GetVersion(), sum, included, outputs)
 	})
 }

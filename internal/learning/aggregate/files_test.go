@@ -65,7 +65,7 @@ func newFiles(t testing.TB, schema *protocol.Schema, model *tensor.Model) *Files
 func runRound(t *testing.T, config *protocol.Config, base *Files, blobs ...[]byte) *Files {
 	t.Helper()
 	sum := NewSum(&config.Schema)
-	testutil.RequireNoError(t, sum.AddBlobs(0, blobs...))
+	testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{Weight: 1}, blobs...))
 	updates := make([]protocol.CommittedUpdate, len(blobs))
 	for index, blob := range blobs {
 		updates[index].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
@@ -162,7 +162,8 @@ func TestNothingIncludedKeepsAllFiles(t *testing.T) {
 	if protocol.HashBytes(initial.Model) != initial.Hashes.Model || protocol.HashBytes(initial.Optimizer) != initial.Hashes.Optimizer {
 		t.Error("ComputeNextModel modified its base")
 	}
-	modelSize, quantizedSize, optimizerSize := GetFileSizes(&config.Schema)
+	modelSize, quantizedSize, _ := GetFileSizes(&config.Schema)
+	optimizerSize := GetOptimizerSize(&config.Schema, false)
 	if modelSize != len(base.Model) || quantizedSize != len(base.Quantized) || optimizerSize != len(base.Optimizer) {
 		t.Errorf("sizes %d, %d and %d differ from those of the files", modelSize, quantizedSize, optimizerSize)
 	}

@@ -22,6 +22,7 @@ var (
 	sumFormat       = fileFormat{name: "sum", magic: "FLSM"}
 	quantizedFormat = fileFormat{name: "8-bit copy", magic: "FLQ8"}
 	optimizerFormat = fileFormat{name: "optimizer state", magic: "FLOP"}
+	momentsFormat   = fileFormat{name: "optimizer state", magic: "FLOM"}
 )
 
 func (f fileFormat) newPrefix() []byte {

@@ -34,7 +34,7 @@ func TestUpdateAtTheBoundHasThePublishedInfluence(t *testing.T) {
 		}
 		norms, sum := testutil.RequireValue(update.ComputeSquaredNorms(schema, blob)), aggregate.NewSum(schema)
 		testutil.RequireEqual(t, "squared norm", norms[0], protocol.MaxSquaredNorm)
-		testutil.RequireNoError(t, sum.AddBlobs(0, blob))
+		testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{Weight: 1}, blob))
 		base := testutil.RequireValue(aggregate.NewInitialFiles(schema, tensor.NewModel(schema).Encode()))
 		files := testutil.RequireValue(aggregate.ComputeNextModel(config, 7, base, sum, []protocol.CommittedUpdate{{SquaredNorms: norms}}))
 		var squaredDistance float64

@@ -26,7 +26,7 @@ type modelTile struct {
 
 // listModelTiles returns tiles whose ranges ascend in every file. The model file starts with the I64
 // tensors, while the copy has them in schema order, so each of their ranges has two tiles.
-func listModelTiles(schema *protocol.Schema, layout *tensor.FileLayout) []modelTile {
+func listModelTiles(schema *protocol.Schema, layout *tensor.FileLayout, stateElementSize int) []modelTile {
 	var integerTiles, tiles []modelTile
 	quantizedOffset, optimizerOffset := prefixSize, prefixSize
 	for index := range schema.Tensors {
@@ -40,7 +40,7 @@ func listModelTiles(schema *protocol.Schema, layout *tensor.FileLayout) []modelT
 			}
 			tile.quantized = byteRange{quantizedOffset, getQuantizedRangeSize(schema, spec, tile.count)}
 			if hasMomentum(schema, spec) {
-				tile.optimizer = byteRange{optimizerOffset, tile.model.size}
+				tile.optimizer = byteRange{optimizerOffset, tile.count * stateElementSize}
 			}
 			quantizedOffset, optimizerOffset = quantizedOffset+tile.quantized.size, optimizerOffset+tile.optimizer.size
 			tiles = append(tiles, tile)
@@ -71,6 +71,7 @@ type modelPass struct {
 	// onChangedBlocks, unless nil, is called concurrently for tiles whose blocks differ from baseCopy.
 	onChangedBlocks   func(tensorIndex int)
 	hasDitheredCopies bool
+	hasSecondMoments  bool
 }
 
 func newModelPass(schema *protocol.Schema) *modelPass {
@@ -115,17 +116,18 @@ func (d *fileDigest) getHash() protocol.Hash { return protocol.Hash(d.hasher.Sum
 // writeFiles returns the hashes of the files, without a bound reduction. SHA-256 is sequential, so each
 // file has an ordered stage of its own, and the hashes of different files proceed in parallel.
 func (p *modelPass) writeFiles(scheduler Scheduler, outputs Outputs) (hashes protocol.ModelHashes, err error) {
-	model, optimizer := newFileDigest(p.layout.Header, nil), newFileDigest(optimizerFormat.newPrefix(), nil)
+	stateFormat, stateElementSize := getOptimizerFormat(p.hasSecondMoments)
+	model, optimizer := newFileDigest(p.layout.Header, nil), newFileDigest(stateFormat.newPrefix(), nil)
 	copies := []*fileDigest{newFileDigest(quantizedFormat.newPrefix(), nil)}
 	for p.hasDitheredCopies && len(copies) < len(copyFormats) {
 		copies = append(copies, newFileDigest(copyFormats[len(copies)].newPrefix(), crc32.NewIEEE()))
 	}
-	headers := tileBuffers{model: p.layout.Header, optimizer: optimizerFormat.newPrefix()}
+	headers := tileBuffers{model: p.layout.Header, optimizer: stateFormat.newPrefix()}
 	headers.copies[0] = quantizedFormat.newPrefix()
 	if err := outputs.writeTile(&modelTile{}, &headers); err != nil {
 		return hashes, err
 	}
-	tiles := listModelTiles(p.schema, &p.layout)
+	tiles := listModelTiles(p.schema, &p.layout, stateElementSize)
 	err = scheduler.processTiles(len(tiles), func() []Stage {
 		buffers := &tileBuffers{}
 		stages := []Stage{func(tileIndex int) error {
@@ -143,7 +145,7 @@ func (p *modelPass) writeFiles(scheduler Scheduler, outputs Outputs) (hashes pro
 		return hashes, err
 	}
 	hashes.Model, hashes.Quantized, hashes.Optimizer = model.getHash(), copies[0].getHash(), optimizer.getHash()
-	hashes.FrozenBase = p.schema.FrozenBase.GetHash()
+	hashes.FrozenBase, hashes.HasSecondMoments = p.schema.FrozenBase.GetHash(), p.hasSecondMoments
 	for index, digest := range copies[1:] {
 		digest.addBytes(hashes.Quantized[:])
 		digest.addBytes(binary.LittleEndian.AppendUint32(nil, digest.checksum.Sum32()))

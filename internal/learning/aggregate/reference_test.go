@@ -20,7 +20,7 @@ func AddBlobElementwise(schema *protocol.Schema, steps []int32, sliceIndex int, 
 		for elementIndex >= layout.GroupOffsets[groupIndex+1] {
 			groupIndex++
 		}
-		chunk.AddSteps(steps[elementIndex+layout.Encodings[groupIndex].GetSliceOffset(sliceIndex):])
+		chunk.AddSteps(steps[elementIndex+layout.Encodings[groupIndex].GetSliceOffset(sliceIndex):], 1)
 	}
 }
 

@@ -38,17 +38,21 @@ func isClipped(schema *protocol.Schema, squaredNorms []uint64) bool {
 	return false
 }
 
+// countUsedElements returns the number of elements of spec that training is assumed to change.
+func countUsedElements(spec *protocol.TensorSpec) int {
+	if spec.IsLookupTable {
+		return int(min(spec.Shape[0], protocol.MaxLookupRowCount) * spec.Shape[1])
+	}
+	return spec.CountElements()
+}
+
 // computeCoordinateLimit returns the largest magnitude, in steps, of an element of the sum for the
 // tensor spec in a group of groupLength elements. It does not depend on the updates, so attackers cannot move it.
 func computeCoordinateLimit(parameters *protocol.Parameters, spec *protocol.TensorSpec, groupLength int, divisor float64) int32 {
 	if parameters.CoordinateLimit == 0 {
 		return math.MaxInt32
 	}
-	tensorLength := spec.CountElements()
-	if spec.IsLookupTable {
-		tensorLength = int(min(spec.Shape[0], protocol.MaxLookupRowCount) * spec.Shape[1])
-	}
-	spreadLength := max(tensorLength, min(groupLength, minSpreadLength))
+	spreadLength := max(countUsedElements(spec), min(groupLength, minSpreadLength))
 	limit := float64(parameters.CoordinateLimit.ToFloat()) * protocol.StepsPerBound * divisor / math.Sqrt(float64(spreadLength))
 	return int32(min(math.Ceil(limit), math.MaxInt32))
 }

@@ -32,7 +32,7 @@ func TestInfluenceOfOneSlicedUpdate(t *testing.T) {
 		}
 		norms := testutil.RequireValue(update.ComputeSquaredNorms(schema, blob))
 		testutil.RequireEqual(t, "squared norm", norms[0], 1<<32)
-		testutil.RequireNoError(t, sum.AddBlobs(schema.SelectSlice(round.Number, round.BaseModel.Model, protocol.PublicKey{}), blob))
+		testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{SliceIndex: schema.SelectSlice(round.Number, round.BaseModel.Model, protocol.PublicKey{}), Weight: 1}, blob))
 		files := testutil.RequireValue(ComputeNextModel(config, round.Number, newFiles(t, schema, tensor.NewModel(schema)), sum, []protocol.CommittedUpdate{{SquaredNorms: norms}}))
 		change, projection := testutil.RequireValue(tensor.Parse(files.Model)).Tensors[0].Floats, 0.0
 		for index, element := range change {

@@ -80,7 +80,7 @@ func TestTilesGiveTheBitsOfWholeFiles(t *testing.T) {
 				for range included {
 					sliceIndex, blob := random.IntN(schema.CountSlices()), newRandomBlob(random, schema, []int{3, 40, 300}[seed%3])
 					aggregate.AddBlobElementwise(schema, steps, sliceIndex, blob)
-					testutil.RequireNoError(t, []*aggregate.Sum{sum, sum, sum, part}[random.IntN(4)].AddBlobs(sliceIndex, blob))
+					testutil.RequireNoError(t, []*aggregate.Sum{sum, sum, sum, part}[random.IntN(4)].AddBlobs(protocol.Summand{SliceIndex: sliceIndex, Weight: 1}, blob))
 				}
 				testutil.RequireNoError(t, sum.MergeEncoded(testutil.RequireValue(part.Encode())))
 				if !bytes.Equal(testutil.RequireValue(sum.Encode()), aggregate.EncodeWholeSum(steps)) {
@@ -106,7 +106,7 @@ func TestParallelAdditionsOfALargeVectorMatchTheReference(t *testing.T) {
 	for index := range 18 {
 		blob := newRandomBlob(random, schema, 30_000)
 		aggregate.AddBlobElementwise(schema, steps, index%2, blob)
-		testutil.RequireNoError(t, sum.AddBlobs(index%2, blob))
+		testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{SliceIndex: index % 2, Weight: 1}, blob))
 		clear(blob) // A caller reuses its buffer.
 	}
 	if !bytes.Equal(testutil.RequireValue(sum.Encode()), aggregate.EncodeWholeSum(steps)) {
@@ -235,7 +235,7 @@ func TestLargestSampleOfExtremeBlobsMatchesTheReferenceInEveryEncoding(t *testin
 				binary.LittleEndian.PutUint16(chunk, multipliers[random.IntN(1+index/100%len(multipliers))])
 			}
 			aggregate.AddBlobElementwise(schema, steps, sliceIndex, blob)
-			testutil.RequireNoError(t, sum.AddBlobs(sliceIndex, blob))
+			testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{SliceIndex: sliceIndex, Weight: 1}, blob))
 			isChecked := index%997 == 0 || index == protocol.MaxSampleSize-1
 			if isChecked && !bytes.Equal(testutil.RequireValue(sum.Encode()), aggregate.EncodeWholeSum(steps)) {
 				t.Fatalf("sum of %d blobs in encoding %q differs from the reference", index+1, encoding)

@@ -25,8 +25,8 @@ import (
 // tilesPerTask makes the addition of a batch to them take far longer than the start of a goroutine.
 const tilesPerTask = 64
 
-// Sum is the element-wise int32 sum of update vectors, in steps. It does not overflow
-// for up to protocol.MaxSampleSize in-bound updates, and wraps otherwise. Rotated groups stay
+// Sum is the element-wise int32 sum of update vectors, in steps. It does not overflow for in-bound
+// updates whose weights add up to at most protocol.MaxSampleSize, and wraps otherwise. Rotated groups stay
 // rotated, so that WriteNextModel inverts the rotation once per round.
 //
 // Its value is that of totals, lanes, batches and parts together, which loadRange adds up on demand. A sum
@@ -44,16 +44,21 @@ type Sum struct {
 	// lanes holds, by group and slice, nil or the sum of the latest batches.
 	lanes [][]*laneSum
 	// batches holds copies of the latest blobs by slice, and spareBlobs the memory of earlier ones.
-	batches    [][][]byte
+	batches    [][]weightedBlob
 	spareBlobs [][]byte
 	parts      []encodedSum
+}
+
+type weightedBlob struct {
+	data   []byte
+	weight int
 }
 
 // NewSum returns the sum of no updates under schema.
 func NewSum(schema *protocol.Schema) *Sum {
 	s := &Sum{
 		layout: update.ComputeLayout(schema), groupBlobOffsets: update.ListGroupBlobOffsets(schema),
-		totalsMutex: &sync.Mutex{}, batches: make([][][]byte, schema.CountSlices()),
+		totalsMutex: &sync.Mutex{}, batches: make([][]weightedBlob, schema.CountSlices()),
 	}
 	for _, encoding := range s.layout.Encodings {
 		s.lanes = append(s.lanes, make([]*laneSum, encoding.GetSliceCount()))
@@ -61,22 +66,21 @@ func NewSum(schema *protocol.Schema) *Sum {
 	return s
 }
 
-// AddBlobs adds blobs, or nothing if one has the wrong size. sliceIndex is Schema.SelectSlice of
-// each of their units.
+// AddBlobs adds blobs, each of which has summand, or nothing if one has the wrong size.
 //
 // The batches of all slices have up to a byte per parameter. A pass over the lanes then moves about two bytes
 // of them per byte of blobs, whatever the encoding and the size of the model. An int8 blob is a batch by itself.
-func (s *Sum) AddBlobs(sliceIndex int, blobs ...[]byte) error {
+func (s *Sum) AddBlobs(summand protocol.Summand, blobs ...[]byte) error {
 	blobSize := s.groupBlobOffsets[len(s.lanes)]
 	for _, blob := range blobs {
 		if err := update.CheckBlobSize(len(blob), blobSize); err != nil {
 			return err
 		}
 	}
-	sliceIndex %= len(s.batches)
+	sliceIndex := summand.SliceIndex % len(s.batches)
 	for _, blob := range blobs {
 		if (len(s.batches[sliceIndex])+2)*len(s.batches)*blobSize > s.layout.GetLength() {
-			if err := s.flushBatch(sliceIndex, blob); err != nil {
+			if err := s.flushBatch(sliceIndex, weightedBlob{blob, summand.Weight}); err != nil {
 				return err
 			}
 			continue
@@ -85,18 +89,21 @@ func (s *Sum) AddBlobs(sliceIndex int, blobs ...[]byte) error {
 		if last := len(s.spareBlobs) - 1; last >= 0 {
 			buffer, s.spareBlobs = s.spareBlobs[last], s.spareBlobs[:last]
 		}
-		s.batches[sliceIndex] = append(s.batches[sliceIndex], append(buffer[:0], blob...))
+		s.batches[sliceIndex] = append(s.batches[sliceIndex], weightedBlob{append(buffer[:0], blob...), summand.Weight})
 	}
 	return nil
 }
 
 // flushBatch moves the batch of a slice, and further blobs of that slice, into the lanes.
-func (s *Sum) flushBatch(sliceIndex int, further ...[]byte) error {
+func (s *Sum) flushBatch(sliceIndex int, further ...weightedBlob) error {
 	blobs := slices.Concat(s.batches[sliceIndex], further)
 	if len(blobs) == 0 {
 		return nil
 	}
-	s.spareBlobs, s.batches[sliceIndex] = append(s.spareBlobs, s.batches[sliceIndex]...), nil
+	for _, blob := range s.batches[sliceIndex] {
+		s.spareBlobs = append(s.spareBlobs, blob.data)
+	}
+	s.batches[sliceIndex] = nil
 	for groupIndex, encoding := range s.layout.Encodings {
 		if lanes := &s.lanes[groupIndex][sliceIndex%encoding.GetSliceCount()]; *lanes == nil {
 			groupLength := s.layout.GroupOffsets[groupIndex+1] - s.layout.GroupOffsets[groupIndex]
@@ -122,11 +129,11 @@ func (s *Sum) flushBatches() (err error) {
 	return err
 }
 
-func (s *Sum) addToTile(tile sumTile, sliceIndex int, blobs [][]byte) {
+func (s *Sum) addToTile(tile sumTile, sliceIndex int, blobs []weightedBlob) {
 	encoding, groupStart := s.layout.Encodings[tile.groupIndex], s.layout.GroupOffsets[tile.groupIndex]
 	lanes, chunkLength := s.lanes[tile.groupIndex][sliceIndex%encoding.GetSliceCount()], encoding.GetChunkLength()
 	for _, blob := range blobs {
-		lanes.addChunks(blob[s.groupBlobOffsets[tile.groupIndex]:], (tile.start-groupStart)/chunkLength,
+		lanes.addChunks(blob.data[s.groupBlobOffsets[tile.groupIndex]:], blob.weight, (tile.start-groupStart)/chunkLength,
 			(tile.end-groupStart)/chunkLength, func(chunkIndex int) []int32 {
 				return getSlice(s.getTotals()[groupStart:], encoding, chunkIndex, sliceIndex)
 			})

@@ -35,16 +35,16 @@ func newLaneSum(encoding protocol.Encoding, chunkCount int) *laneSum {
 	return &laneSum{encoding: encoding, words: words, multiplierSums: make([]uint16, chunkCount)}
 }
 
-// addChunks adds a range of the chunks in data. getTotals returns the elements of a chunk's slice, which take
-// what does not fit into the lanes.
-func (l *laneSum) addChunks(data []byte, firstChunk, endChunk int, getTotals func(chunkIndex int) []int32) {
+// addChunks adds a range of the chunks in data, times weight. getTotals returns the elements of a chunk's slice,
+// which take what does not fit into the lanes.
+func (l *laneSum) addChunks(data []byte, weight, firstChunk, endChunk int, getTotals func(chunkIndex int) []int32) {
 	chunkSize, codeWidth := l.encoding.GetChunkSize(), l.encoding.GetCodeWidth()
 	wordCount, maxMultiplierSum := l.encoding.GetSliceLength()/lanesPerWord, math.MaxUint16/uint64(1<<codeWidth-1)
 	for chunkIndex := firstChunk; chunkIndex < endChunk; chunkIndex++ {
 		chunk, words := data[chunkIndex*chunkSize:][:chunkSize], l.words[chunkIndex*wordCount:][:wordCount]
-		multiplier := uint64(binary.LittleEndian.Uint16(chunk))
+		multiplier := uint64(binary.LittleEndian.Uint16(chunk)) * uint64(weight)
 		if multiplier > maxMultiplierSum {
-			update.NewChunk(l.encoding, chunk).AddSteps(getTotals(chunkIndex))
+			update.NewChunk(l.encoding, chunk).AddSteps(getTotals(chunkIndex), weight)
 			continue
 		} else if uint64(l.multiplierSums[chunkIndex])+multiplier > maxMultiplierSum {
 			l.readChunk(getTotals(chunkIndex), chunkIndex)

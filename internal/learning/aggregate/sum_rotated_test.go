@@ -37,15 +37,15 @@ func TestRotatedSumMatchesElementwiseSum(t *testing.T) {
 			}
 			for elementIndex, chunk := range layout.SplitBlob(blob) {
 				chunk.SetMultiplier(chunk.GetMultiplier() & multiplier)
-				chunk.AddSteps(expected[elementIndex:])
+				chunk.AddSteps(expected[elementIndex:], 1)
 			}
-			testutil.RequireNoError(t, sums[blobIndex%3].AddBlobs(0, blob))
+			testutil.RequireNoError(t, sums[blobIndex%3].AddBlobs(protocol.Summand{Weight: 1}, blob))
 			batches[min(blobIndex%3, 1)] = append(batches[min(blobIndex%3, 1)], blob)
 		}
 		batched := NewSum(schema)
-		testutil.RequireNoError(t, batched.AddBlobs(0, slices.Repeat(batches[0], 3)...))
+		testutil.RequireNoError(t, batched.AddBlobs(protocol.Summand{Weight: 1}, slices.Repeat(batches[0], 3)...))
 		testutil.RequireNoError(t, batched.Negate())
-		testutil.RequireNoError(t, batched.AddBlobs(0, slices.Concat(batches[0], batches[1], batches[0], batches[0], batches[0])...))
+		testutil.RequireNoError(t, batched.AddBlobs(protocol.Summand{Weight: 1}, slices.Concat(batches[0], batches[1], batches[0], batches[0], batches[0])...))
 		testutil.RequireNoError(t, sums[0].MergeEncoded(encodeSum(sums[1])))
 		testutil.RequireNoError(t, sums[0].MergeEncoded(encodeSum(sums[2])))
 		if !bytes.Equal(encodeSum(sums[0]), encodeReferenceSum(expected)) || !bytes.Equal(encodeSum(batched), encodeSum(sums[0])) {
@@ -82,7 +82,7 @@ func TestRoundsMatchReferenceAndPinnedHashesInEveryEncoding(t *testing.T) {
 				blob[index] = byte(index * (index + 2*round + 29*unit) / 7)
 			}
 			updates[unit].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
-			testutil.RequireNoError(t, sum.AddBlobs(0, blob))
+			testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{Weight: 1}, blob))
 		}
 		files = testutil.RequireValue(ComputeNextModel(config, uint64(round)<<30, files, sum, updates))
 	}

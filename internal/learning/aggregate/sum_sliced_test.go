@@ -40,10 +40,10 @@ func TestSlicedSumMatchesElementwiseSum(t *testing.T) {
 						if codeCount := 8 * len(chunk.GetCodes()); chunk.IsRotated() {
 							elementIndex += sliceIndex * codeCount % protocol.RotatedChunkLength
 						}
-						chunk.AddSteps(expected[elementIndex:])
+						chunk.AddSteps(expected[elementIndex:], 1)
 					}
 				}
-				testutil.RequireNoError(t, sum.AddBlobs(sliceIndex, blobs...))
+				testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{SliceIndex: sliceIndex, Weight: 1}, blobs...))
 			}
 			if !bytes.Equal(encodeSum(sum), encodeReferenceSum(expected)) {
 				t.Errorf("sum with %s and multipliers up to %d differs from the reference", last, multiplier)
@@ -69,7 +69,7 @@ func TestOneUnitPerSliceGivesTheUnslicedModel(t *testing.T) {
 			unit := protocol.PublicKey{byte(unitIndex)}
 			sliceIndex := config.Schema.SelectSlice(round.Number, round.BaseModel.Model, unit)
 			if sliceCounts[sliceIndex]++; sliceCounts[sliceIndex] <= unitCount/encoding.GetSliceCount() {
-				testutil.RequireNoError(t, sum.AddBlobs(sliceIndex, testutil.RequireValue(update.EncodeDelta(config, delta, round, unit))))
+				testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{SliceIndex: sliceIndex, Weight: 1}, testutil.RequireValue(update.EncodeDelta(config, delta, round, unit))))
 				addedCount++
 			}
 		}
@@ -98,7 +98,7 @@ func TestSlicedRoundsMatchPinnedHash(t *testing.T) {
 				blob[index] = byte(index * (index + 2*round + 29*unit) / 7)
 			}
 			updates[unit].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
-			testutil.RequireNoError(t, sum.AddBlobs(config.Schema.SelectSlice(uint64(round)<<30, files.Hashes.Model, protocol.PublicKey{byte(unit)}), blob))
+			testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{SliceIndex: config.Schema.SelectSlice(uint64(round)<<30, files.Hashes.Model, protocol.PublicKey{byte(unit)}), Weight: 1}, blob))
 		}
 		files = testutil.RequireValue(ComputeNextModel(config, uint64(round)<<30, files, sum, updates))
 	}

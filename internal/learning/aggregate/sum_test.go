@@ -99,20 +99,20 @@ func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {
 			blobs[index] = newRandomBlob(random, schema, maxMultiplier)
 		}
 		batched, streamed, merged := NewSum(schema), NewSum(schema), NewSum(schema)
-		testutil.RequireNoError(t, batched.AddBlobs(0, blobs...))
+		testutil.RequireNoError(t, batched.AddBlobs(protocol.Summand{Weight: 1}, blobs...))
 		checkSum(t, batched, blobs)
 
 		random.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
 		for _, blob := range blobs[:100] {
-			testutil.RequireNoError(t, streamed.AddBlobs(0, blob))
+			testutil.RequireNoError(t, streamed.AddBlobs(protocol.Summand{Weight: 1}, blob))
 		}
 		batched = NewSum(schema)
-		testutil.RequireNoError(t, batched.AddBlobs(0, blobs[100:200]...))
-		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[200:250]...))
+		testutil.RequireNoError(t, batched.AddBlobs(protocol.Summand{Weight: 1}, blobs[100:200]...))
+		testutil.RequireNoError(t, merged.AddBlobs(protocol.Summand{Weight: 1}, blobs[200:250]...))
 		testutil.RequireNoError(t, merged.MergeEncoded(encodeSum(streamed)))
 		testutil.RequireNoError(t, errors.Join(merged.Negate(), merged.Negate())) // This moves the lanes into the totals.
 		testutil.RequireNoError(t, merged.MergeEncoded(encodeSum(batched)))
-		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[250:]...))
+		testutil.RequireNoError(t, merged.AddBlobs(protocol.Summand{Weight: 1}, blobs[250:]...))
 		checkSum(t, merged, blobs)
 	}
 }
@@ -122,7 +122,7 @@ func TestExtremeValuesDoNotOverflowLanes(t *testing.T) {
 		for _, multiplier := range []uint16{1, 129, 257, 258} {
 			blob := append(binary.LittleEndian.AppendUint16(nil, multiplier), bytes.Repeat([]byte{value}, protocol.ChunkLength)...)
 			blobs, sum := slices.Repeat([][]byte{blob}, 600), NewSum(newVectorSchema(1))
-			testutil.RequireNoError(t, sum.AddBlobs(0, blobs...))
+			testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{Weight: 1}, blobs...))
 			checkSum(t, sum, blobs)
 		}
 	}
@@ -132,7 +132,7 @@ func TestLargestSampleAtTheBoundFitsInt32(t *testing.T) {
 	blob := make([]byte, protocol.ChunkSize)
 	copy(blob, []byte{0, 4, 64})
 	sum := NewSum(newVectorSchema(1))
-	testutil.RequireNoError(t, sum.AddBlobs(0, slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
+	testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{Weight: 1}, slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
 	if actual := testutil.RequireValue(sum.loadRange(sum.listTiles()[0], new([]int32)))[0]; actual != protocol.MaxSampleSize*protocol.StepsPerBound {
 		t.Errorf("sum is %d", actual)
 	}
@@ -142,7 +142,7 @@ func TestWrongSizesLeaveSumUnchanged(t *testing.T) {
 	schema := newVectorSchema(300)
 	blob, sum := newRandomBlob(rand.New(rand.NewPCG(2, 2)), schema, 9), NewSum(schema)
 	for index, err := range []error{
-		sum.AddBlobs(0, blob, blob[1:]), sum.prepareReads(newVectorSchema(1)),
+		sum.AddBlobs(protocol.Summand{Weight: 1}, blob, blob[1:]), sum.prepareReads(newVectorSchema(1)),
 	} {
 		if protocol.GetErrorCode(err) != protocol.CodeSizeMismatch {
 			t.Errorf("call %d gives %v, expected a size mismatch", index, err)

@@ -3,7 +3,6 @@ package aggregate
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -18,7 +17,7 @@ type Version struct {
 	Model tensor.Content
 	// Quantized is the 8-bit copy that units download. Its scales are an input of the next version.
 	Quantized tensor.Content
-	// Optimizer is the momentum state.
+	// Optimizer is the state of the server optimizer.
 	Optimizer tensor.Content
 	Hashes    protocol.ModelHashes
 }
@@ -27,15 +26,18 @@ type Version struct {
 // field is nil is only hashed. After an error, the files are incomplete.
 type Outputs struct{ Model, Quantized, Optimizer io.WriterAt }
 
-// GetFileSizes returns the exact sizes of the files of every model under schema.
-func GetFileSizes(schema *protocol.Schema) (modelSize, quantizedSize, optimizerSize int) {
+// GetFileSizes returns the exact sizes of the model file and the 8-bit copy of every version under schema, and the
+// largest result of GetOptimizerSize.
+func GetFileSizes(schema *protocol.Schema) (modelSize, quantizedSize, maxOptimizerSize int) {
 	layout := tensor.ComputeFileLayout(schema.Tensors, schema.FrozenBase.GetHash())
-	return layout.Size, getQuantizedSize(schema), getOptimizerSize(schema)
+	return layout.Size, getQuantizedSize(schema),
+		GetOptimizerSize(schema, schema.CountMomentumElements() <= protocol.MaxSecondMomentCount)
 }
 
-// GetVersionSize returns the sum of the results of GetFileSizes.
-func GetVersionSize(schema *protocol.Schema) uint64 {
-	modelSize, quantizedSize, optimizerSize := GetFileSizes(schema)
+// GetVersionSize returns the size of the three files that a round computes under config.
+func GetVersionSize(config *protocol.Config) uint64 {
+	modelSize, quantizedSize, _ := GetFileSizes(&config.Schema)
+	optimizerSize := GetOptimizerSize(&config.Schema, config.Parameters.ServerOptimizer.HasSecondMoments())
 	return uint64(modelSize) + uint64(quantizedSize) + uint64(optimizerSize)
 }
 
@@ -78,7 +80,7 @@ func openCheckedModel(schema *protocol.Schema, safetensors tensor.Content) (
 // newPass checks the sizes and headers of v, and returns a pass that starts from it.
 func (v *Version) newPass(schema *protocol.Schema) (*modelPass, error) {
 	pass := newModelPass(schema)
-	pass.baseCopy = v.Quantized
+	pass.baseCopy, pass.hasSecondMoments = v.Quantized, v.Hashes.HasSecondMoments
 	header := make([]byte, min(int64(len(pass.layout.Header)), v.Model.Size()))
 	if err := tensor.ReadRange(v.Model, header, 0); err != nil {
 		return nil, err
@@ -87,7 +89,8 @@ func (v *Version) newPass(schema *protocol.Schema) (*modelPass, error) {
 		return nil, protocol.Errorf(protocol.CodeMalformed,
 			"base model of %d bytes is not a canonical file of the schema", v.Model.Size())
 	}
-	return pass, cmp.Or(optimizerFormat.checkFile(v.Optimizer, getOptimizerSize(schema)),
+	stateFormat, _ := getOptimizerFormat(pass.hasSecondMoments)
+	return pass, cmp.Or(stateFormat.checkFile(v.Optimizer, GetOptimizerSize(schema, pass.hasSecondMoments)),
 		quantizedFormat.checkFile(v.Quantized, getQuantizedSize(schema)))
 }
 
@@ -105,16 +108,9 @@ func (v *Version) DeriveHashes(scheduler Scheduler, schema *protocol.Schema) (ha
 	}
 	pass.hasDitheredCopies = v.Hashes.HasDitheredCopies()
 	pass.loadTile = func(tile *modelTile, buffers *tileBuffers) error {
-		if err := tensor.ReadRange(v.Optimizer, buffers.optimizer, tile.optimizer.offset); err != nil {
-			return err
-		}
-		for offset := 0; offset < len(buffers.optimizer); offset += floatSize {
-			if !protocol.Float32(binary.LittleEndian.Uint32(buffers.optimizer[offset:])).IsFinite() {
-				return protocol.Errorf(protocol.CodeInvalidValue,
-					"optimizer state has a non-finite velocity at offset %d", tile.optimizer.offset+offset)
-			}
-		}
-		return loadElements(tile, buffers)
+		return cmp.Or(tensor.ReadRange(v.Optimizer, buffers.optimizer, tile.optimizer.offset),
+			checkOptimizerRange(buffers.optimizer, pass.hasSecondMoments, tile.optimizer.offset),
+			loadElements(tile, buffers))
 	}
 	hasChanged := make([]atomic.Bool, len(schema.Tensors))
 	pass.onChangedBlocks = func(tensorIndex int) { hasChanged[tensorIndex].Store(true) }
@@ -152,11 +148,20 @@ func WriteNextModel(config *protocol.Config, roundNumber uint64, base *Version, 
 	if len(included) == 0 {
 		return base.Hashes, base.CopyFiles(outputs)
 	}
-	optimizerSteps := listOptimizerSteps(config, &base.Hashes, len(included))
+	totalWeight := 0
+	for index := range included {
+		totalWeight += config.ComputeSummand(roundNumber, base.Hashes.Model, &included[index]).Weight
+	}
+	optimizerSteps := listOptimizerSteps(config, &base.Hashes, totalWeight)
+	pass.hasSecondMoments = config.Parameters.ServerOptimizer.HasSecondMoments()
 	pass.hasDitheredCopies = config.Parameters.HasDitheredCopies
 	pass.loadTile = func(tile *modelTile, buffers *tileBuffers) error {
-		err := cmp.Or(tensor.ReadRange(base.Model, buffers.model, tile.model.offset),
-			tensor.ReadRange(base.Optimizer, buffers.optimizer, tile.optimizer.offset))
+		err := tensor.ReadRange(base.Model, buffers.model, tile.model.offset)
+		if pass.hasSecondMoments == base.Hashes.HasSecondMoments {
+			err = cmp.Or(err, tensor.ReadRange(base.Optimizer, buffers.optimizer, tile.optimizer.offset))
+		} else {
+			optimizerSteps[tile.tensorIndex].resetState(buffers.optimizer)
+		}
 		groupIndex := schema.Tensors[tile.tensorIndex].Group
 		if err != nil || groupIndex == protocol.FrozenGroup {
 			return err
@@ -171,6 +176,15 @@ func WriteNextModel(config *protocol.Config, roundNumber uint64, base *Version, 
 	hashes, err = pass.writeFiles(sum.Scheduler, outputs)
 	hashes.BoundReduction = computeBoundReduction(config, &base.Hashes, included)
 	return hashes, err
+}
+
+// HasNextSecondMoments returns HasSecondMoments of the result of WriteNextModel, for a caller that allocates outputs.
+func HasNextSecondMoments(config *protocol.Config, base *protocol.ModelHashes, included []protocol.CommittedUpdate,
+) bool {
+	if len(included) == 0 {
+		return base.HasSecondMoments
+	}
+	return config.Parameters.ServerOptimizer.HasSecondMoments()
 }
 
 // CopyFiles writes the files of v to outputs.

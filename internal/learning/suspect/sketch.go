@@ -79,7 +79,7 @@ func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, sliceIndex int, blob [
 		if projection.isNegated {
 			totals = subtracted
 		}
-		update.NewChunk(projection.encoding, blob[projection.blobOffset:]).AddSteps(totals[projection.offset:])
+		update.NewChunk(projection.encoding, blob[projection.blobOffset:]).AddSteps(totals[projection.offset:], 1)
 	}
 	direction := make([]float32, s.length)
 	for index := range direction {

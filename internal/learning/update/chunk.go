@@ -64,9 +64,9 @@ func (c Chunk) GetCodeWidth() int { return c.codeWidth }
 // IsRotated reports whether c has a rotated encoding.
 func (c Chunk) IsRotated() bool { return c.codeWidth != int8CodeWidth }
 
-// AddSteps adds the elements that c has codes for, in steps, to the first elements of totals.
-func (c Chunk) AddSteps(totals []int32) {
-	multiplier, codes := int32(c.GetMultiplier()), c.GetCodes()
+// AddSteps adds the elements that c has codes for, in steps and times weight, to the first elements of totals.
+func (c Chunk) AddSteps(totals []int32, weight int) {
+	multiplier, codes := int32(c.GetMultiplier())*int32(weight), c.GetCodes()
 	if !c.IsRotated() {
 		totals = totals[:len(codes)]
 		for index, code := range codes {

@@ -163,7 +163,7 @@ func decodeSteps(schema *protocol.Schema, blob []byte) ([]int32, error) {
 	layout := ComputeLayout(schema)
 	steps := make([]int32, layout.GetLength())
 	for elementIndex, chunk := range layout.SplitBlob(blob) {
-		chunk.AddSteps(steps[elementIndex:])
+		chunk.AddSteps(steps[elementIndex:], 1)
 	}
 	return steps, nil
 }

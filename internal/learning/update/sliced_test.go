@@ -48,7 +48,7 @@ func TestCraftedSliceGainsNoInfluenceOnAFixedDirection(t *testing.T) {
 			for round := range uint64(roundCount) {
 				var steps [chunkLength]int32
 				offset, whole := encoding.GetSliceOffset(int(round)), craftChunk(protocol.EncodingRotated1Bit, direction, round)
-				NewChunk(encoding, append(whole[:2:2], whole[2+offset/8:]...)).AddSteps(steps[offset:])
+				NewChunk(encoding, append(whole[:2:2], whole[2+offset/8:]...)).AddSteps(steps[offset:], 1)
 				InvertRotation(&steps, encoding, round, 0)
 				var length float64
 				for index, step := range steps {

@@ -48,17 +48,7 @@ func BuildManifest(state *protocol.State, cutoff *protocol.Header, sample []prot
 	manifest.Task = state.Task
 	for _, key := range sortByUnit(updates) {
 		update := key.update
-		certificate := update.Certificate
-		envelope := &certificate.Envelope.Envelope
-		manifest.Updates = append(manifest.Updates, protocol.CommittedUpdate{
-			Unit:         envelope.Unit,
-			Blob:         envelope.Blob,
-			Loss:         envelope.Loss,
-			SquaredNorms: certificate.SquaredNorms,
-			Holders:      certificate.Attestations.Signers,
-
-			CommittedUpdateExtension: protocol.CommittedUpdateExtension{Score: envelope.Score},
-		})
+		manifest.Updates = append(manifest.Updates, update.Certificate.BuildRecord())
 		if update.Exclusion != nil {
 			manifest.Exclusions = append(manifest.Exclusions, *update.Exclusion)
 		}

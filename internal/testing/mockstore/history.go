@@ -100,8 +100,8 @@ func (h *History) FinishRounds(count int) {
 				manifest, schema := snapshot.Manifest, &snapshot.Config.Schema
 				sum, updates := aggregate.NewSum(schema), manifest.ListIncludedUpdates()
 				for _, included := range updates {
-					slice := schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, included.Unit)
-					requireSuccess(sum.AddBlobs(slice, h.content[included.Blob]))
+					summand := snapshot.Config.ComputeSummand(manifest.Round, manifest.BaseModel.Model, &included)
+					requireSuccess(sum.AddBlobs(summand, h.content[included.Blob]))
 				}
 				base := h.getFiles(snapshot.State.Round.BaseModel)
 				h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, manifest.Round, base, sum, updates)))

@@ -151,7 +151,8 @@ func (h *History) computeModel(view *chain.Snapshot, round *Round) protocol.Mode
 	base.Hashes = manifest.BaseModel
 	for _, included := range manifest.ListIncludedUpdates() {
 		blob := h.content[httpapi.FormatBlobPath(manifest.Round, included.Unit)]
-		if err := sum.AddBlobs(schema.SelectSlice(manifest.Round, base.Hashes.Model, included.Unit), blob); err != nil {
+		summand := view.Config.ComputeSummand(manifest.Round, base.Hashes.Model, &included)
+		if err := sum.AddBlobs(summand, blob); err != nil {
 			panic(err)
 		}
 	}

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedledger_audit.encodings import compute_slice_byte
+from fedledger_audit.encodings import hash_unit_in_round
 from fedledger_audit.errors import VerificationError
 from fedledger_audit.genesis_records import (
     ZERO,
@@ -94,8 +94,10 @@ def test_sliced_rounds_match_the_hash_that_the_go_test_pins() -> None:
         base_hash, vectors = hash_bytes(layout.encode_model(model)[0]), []
         for unit in range(1 + round_index % 5):
             blob = (indexes * (indexes + 2 * round_index + 29 * unit) // 7).astype("u1").tobytes()
-            slice_byte = compute_slice_byte(base_hash, round_index << 30, bytes([unit]) + bytes(31))
-            vectors.append(layout.decode_blob(blob, slice_byte))
+            slice_byte = hash_unit_in_round(
+                base_hash, round_index << 30, bytes([unit]) + bytes(31)
+            )[0]
+            vectors.append(layout.decode_blob(blob, digest[0]))
         total = np.sum(vectors, axis=0, dtype=np.int32)
         layout.invert_rotations(total, round_index << 30)
         model = layout.compute_next_model(model, total, len(vectors), config.parameters)

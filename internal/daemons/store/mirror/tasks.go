@@ -97,7 +97,7 @@ func GetMaxBlobSize(snapshot *chain.Snapshot) (size int) {
 func GetNextModelSize(snapshot *chain.Snapshot) (size uint64) {
 	for _, task := range snapshot.ListTasks() {
 		if task.State.Round.Phase != protocol.PhaseIdle {
-			size += aggregate.GetVersionSize(&task.Config.Schema)
+			size += aggregate.GetVersionSize(task.Config)
 		}
 	}
 	return size

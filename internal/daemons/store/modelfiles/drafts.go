@@ -127,11 +127,11 @@ func listHashes(model *protocol.ModelHashes) []protocol.Hash {
 	return []protocol.Hash{model.Model, model.Quantized, model.Optimizer}
 }
 
-// WriteModel returns the files of a version under schema that write produces.
-func (s *Store) WriteModel(schema *protocol.Schema, write func(aggregate.Outputs) (protocol.ModelHashes, error)) (
+// WriteModel returns the files of a version under config that write produces.
+func (s *Store) WriteModel(config *protocol.Config, write func(aggregate.Outputs) (protocol.ModelHashes, error)) (
 	*ModelDraft, error,
 ) {
-	model, err := &ModelDraft{}, s.CheckSpace(aggregate.GetVersionSize(schema))
+	model, err := &ModelDraft{}, s.CheckSpace(aggregate.GetVersionSize(config))
 	for err == nil && len(model.drafts) < len(listHashes(&model.Hashes)) {
 		var draft *Draft
 		if draft, err = s.CreateDraft(0); err == nil {

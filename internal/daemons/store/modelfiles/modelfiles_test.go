@@ -76,7 +76,7 @@ func writeModel(store *Store, firstWeight float32) (*ModelDraft, error) {
 	}
 	model := tensor.NewModel(schema)
 	model.Tensors[0].Floats[0] = firstWeight
-	return store.WriteModel(schema, func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
+	return store.WriteModel(&protocol.Config{Schema: *schema}, func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
 		return aggregate.WriteInitialModel(nil, schema, bytes.NewReader(model.Encode()), outputs)
 	})
 }

@@ -27,7 +27,7 @@ func (s *Syncer) recomputeModel(ctx context.Context, task protocol.TaskName, sum
 		return err
 	}
 	// The base model and the blobs are downloaded only if the result fits.
-	if err := s.config.Models.CheckSpace(aggregate.GetVersionSize(&config.Schema)); err != nil {
+	if err := s.config.Models.CheckSpace(aggregate.GetVersionSize(config)); err != nil {
 		return err
 	}
 	if s.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), s.config.Peers.GetCommittee().GetMembers()) != nil {
@@ -43,10 +43,10 @@ func (s *Syncer) recomputeModel(ctx context.Context, task protocol.TaskName, sum
 	defer closeBase()
 	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
 	sum.Scheduler = tiles.NewScheduler(ctx)
-	if err := s.config.Blobs.ReadBlobs(ctx, &config.Schema, manifest, updates, sum.AddBlobs); err != nil {
+	if err := s.config.Blobs.ReadBlobs(ctx, config, manifest, updates, sum.AddBlobs); err != nil {
 		return err
 	}
-	if err := s.storeModel(&config.Schema, model, func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
+	if err := s.storeModel(config, model, func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
 		return aggregate.WriteNextModel(config, manifest.Round, base, sum, updates, outputs)
 	}); err != nil {
 		return fmt.Errorf("recompute round %d: %w", summary.Round, err)

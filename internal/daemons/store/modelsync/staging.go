@@ -62,8 +62,10 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 		err = s.receiveModel(schema, *model, content)
 	}
 	addition := signed.Proposal.Action.AddTask
-	if err == nil && replacement != nil && model.HasDitheredCopies() && (addition == nil || addition.Source == nil) {
-		err = protocol.Errorf(protocol.CodeInvalidValue, "replacement model %s has dithered copies, which only a round computes", hash)
+	isComputed := model.HasDitheredCopies() || model.HasSecondMoments
+	if err == nil && replacement != nil && isComputed && (addition == nil || addition.Source == nil) {
+		err = protocol.Errorf(protocol.CodeInvalidValue,
+			"replacement model %s has dithered copies or second moments, which only a round computes", hash)
 	}
 	if err != nil || refusal != nil {
 		return nil, err
@@ -109,7 +111,8 @@ func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashe
 	if s.stagingCount.Add(1) > maxConcurrentStagings {
 		return protocol.Errorf(protocol.CodeOverloaded, "store is already writing %d models", maxConcurrentStagings)
 	}
-	return s.storeModel(schema, model, newInitialModelWriter(schema, io.NewSectionReader(upload, 0, size)))
+	return s.storeModel(&protocol.Config{Schema: *schema}, model,
+		newInitialModelWriter(schema, io.NewSectionReader(upload, 0, size)))
 }
 
 // newInitialModelWriter returns a function that nothing cancels: a sender that gives up finds the
@@ -138,7 +141,7 @@ func (s *Syncer) StoreInitialModel(safetensors tensor.Content) error {
 	hasExpired := s.config.Mirror.GetRetention()[protocol.DefaultTask].ModelsFrom > 0 &&
 		state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model
 	if !hasExpired && !s.config.Models.HasModel(genesis.Model) {
-		return s.storeModel(&genesis.Config.Schema, genesis.Model, write)
+		return s.storeModel(&genesis.Config, genesis.Model, write)
 	}
 	hashes, err := write(aggregate.Outputs{})
 	return cmp.Or(err, checkModelHashes(hashes, genesis.Model))

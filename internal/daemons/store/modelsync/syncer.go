@@ -86,10 +86,10 @@ type ModelFile struct {
 
 // ListModelFiles returns the files of model, starting with the 8-bit copy that units wait for.
 func ListModelFiles(model protocol.ModelHashes, schema *protocol.Schema) []ModelFile {
-	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(schema)
+	modelSize, quantizedSize, _ := aggregate.GetFileSizes(schema)
 	return []ModelFile{
 		{Hash: model.Quantized, Size: quantizedSize}, {Hash: model.Model, Size: modelSize},
-		{Hash: model.Optimizer, Size: optimizerSize},
+		{Hash: model.Optimizer, Size: aggregate.GetOptimizerSize(schema, model.HasSecondMoments)},
 	}
 }
 
@@ -263,10 +263,10 @@ func (s *Syncer) OpenBaseModel(ctx context.Context, model protocol.ModelHashes) 
 }
 
 // storeModel makes the files that write produces durable, if they have the expected hashes.
-func (s *Syncer) storeModel(schema *protocol.Schema, expected protocol.ModelHashes,
+func (s *Syncer) storeModel(config *protocol.Config, expected protocol.ModelHashes,
 	write func(aggregate.Outputs) (protocol.ModelHashes, error),
 ) error {
-	draft, err := s.config.Models.WriteModel(schema, write)
+	draft, err := s.config.Models.WriteModel(config, write)
 	if err != nil {
 		return err
 	}

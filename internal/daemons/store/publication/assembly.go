@@ -19,13 +19,13 @@ import (
 type completeSum struct {
 	EncodedSum
 	// fetchedBlobs holds the blobs that this store lacks, and localUpdates the updates whose blobs it has.
-	fetchedBlobs []slicedBlob
+	fetchedBlobs []fetchedBlob
 	localUpdates []protocol.CommittedUpdate
 }
 
-type slicedBlob struct {
-	sliceIndex int
-	data       []byte
+type fetchedBlob struct {
+	summand protocol.Summand
+	data    []byte
 }
 
 // newSum returns a sum whose work stops when ctx ends.
@@ -54,10 +54,11 @@ func (a *aggregation) collectBlobs(ctx context.Context, set *holderSet) (*comple
 			missing = append(missing, update)
 		}
 	}
-	return result, a.blobs.ReadBlobs(ctx, a.schema, a.manifest, missing, func(sliceIndex int, blobs ...[]byte) error {
-		result.fetchedBlobs = append(result.fetchedBlobs, slicedBlob{sliceIndex, bytes.Clone(blobs[0])})
+	keepBlob := func(summand protocol.Summand, blobs ...[]byte) error {
+		result.fetchedBlobs = append(result.fetchedBlobs, fetchedBlob{summand, bytes.Clone(blobs[0])})
 		return nil
-	})
+	}
+	return result, a.blobs.ReadBlobs(ctx, a.snapshot.Config, a.manifest, missing, keepBlob)
 }
 
 var errTooManyMissingBlobs = errors.New("running sums lack more blobs than a speculation fetches")
@@ -129,12 +130,12 @@ func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.De
 // stores of this depot. sum has no blobs yet.
 func (a *aggregation) correctSum(ctx context.Context, sum *aggregate.Sum, counts *runningsums.UpdateCounts) error {
 	if repeated := counts.ListRepeated(); len(repeated) > 0 {
-		if err := a.blobs.ReadBlobs(ctx, a.schema, a.manifest, repeated, sum.AddBlobs); err != nil {
+		if err := a.blobs.ReadBlobs(ctx, a.snapshot.Config, a.manifest, repeated, sum.AddBlobs); err != nil {
 			return err
 		}
 		if err := sum.Negate(); err != nil {
 			return err
 		}
 	}
-	return a.blobs.ReadBlobs(ctx, a.schema, a.manifest, counts.ListMissing(), sum.AddBlobs)
+	return a.blobs.ReadBlobs(ctx, a.snapshot.Config, a.manifest, counts.ListMissing(), sum.AddBlobs)
 }

@@ -118,7 +118,9 @@ func (a *aggregation) writeModel(ctx context.Context, total *completeSum) (*mode
 	if err := sum.MergeEncoded(total.Data); err != nil {
 		return nil, err
 	}
-	draft, err := a.config.Models.WriteModel(a.schema, func(outputs aggregate.Outputs) (protocol.ModelHashes, error) {
+	draft, err := a.config.Models.WriteModel(a.snapshot.Config, func(outputs aggregate.Outputs) (
+		protocol.ModelHashes, error,
+	) {
 		included := a.sets[sumexchange.TotalHolders].updates
 		return aggregate.WriteNextModel(a.snapshot.Config, a.manifest.Round, base, sum, included, outputs)
 	})

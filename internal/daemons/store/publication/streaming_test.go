@@ -189,7 +189,7 @@ func TestSpeculativeModelTakesNoSpaceFromLaterUpdates(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := teststores.NewCluster(t, teststores.Options{})
 		schema := &cluster.Chain.GetSnapshot().Config.Schema
-		requiredBytes := blobfiles.DefaultReserveBytes + uint64(schema.GetBlobSize()) + aggregate.GetVersionSize(schema)
+		requiredBytes := blobfiles.DefaultReserveBytes + uint64(schema.GetBlobSize()) + aggregate.GetVersionSize(&protocol.Config{Schema: *schema})
 		sufficient, insufficient := cluster.Nodes[0], cluster.Nodes[6]
 		sufficient.WrapFS = func(inner vfs.FS) vfs.FS { return meteredDisk{inner, requiredBytes} }
 		insufficient.WrapFS = func(inner vfs.FS) vfs.FS { return meteredDisk{inner, requiredBytes - 1} }

@@ -113,7 +113,7 @@ func (a *aggregation) addSums(ctx context.Context, parts []*completeSum) ([]byte
 			err = sum.MergeEncoded(part.Data)
 		}
 		for _, blob := range part.fetchedBlobs {
-			err = cmp.Or(err, sum.AddBlobs(blob.sliceIndex, blob.data))
+			err = cmp.Or(err, sum.AddBlobs(blob.summand, blob.data))
 		}
 		if err != nil {
 			return nil, err
@@ -123,7 +123,7 @@ func (a *aggregation) addSums(ctx context.Context, parts []*completeSum) ([]byte
 	if len(parts) == 1 && parts[0].Data != nil {
 		return parts[0].Data, nil
 	}
-	if err := a.blobs.ReadBlobs(ctx, a.schema, a.manifest, localUpdates, sum.AddBlobs); err != nil {
+	if err := a.blobs.ReadBlobs(ctx, a.snapshot.Config, a.manifest, localUpdates, sum.AddBlobs); err != nil {
 		return nil, err
 	}
 	return sum.Encode()

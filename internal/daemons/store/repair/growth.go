@@ -59,7 +59,7 @@ func (r *Repairer) listGrowth(task *chain.Snapshot) []growth {
 	modelRoundCount := max(blobRoundCount, countGrowthRounds(state.Retention.ModelRounds, state.ModelsRetainedFrom))
 	return []growth{
 		{float64(r.blobBytesPerRound.GetValue(state.Task).Load()) / interval, blobRoundCount},
-		{float64(aggregate.GetVersionSize(&task.Config.Schema)) / interval, modelRoundCount},
+		{float64(aggregate.GetVersionSize(task.Config)) / interval, modelRoundCount},
 	}
 }
 

@@ -67,7 +67,7 @@ type holderSet struct {
 type pendingBlob struct {
 	key         blobfiles.Key
 	updateIndex int
-	sliceIndex  int
+	summand     protocol.Summand
 }
 
 // NewMemoryLimit returns the limit on the passes that run at once.
@@ -93,9 +93,9 @@ func (a *Accumulator) Run(ctx context.Context) {
 		if round.Number != a.config.Round {
 			return
 		}
-		largestSet, pendingBytes := a.listUpdates(view.Updates)
+		largestSet, pendingBytes := a.listUpdates(view.Snapshot.Config, view.Updates)
 		if round.Phase != protocol.PhaseOpen {
-			a.listManifest(view.Snapshot.Manifest)
+			a.listManifest(view.Snapshot.Config, view.Snapshot.Manifest)
 			return
 		}
 		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime()))
@@ -125,13 +125,15 @@ func computePassDelay(pendingBytes int64, timeUntilDue time.Duration) time.Durat
 }
 
 // listUpdates queues the new included updates that this depot holds.
-func (a *Accumulator) listUpdates(updates []chain.Update) (largestSet *holderSet, pendingBytes int64) {
+func (a *Accumulator) listUpdates(config *protocol.Config, updates []chain.Update) (
+	largestSet *holderSet, pendingBytes int64,
+) {
 	defer a.progress.Broadcast()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, update := range updates[min(len(a.listedUnits), len(updates)):] {
-		envelope := &update.Certificate.Envelope.Envelope
-		a.queueBlob(blobfiles.NewEnvelopeKey(envelope), update.Certificate.Attestations.Signers, envelope.BaseModel, update.Exclusion == nil)
+		record, baseModel := update.Certificate.BuildRecord(), update.Certificate.Envelope.Envelope.BaseModel
+		a.queueBlob(config, &record, baseModel, update.Exclusion == nil)
 	}
 	blobSize := int64(a.config.Schema.GetBlobSize())
 	for _, set := range a.sets {
@@ -147,26 +149,28 @@ func (a *Accumulator) listUpdates(updates []chain.Update) (largestSet *holderSet
 }
 
 // listManifest queues the updates that the mirror no longer lists, because the task is overdue. manifest may be nil.
-func (a *Accumulator) listManifest(manifest *protocol.Manifest) {
+func (a *Accumulator) listManifest(config *protocol.Config, manifest *protocol.Manifest) {
 	defer a.progress.Broadcast()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := 0; manifest != nil && len(a.listedUnits) < len(manifest.Updates); index++ {
 		if update := &manifest.Updates[index]; !a.listedUnits[update.Unit] {
-			key := blobfiles.NewUpdateKey(manifest.Round, update)
-			a.queueBlob(key, update.Holders, manifest.BaseModel.Model, manifest.FindExclusion(update.Unit) == nil)
+			a.queueBlob(config, update, manifest.BaseModel.Model, manifest.FindExclusion(update.Unit) == nil)
 		}
 	}
 }
 
 // queueBlob requires the mutex.
-func (a *Accumulator) queueBlob(key blobfiles.Key, holders protocol.DepotSet, baseModel protocol.Hash, isIncluded bool) {
+func (a *Accumulator) queueBlob(config *protocol.Config, update *protocol.CommittedUpdate, baseModel protocol.Hash,
+	isIncluded bool,
+) {
+	key, holders := blobfiles.NewUpdateKey(a.config.Round, update), update.Holders
 	if isIncluded && holders.Contains(a.config.DepotIndex) {
 		if a.sets[holders] == nil {
 			a.sets[holders] = &holderSet{passSlot: semaphore.NewWeighted(1)}
 		}
-		sliceIndex := a.config.Schema.SelectSlice(key.Round, baseModel, key.Unit)
-		a.sets[holders].pending = append(a.sets[holders].pending, pendingBlob{key, len(a.listedUnits), sliceIndex})
+		summand := config.ComputeSummand(key.Round, baseModel, update)
+		a.sets[holders].pending = append(a.sets[holders].pending, pendingBlob{key, len(a.listedUnits), summand})
 	}
 	a.listedUnits[key.Unit] = true
 }
@@ -225,7 +229,7 @@ func (a *Accumulator) addBlobs(previous Sum, blobs []pendingBlob) (_ Sum, err er
 	members := slices.Clip(previous.Members)
 	for _, blob := range blobs {
 		if err == nil && a.config.Source.readLocalBlob(blob.key, buffer) == nil {
-			members, err = append(members, blob.key.Unit), sum.AddBlobs(blob.sliceIndex, buffer)
+			members, err = append(members, blob.key.Unit), sum.AddBlobs(blob.summand, buffer)
 			a.config.OnAddedBlob()
 		}
 	}

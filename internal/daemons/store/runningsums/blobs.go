@@ -50,8 +50,8 @@ func (s *BlobSource) readBlob(ctx context.Context, key blobfiles.Key, holders pr
 
 // ReadBlobs passes the blobs of updates, which manifest lists, to add, one at a time and in buffers that it
 // reuses. It fetches the blobs that are not local, and repeats a failed fetch until ctx ends.
-func (s *BlobSource) ReadBlobs(ctx context.Context, schema *protocol.Schema, manifest *protocol.Manifest,
-	updates []protocol.CommittedUpdate, add func(sliceIndex int, blobs ...[]byte) error,
+func (s *BlobSource) ReadBlobs(ctx context.Context, config *protocol.Config, manifest *protocol.Manifest,
+	updates []protocol.CommittedUpdate, add func(summand protocol.Summand, blobs ...[]byte) error,
 ) error {
 	queue := make(chan *protocol.CommittedUpdate, len(updates))
 	for index := range updates {
@@ -66,13 +66,12 @@ func (s *BlobSource) ReadBlobs(ctx context.Context, schema *protocol.Schema, man
 		}
 		addMutex.Lock()
 		defer addMutex.Unlock()
-		return errors.Join(ctx.Err(), add(schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, update.Unit),
-			blob))
+		return errors.Join(ctx.Err(), add(config.ComputeSummand(manifest.Round, manifest.BaseModel.Model, update), blob))
 	}
 	var workers errgroup.Group
 	for range min(len(updates), maxBlobReadsPerSum) {
 		workers.Go(func() error {
-			blob := make([]byte, schema.GetBlobSize())
+			blob := make([]byte, config.Schema.GetBlobSize())
 			for update := range queue {
 				if err := addBlob(update, blob); err != nil {
 					return err

@@ -42,11 +42,11 @@ func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
 		updates[index].Certificate, expected[index+1] = certificate, expected[index]
 		if index%7 != 0 { // A sibling has the others.
 			testutil.RequireNoError(t, blobs.PutBlob(blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope), blob))
-			testutil.RequireNoError(t, reference.AddBlobs(0, blob))
+			testutil.RequireNoError(t, reference.AddBlobs(protocol.Summand{Weight: 1}, blob))
 			expected[index+1] = Sum{Members: append(slices.Clip(expected[index].Members), protocol.PublicKey{byte(index)}), Encoded: testutil.RequireValue(reference.Encode())}
 		}
 	}
-	accumulator.listUpdates(updates)
+	accumulator.listUpdates(&protocol.Config{Schema: *schema}, updates)
 	actual := map[int]Sum{}
 	for _, updateCount := range []int{0, 1, 2, 7, 8, 8, 22, 24} {
 		actual[updateCount] = testutil.RequireValue(accumulator.WaitForSum(t.Context(), testchain.FirstQuorum, updateCount))

@@ -29,7 +29,7 @@ func runRound(t testing.TB, config *protocol.Config, base *aggregate.Files, roun
 		testutil.RequireNoError(t, err)
 		blob, err := update.EncodeModel(config, model, result.Model, &protocol.Round{Number: uint64(round), BaseModel: base.Hashes}, protocol.PublicKey{byte(index)})
 		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, sum.AddBlobs(0, blob))
+		testutil.RequireNoError(t, sum.AddBlobs(protocol.Summand{Weight: 1}, blob))
 		updates[index].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
 		totalLoss += result.Loss
 	}

@@ -41,6 +41,8 @@ func Calibrate(ctx context.Context, settings Settings, roundCount int, onRound f
 	// Each round has its own bounds, and without the coordinate limit few rounds suffice.
 	parameters := &settings.Config.Parameters
 	parameters.MinUpdates, parameters.MinBoundRatio, parameters.CoordinateLimit, settings.HasNoReleases = 1, 0, 0, true
+	// The recommendation does not depend on the optimizer, whose default rates follow the bound.
+	parameters.ServerOptimizer, parameters.MaxExampleCount = protocol.ServerOptimizer{}, 0
 	s, err := New(settings)
 	if err != nil {
 		return nil, err

@@ -194,20 +194,22 @@ func (s *Simulation) commitUpdate(manifest *protocol.Manifest, sum *aggregate.Su
 	}
 	envelope := &certificate.Envelope.Envelope
 	envelope.Unit, envelope.Blob = FormatKey(submitted.StopIndex), protocol.HashBytes(submitted.Blob)
-	committed := protocol.CommittedUpdate{Unit: envelope.Unit, Blob: envelope.Blob, SquaredNorms: certificate.SquaredNorms}
-	committed.Score = submitted.Score
+	envelope.Score, envelope.ExampleCount = submitted.Score, submitted.ExampleCount
+	committed := certificate.BuildRecord()
 	manifest.Updates = append(manifest.Updates, committed)
 	if exclusion := round.ApplyBoundRules(&certificate, s.replays); exclusion != nil {
 		manifest.Exclusions = append(manifest.Exclusions, *exclusion)
 		return nil
 	}
+	summand := s.Config.ComputeSummand(s.Round, manifest.BaseModel.Model, &committed)
 	if !s.hasNoEncoding {
-		return sum.AddBlobs(s.Config.Schema.SelectSlice(s.Round, manifest.BaseModel.Model, envelope.Unit), submitted.Blob)
+		return sum.AddBlobs(summand, submitted.Blob)
 	}
 	offsets := update.ComputeLayout(&s.Config.Schema).GroupOffsets
 	for groupIndex, bound := range s.Config.ListBounds(&s.Training.Files.Hashes) {
 		values := submitted.Delta[offsets[groupIndex]:offsets[groupIndex+1]]
-		sum.AddValues(offsets[groupIndex], values, protocol.StepsPerBound/max(float64(bound.ToFloat()), update.ComputeNorm(values)/update.ClipFraction))
+		scale := protocol.StepsPerBound / max(float64(bound.ToFloat()), update.ComputeNorm(values)/update.ClipFraction)
+		sum.AddValues(offsets[groupIndex], values, float64(summand.Weight)*scale)
 	}
 	return nil
 }

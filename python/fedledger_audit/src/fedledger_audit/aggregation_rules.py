@@ -46,15 +46,18 @@ def compute_bound_reduction(
     return FULL_BOUND_SCALE - _clamp_bound_scale(config.parameters, scale)
 
 
+def count_used_elements(tensor: TensorSpec) -> int:
+    if tensor.lookup_table:
+        return min(tensor.shape[0], MAX_LOOKUP_ROW_COUNT) * tensor.shape[1]
+    return math.prod(tensor.shape)
+
+
 def compute_coordinate_limit(
     parameters: Parameters, tensor: TensorSpec, group_length: int, divisor: int
 ) -> int:
     """Returns the largest magnitude of an element of the sum, in steps."""
     if parameters.coordinate_limit == 0:
         return MAX_STEPS
-    tensor_length = math.prod(tensor.shape)
-    if tensor.lookup_table:
-        tensor_length = min(tensor.shape[0], MAX_LOOKUP_ROW_COUNT) * tensor.shape[1]
-    spread_length = max(tensor_length, min(group_length, MIN_SPREAD_LENGTH))
+    spread_length = max(count_used_elements(tensor), min(group_length, MIN_SPREAD_LENGTH))
     limit = float(decode_float(parameters.coordinate_limit)) * STEPS_PER_BOUND * divisor
     return min(math.ceil(limit / math.sqrt(spread_length)), MAX_STEPS)

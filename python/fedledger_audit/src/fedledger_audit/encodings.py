@@ -51,9 +51,9 @@ ENCODINGS = {
 }
 
 
-def compute_slice_byte(base_model: bytes, round_number: int, unit: bytes) -> int:
-    """Returns the number that selects the slice of unit in each group."""
-    return hashlib.sha256(base_model + struct.pack("<Q", round_number) + unit).digest()[0]
+def hash_unit_in_round(base_model: bytes, round_number: int, unit: bytes) -> bytes:
+    """Returns the hash that selects the slice of unit, by its first byte, and rounds its weight."""
+    return hashlib.sha256(base_model + struct.pack("<Q", round_number) + unit).digest()
 
 
 def is_sliced(encoding_name: str) -> bool:

@@ -80,6 +80,16 @@ class UnitRegistry:
 
 
 @dataclass(frozen=True)
+class ServerOptimizer:
+    name: str
+    learning_rate: F32
+    epsilon: F32
+
+
+DEFAULT_OPTIMIZER = ServerOptimizer("", 0, 0)
+
+
+@dataclass(frozen=True)
 class Parameters:
     round_period_ms: I64
     min_round_duration_ms: I64
@@ -103,6 +113,8 @@ class Parameters:
     dithered_copies: Annotated[bool, Extension(12)] = False
     round_interval: Annotated[U32, Extension(13)] = 0
     aggregation_timeout_ms: Annotated[I64, Extension(14)] = 0
+    server_optimizer: Annotated[ServerOptimizer, Extension(15)] = DEFAULT_OPTIMIZER
+    max_example_count: Annotated[U32, Extension(16)] = 0
 
 
 @dataclass(frozen=True)
@@ -160,6 +172,7 @@ class ModelHashes:
     bound_reduction: Annotated[int, range(1 << 16), Extension(1)] = 0
     dithered: Annotated[tuple[Hash, ...], Length(2), Extension(2)] = NO_DITHERED_COPIES
     frozen_base: Annotated[Hash, Extension(3)] = ZERO
+    second_moments: Annotated[bool, Extension(4)] = False
 
     def list_files(self) -> tuple[Hash, Hash, Hash]:
         return self.model, self.quantized, self.optimizer

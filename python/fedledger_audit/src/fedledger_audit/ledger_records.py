@@ -39,6 +39,7 @@ class Envelope:
     loss: F32
     score: Annotated[U8, Extension(1)] = 0
     task: Annotated[str, Extension(2)] = ""
+    example_count: Annotated[U32, Extension(3)] = 0
 
 
 @dataclass(frozen=True)
@@ -208,6 +209,7 @@ class CommittedUpdate:
     squared_norms: tuple[U64, ...]
     holders: DepotSet
     score: Annotated[U8, Extension(1)] = 0
+    example_count: Annotated[U32, Extension(2)] = 0
 
 
 @dataclass(frozen=True)

@@ -3,24 +3,31 @@
 import json
 import math
 import zlib
+from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedledger_audit.aggregation_rules import STEPS_PER_BOUND, compute_coordinate_limit, list_bounds
-from fedledger_audit.codec import decode_float
+from fedledger_audit.aggregation_rules import (
+    STEPS_PER_BOUND,
+    compute_coordinate_limit,
+    count_used_elements,
+    list_bounds,
+)
 from fedledger_audit.encodings import ENCODINGS, Encoding, invert_rotation
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.genesis_records import Config, Parameters, Schema, TensorSpec
 from fedledger_audit.merkle import hash_bytes
+from fedledger_audit.optimizer import GroupOptimizer, compute_full_weight
 from fedledger_audit.quantization import CHUNK_LENGTH, dither_tensor, quantize_tensor
 from fedledger_audit.validation import FROZEN_GROUP
 
 DTYPES: dict[str, np.dtype[Any]] = {"I64": np.dtype("<i8"), "F32": np.dtype("<f4")}
 MAX_EXACT_ELEMENT_COUNT = 1024
-OPTIMIZER_PREFIX = b"FLOP" + (1).to_bytes(4, "little")
+# The index is has_second_moments.
+OPTIMIZER_PREFIXES = tuple(magic + (1).to_bytes(4, "little") for magic in (b"FLOP", b"FLOM"))
 QUANTIZED_PREFIX = b"FLQ8" + (1).to_bytes(4, "little")
 
 Tensors = dict[TensorSpec, NDArray[Any]]
@@ -28,10 +35,11 @@ Tensors = dict[TensorSpec, NDArray[Any]]
 
 @dataclass(frozen=True)
 class Model:
-    """Flat arrays in schema order. Only tensors with momentum have velocities."""
+    """Flat arrays in schema order. Only tensors with momentum have an optimizer state."""
 
     weights: Tensors
-    velocities: Tensors
+    states: Tensors
+    has_second_moments: bool = False
 
 
 def count_elements(tensor: TensorSpec) -> int:
@@ -96,12 +104,23 @@ class Layout:
             if encoding.gain is not None:
                 invert_rotation(total, elements, encoding.gain, round_number)
 
-    def decode_model(self, model_file: bytes, optimizer_file: bytes) -> Model:
+    def get_optimizer_size(self, has_second_moments: bool) -> int:
+        data_size = count_bytes(self.momentum_tensors) * (1 + has_second_moments)
+        return len(OPTIMIZER_PREFIXES[has_second_moments]) + data_size
+
+    def decode_model(
+        self, model_file: bytes, optimizer_file: bytes, has_second_moments: bool = False
+    ) -> Model:
         weights = _decode_tensors(model_file, self.header, self.file_order, "model file")
-        velocities = _decode_tensors(
-            optimizer_file, OPTIMIZER_PREFIX, self.momentum_tensors, "optimizer state"
+        prefix, width = OPTIMIZER_PREFIXES[has_second_moments], 1 + has_second_moments
+        states = _decode_tensors(
+            optimizer_file, prefix, self.momentum_tensors, "optimizer state", width
         )
-        return Model({tensor: weights[tensor] for tensor in self.schema.tensors}, velocities)
+        if has_second_moments:
+            is_valid = all((state[1::2] >= 0).all() for state in states.values())
+            require(is_valid, "the optimizer state has a negative second moment")
+        weights = {tensor: weights[tensor] for tensor in self.schema.tensors}
+        return Model(weights, states, has_second_moments)
 
     def encode_model(self, model: Model, base_copy: bytes = b"") -> tuple[bytes, bytes, bytes]:
         """Returns the model file, the 8-bit copy and the optimizer state."""
@@ -114,7 +133,8 @@ class Layout:
         return (
             self.header + b"".join(model.weights[tensor].tobytes() for tensor in self.file_order),
             QUANTIZED_PREFIX + b"".join(quantized),
-            OPTIMIZER_PREFIX + b"".join(array.tobytes() for array in model.velocities.values()),
+            OPTIMIZER_PREFIXES[model.has_second_moments]
+            + b"".join(array.tobytes() for array in model.states.values()),
         )
 
     def is_copy_derived(self, model: Model, copy_file: bytes) -> bool:
@@ -166,19 +186,22 @@ class Layout:
         self,
         base: Model,
         total: NDArray[np.int32],
-        included_count: int,
+        total_weight: int,
         parameters: Parameters,
         bound_reduction: int = 0,
     ) -> Model:
-        if included_count == 0:
-            return base
-        model = Model(dict(base.weights), dict(base.velocities))
-        divisor = max(included_count, parameters.min_updates)
+        """Returns the model after a round with an included update."""
+        model = Model(dict(base.weights), {}, bool(parameters.server_optimizer.name))
+        divisor = max(total_weight, parameters.min_updates * compute_full_weight(parameters))
         bounds = list_bounds(Config(parameters, self.schema), bound_reduction)
+        used_lengths: Counter[int] = Counter()
+        for tensor in self.momentum_tensors:
+            used_lengths[tensor.group] += count_used_elements(tensor)
+            model.states[tensor] = base.states[tensor]  # The file has them in schema order.
         for tensor, offset in self.vector_offsets.items():
             steps = total[offset : offset + count_elements(tensor)]
             scale = bounds[tensor.group] / (STEPS_PER_BOUND * divisor)
-            if tensor in base.velocities:
+            if tensor in base.states:
                 group_length = self.group_lengths[tensor.group]
                 limit = compute_coordinate_limit(parameters, tensor, group_length, divisor)
                 steps = steps.clip(-limit, limit)
@@ -187,9 +210,13 @@ class Layout:
                 delta = np.rint(steps.astype(np.float64) * scale).astype(np.int64)
             else:
                 delta = steps.astype(np.float32) * np.float32(scale)
-            if tensor in base.velocities:
-                delta = decode_float(parameters.momentum) * base.velocities[tensor] + delta
-                model.velocities[tensor] = delta
+            if tensor in base.states:
+                optimizer = GroupOptimizer(
+                    parameters, bounds[tensor.group], used_lengths[tensor.group]
+                )
+                if model.has_second_moments != base.has_second_moments:
+                    model.states[tensor] = optimizer.create_state(len(delta))
+                model.states[tensor], delta = optimizer.compute_step(model.states[tensor], delta)
             weights = base.weights[tensor] + delta
             if tensor.non_negative:
                 weights[np.signbit(weights)] = 0
@@ -226,12 +253,16 @@ class Layout:
         return len(text).to_bytes(8, "little") + text
 
 
-def _decode_tensors(data: bytes, prefix: bytes, tensors: list[TensorSpec], name: str) -> Tensors:
+def _decode_tensors(
+    data: bytes, prefix: bytes, tensors: list[TensorSpec], name: str, width: int = 1
+) -> Tensors:
+    """width is the number of values for each element."""
     require(data.startswith(prefix), f"the {name} does not start with the canonical header")
-    require_equal(len(data), len(prefix) + count_bytes(tensors), f"the size of the {name}")
+    require_equal(len(data), len(prefix) + width * count_bytes(tensors), f"the size of the {name}")
     arrays, offset = {}, len(prefix)
     for tensor in tensors:
-        arrays[tensor] = np.frombuffer(data, DTYPES[tensor.dtype], count_elements(tensor), offset)
+        value_count = width * count_elements(tensor)
+        arrays[tensor] = np.frombuffer(data, DTYPES[tensor.dtype], value_count, offset)
         is_valid = ~np.isnan(arrays[tensor]) if tensor.verbatim else np.isfinite(arrays[tensor])
         require(is_valid.all(), f"{tensor.name!r} in the {name} is not finite")
         offset += arrays[tensor].nbytes

@@ -56,7 +56,13 @@ class UpdateSet:
         envelope, norms = certificate.envelope.envelope, certificate.squared_norms
         unit, holders = envelope.unit, certificate.attestations.signers
         self.updates[unit] = CommittedUpdate(
-            unit, envelope.blob, envelope.loss, norms, holders, score=envelope.score
+            unit,
+            envelope.blob,
+            envelope.loss,
+            norms,
+            holders,
+            envelope.score,
+            envelope.example_count,
         )
         groups = [group for group, norm in enumerate(norms) if norm > MAX_SQUARED_NORM]
         if groups:

@@ -17,6 +17,7 @@ from fedledger_audit.codec import (
 from fedledger_audit.encodings import ENCODINGS, is_sliced
 from fedledger_audit.errors import UsageError, require, require_equal
 from fedledger_audit.genesis_records import (
+    DEFAULT_OPTIMIZER,
     FROZEN_PIECE_SIZE,
     NO_DITHERED_COPIES,
     ZERO,
@@ -151,6 +152,11 @@ def check_encoding_version(value: object, version: int) -> None:
         parameters.round_interval or parameters.aggregation_timeout_ms
     )
     require(version > 4 or not has_schedule, "a round interval or a timeout needs version 5")
+    has_optimizer = (isinstance(model, ModelHashes) and model.second_moments) or (
+        isinstance(parameters, Parameters)
+        and (parameters.server_optimizer != DEFAULT_OPTIMIZER or parameters.max_example_count)
+    )
+    require(version > 4 or not has_optimizer, "a server optimizer or weights need version 5")
     has_base = isinstance(model, ModelHashes) and model.frozen_base != ZERO
     require(version > 4 or not has_base, "a frozen base needs version 5")
     if isinstance(config, Config):
@@ -162,8 +168,23 @@ def check_encoding_version(value: object, version: int) -> None:
     require(version > 2 or not any(map(is_sliced, names)), "a sliced encoding needs version 3")
 
 
+def _check_server_optimizer(config: Config) -> None:
+    optimizer, groups = config.parameters.server_optimizer, config.schema.groups
+    require(optimizer.name in ("", "adam", "yogi"), f"unknown server optimizer {optimizer.name!r}")
+    require(optimizer.name or not optimizer.epsilon, "sgd has no epsilon")
+    for bits in filter(None, (optimizer.learning_rate, optimizer.epsilon)):
+        check_range(float(decode_float(bits)), 2**-40, 16, "a constant of the server optimizer")
+    weight_count = sum(
+        math.prod(tensor.shape)
+        for tensor in config.schema.tensors
+        if tensor.group != FROZEN_GROUP and groups[tensor.group].momentum
+    )
+    require(not optimizer.name or weight_count <= 2**27, "too many weights for adam or yogi")
+
+
 def check_config(config: Config, depot_count: int) -> None:
     check_schema(config.schema)
+    _check_server_optimizer(config)
     fault_count = count_tolerated_faults(depot_count)
     parameters = config.parameters
     period = parameters.round_period_ms
