@@ -97,7 +97,7 @@ def test_sliced_rounds_match_the_hash_that_the_go_test_pins() -> None:
             slice_byte = hash_unit_in_round(
                 base_hash, round_index << 30, bytes([unit]) + bytes(31)
             )[0]
-            vectors.append(layout.decode_blob(blob, digest[0]))
+            vectors.append(layout.decode_blob(blob, slice_byte))
         total = np.sum(vectors, axis=0, dtype=np.int32)
         layout.invert_rotations(total, round_index << 30)
         model = layout.compute_next_model(model, total, len(vectors), config.parameters)

@@ -68,5 +68,5 @@ class GroupOptimizer:
             second = second - change * np.sign(second - square)
         rows = np.stack([first, second], axis=1)
         rows[np.abs(rows) < MIN_MOMENT] = 0
-        direction: Floats = rows[:, 0] / (np.sqrt(rows[:, 1]) + self.epsilon)
+        direction = np.divide(rows[:, 0], np.sqrt(rows[:, 1]) + self.epsilon, dtype=np.float32)
         return rows.ravel(), self.rate * direction
