@@ -60,6 +60,9 @@ func (s *Store) findSuccessor(request *http.Request) (successor peers.Peer, isFo
 		return successor, false
 	}
 	stores := s.peers.ListStores(self.DepotIndex)
+	if len(stores) == 0 { // The depot is removed.
+		stores = s.peers.ListAllStores()
+	}
 	if !isMember { // All stores refuse the probes of a retired key.
 		return stores[rand.IntN(len(stores))], true
 	}

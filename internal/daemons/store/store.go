@@ -161,6 +161,7 @@ func (s *Store) openWritePath() (err error) {
 	}
 	s.peers = peers.NewPool(peers.Options{
 		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetLatestSnapshot().Roster },
+		GetPeerRoster:    func() *protocol.Roster { return s.mirror.GetLatestSnapshot().GetPeerRoster() },
 		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.mirror.Subscribe(s.recordAttesters)

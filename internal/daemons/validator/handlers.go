@@ -73,9 +73,13 @@ func (v *Validator) serveReadiness(writer http.ResponseWriter, request *http.Req
 // findCallerDepot returns the index of the depot whose store or validator sent request.
 func (v *Validator) findCallerDepot(request *http.Request) (int, error) {
 	key, _ := transport.GetPeerKey(request)
-	snapshot := v.view.Load().snapshot
-	for _, keys := range []*protocol.DepotKeys{snapshot.StoreKeys, &snapshot.Validators.Keys} {
-		if depotIndex, isFound := keys.FindDepot(key); isFound {
+	return v.findKeyDepot(key)
+}
+
+// findKeyDepot also finds a joining depot, which catches up before it is a member.
+func (v *Validator) findKeyDepot(key protocol.PublicKey) (int, error) {
+	for depotIndex, depot := range v.view.Load().snapshot.GetPeerRoster().All() {
+		if key == depot.StoreKey || key == depot.ValidatorKey {
 			return depotIndex, nil
 		}
 	}
@@ -218,8 +222,11 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 	damagedCount := v.db.GetHealth().CountDamagedDatabases()
 	writer.Header().Set(httpapi.HeaderDamagedDatabases, strconv.Itoa(damagedCount))
 	position := feed{validator: v, stream: newFrameStream(writer), depotIndex: depotIndex, nextHeight: fromHeight}
-	if v.view.Load().snapshot.Validators.Keys[depotIndex] != v.config.Key.GetPublicKey() {
+	if v.view.Load().snapshot.GetPeerRoster()[depotIndex].ValidatorKey != v.config.Key.GetPublicKey() {
 		position.limiter = limits.feedLimiter
+	} else {
+		v.ownFeedCount.Add(1)
+		defer v.ownFeedCount.Add(-1)
 	}
 	heartbeat := time.NewTicker(httpapi.FeedHeartbeatInterval)
 	defer heartbeat.Stop()
@@ -255,7 +262,8 @@ func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 			return err
 		}
 		f.writeItem([]any{cbor.RawMessage(block), nil}) // A FeedItem, without decoding the block.
-		f.limiter.recordBlock(f.nextHeight, view.snapshot.Header.Height, len(block), len(view.snapshot.Roster[f.depotIndex].Endpoints.Stores))
+		f.limiter.recordBlock(f.nextHeight, view.snapshot.Header.Height, len(block),
+			len(view.snapshot.GetPeerRoster()[f.depotIndex].Endpoints.Stores))
 	}
 	return f.stream.flushFrames()
 }

@@ -130,7 +130,7 @@ func (v *Validator) acceptMessage(peerLink *link, data []byte) error {
 func (v *Validator) verifyMessageEntries(peerLink *link, message *engine.Message) {
 	snapshot, now := v.view.Load().snapshot, v.readClocks().Wall
 	entries, hasForgery := []protocol.Entry(message.Entries), false
-	switch _, isValidator := snapshot.Validators.Keys.FindDepot(peerLink.peer.Key); {
+	switch _, isValidator := snapshot.GetPeerRoster().GetValidatorKeys().FindDepot(peerLink.peer.Key); {
 	case !isValidator:
 		message.Entries = nil
 		return

@@ -100,6 +100,8 @@ type Validator struct {
 	status atomic.Pointer[Status]
 	// statusTime is the monotonic time, as a time.Duration, at which status was stored.
 	statusTime atomic.Int64
+	// ownFeedCount is the number of feeds that the stores of this depot follow.
+	ownFeedCount atomic.Int64
 }
 
 // New opens the data directory. The caller must then call Run, which releases it.
@@ -161,6 +163,7 @@ func (v *Validator) startEngine() (err error) {
 	engineConfig := engine.Config{
 		Key: config.Key, Scheme: consensus.Ed25519{}, Storage: v.db, VerifyEntry: v.verifier.verifyEntry, BootstrapPeers: config.BootstrapPeers,
 		GetLocalTimeOffset: config.GetLocalTimeOffset, Predecessor: v.engine,
+		HasOwnStore: func() bool { return v.ownFeedCount.Load() > 0 },
 	}
 	engineConfig.SigningRecord, engineConfig.Records = v.votes.GetContent().SigningRecord, v.votes.GetContent().Records
 	_, _ = rand.Read(engineConfig.Nonce[:]) // crypto/rand.Read never returns an error.
@@ -256,8 +259,6 @@ func (v *Validator) readClocks() consensus.Instant {
 // isDepotKey accepts peers and stores. It also accepts the roster itself, because the
 // first links exist only after the first step.
 func (v *Validator) isDepotKey(key protocol.PublicKey) bool {
-	snapshot := v.view.Load().snapshot
-	_, isStore := snapshot.StoreKeys.FindDepot(key)
-	_, isValidator := snapshot.Validators.Keys.FindDepot(key)
-	return isStore || isValidator || v.findLink(key) != nil
+	_, err := v.findKeyDepot(key)
+	return err == nil || v.findLink(key) != nil
 }

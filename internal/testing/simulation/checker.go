@@ -42,6 +42,9 @@ type checker struct {
 	equivocationCount int
 }
 
+// computeQuorum returns n - f. It does not use the product's formula, which the checker tests.
+func computeQuorum(committee protocol.Committee) int { return committee.Len() - (committee.Len()-1)/3 }
+
 func newChecker(w *world) checker {
 	genesisChain, genesis := chain.New(w.fixture.Network)
 	c := checker{
@@ -76,7 +79,7 @@ func (c *checker) checkLedgerWrite(n *node, commits []engine.Commit, signed *pro
 		}
 	}
 	if signed != nil {
-		c.checkCheckpoint(n, signed, c.world.fixture.GetQuorum())
+		c.checkCheckpoint(n, signed, computeQuorum)
 	}
 }
 
@@ -94,7 +97,8 @@ func (c *checker) checkNewBlock(commit engine.Commit) {
 	if certificate.Vote != expectedVote {
 		w.reportViolation("block %d has a certificate of vote %+v, expected %+v", header.Height, certificate.Vote, expectedVote)
 	}
-	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures, c.world.fixture.GetQuorum())
+	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures,
+		computeQuorum(parent.GetCommittee()))
 	maxOffset := c.maxClockOffset + max(parent.State.TimeOffset.ToDuration(), w.localTimeOffset)
 	maxTime := max(parent.Header.Time+1, testchain.StartTime.Add(protocol.NewMilliseconds(w.now+maxOffset+maxClockSkew)))
 	if header.Time > maxTime {
@@ -118,7 +122,7 @@ func (c *checker) checkSignatures(keys *protocol.DepotKeys, message []byte, sign
 	}
 }
 
-func (c *checker) checkCheckpoint(n *node, signed *protocol.SignedCheckpoint, threshold int) {
+func (c *checker) checkCheckpoint(n *node, signed *protocol.SignedCheckpoint, getThreshold func(protocol.Committee) int) {
 	size := signed.Checkpoint.Size
 	expectedRoot, err := checkpoint.ComputeRoot(size, &c.log)
 	if err != nil || size > n.disk.getHeight()+1 || signed.Checkpoint.Root != expectedRoot {
@@ -126,7 +130,8 @@ func (c *checker) checkCheckpoint(n *node, signed *protocol.SignedCheckpoint, th
 		return
 	}
 	signers := &c.results[size-2].Snapshot.Validators.Keys
-	c.checkSignatures(signers, signed.Checkpoint.BuildMessage(c.world.fixture.Network.ID), signed.Signatures, threshold)
+	c.checkSignatures(signers, signed.Checkpoint.BuildMessage(c.world.fixture.Network.ID), signed.Signatures,
+		getThreshold(signers.GetCommittee()))
 }
 
 func (c *checker) checkEquivocations(n *node, equivocations []consensus.Equivocation) {
@@ -148,7 +153,7 @@ func (c *checker) checkSends(n *node, sends []engine.Send) {
 	for _, send := range sends {
 		message := send.Message
 		if message.Checkpoint != nil {
-			c.checkCheckpoint(n, message.Checkpoint, 1)
+			c.checkCheckpoint(n, message.Checkpoint, func(protocol.Committee) int { return 1 })
 		} else if message.Consensus != nil && message.Consensus.GetSignedVote() != nil {
 			c.checkVote(n, message.Consensus.GetSignedVote())
 		}
@@ -187,7 +192,8 @@ func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
 	}
 	if vote.Type == protocol.VoteCommit {
 		c.commitVoters[vote] = c.commitVoters[vote].Add(n.depotIndex)
-		if (c.commitVoters[vote] | w.listByzantineDepots()).Len() >= c.world.fixture.GetQuorum() {
+		parent := c.results[min(int(vote.Height), len(c.results))-1].Snapshot
+		if signers := c.commitVoters[vote] | w.listByzantineMembers(parent); signers.Len() >= computeQuorum(parent.GetCommittee()) {
 			c.checkDecision(vote.Height, vote.Block)
 		}
 	}

@@ -73,7 +73,7 @@ func (w *world) repairDisks() {
 	for _, n := range w.listNodes(roleHonest) {
 		switch withDepot := faultyDepots.Add(n.depotIndex); {
 		case w.isRecovered(n):
-		case withDepot.Len() <= w.fixture.GetMaxFaultyCount():
+		case withDepot.Len() <= w.getMaxFaultyCount():
 			faultyDepots = withDepot
 		default:
 			n.crashProcess()

@@ -72,6 +72,10 @@ func (n *node) startProcess() {
 		Key: n.key, Scheme: hashScheme{}, Storage: n.disk, VerifyEntry: verifyEntry,
 		SigningRecord: n.disk.signingRecord, Records: n.disk.records, BootstrapPeers: n.bootstrapPeers,
 		GetLocalTimeOffset: func() time.Duration { return n.world.localTimeOffset },
+		HasOwnStore:        func() bool { return true },
+	}
+	if n.world.hasDepotChanges {
+		config.BootstrapPeers = n.world.listBootstrapPeers()
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], n.world.random.Uint64())
 	started, err := engine.New(config, n.readClocks())

@@ -24,6 +24,8 @@ type operators struct {
 	// pending is the entry that is being submitted, or nil.
 	pending       *protocol.Entry
 	rotationCount int
+	// addedKeys holds the operator keys of the depots that proposals add.
+	addedKeys []*protocol.PrivateKey
 }
 
 // proposeAction submits the action, after the earlier ones, until it is committed or invalid.
@@ -54,8 +56,12 @@ func (w *world) signProposal(action protocol.Action) *protocol.Entry {
 		Version: snapshot.State.Version, Sequence: snapshot.Governance.Sequence + 1, ExpiryRound: math.MaxUint32, Action: action,
 	}}
 	signed.Proposal.SetBase(snapshot.GetNextSettings().Config)
-	for _, operatorKey := range w.fixture.OperatorKeys[:w.fixture.GetQuorum()] {
-		signed.AddSignature(snapshot.NetworkID, operatorKey)
+	operatorKeys := snapshot.Roster.GetOperatorKeys()
+	for _, key := range slices.Concat(w.fixture.OperatorKeys, w.operators.addedKeys) {
+		_, isMember := operatorKeys.FindDepot(key.GetPublicKey())
+		if isMember && len(signed.Signatures) < snapshot.GetCommittee().GetQuorum() {
+			signed.AddSignature(snapshot.NetworkID, key)
+		}
 	}
 	return &protocol.Entry{Proposal: signed}
 }

@@ -70,19 +70,24 @@ type Report struct {
 	EquivocationCount             int
 	ProposalCount, UpgradeCount   uint64
 	LostDiskCount, LeakedKeyCount int
+	// ToleranceChangeCount is the number of changes of the committee that change f.
+	ToleranceChangeCount int
 	// RecoveryTime is the time from the end of the faults to full progress.
 	RecoveryTime time.Duration
 }
 
 // RunSeed runs the schedule that seed determines for depotCount depots. The error names the seed.
-func RunSeed(seed uint64, depotCount int) (report Report, err error) {
+func RunSeed(seed uint64, depotCount int) (Report, error) {
+	fixtures := getFixturesByDepotCount[depotCount]()
+	return runWorld(seed, newWorld(seed, fixtures[seed%uint64(len(fixtures))]))
+}
+
+func runWorld(seed uint64, w *world) (report Report, err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			panic(fmt.Sprintf("seed %d: %v", seed, value))
 		}
 	}()
-	fixtures := getFixturesByDepotCount[depotCount]()
-	w := newWorld(seed, fixtures[seed%uint64(len(fixtures))])
 	w.runFaultPhase()
 	faultEndTime := w.now
 	if w.err == nil {
@@ -99,6 +104,12 @@ func RunSeed(seed uint64, depotCount int) (report Report, err error) {
 		ProposalCount: snapshot.Governance.Sequence, UpgradeCount: snapshot.State.Version - w.fixture.Network.Genesis.Version,
 		LostDiskCount: w.lostDiskCount, LeakedKeyCount: len(w.listNodes(roleLeaked)),
 	}
+	for height, result := range w.checker.results[1:] {
+		parent := w.checker.results[height].Snapshot
+		if result.Snapshot.GetCommittee().GetMaxFaultyCount() != parent.GetCommittee().GetMaxFaultyCount() {
+			report.ToleranceChangeCount++
+		}
+	}
 	for slot := range w.checker.votes {
 		report.MaxView = max(report.MaxView, slot.view)
 	}
@@ -108,6 +119,9 @@ func RunSeed(seed uint64, depotCount int) (report Report, err error) {
 func (w *world) runFaultPhase() {
 	duration := maxFaultDuration/4 + w.drawDuration(maxFaultDuration*3/4)
 	depotOrder, rotationRate := w.random.Perm(w.fixture.CountDepots()), 0.3
+	if w.hasDepotChanges { // Each change takes three commits, one after another.
+		duration += maxFaultDuration
+	}
 	if w.drawChance(splitRate) {
 		duration, rotationRate = duration+maxFaultDuration/2, 0.9
 		w.scheduleSplitFaults(depotOrder, duration)
@@ -118,7 +132,9 @@ func (w *world) runFaultPhase() {
 	for _, n := range w.nodes {
 		w.scheduleEvent(w.drawDuration(viewTimeout), n.startProcess)
 	}
-	if w.drawChance(rotationRate) {
+	if w.hasDepotChanges {
+		w.repeatEventUntil(duration, viewTimeout, w.advanceDepotChanges)
+	} else if w.drawChance(rotationRate) {
 		w.rotateRandomKey()
 		w.repeatEventUntil(duration, drawElement(w, duration/4, 4*duration), w.rotateRandomKey)
 		w.repeatEventUntil(duration, viewTimeout, w.decommissionRetiredNodes)

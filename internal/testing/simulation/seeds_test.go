@@ -27,16 +27,24 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, *depotCount, *seedCount) }
+func TestSeeds(t *testing.T) { runSeeds(t, RunSeed, *depotCount, *seedCount) }
+
+// The seeds start with 4 to 10 depots.
+func TestDepotChanges(t *testing.T) {
+	total := runSeeds(t, runSeedWithDepotChanges, 0, *seedCount/8)
+	if total.EpochCount < *seedCount/16 || total.ToleranceChangeCount == 0 {
+		t.Errorf("the runs have %d changes of the committee and %d of f", total.EpochCount, total.ToleranceChangeCount)
+	}
+}
 
 // Two sets of 2f + 1 depots need not share an honest one at 5 and 6.
 func TestOtherDepotCounts(t *testing.T) {
 	for depotCount, seedCount := range map[int]uint64{4: 40, 5: 40, 6: 40, 10: 10, 16: 4} {
-		t.Run(strconv.Itoa(depotCount), func(t *testing.T) { runSeeds(t, depotCount, seedCount) })
+		t.Run(strconv.Itoa(depotCount), func(t *testing.T) { runSeeds(t, RunSeed, depotCount, seedCount) })
 	}
 }
 
-func runSeeds(t *testing.T, depotCount int, seedCount uint64) {
+func runSeeds(t *testing.T, runSeed func(uint64, int) (Report, error), depotCount int, seedCount uint64) Report {
 	const maxFailureCount = 10
 	var (
 		mutex                  sync.Mutex
@@ -49,7 +57,7 @@ func runSeeds(t *testing.T, depotCount int, seedCount uint64) {
 	for seed := *firstSeed; seed < *firstSeed+seedCount && !isStopped.Load(); seed++ {
 		runCount++
 		group.Go(func() error {
-			report, err := RunSeed(seed, depotCount)
+			report, err := runSeed(seed, depotCount)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -67,6 +75,7 @@ func runSeeds(t *testing.T, depotCount int, seedCount uint64) {
 			total.UpgradeCount += report.UpgradeCount
 			total.LostDiskCount += report.LostDiskCount
 			total.LeakedKeyCount += report.LeakedKeyCount
+			total.ToleranceChangeCount += report.ToleranceChangeCount
 			total.EpochCount += report.EpochCount
 			total.EquivocationCount += report.EquivocationCount
 			total.MaxView, total.RecoveryTime = max(total.MaxView, report.MaxView), max(total.RecoveryTime, report.RecoveryTime)
@@ -78,6 +87,8 @@ func runSeeds(t *testing.T, depotCount int, seedCount uint64) {
 		"%d lost disks, %d detected equivocations, highest view %d, longest recovery %v",
 		runCount, failureCount, total.Checkpoint.Size, total.RoundCount, total.ProposalCount, total.UpgradeCount, total.EpochCount,
 		total.LeakedKeyCount, total.LostDiskCount, total.EquivocationCount, total.MaxView, total.RecoveryTime.Round(time.Millisecond))
+	t.Logf("%d changes of f", total.ToleranceChangeCount)
+	return total
 }
 
 func TestSeedDeterminesRun(t *testing.T) {

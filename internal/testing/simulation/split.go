@@ -66,7 +66,7 @@ func (w *world) newVoterSeparator() func(*node, *engine.Message) {
 		snapshot := w.checker.getSnapshot()
 		keys := &snapshot.Validators.Keys
 		if epochs[message.Consensus.Vote.Vote.Block] > snapshot.Header.Epoch {
-			keys = snapshot.GetNextSettings().Roster.GetValidatorKeys()
+			keys = snapshot.Governance.DepotChange.ApplyToRoster(snapshot.GetNextSettings().Roster).GetValidatorKeys()
 		}
 		var remaining protocol.DepotSet
 		for _, n := range w.nodes {
@@ -74,6 +74,6 @@ func (w *world) newVoterSeparator() func(*node, *engine.Message) {
 				remaining = remaining.Add(n.depotIndex)
 			}
 		}
-		sender.isSeparated = remaining.Len() >= w.fixture.GetQuorum() && w.drawChance(0.8)
+		sender.isSeparated = remaining.Len() >= keys.GetCommittee().GetQuorum() && w.drawChance(0.8)
 	}
 }

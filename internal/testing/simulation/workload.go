@@ -21,8 +21,12 @@ func verifyEntry(_ protocol.Hash, _ *protocol.DepotKeys, entry *protocol.Entry) 
 // buildEntry returns a random update of the open round, or else its model certificate.
 func (w *world) buildEntry(snapshot *chain.Snapshot) protocol.Entry {
 	round := &snapshot.State.Round
-	holderCount := 2*w.fixture.GetMaxFaultyCount() + 1
-	attestations := protocol.MultiSignature{Signers: 1<<holderCount - 1, Signatures: make([]protocol.Signature, holderCount)}
+	var attestations protocol.MultiSignature
+	for depotIndex := range snapshot.GetCommittee().All() {
+		if len(attestations.Signatures) < int(snapshot.Config.Parameters.WriteQuorum) {
+			attestations = attestations.Add(depotIndex, protocol.Signature{})
+		}
+	}
 	if round.Phase == protocol.PhaseAggregating {
 		statement := protocol.ModelStatement{Round: round.Number, Manifest: round.Manifest, Model: protocol.ModelHashes{Model: round.Manifest}}
 		return protocol.Entry{Model: &protocol.ModelCertificate{Statement: statement, Attestations: attestations}}

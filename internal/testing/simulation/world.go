@@ -104,6 +104,8 @@ type world struct {
 	lostDiskCount                     int
 	operators                         operators
 	checker                           checker
+	// hasDepotChanges makes the operators add and remove depots instead of rotating keys.
+	hasDepotChanges bool
 	// err is the first violation. It ends the run.
 	err error
 }

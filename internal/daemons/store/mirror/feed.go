@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -19,7 +20,13 @@ import (
 // ownFeedIndex is the feed that always follows the depot's own validator.
 const ownFeedIndex = 0
 
-var errNoCheckpoint = errors.New("feed delivered no current checkpoint within the checkpoint timeout")
+// maxFeedCount is the largest f + 1.
+const maxFeedCount = (protocol.MaxDepotCount-1)/3 + 1
+
+var (
+	errNoCheckpoint = errors.New("feed delivered no current checkpoint within the checkpoint timeout")
+	errReassigned   = errors.New("a change of depots has assigned another validator to the feed")
+)
 
 // feedState is what other goroutines read about a feed.
 type feedState struct {
@@ -77,15 +84,32 @@ func getValidatorTarget(depot *protocol.Depot) transport.Target {
 	return transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey)
 }
 
+// selectFeedTarget returns the validator that a feed follows after snapshot, or the zero value for an unused feed.
+func (m *Mirror) selectFeedTarget(snapshot *chain.Snapshot, feedIndex, attempt int) transport.Target {
+	committee, roster := snapshot.GetCommittee(), snapshot.GetPeerRoster()
+	if feedIndex >= committee.GetWeakQuorum() {
+		return transport.Target{}
+	}
+	ownDepotIndex, isListed := roster.GetStoreKeys().FindDepot(m.options.Key.GetPublicKey())
+	if !isListed { // A new store key is absent from the early rosters; any depot then serves as the first.
+		ownDepotIndex = committee.GetSuccessor(ownDepotIndex, 1)
+	}
+	return getValidatorTarget(&roster[selectFeedDepot(committee, ownDepotIndex, feedIndex, attempt)])
+}
+
 // followFeeds keeps one feed connected until ctx is done.
 func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feedIndex int) {
 	for attempt := 0; ; attempt++ {
-		// A new store key is absent from the early rosters; any depot then serves as the first.
-		snapshot := m.GetLatestSnapshot()
-		ownDepotIndex, _ := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
-		depotIndex := selectFeedDepot(snapshot.GetCommittee(), max(ownDepotIndex, 0), feedIndex, attempt)
-		target := getValidatorTarget(&snapshot.Roster[depotIndex])
-		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target)
+		target := m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt)
+		if target.URL == "" {
+			if notify.WaitForDuration(ctx, readinessInterval) != nil {
+				return
+			}
+			continue
+		}
+		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target, func() bool {
+			return m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt).Key != target.Key
+		})
 		wasConnected := m.feeds[feedIndex].isConnected.Swap(false)
 		if mismatch, isMismatch := errors.AsType[*transport.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !m.isCurrent() {
 			m.followUnknownValidator(ctx, client, transport.Target{URL: target.URL, Key: mismatch.Actual})
@@ -93,13 +117,13 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 		if ctx.Err() != nil {
 			return
 		}
-		if wasConnected && feedIndex == ownFeedIndex && !errors.Is(err, errNoCheckpoint) {
+		isReachable := errors.Is(err, errNoCheckpoint) || errors.Is(err, errReassigned)
+		if wasConnected && feedIndex == ownFeedIndex && !isReachable {
 			m.options.Logger.Warn("feed of the depot's validator ended", "source", target.URL, "error", err)
 		} else {
 			m.options.Logger.Debug("feed ended", "source", target.URL, "error", err)
 		}
-		// A feed that timed out is reachable, and reconnects without the delay.
-		if !errors.Is(err, errNoCheckpoint) && notify.WaitForDuration(ctx, reconnectDelay) != nil {
+		if !isReachable && notify.WaitForDuration(ctx, reconnectDelay) != nil {
 			return
 		}
 	}
@@ -108,16 +132,18 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 // followUnknownValidator briefly reads the feed of a server whose key the stored roster lacks. A mirror that is
 // behind may know only retired keys. It verifies the blocks, and relies on nothing else of that server.
 func (m *Mirror) followUnknownValidator(ctx context.Context, client *transport.Client, target transport.Target) {
-	err := m.followFeed(ctx, client, &feedState{isTemporary: true}, target)
+	err := m.followFeed(ctx, client, &feedState{isTemporary: true}, target, func() bool { return false })
 	m.options.Logger.Debug("feed of a validator with an unknown key ended", "source", target.URL, "error", err)
 }
 
 // followFeed delivers the items of one connection, and returns why it ended.
-func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, state *feedState, target transport.Target) error {
+func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, state *feedState, target transport.Target,
+	isReassigned func() bool,
+) error {
 	connectionContext, origin := m.newSource(ctx, target)
 	defer origin.disconnect(nil)
 	connection := &feedConnection{
-		source: origin, state: state, nextHeight: m.getNextHeight(),
+		source: origin, state: state, nextHeight: m.getNextHeight(), isReassigned: isReassigned,
 		checkpointTimer: time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) }),
 	}
 	defer connection.checkpointTimer.Stop()
@@ -145,6 +171,8 @@ func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, state
 type feedConnection struct {
 	source *source
 	state  *feedState
+	// isReassigned reports whether the feed belongs to another validator by now.
+	isReassigned func() bool
 	// checkpointTimer ends the connection. Only a checkpoint that is new on the connection
 	// and not behind the head resets it. That takes real commits: a false one is rejected.
 	checkpointTimer *time.Timer
@@ -156,7 +184,7 @@ type feedConnection struct {
 // cannot occupy the link or a core with them.
 func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body io.Reader) error {
 	limiter := rate.NewLimiter(maxRedundantBytesPerSecond, maxRedundantBytesPerSecond)
-	for {
+	for !connection.isReassigned() {
 		item, size, err := httpapi.ReadValueFrame[httpapi.FeedItem](body, maxFeedItemSize)
 		if err != nil {
 			return err
@@ -178,6 +206,7 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 			return err
 		}
 	}
+	return errReassigned
 }
 
 // advancePosition reports whether item has the next block or a current checkpoint.

@@ -29,7 +29,7 @@ func newMetrics(m *Mirror) *metrics {
 		func() float64 { return m.toUnixSeconds(m.GetSnapshot().Header.Time) })
 	addGauge("checkpoint_size", "Size of the served checkpoint.",
 		func() float64 { return float64(m.GetHead().GetSize()) })
-	addGauge("connected_feeds", "Number of connected validator feeds, normally 3.",
+	addGauge("connected_feeds", "Number of connected validator feeds, normally f + 1.",
 		func() float64 { return float64(m.countConnectedFeeds()) })
 	addGauge("round", "Number of the current round.",
 		func() float64 { return float64(m.GetSnapshot().State.Round.Number) })

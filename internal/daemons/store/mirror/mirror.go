@@ -1,7 +1,7 @@
 // Package mirror keeps a store's verified copy of the ledger, and submits entries to the
 // validators.
 //
-// A Mirror follows three validator feeds at once, its own depot's and two others, and
+// A Mirror follows f + 1 validator feeds at once, its own depot's and f others, and
 // applies whichever copy of a block arrives first. One of three depots is honest, so a
 // dead, stale or withholding validator delays nothing and need not be detected in time.
 // When no feed makes progress, it polls other stores and the configured mirror URLs.
@@ -67,8 +67,8 @@ type Mirror struct {
 	syncer        *ledgersync.Syncer
 	// skips announces that the database has skipped to a snapshot.
 	skips notify.Signal
-	// feeds has f + 1 elements, so one of them follows an honest validator.
-	feeds          []feedState
+	// The first f + 1 feeds are in use, so one of them follows an honest validator.
+	feeds          [maxFeedCount]feedState
 	validatorFault atomic.Pointer[string]
 	// validatorClockStep holds the milliseconds of a clock step that the own validator ignores, or zero unless that is ready.
 	validatorClockStep atomic.Int64
@@ -129,7 +129,6 @@ func New(options Options) (*Mirror, error) {
 		return nil, err
 	}
 	m.restoreView()
-	m.feeds = make([]feedState, m.GetSnapshot().GetCommittee().GetWeakQuorum())
 	m.validatorFault.Store(new(""))
 	m.head.Store(newEmptyHead())
 	if err := m.publishHead(); err != nil {
@@ -193,7 +192,8 @@ type Status struct {
 func (m *Mirror) isCurrent() bool {
 	header, now := &m.GetSnapshot().Header, m.options.Now()
 	var idleCount, endCount int
-	for feedIndex := range m.feeds {
+	feedCount := m.GetLatestSnapshot().GetCommittee().GetWeakQuorum()
+	for feedIndex := range feedCount {
 		isRecent := func(event *heartbeat) bool {
 			return event != nil && event.height <= header.Height && now.Sub(event.time) <= maxBlockAge && m.GetUnstoredLedger() == nil
 		}
@@ -208,12 +208,12 @@ func (m *Mirror) isCurrent() bool {
 	latest := m.GetLatestSnapshot()
 	wallTime, step := m.readClock(latest)
 	if header.Time > wallTime.Add(latest.State.TimeOffset-step+protocol.NewMilliseconds(maxBlockAge)) {
-		return endCount >= len(m.feeds)-1 // The clock is behind, so it tells nothing about the block's age.
+		return endCount >= feedCount-1 // The clock is behind, so it tells nothing about the block's age.
 	}
-	if m.clockMatch.Load() == nil && m.measureClockStep() > 0 && endCount >= len(m.feeds)-1 {
+	if m.clockMatch.Load() == nil && m.measureClockStep() > 0 && endCount >= feedCount-1 {
 		return true // The mirror started after a clock step, and only its validator tells that the block is recent.
 	}
-	return idleCount == len(m.feeds) && m.hasValidatorStarted.Load() || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
+	return idleCount == feedCount && m.hasValidatorStarted.Load() || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
 }
 
 // GetStatus returns the current status.

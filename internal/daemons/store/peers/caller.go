@@ -10,17 +10,24 @@ import (
 
 type callerContextKey struct{}
 
-// IsStoreKey reports whether key is the store key of a depot in the current roster.
+// IsStoreKey reports whether key is the store key of a current or joining depot.
 func (p *Pool) IsStoreKey(key protocol.PublicKey) bool {
-	_, isFound := p.options.GetRoster().GetStoreKeys().FindDepot(key)
+	_, isFound := p.findCaller(key)
 	return isFound
 }
 
-// RequireCaller wraps handler so that it receives only requests from stores of the roster.
+func (p *Pool) findCaller(key protocol.PublicKey) (depotIndex int, isFound bool) {
+	if p.options.GetPeerRoster != nil {
+		return p.options.GetPeerRoster().GetStoreKeys().FindDepot(key)
+	}
+	return p.options.GetRoster().GetStoreKeys().FindDepot(key)
+}
+
+// RequireCaller wraps handler so that it receives only requests with a key for which IsStoreKey holds.
 func (p *Pool) RequireCaller(handler http.Handler) http.Handler {
 	return transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		key, _ := transport.GetPeerKey(request)
-		depotIndex, isFound := p.options.GetRoster().GetStoreKeys().FindDepot(key)
+		depotIndex, isFound := p.findCaller(key)
 		if !isFound {
 			return protocol.Errorf(protocol.CodeForbidden, "path requires a client certificate with the store key of a depot")
 		}

@@ -58,6 +58,8 @@ type Options struct {
 	Name string
 	// GetRoster returns the current roster. It is called often.
 	GetRoster func() *protocol.Roster
+	// GetPeerRoster, which may be nil, adds a joining depot. It may fetch models before it is a member.
+	GetPeerRoster func() *protocol.Roster
 	// ListFormerStores returns the stores that earlier rosters listed, without names. It may be nil.
 	ListFormerStores func() []Peer
 	Stack            transport.Stack

@@ -42,6 +42,8 @@ type Config struct {
 	BootstrapPeers []Peer
 	// GetLocalTimeOffset, which may be nil, returns the time offset for as long as the state has none.
 	GetLocalTimeOffset func() time.Duration
+	// HasOwnStore reports whether a store of this depot follows the validator's feed.
+	HasOwnStore func() bool
 	// Predecessor, unless nil, is the engine that this one replaces in the same process.
 	Predecessor *Engine
 }
@@ -60,8 +62,9 @@ type Engine struct {
 	// lastBlock is the block of snapshot, and lastCommit its certificate.
 	lastBlock  *protocol.Block
 	lastCommit protocol.VoteCertificate
-	// depotIndex is the index of config.Key in the validator set, or -1.
+	// depotIndex is the index of config.Key in the validator set, or -1. peerIndex also covers a joining depot.
 	depotIndex        int
+	peerIndex         int
 	heightStart       time.Duration
 	heartbeatInterval time.Duration
 	instance          *consensus.Instance
@@ -82,6 +85,8 @@ type Engine struct {
 	sync        syncState
 	restart     restartState
 	checkpoints checkpointState
+	// supportTime is the earliest time at which supportDepotChange sends again.
+	supportTime time.Duration
 	// surplusCount is the number of updates by which the blocks of the round have exceeded full batches.
 	surplusCount int
 	// missedViewCounts holds the number of failed views of each leader since its last block.
@@ -150,7 +155,7 @@ func (e *Engine) Receive(now consensus.Instant, sender protocol.PublicKey, messa
 	case message.Heartbeat != nil:
 		source.heartbeat, source.height = *message.Heartbeat, message.Heartbeat.Height
 	case len(message.Entries) > 0:
-		if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(sender); isMember {
+		if depotIndex, isPeer := e.snapshot.GetPeerRoster().GetValidatorKeys().FindDepot(sender); isPeer {
 			e.Submit(now, depotIndex, message.Entries)
 			e.pool.markOverdue(message.Entries)
 		}
@@ -195,6 +200,7 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 	e.refreshPeers()
 	e.signCheckpoints()
 	e.supportUpgrade(now)
+	e.supportDepotChange(now)
 	e.runConsensus()
 	e.forwardEntries()
 	e.sendHeartbeats()
@@ -302,6 +308,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 func (e *Engine) startHeight(lastBlock *protocol.Block, lastCommit *protocol.VoteCertificate) {
 	e.snapshot, e.lastBlock, e.lastCommit, e.heightStart = e.chain.GetSnapshot(), lastBlock, *lastCommit, e.now.Monotonic
 	e.depotIndex, _ = e.snapshot.Validators.Keys.FindDepot(e.config.Key.GetPublicKey())
+	e.peerIndex, _ = e.snapshot.GetPeerRoster().GetValidatorKeys().FindDepot(e.config.Key.GetPublicKey())
 	e.setTime(e.clockReading) // The block may have changed the time offset.
 	parameters := &e.snapshot.Config.Parameters
 	e.heartbeatInterval = min(parameters.ViewTimeout.ToDuration()/heartbeatsPerTimeout, maxHeartbeatInterval)

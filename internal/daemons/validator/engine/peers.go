@@ -88,7 +88,7 @@ func (p *peer) takeFutureMessages(height uint64) (messages []*consensus.Message)
 	return messages
 }
 
-// peerTable holds the other validators of the roster, recently retired validators and
+// peerTable holds the other validators of the roster, a joining one, recently retired ones and
 // the bootstrap peers.
 type peerTable struct {
 	list  []*peer
@@ -96,6 +96,7 @@ type peerTable struct {
 	byKey map[protocol.PublicKey]*peer
 	// The fields of this group are the inputs from which the table was built.
 	rosterHash        protocol.Hash
+	governanceHash    protocol.Hash
 	retiredHeights    []uint64
 	hasBootstrapPeers bool
 
@@ -113,9 +114,11 @@ func (e *Engine) refreshPeers() {
 	}
 	table, retiredHeights := &e.peers, e.listRetiredHeights()
 	hasBootstrapPeers := !e.restart.isFinished && len(e.config.BootstrapPeers) > 0
-	if table.rosterHash == e.snapshot.State.Roster && slices.Equal(table.retiredHeights, retiredHeights) && table.hasBootstrapPeers == hasBootstrapPeers {
+	if table.rosterHash == e.snapshot.State.Roster && table.governanceHash == e.snapshot.State.Governance &&
+		slices.Equal(table.retiredHeights, retiredHeights) && table.hasBootstrapPeers == hasBootstrapPeers {
 		return
 	}
+	table.governanceHash = e.snapshot.State.Governance
 	// The first address of a key is used, and the local roster may be years old.
 	var candidates []Peer
 	if hasBootstrapPeers {
@@ -129,7 +132,7 @@ func (e *Engine) refreshPeers() {
 			}
 		}
 	}
-	candidates = appendRoster(candidates, e.snapshot.Roster)
+	candidates = appendRoster(candidates, e.snapshot.GetPeerRoster())
 	for _, height := range retiredHeights {
 		if roster, err := e.readRoster(height); err == nil {
 			candidates = appendRoster(candidates, roster)

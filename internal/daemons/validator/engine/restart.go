@@ -24,9 +24,16 @@ type restartState struct {
 }
 
 func (e *Engine) getMode() Mode {
-	switch {
-	case e.depotIndex < 0:
+	if e.depotIndex < 0 {
 		return ModeObserving
+	}
+	return e.getRestartMode()
+}
+
+// getRestartMode returns the mode of a member. A joining validator follows the restart rule before it is one, because
+// the new committee may have no quorum without it, and a recovery needs a commit.
+func (e *Engine) getRestartMode() Mode {
+	switch {
 	case !e.restart.record.IsComplete:
 		if _, intactCount := e.countResponses(e.getHeight()); intactCount < e.getCommittee().GetQuorum() && !e.hasFreshHeight() {
 			return ModeRecovering
@@ -125,7 +132,7 @@ func (e *Engine) hasFreshHeight() bool {
 // a recovery five with intact records. It also confirms the result of advanceRecovery.
 func (e *Engine) advanceStart() {
 	state := &e.restart
-	if state.isFinished && !e.hasFreshHeight() || e.depotIndex < 0 {
+	if state.isFinished && !e.hasFreshHeight() || e.peerIndex < 0 {
 		return
 	}
 	responseCount, intactCount := e.countResponses(e.getHeight())

@@ -14,10 +14,29 @@ func (e *Engine) supportUpgrade(now consensus.Instant) {
 		upgrade.Supporters.Contains(e.depotIndex) || e.pool.proposalCounts[e.depotIndex] > 0 {
 		return
 	}
+	action := protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(e.depotIndex)}}
+	e.Submit(now, e.depotIndex, e.signSupport(upgrade.Sequence, action))
+}
+
+// supportDepotChange repeats this validator's support for a pending change of the committee, while it could vote and
+// a store of its depot follows it. A joining validator proposes no block, so all peers get the entry.
+func (e *Engine) supportDepotChange(now consensus.Instant) {
+	change := e.snapshot.Governance.DepotChange
+	if change == nil || e.peerIndex < 0 || change.Supporters.Contains(e.peerIndex) ||
+		e.getRestartMode() != ModeVoting || !e.config.HasOwnStore() || !e.hasElapsed(e.supportTime) {
+		return
+	}
+	e.supportTime = e.now.Monotonic + e.getRetryInterval()
+	action := protocol.Action{SupportDepotChange: &protocol.SupportUpgrade{DepotIndex: uint8(e.peerIndex)}}
+	entries := e.signSupport(change.Sequence, action)
+	e.Submit(now, e.peerIndex, entries)
+	e.broadcastMessage(&Message{Entries: entries})
+}
+
+func (e *Engine) signSupport(sequence uint64, action protocol.Action) []protocol.Entry {
 	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
-		Version: e.snapshot.State.Version, Sequence: upgrade.Sequence, ExpiryRound: math.MaxUint64,
-		Action: protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(e.depotIndex)}},
+		Version: e.snapshot.State.Version, Sequence: sequence, ExpiryRound: math.MaxUint64, Action: action,
 	}}
 	signed.AddSignature(e.snapshot.NetworkID, e.config.Key)
-	e.Submit(now, e.depotIndex, []protocol.Entry{{Proposal: signed}})
+	return []protocol.Entry{{Proposal: signed}}
 }
