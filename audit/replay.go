@@ -187,6 +187,8 @@ func countSignatures(committed *protocol.CommittedBlock) uint64 {
 			count += 1 + len(entry.Update.Attestations.Signatures)
 		case entry.Model != nil:
 			count += len(entry.Model.Attestations.Signatures)
+		case entry.Evaluation != nil:
+			count++
 		default:
 			count += len(entry.Proposal.Signatures)
 		}

@@ -59,10 +59,18 @@ func (c *Client) SubmitProposal(ctx context.Context, proposal *protocol.SignedPr
 			return fmt.Errorf("%w: %w", ErrNotSubmitted, err)
 		}
 	}
-	body := protocol.Encode(proposal)
-	_, err = c.submitToAll(ctx, maxFailoverTimeout, func() transport.Request {
+	return c.postToAll(ctx, httpapi.PathProposals, protocol.Encode(proposal))
+}
+
+// SubmitEvaluation is SubmitProposal for the verdict of an evaluator. Release.Review of a later view shows its commit.
+func (c *Client) SubmitEvaluation(ctx context.Context, evaluation *protocol.SignedEvaluation) error {
+	return c.postToAll(ctx, httpapi.PathEvaluations, protocol.Encode(evaluation))
+}
+
+func (c *Client) postToAll(ctx context.Context, path string, body []byte) error {
+	_, err := c.submitToAll(ctx, maxFailoverTimeout, func() transport.Request {
 		return transport.Request{
-			Method: http.MethodPost, Path: httpapi.PathProposals, Header: http.Header{"Content-Type": {httpapi.ContentTypeCBOR}},
+			Method: http.MethodPost, Path: path, Header: http.Header{"Content-Type": {httpapi.ContentTypeCBOR}},
 			Body: bytes.NewReader(body),
 		}
 	})

@@ -226,6 +226,14 @@ paths:
       responses:
         "202": {description: "Forwarded, but not yet committed"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/evaluations:
+    post:
+      operationId: submitEvaluation
+      summary: Forward a SignedEvaluation of at most 4 KiB to the validators
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "202": {description: "Forwarded, but not yet committed"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/unit-reports:
     post:
       operationId: submitUnitReport

@@ -35,11 +35,13 @@ type Entry struct {
 	Update   *AvailabilityCertificate `cbor:"1,keyasint,omitempty" json:"update,omitempty"`
 	Model    *ModelCertificate        `cbor:"2,keyasint,omitempty" json:"model,omitempty"`
 	Proposal *SignedProposal          `cbor:"3,keyasint,omitempty" json:"proposal,omitempty"`
+
+	Evaluation *SignedEvaluation `cbor:"4,keyasint,omitempty" json:"evaluation,omitempty" version:"5"`
 }
 
 // Validate checks that exactly one field is set.
 func (e *Entry) Validate() error {
-	return CheckUnion("entry", e.Update != nil, e.Model != nil, e.Proposal != nil)
+	return CheckUnion("entry", e.Update != nil, e.Model != nil, e.Proposal != nil, e.Evaluation != nil)
 }
 
 // ComputeHash returns the leaf hash of e in the entry tree of a block.

@@ -1,6 +1,9 @@
 package protocol
 
-import "crypto/sha256"
+import (
+	"cmp"
+	"crypto/sha256"
+)
 
 // Genesis is the initial state of a network. Its hash is the network ID.
 type Genesis struct {
@@ -46,7 +49,7 @@ func (g *Genesis) Validate() error {
 			return Errorf(CodeInvalidValue, "unit %s is repeated or not sorted by key", unit.Key)
 		}
 	}
-	return g.Config.Validate(committee)
+	return cmp.Or(g.Config.Validate(committee), g.Config.Parameters.CheckEvaluators(nil, &g.Depots))
 }
 
 // computeID returns the network ID, and the hash of the unit list if the ID covers the list through that.

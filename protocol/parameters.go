@@ -77,6 +77,8 @@ type ParametersExtension struct {
 	Metrics []MetricSpec `cbor:"20,keyasint,omitempty,omitzero" json:"metrics,omitzero" version:"5"`
 	// HasUnmaskedExampleCounts is MetricSpec.IsUnmasked for Envelope.ExampleCount.
 	HasUnmaskedExampleCounts bool `cbor:"21,keyasint,omitempty,omitzero" json:"unmasked_example_counts,omitzero" version:"5"`
+	// Evaluators, unless it is empty, makes each release require their approval.
+	Evaluators []Evaluator `cbor:"22,keyasint,omitempty,omitzero" json:"evaluators,omitzero" version:"5"`
 }
 
 // NewParameters returns the default parameters for roundPeriod and l2Bounds.

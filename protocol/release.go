@@ -97,6 +97,8 @@ const (
 	EffectReleased Effect = "released"
 	// EffectReturned means that the next round trains on the released model.
 	EffectReturned Effect = "returned"
+	// EffectUnapproved means that only the evaluators prevented the release.
+	EffectUnapproved Effect = "unapproved"
 )
 
 // Decision records the end of a candidate's scoring.
@@ -121,7 +123,7 @@ type Candidate struct {
 	Tally          Tally  `json:"tally"`
 }
 
-// Release is the state of the release rule. It changes only when a round opens.
+// Release is the state of the release rule. Except for Review, it changes only when a round opens.
 type Release struct {
 	_ struct{} `cbor:",toarray"`
 	// Released is the model that stops serve. Its files do not expire.
@@ -149,10 +151,15 @@ type Release struct {
 	ReleaseExtension `cbor:"extension" version:"3"`
 }
 
-// ReleaseExtension holds the fields that version 3 adds to Release.
+// ReleaseExtension holds the fields that later versions add to Release.
 type ReleaseExtension struct {
 	// RecoveryRounds counts the aggregated rounds that remain until a new candidate may cause a return.
 	RecoveryRounds uint32 `cbor:"1,keyasint,omitempty,omitzero" json:"recovery_rounds,omitzero"`
+	// Review belongs to the candidate, or until the next nomination to the previous one.
+	Review Review `cbor:"2,keyasint,omitempty,omitzero" json:"review,omitzero" version:"5"`
+	// ForcedRound is the latest round with evaluators in which operators chose the released model. An evaluator
+	// compares candidates only with the releases since then.
+	ForcedRound uint64 `cbor:"3,keyasint,omitempty,omitzero" json:"forced_round,omitzero" version:"5"`
 }
 
 // HasCandidate reports whether a candidate awaits its decision.

@@ -213,4 +213,6 @@ type SummaryExtension struct {
 	Task     TaskName   `cbor:"4,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
 	// Metrics is that of the manifest of an aggregated round. It is a hash, because every notice holds a summary.
 	Metrics Hash `cbor:"5,keyasint,omitempty,omitzero" json:"metrics,omitzero" version:"5"`
+	// Review is that of the candidate of Decision.
+	Review Review `cbor:"8,keyasint,omitempty,omitzero" json:"review,omitzero" version:"5"`
 }

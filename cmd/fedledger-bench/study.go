@@ -92,6 +92,9 @@ func newAttacksCommand() *cobra.Command {
 	flags.IntVar(&scenario.OfflinePercent, "offline", scenario.OfflinePercent, "`PERCENT` of the honest units that do not report during the attack")
 	flags.BoolVar(&scenario.HasDataChange, "change-data", false, "train on counts without a daily pattern until the attack starts")
 	flags.BoolVar(&scenario.HasRevocation, "revoke-suspects", false, "revoke every suspect after 100 rounds of the attack")
+	flags.IntVar(&settings.Validation.StopCount, "validation-stops", 0, "give each of 7 depots an evaluator with `N` stops that never train")
+	flags.IntVar(&settings.Validation.HubCount, "validation-hubs", 0, "replace `N` of each depot's stops by the busiest of the network")
+	flags.Float64Var(&settings.Validation.MaxLossRatio, "max-loss-ratio", settings.Validation.MaxLossRatio, "that of the evaluators; inf approves every candidate")
 	flags.IntVar(&scenario.FirstMeasuredRound, "measure-from", scenario.FirstMeasuredRound, "report the worst results from this `ROUND` on")
 	return addTrainerFlags(command, &settings)
 }

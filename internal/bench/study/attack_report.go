@@ -16,6 +16,14 @@ func (r *AttackRun) countEffects(effect protocol.Effect) (count float64) {
 	return count
 }
 
+// findWorstRelease returns the largest BestLossRatio, or 0 without a release.
+func (r *AttackRun) findWorstRelease() (ratio float64) {
+	for _, decision := range r.Decisions {
+		ratio = max(ratio, decision.BestLossRatio)
+	}
+	return ratio
+}
+
 // listRelativeRuns returns the runs of c with each loss divided by that of its seed's reference.
 func (r *AttackReport) listRelativeRuns(c *AttackCase) []AttackRun {
 	runs := slices.Clone(c.Runs)
@@ -31,7 +39,7 @@ func (r *AttackReport) listRelativeRuns(c *AttackCase) []AttackRun {
 
 // FormatMarkdown returns tables of the losses, the backdoors and the suspect reports.
 func (r *AttackReport) FormatMarkdown() string {
-	losses := newTable("Attack", "Training model", "Released model", "Installed models", "At stops", "At the busiest stops", "Releases", "Returns", "Last bound")
+	losses := newTable("Attack", "Training model", "Released model", "Installed models", "At stops", "At the busiest stops", "Releases", "Unapproved", "Worst release over the best earlier one", "Returns", "Last bound")
 	backdoors := newTable("Attack", "Success in the released model", "Success at stops")
 	detections := newTable("Attack", "Early precision", "Early recall", "Early false positives", "Late precision", "Late recall", "Late false positives")
 	var honestCount, excludedCount int
@@ -44,6 +52,8 @@ func (r *AttackReport) FormatMarkdown() string {
 			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.AtStops.Loss }),
 			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.AtStops.BusiestLoss }),
 			formatRange("%.0f", runs, func(run AttackRun) float64 { return run.countEffects(protocol.EffectReleased) }),
+			formatRange("%.0f", runs, func(run AttackRun) float64 { return run.countEffects(protocol.EffectUnapproved) }),
+			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.findWorstRelease() }),
 			formatRange("%.0f", runs, func(run AttackRun) float64 { return run.countEffects(protocol.EffectReturned) }),
 			formatRange("%.3f", runs, func(run AttackRun) float64 { return float64(run.Bound) }))
 		if slices.ContainsFunc(attacks, func(a attack) bool { return a.name == c.Name && a.setTrigger != nil }) {

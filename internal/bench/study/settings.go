@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
+	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -63,6 +64,7 @@ type Settings struct {
 	// Model and TrainerCommand, if set, replace the built-in network and trainer.
 	Model          *tensor.Model
 	TrainerCommand string
+	Validation     Validation
 
 	// lookupPatterns is that of tensor.SchemaOptions.
 	lookupPatterns []string
@@ -73,7 +75,8 @@ type Settings struct {
 // NewSettings returns the settings of docs/learning.md: a tenth of a full-size network, with
 // the product's defaults.
 func NewSettings() Settings {
-	return Settings{Seeds: []uint{1, 2, 3}, StopCount: 2000, SampleSize: 200, RoundCount: 1000, L2Bounds: []float32{crowding.DefaultL2Bound}}
+	return Settings{Seeds: []uint{1, 2, 3}, StopCount: 2000, SampleSize: 200, RoundCount: 1000, L2Bounds: []float32{crowding.DefaultL2Bound},
+		Validation: Validation{MaxLossRatio: release.DefaultMaxLossRatio}}
 }
 
 func (s *Settings) hasDefense(name string) bool { return !slices.Contains(s.DisabledDefenses, name) }
@@ -140,10 +143,9 @@ func (s *Settings) validate() error {
 	case s.RoundCount < curvePeriod || s.RoundCount%curvePeriod != 0:
 		return fmt.Errorf("round count is %d, expected a positive multiple of %d", s.RoundCount, curvePeriod)
 	}
-	if _, err := s.buildConfig(); err != nil {
-		return err
-	}
-	return checkNames("defense", s.DisabledDefenses, ListDefenseNames())
+	_, err := s.buildConfig()
+	return cmp.Or(err, s.Validation.validate(cmp.Or(len(s.Stops), s.StopCount)),
+		checkNames("defense", s.DisabledDefenses, ListDefenseNames()))
 }
 
 func checkNames(kind string, names, validNames []string) error {

@@ -1,6 +1,7 @@
 package study
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"runtime"
@@ -24,6 +25,10 @@ type simulation struct {
 	// trueLosses holds the losses of candidates and releases on population, which only attackers know.
 	trueLosses map[*simulator.Version]float64
 	decisions  []Decision
+	validation Validation
+	// earlierReleases precede the released model, and bestReleases holds the one that each evaluator keeps.
+	earlierReleases []*simulator.Version
+	bestReleases    [protocol.DefaultDepotCount]*simulator.Version
 	// tracker is nil outside the audited rounds.
 	tracker *suspect.Tracker
 	// honestCount counts the committed honest updates, and honestExcludedCount the excluded ones.
@@ -35,6 +40,8 @@ type Decision struct {
 	protocol.Decision
 	// LossRatio is the candidate's loss in the final week over that of the released model.
 	LossRatio float64
+	// BestLossRatio compares a released candidate with the best earlier release instead. It is zero for any other.
+	BestLossRatio float64
 }
 
 // newSimulation returns a simulation without attackers.
@@ -43,9 +50,16 @@ func newSimulation(settings *Settings, p *population) (*simulation, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &simulation{population: p, trueLosses: map[*simulator.Version]float64{}}
-	s.Simulation, err = simulator.New(shared)
+	s := &simulation{population: p, trueLosses: map[*simulator.Version]float64{}, validation: settings.Validation}
+	if s.Simulation, err = simulator.New(shared); err == nil {
+		s.ActiveUnits = s.ActiveUnits[:s.countFleet()]
+	}
 	return s, err
+}
+
+// countFleet returns the number of stops that have a unit.
+func (s *simulation) countFleet() int {
+	return len(s.population.stops) - s.validation.countHeldOutStops()
 }
 
 // runSimulation passes a new simulation to runRounds.
@@ -102,10 +116,16 @@ func (s *simulation) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	baseHash := s.Training.Files.Hashes.Model
+	if err := s.reviewCandidate(ctx, lossRatio); err != nil {
+		return err
+	}
+	baseHash, previous, bestLossRatio := s.Training.Files.Hashes.Model, s.Releases.Released, 0.0
 	manifest, decision, err := s.FinishRound(updates)
+	if decision.Effect == protocol.EffectReleased {
+		bestLossRatio, err = s.compareWithBestRelease(ctx, previous)
+	}
 	if decision.Verdict != "" {
-		s.decisions = append(s.decisions, Decision{decision, lossRatio})
+		s.decisions = append(s.decisions, Decision{decision, lossRatio, bestLossRatio})
 	}
 	s.auditRound(manifest, baseHash, updates)
 	return err
@@ -125,12 +145,16 @@ func (s *simulation) compareCandidate(ctx context.Context) (lossRatio float64, e
 	if !s.Releases.State.IsScoring() {
 		return 0, nil
 	}
-	for _, version := range []*simulator.Version{s.Releases.Candidate, s.Releases.Released} {
-		if _, isKnown := s.trueLosses[version]; !isKnown && err == nil {
-			s.trueLosses[version], err = s.computeLoss(ctx, version.Copy)
-		}
+	candidateLoss, candidateErr := s.getTrueLoss(ctx, s.Releases.Candidate)
+	releasedLoss, err := s.getTrueLoss(ctx, s.Releases.Released)
+	return candidateLoss / releasedLoss, cmp.Or(candidateErr, err)
+}
+
+func (s *simulation) getTrueLoss(ctx context.Context, version *simulator.Version) (_ float64, err error) {
+	if _, isKnown := s.trueLosses[version]; !isKnown {
+		s.trueLosses[version], err = s.computeLoss(ctx, version.Copy)
 	}
-	return s.trueLosses[s.Releases.Candidate] / s.trueLosses[s.Releases.Released], err
+	return s.trueLosses[version], err
 }
 
 // completeUpdate encodes trained and adds its score, which is false for an attacker.
@@ -174,7 +198,7 @@ func (s *simulation) auditRound(manifest *protocol.Manifest, baseHash protocol.H
 }
 
 func (s *simulation) startAttack(name string, attackerPercent int) {
-	s.attack, s.attackerCount = attacks[slices.Index(ListAttackNames(), name)], len(s.population.stops)*attackerPercent/100
+	s.attack, s.attackerCount = attacks[slices.Index(ListAttackNames(), name)], s.countFleet()*attackerPercent/100
 }
 
 // auditUntil runs the rounds up to lastRound, and returns the suspects of the last

@@ -67,6 +67,10 @@ func printBlock(writer io.Writer, block *blockOutput) error {
 			printLine(writer, "update %s of unit %s in round %d", envelope.Blob, envelope.Unit, envelope.Round)
 		case entry.Model != nil:
 			printLine(writer, "model %s of round %d", entry.Model.Statement.Model.Model, entry.Model.Statement.Round)
+		case entry.Evaluation != nil:
+			evaluation := &entry.Evaluation.Evaluation
+			printLine(writer, "evaluation of round %d of task %s by key %s, approved: %t", evaluation.Candidate.Round,
+				evaluation.Task, evaluation.Key, evaluation.IsApproved)
 		default:
 			printLine(writer, "proposal %s", protocol.HashValue(&entry.Proposal.Proposal))
 		}

@@ -20,6 +20,11 @@ func newStoreCommand() *cobra.Command {
 	return newDaemonCommand("store", "Run a depot's store, which keeps updates and serves all clients", config.NewStore(), daemon.RunStore)
 }
 
+func newEvaluatorCommand() *cobra.Command {
+	return newDaemonCommand("evaluator", "Run a depot's evaluator, which judges release candidates on validation data",
+		config.NewEvaluator(), daemon.RunEvaluator)
+}
+
 func newUnitCommand() *cobra.Command {
 	command := newDaemonCommand("unit", "Run a unit, which trains and uploads when it is sampled", config.NewUnit(), daemon.RunUnit)
 	// Other users may traverse the data directory, but read only the model and the forecast.

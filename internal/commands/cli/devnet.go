@@ -81,6 +81,7 @@ func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "`TEXT` that the ledger passes to every trainer")
 	flags.Var((*timeZoneValue)(&settings.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago")
 	flags.StringSliceVar(&settings.TaskNames, "tasks", nil, "`NAMES` of further tasks, separated by commas; each trains the same model on an equal share of the units")
+	flags.BoolVar(&settings.HasEvaluators, "evaluators", false, "run an evaluator at each depot, and require approvals")
 	flags.IntVar(&settings.DepotCount, "depots", settings.DepotCount, "`N` depots, from 4 to 16")
 	flags.IntVar(&settings.UnitProcessCount, "unit-processes", settings.UnitProcessCount, "`N` units that are real 'fedledger unit' processes")
 	flags.IntVar(&settings.SimulatedUnitCount, "simulated-units", settings.SimulatedUnitCount, "`N` units that share simulator processes; 0 with --trainer or CSV files")

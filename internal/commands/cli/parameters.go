@@ -31,6 +31,8 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	addOptimizerFlags(flags, &p.ServerOptimizer, &p.MaxExampleCount)
 	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed; --sample-size lowers it to 2,097,152 blobs")
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
+	flags.Var((*evaluatorsValue)(&p.Evaluators), "evaluators",
+		"`DEPOT=KEY,...` of at least 2f + 1 evaluators, of which f + 1 must approve each release; empty requires none")
 	flags.BoolVar(&p.IsPretrained, "pretrained", p.IsPretrained, "keep the initial model until a candidate scores no worse; give --pretrained=false for random weights (new networks: true with --model)")
 	flags.BoolVar(&p.HasDitheredCopies, "dithered-copies", p.HasDitheredCopies, "let units train on coarser copies, whose patches are smaller (new networks: true with a sliced encoding)")
 	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 2f + 1, f hostile depots and f that are down can lose it")
@@ -106,7 +108,7 @@ func listParameters(parameters *protocol.Parameters) (values []namedValue) {
 	clone := *parameters
 	bindParameterFlags(&clone).VisitAll(func(flag *pflag.Flag) {
 		value := flag.Value.String()
-		if flag.Value.Type() == "string" || flag.Value.Type() == "zone" {
+		if flag.Value.Type() == "string" || flag.Value.Type() == "zone" || value == "" {
 			value = strconv.Quote(value)
 		}
 		values = append(values, namedValue{flag.Name, value})

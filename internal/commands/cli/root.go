@@ -33,7 +33,7 @@ Exit codes:
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("fedledger", "Auditable federated learning without a coordinator", newVersionCommand())
-	addSection(root, "Run:", newDevnetCommand(), newValidatorCommand(), newStoreCommand(), newUnitCommand())
+	addSection(root, "Run:", newDevnetCommand(), newValidatorCommand(), newStoreCommand(), newEvaluatorCommand(), newUnitCommand())
 	addSection(root, "Read and verify:",
 		newStatusCommand(), newSyncCommand(), newAuditCommand(), newArchiveCommand(),
 		newModelCommand(), newBlockCommand(), newReceiptCommand(), newEvidenceCommand())

@@ -29,6 +29,8 @@ type statusOutput struct {
 	Release protocol.Release    `json:"release,omitzero"`
 	Bounds  []round.BoundReport `json:"bounds"`
 	Stores  []storeOutput       `json:"stores"`
+	// Evaluators is absent unless the task requires their approval.
+	Evaluators *evaluatorsOutput `json:"evaluators,omitempty"`
 	// NetworkHealth is derived from the head and Stores.
 	NetworkHealth diagnosis.NetworkHealth `json:"network_health"`
 	// QuantizedFrozenTensors names the frozen tensors whose values the 8-bit copy rounds.
@@ -180,6 +182,7 @@ func collectStatus(ctx context.Context, task *client.Task) (*statusOutput, error
 	if err != nil {
 		return output, err
 	}
+	output.Evaluators = newEvaluatorsOutput(&config.Parameters, &result.View.Roster)
 	lastSummaryErr := output.loadLastRounds(ctx, task, result.View)
 	output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output)
 	if err = cmp.Or(lastSummaryErr, err); err != nil {
@@ -252,6 +255,9 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 	if output.headOutput != nil {
 		output.printHead(writer)
 		printRelease(writer, &output.Release, output.Round.Number)
+	}
+	if output.Evaluators != nil {
+		output.Evaluators.printEvaluators(writer, &output.Release)
 	}
 	if output.Protocol != nil {
 		output.Protocol.printVersions(writer)

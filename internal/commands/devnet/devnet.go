@@ -177,6 +177,9 @@ func (l *launcher) runNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := l.startEvaluators(); err != nil {
+		return err
+	}
 	startTime := time.Now()
 	if err := l.cluster.StartNodes(ctx, FilterNodes(nodes, RoleValidator)...); err != nil {
 		return err

@@ -56,6 +56,7 @@ type Settings struct {
 	LookupPatterns       []string      `json:"lookup_patterns,omitempty"`
 	TaskNames            []string      `json:"task_names,omitempty"`
 	EncodingName         string        `json:"encoding,omitempty"`
+	HasEvaluators        bool          `json:"evaluators,omitempty"`
 
 	ServerOptimizer protocol.ServerOptimizer `json:"server_optimizer,omitzero"`
 	MaxExampleCount uint32                   `json:"max_example_count,omitempty"`
@@ -115,6 +116,8 @@ func (s *Settings) Complete() (err error) {
 		return fmt.Errorf("--unit-processes is %d, expected 0 to %d", s.UnitProcessCount, maxUnitProcessCount)
 	case s.SimulatedUnitCount < 0 || s.SimulatedUnitCount > maxSimulatedUnitCount:
 		return fmt.Errorf("--simulated-units is %d, expected 0 to %d", s.SimulatedUnitCount, maxSimulatedUnitCount)
+	case s.HasEvaluators && s.UnitProcessCount == 0:
+		return errors.New("--evaluators needs the sensor files of at least one of --unit-processes")
 	case s.countUnits() == 0:
 		return errors.New("--unit-processes and --simulated-units are both 0")
 	case s.CompromisedUnitCount < 0:
@@ -174,9 +177,9 @@ func (s *Settings) buildConfig() (*protocol.Config, *modelfile.Source, error) {
 	ledgerConfig.Parameters.SampleSize, ledgerConfig.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
 	committee := protocol.NewCommittee(s.DepotCount)
 	ledgerConfig.Parameters.TimeZone, ledgerConfig.Parameters.WriteQuorum = s.TimeZone, uint8(committee.GetWriteQuorum())
-	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
 	ledgerConfig.Parameters.ServerOptimizer = s.ServerOptimizer
 	ledgerConfig.Parameters.MaxExampleCount = s.MaxExampleCount
+	ledgerConfig.Parameters.TrainerConfig, ledgerConfig.Parameters.Evaluators = s.TrainerConfig, s.listEvaluators()
 	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
 		return nil, nil, err
 	}

@@ -96,6 +96,11 @@ func (v *entryVerifier) checkEntry(snapshot *chain.Snapshot, entry *protocol.Ent
 			return err
 		}
 	}
+	if entry.Evaluation != nil { // Anyone can sign an evaluation with another key.
+		if err := snapshot.CheckEvaluation(&entry.Evaluation.Evaluation); err != nil {
+			return err
+		}
+	}
 	return v.verifyEntry(snapshot.NetworkID, snapshot.StoreKeys, entry)
 }
 

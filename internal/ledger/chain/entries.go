@@ -8,7 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// EntryVerifier verifies the signatures of an update or model entry. They are separate
+// EntryVerifier verifies the signatures of any entry but a proposal. They are separate
 // from the other rules so that callers can cache them or run them in parallel.
 type EntryVerifier func(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error
 
@@ -22,6 +22,8 @@ func VerifyEntrySignatures(networkID protocol.Hash, storeKeys *protocol.DepotKey
 		return entry.Update.VerifySignatures(networkID, storeKeys)
 	case entry.Model != nil:
 		return entry.Model.VerifySignatures(networkID, storeKeys)
+	case entry.Evaluation != nil:
+		return entry.Evaluation.VerifySignature(networkID)
 	default:
 		return nil
 	}
@@ -88,6 +90,8 @@ func (b *blockBuilder) addEntry(entry *protocol.Entry) error {
 		err = b.addUpdate(entry.Update)
 	case entry.Model != nil:
 		err = b.addModel(entry.Model)
+	case entry.Evaluation != nil:
+		err = b.addEvaluation(&entry.Evaluation.Evaluation)
 	default:
 		err = b.addProposal(entry.Proposal)
 	}

@@ -50,7 +50,8 @@ func (b *blockBuilder) advanceRelease(index int, summary *protocol.Summary) {
 		return
 	}
 	state, actions, interval := &task.state.Release, &governed.ReleaseActions, next.computeReleaseInterval(index)
-	previous, wasHeld := state.Released, state.IsHeld
+	previous, wasHeld, review := state.Released, state.IsHeld, state.Review
+	hasEvaluators := len(governed.Config.Parameters.Evaluators) > 0
 	if actions.Hold != nil {
 		state.IsHeld = actions.Hold.IsHeld
 	}
@@ -67,17 +68,22 @@ func (b *blockBuilder) advanceRelease(index int, summary *protocol.Summary) {
 			IsPretrained: governed.Config.Parameters.IsPretrained,
 			InitialModel: cmp.Or(next.governed.Current.Tasks.Tasks[index].Initial.Model.Model, next.initialModel),
 			IsVersion2:   next.State.Version == protocol.Version2,
+			IsUnapproved: hasEvaluators && !release.IsApproved(review, next.GetCommittee()),
 		}
 		for position := range finished.Scores {
 			finished.Scores[position] = task.manifest.Updates[position].Score
 		}
-		summary.Decision = release.FinishRound(state, interval, &finished)
+		if summary.Decision = release.FinishRound(state, interval, &finished); summary.Decision.Verdict != "" {
+			summary.Review = review
+		}
 	}
 	if actions.RollBack != nil {
 		release.RollBack(state)
 	}
 	if actions.Forced != nil {
-		release.Force(state, interval, *actions.Forced)
+		if release.Force(state, interval, *actions.Forced); hasEvaluators {
+			state.ForcedRound = summary.Round
+		}
 	}
 	if state.Released != previous {
 		summary.Released = state.Released

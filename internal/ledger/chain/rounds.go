@@ -211,6 +211,7 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 			b.openTask(index, summary, previousGoverned.GetTask(index), samples)
 		}
 	}
+	b.openReviews()
 	header.UpdateCount, b.result.HasOpenedRound = 0, true
 
 	if keys := *next.Roster.GetValidatorKeys(); keys != next.Validators.Keys {

@@ -87,8 +87,9 @@ func (s *State) changeConfig(proposal *protocol.Proposal) error {
 			"proposal of task %s changes a parameter that all tasks share; propose that for the default task",
 			proposal.Task)
 	}
+	evaluatorsErr := config.Parameters.CheckEvaluators(s.Next.Config.Parameters.Evaluators, s.Next.Roster)
 	s.Next.Config = &config
-	return config.Validate(s.Next.Roster.GetCommittee())
+	return cmp.Or(config.Validate(s.Next.Roster.GetCommittee()), evaluatorsErr)
 }
 
 func (s *State) rollBackModel(context Context, action *protocol.RollBack) error {

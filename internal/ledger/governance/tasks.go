@@ -183,7 +183,7 @@ func (s *State) addTask(name protocol.TaskName, action *protocol.AddTask) (err e
 			"task has a fraction and a list of units, expected at most one")
 	}
 	if err := cmp.Or(config.Validate(s.Next.Roster.GetCommittee()), s.checkSource(action),
-		s.checkUnitList(action.Units)); err != nil {
+		s.checkUnitList(action.Units), config.Parameters.CheckEvaluators(nil, s.Next.Roster)); err != nil {
 		return err
 	}
 	spec := protocol.TaskSpec{

@@ -38,6 +38,10 @@ func DescribeEvents(summary *protocol.Summary) (phrases []string) {
 		}
 		phrases = append(phrases, fmt.Sprintf("candidate %d is %s (%s)", decision.CandidateRound, decision.Verdict, scores))
 	}
+	if review := summary.Review; summary.Decision.Effect == protocol.EffectUnapproved || review != (protocol.Review{}) {
+		phrases = append(phrases, fmt.Sprintf("evaluators: %d approve, %d reject, %d missing", review.Approvals.Len(),
+			review.Rejections.Len(), review.Missing.Len()))
+	}
 	if summary.Decision.Effect == protocol.EffectReturned {
 		phrases = append(phrases, fmt.Sprintf("training returns to round %d", summary.Decision.BaselineRound))
 	}

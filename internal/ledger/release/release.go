@@ -49,6 +49,8 @@ type Round struct {
 	InitialModel protocol.Hash
 	// IsVersion2 selects the conditions for a return of protocol version 2.
 	IsVersion2 bool
+	// IsUnapproved tells that the task has evaluators, and that IsApproved does not hold for its candidate.
+	IsUnapproved bool
 }
 
 // FinishRound advances state by one round. The result is zero unless that round ends a scoring
@@ -77,7 +79,7 @@ func FinishRound(state *protocol.Release, interval uint32, round *Round) (decisi
 	state.RecoveryRounds -= min(1, state.RecoveryRounds)
 	if state.Age >= interval && !state.HasCandidate() {
 		state.Candidate = protocol.Candidate{Model: round.Model, DownloadRounds: countPhaseRounds(interval), ScoringRounds: countScoringRounds(interval, round)}
-		state.Age = 0
+		state.Age, state.Review = 0, protocol.Review{}
 		if !round.IsVersion2 && state.RecoveryRounds == 0 {
 			state.ReturnedRound = 0
 		}
@@ -98,10 +100,14 @@ func decideCandidate(state *protocol.Release, interval uint32, round *Round) pro
 	// An untrained model is nearly optimal at empty stops, so it could otherwise outvote every candidate.
 	// The model of a later round is also the initial one if that round was void.
 	isUntrained := !round.IsPretrained && (state.Released.Round == 0 || !round.IsVersion2 && state.Released.Model.Model == round.InitialModel)
-	switch verdict := decision.Verdict; {
+	verdict := decision.Verdict
+	hasPassed := verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter ||
+		verdict == protocol.VerdictUngated || verdict == protocol.VerdictNotBetter && isUntrained
+	switch {
 	case state.IsHeld:
-	case verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter || verdict == protocol.VerdictUngated,
-		verdict == protocol.VerdictNotBetter && isUntrained:
+	case hasPassed && round.IsUnapproved:
+		decision.Effect = protocol.EffectUnapproved
+	case hasPassed:
 		Force(state, interval, candidate.Model)
 		decision.Effect = protocol.EffectReleased
 	case verdict == protocol.VerdictClearlyWorse && !isUntrained && canReturn(state, candidate.Model.Round, round.IsVersion2):

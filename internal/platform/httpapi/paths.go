@@ -35,6 +35,8 @@ const (
 	// PathProposals accepts a protocol.SignedProposal by POST. The store checks it against
 	// its chain, forwards it to the validators and answers 202.
 	PathProposals = "/v1/proposals"
+	// PathEvaluations is PathProposals for a protocol.SignedEvaluation.
+	PathEvaluations = "/v1/evaluations"
 )
 
 // PlainPaths holds the paths, and with a final slash the prefixes, that the TLS port of a store also serves without

@@ -46,7 +46,7 @@ var layers = [][]string{
 	{"sensorfile"},
 	{"trainer", "privacy", "modelfile"},
 	{"training"},
-	{"unit"},
+	{"unit", "evaluator"},
 	{"config", "daemon", "flagcheck"},
 	{"devnet"},
 	{"cli"},

@@ -192,6 +192,10 @@ func (l *Ledger) RenewSignatures(entry *protocol.Entry) {
 	if model := entry.Model; model != nil {
 		renewAttestations(&model.Attestations, model.Statement.BuildMessage(l.Network.ID))
 	}
+	if signed := entry.Evaluation; signed != nil && l.privateKeys[signed.Evaluation.Key] != nil {
+		message := protocol.BuildSignedMessage(protocol.DomainEvaluation, l.Network.ID, &signed.Evaluation)
+		signed.Signature = l.privateKeys[signed.Evaluation.Key].Sign(message)
+	}
 	if signed := entry.Proposal; signed != nil {
 		for index := range signed.Signatures {
 			if key := l.privateKeys[signed.Signatures[index].Key]; key != nil {

@@ -78,10 +78,12 @@ func computeEntryID(entry *protocol.Entry) protocol.Hash {
 	switch {
 	case entry.Update != nil:
 		return protocol.HashValue(&entry.Update.Envelope.Envelope)
-	case entry.Model != nil:
-		return protocol.HashValue(entry.Model)
-	default:
+	case entry.Proposal != nil:
 		return protocol.HashValue(&entry.Proposal.Proposal)
+	case entry.Evaluation != nil:
+		return protocol.HashValue(&entry.Evaluation.Evaluation)
+	default:
+		return protocol.HashValue(entry.Model)
 	}
 }
 
@@ -229,6 +231,8 @@ func (s *Submitter) isObsolete(entry *protocol.Entry) bool {
 		round := &snapshot.SelectTask(entry.Model.Statement.Task).State.Round // This store has computed the model.
 		return entry.Model.Statement.Round < round.Number || round.Phase == protocol.PhaseFinished ||
 			entry.Model.VerifySignatures(snapshot.NetworkID, snapshot.StoreKeys) != nil
+	case entry.Evaluation != nil:
+		return s.mirror.GetLatestSnapshot().CheckEvaluation(&entry.Evaluation.Evaluation) != nil
 	default:
 		return s.mirror.CheckProposal(entry.Proposal) != nil
 	}

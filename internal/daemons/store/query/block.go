@@ -20,12 +20,13 @@ type BlockDetails struct {
 	Entries Page[EntryDetails] `json:"entries"`
 }
 
-// EntryDetails is an entry without its signatures. Exactly one of Update, Model and Proposal
-// is set.
+// EntryDetails is an entry without its signatures. Exactly one of Update, Model, Proposal and
+// Evaluation is set.
 type EntryDetails struct {
-	Update   *UpdateEntry             `json:"update,omitempty"`
-	Model    *protocol.ModelStatement `json:"model,omitempty"`
-	Proposal *protocol.Proposal       `json:"proposal,omitempty"`
+	Update     *UpdateEntry             `json:"update,omitempty"`
+	Model      *protocol.ModelStatement `json:"model,omitempty"`
+	Proposal   *protocol.Proposal       `json:"proposal,omitempty"`
+	Evaluation *protocol.Evaluation     `json:"evaluation,omitempty"`
 	// Record describes Proposal and names its signers.
 	Record *governance.ProposalRecord `json:"record,omitempty"`
 	// Attesters holds the depots that attested an update or a model.
@@ -92,6 +93,8 @@ func (l *Ledger) describeEntry(entry protocol.Entry) EntryDetails {
 		return EntryDetails{Update: &UpdateEntry{envelope, l.getUnit(envelope.Unit).Name}, Attesters: entry.Update.Attestations.Signers}
 	case entry.Model != nil:
 		return EntryDetails{Model: &entry.Model.Statement, Attesters: entry.Model.Attestations.Signers}
+	case entry.Evaluation != nil:
+		return EntryDetails{Evaluation: &entry.Evaluation.Evaluation}
 	default:
 		return EntryDetails{Proposal: &entry.Proposal.Proposal}
 	}

@@ -38,7 +38,11 @@ type Event struct {
 	Signers []governance.Signer `json:"signers,omitempty"`
 	// Score is set if the event ended the scoring of a candidate.
 	Score *CandidateScore `json:"score,omitempty"`
+	// Evaluators describes review, the verdicts of the evaluators on that candidate.
+	Evaluators string `json:"evaluators,omitempty"`
 
+	review       protocol.Review
+	isUnapproved bool
 	// record is nil unless the event is a proposal.
 	record *governance.ProposalRecord
 	// baseRound is release.ModelChange.BaseRound of a rollback or return.
@@ -89,6 +93,7 @@ func summarizeDecision(decision *protocol.Decision) *CandidateScore {
 
 func newReleaseEvent(summary *protocol.Summary) Event {
 	event := Event{Round: summary.Round, Height: summary.Height, WallTime: summary.GetWallTime(), Score: summarizeDecision(&summary.Decision)}
+	event.review, event.isUnapproved = summary.Review, summary.Decision.Effect == protocol.EffectUnapproved
 	switch decision := &summary.Decision; {
 	case summary.Released != protocol.RoundModel{}:
 		event.Kind, event.TargetRound = EventRelease, new(summary.Released.Round)
@@ -99,6 +104,9 @@ func newReleaseEvent(summary *protocol.Summary) Event {
 			decision.BaselineRound, decision.BaselineRound+1, summary.Round)
 	default:
 		event.Kind, event.Description = EventVerdict, fmt.Sprintf("keep the model of round %d at the stops", decision.BaselineRound)
+		if event.isUnapproved {
+			event.Description += ", because too few evaluators approved the candidate"
+		}
 	}
 	return event
 }
@@ -147,7 +155,7 @@ func (l *Ledger) ListEvents(position Position, filter string) (*Page[Event], err
 	})
 }
 
-// addBlockSigners sets the signers of those events that are no proposal.
+// addBlockSigners sets the signers and the evaluators of those events that are no proposal.
 func (l *Ledger) addBlockSigners(events []Event) error {
 	for index := range events {
 		event := &events[index]
@@ -162,6 +170,7 @@ func (l *Ledger) addBlockSigners(events []Event) error {
 		if err != nil {
 			return err
 		}
+		event.Evaluators = release.DescribeReview(event.review, roster)
 		for depotIndex := range committed.Certificate.Signatures.Signers.All() {
 			event.Signers = append(event.Signers, governance.Signer{Key: roster[depotIndex].ValidatorKey, Role: "validator", Name: roster[depotIndex].Name})
 		}

@@ -59,6 +59,7 @@ func (h *LedgerHandlers) RegisterRoutes(mux transport.Mux) {
 		"GET /v1/tasks/{task}/rounds/{round}":          h.serveRound,
 		"GET /v1/receipts/{round}/{unit}":              h.serveReceipt,
 		"POST " + httpapi.PathProposals:                h.acceptProposal,
+		"POST " + httpapi.PathEvaluations:              h.acceptEvaluation,
 	} {
 		mux.Handle(pattern, flow.ClassControl, handler)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"sync"
@@ -40,6 +41,26 @@ func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *htt
 		return err
 	}
 	if err := h.submitter.Submit(protocol.Entry{Proposal: proposal}); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+func (h *LedgerHandlers) acceptEvaluation(writer http.ResponseWriter, request *http.Request) error {
+	data, err := transport.ReadLimited(request.Body, protocol.MaxEvaluationSize)
+	if err != nil {
+		return err
+	}
+	signed, err := protocol.Decode[protocol.SignedEvaluation](data)
+	if err != nil {
+		return err
+	}
+	snapshot := h.mirror.GetLatestSnapshot()
+	if err := cmp.Or(snapshot.CheckEvaluation(&signed.Evaluation), signed.VerifySignature(snapshot.NetworkID)); err != nil {
+		return err
+	}
+	if err := h.submitter.Submit(protocol.Entry{Evaluation: signed}); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusAccepted)

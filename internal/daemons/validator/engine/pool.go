@@ -23,6 +23,8 @@ func computeEntryKey(entry *protocol.Entry) entryKey {
 		return entryKey{round: envelope.Round, unit: envelope.Unit}
 	case entry.Model != nil:
 		return entryKey{round: entry.Model.Statement.Round, task: entry.Model.Statement.Task}
+	case entry.Evaluation != nil:
+		return entryKey{proposal: protocol.HashValue(&entry.Evaluation.Evaluation)}
 	default:
 		return entryKey{proposal: protocol.HashValue(&entry.Proposal.Proposal)}
 	}

@@ -91,8 +91,8 @@ func (s *Simulation) GetReleased() *Version {
 	return s.Releases.Released
 }
 
-// getLoss evaluates version once for each stop and input.
-func (s *Simulation) getLoss(ctx context.Context, version *Version, stop *Stop, isLocal bool) (float64, error) {
+// GetLoss evaluates version once for each stop and input.
+func (s *Simulation) GetLoss(ctx context.Context, version *Version, stop *Stop, isLocal bool) (float64, error) {
 	// A trainer command has the same input in both cases.
 	key := lossKey{stop, isLocal && !s.Pool.hasCommand()}
 	if loss, isKnown := version.losses.Load(key); isKnown {
@@ -110,8 +110,8 @@ func (s *Simulation) ScoreCandidate(ctx context.Context, stopIndex int) (protoco
 	if !s.Releases.State.IsScoring() || !s.canEvaluate() {
 		return protocol.ScoreAbsent, nil
 	}
-	candidateLoss, candidateErr := s.getLoss(ctx, s.Releases.Candidate, s.Stops[stopIndex], false)
-	releasedLoss, releasedErr := s.getLoss(ctx, s.Releases.Released, s.Stops[stopIndex], false)
+	candidateLoss, candidateErr := s.GetLoss(ctx, s.Releases.Candidate, s.Stops[stopIndex], false)
+	releasedLoss, releasedErr := s.GetLoss(ctx, s.Releases.Released, s.Stops[stopIndex], false)
 	if math.IsNaN(candidateLoss) || math.IsNaN(releasedLoss) {
 		return protocol.ScoreAbstained, cmp.Or(candidateErr, releasedErr)
 	}
@@ -126,6 +126,7 @@ func (s *Simulation) applyReleaseRule(manifest *protocol.Manifest, isAggregated 
 		IsAggregated: isAggregated,
 		ActiveCount:  len(s.ActiveUnits),
 		SampledCount: min(parameters.SampleSize, uint32(len(s.ActiveUnits))),
+		IsUnapproved: s.IsUnapproved,
 		IsPretrained: parameters.IsPretrained,
 		InitialModel: releases.history[0].version.Files.Hashes.Model,
 	}
@@ -152,8 +153,8 @@ func (s *Simulation) FindInstalled(ctx context.Context, stopIndex int) (*Version
 	}
 	installed, lossRatio := s.Releases.history[0].version, 0.0
 	for _, offered := range s.Releases.history[1:] {
-		installedLoss, installedErr := s.getLoss(ctx, installed, offered.stops[stopIndex], true)
-		offeredLoss, offeredErr := s.getLoss(ctx, offered.version, offered.stops[stopIndex], true)
+		installedLoss, installedErr := s.GetLoss(ctx, installed, offered.stops[stopIndex], true)
+		offeredLoss, offeredErr := s.GetLoss(ctx, offered.version, offered.stops[stopIndex], true)
 		if err := cmp.Or(installedErr, offeredErr); err != nil {
 			return nil, err
 		}

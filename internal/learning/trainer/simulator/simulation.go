@@ -46,7 +46,9 @@ type Simulation struct {
 	// Training is the newest model.
 	Training *Version
 	Releases Releases
-	replays  *round.ReplayIndex
+	// IsUnapproved is that of release.Round, for a study that runs evaluators.
+	IsUnapproved bool
+	replays      *round.ReplayIndex
 	// hasNoEncoding is set by removeEncoding.
 	hasNoEncoding bool
 }

@@ -41,7 +41,10 @@ export function createEventTable(events, emptyText) {
   return [createTable([
     { title: "Round", getCell: ({ round }) => (round > 0 ? createRoundLink(round) : undefined) },
     { title: "Kind", getCell: ({ kind }) => createBadge(EVENT_STYLES[kind].tone, EVENT_STYLES[kind].label) },
-    { title: "Decision", getCell: ({ description, score }) => [createName(capitalize(description)), score && html.small({}, describeScore(score))] },
+    { title: "Decision", getCell: ({ description, score, evaluators }) => [
+      createName(capitalize(description)), score && html.small({}, describeScore(score)),
+      evaluators && html.small({}, "Evaluators: ", createName(evaluators), "."),
+    ] },
     { title: "Signed by", getCell: ({ signers }) => createSignerList(signers) },
     { title: "Block", getCell: ({ height, time_ms: time }) => [createBlockLink(height), html.small({}, formatTime(time))] },
   ], events, emptyText, ({ height }) => height), events.some(({ signers }) => signers[0].role === "validator") && createNote(VALIDATOR_NOTE)];

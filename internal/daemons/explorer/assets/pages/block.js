@@ -14,9 +14,14 @@ function describeProposal(proposal, { action, description }) {
   return html.details({}, html.summary({}, html.code({}, action), ": ", createName(description)), html.pre({ tabindex: 0 }, JSON.stringify(proposal, undefined, 2)));
 }
 
-function describeEntry({ update, model, proposal, record }) {
+function describeEntry({ update, model, evaluation, proposal, record }) {
   if (update) return { kind: "Update", subject: createUnitLink({ key: update.unit, name: update.name }), hash: update.blob };
   if (model) return { kind: "Model", subject: createRoundLink(model.round, `Round ${formatCount(model.round)}`), hash: model.model.model };
+  if (evaluation) {
+    const { task, candidate, approved, key } = evaluation;
+    const subject = `Key ${key.slice(0, 8)} ${approved ? "approves" : "rejects"} round ${formatCount(candidate.round)} of task ${task}`;
+    return { kind: "Evaluation", subject, hash: candidate.model.model };
+  }
   return { kind: "Proposal", subject: describeProposal(proposal, record), hash: record.hash, signers: record.signers };
 }
 

@@ -1,0 +1,45 @@
+package devnet
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// RoleEvaluator selects the evaluator key in DeriveKey.
+const RoleEvaluator Role = "evaluator"
+
+func (s *Settings) listEvaluators() (evaluators []protocol.Evaluator) {
+	for depotIndex := 0; s.HasEvaluators && depotIndex < s.DepotCount; depotIndex++ {
+		key := (&Plan{KeySeed: s.KeySeed}).DeriveKey(RoleEvaluator, depotIndex).GetPublicKey()
+		evaluators = append(evaluators, protocol.Evaluator{Depot: FormatDepotName(depotIndex), Key: key})
+	}
+	return evaluators
+}
+
+// startEvaluators keeps existing files. A new evaluator validates on the held-out hours of the unit processes.
+func (l *launcher) startEvaluators() error {
+	for depotIndex, evaluator := range l.Settings.listEvaluators() {
+		name, settings := evaluator.Depot+"/evaluator", config.NewEvaluator()
+		settings.GenesisFile, settings.MonitoringAddress = filepath.Join("..", GenesisFileName), ""
+		settings.DataFiles = []string{filepath.Join("..", "unit-*", sensorFileName)}
+		if l.Settings.TrainerCommand != "" {
+			settings.TrainerCommand = []string{"/bin/sh", "-c", l.Settings.TrainerCommand}
+			settings.TrainerDirectory = l.Settings.TrainerDirectory
+		}
+		path := filepath.Join(l.Directory, name)
+		err := writeMissingKey(path+".key", (&Plan{KeySeed: l.Settings.KeySeed}).DeriveKey(RoleEvaluator, depotIndex))
+		if isMissing(path + ".toml") {
+			err = errors.Join(err, config.Write(path+".toml", settings))
+		}
+		if err == nil {
+			_, err = l.cluster.Start(ProcessSpec{Name: name, Arguments: []string{l.Executable, "evaluator", "--config", path + ".toml"}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
