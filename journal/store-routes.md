@@ -23,6 +23,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `PUT /v1/uploads/{round}/{unit}/{blob}` | Signature, sample | One request and four blobs per unit; credit for one round trip | Segments, within 96 MiB |
 | `POST /v1/proposals`, `PUT /v1/models/{hash}` | Shape, then signatures | One decoder per route, in turn for each address; a staging slot only for the complete, right file; a frozen base is read only up to its first wrong piece | The request is tracked |
 | `POST /v1/unit-reports` | 336 bytes; enrollment, before the signature | One report per unit and round | Small |
+| `POST /v1/evaluations` | 4 KiB | One signature; at most two pending verdicts per evaluator and candidate | Small |
 | `GET /v1/explorer/overview`, `GET /v1/explorer/health`, `GET /v1/explorer/depots` | - | One status request per store and second | Small, or tracked |
 | `GET /v1/explorer/faults`, `GET /v1/explorer/events`, `GET /v1/explorer/proposal-heights`, `GET /v1/explorer/series`, `GET /v1/explorer/search`, `GET /v1/explorer/rounds`, `GET /v1/explorer/rounds/{round}`, `GET /v1/explorer/rounds/{round}/events`, `GET /v1/explorer/blocks/{height}`, `GET /v1/explorer/units/{unit}`, `GET /v1/explorer/units/{unit}/rounds`, `GET /v1/explorer/rounds.csv`, `GET /v1/explorer/faults.csv` | - | One core for all, in turn for each address, with a wait of at most 5 s | Tracked |
 | `GET /v1/peer/probe` | Store key | One `statfs` | None |
