@@ -59,6 +59,19 @@ func (p *Pool) IsLive(peer Peer) (isLive bool) {
 	return isLive
 }
 
+// BindToLiveness returns a child of ctx that also ends while peer is down.
+func (p *Pool) BindToLiveness(ctx context.Context, peer Peer) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if !p.IsLive(peer) {
+		cancel()
+	}
+	go func() {
+		defer cancel()
+		_ = p.livenessChanges.WaitUntil(ctx, func() bool { return !p.IsLive(peer) }) // Fails only with ctx.
+	}()
+	return ctx, cancel
+}
+
 // IsDiskFull reports whether another store has stated that it refuses blobs for lack of space.
 func (p *Pool) IsDiskFull(peer Peer) (isDiskFull bool) {
 	p.accessState(peer, func(state *peerState) { isDiskFull = state.isDiskFull })
@@ -205,6 +218,7 @@ func (p *Pool) recordProbe(peer Peer, err error) {
 		p.activity.setExpiry(&p.activity.signatureExpiries[peer.DepotIndex], 0)
 		p.options.Logger.Info("store is reachable", "depot", peer.DepotIndex, "store", peer.Name)
 	} else if hasChanged {
+		p.livenessChanges.Broadcast()
 		p.options.Logger.Warn("store is unreachable", "depot", peer.DepotIndex, "store", peer.Name, "error", err)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -77,6 +78,8 @@ type Pool struct {
 	isLiveGauge *prometheus.GaugeVec
 	balancer    hedge.Balancer[Peer]
 	activity    activity
+	// livenessChanges announces each store that goes down.
+	livenessChanges notify.Signal
 
 	mutex  sync.Mutex
 	states map[Peer]*peerState

@@ -25,8 +25,12 @@ import (
 type aggregation struct {
 	// maxAttestationCount limits a stream: one attestation for each holder set, the total and the model.
 	maxAttestationCount int
+	// A holder set with minSummedCount updates is not small. This depot is in heldSetCount of those.
+	minSummedCount, heldSetCount int
 
 	*Publisher
+	// ctx ends with the aggregation.
+	ctx         context.Context
 	snapshot    *chain.Snapshot
 	manifest    *protocol.Manifest
 	schema      *protocol.Schema
@@ -36,6 +40,8 @@ type aggregation struct {
 	offers      *offers
 	// sets has an immutable key set: the holder sets of the included updates, and that of the total.
 	sets map[protocol.DepotSet]*holderSet
+	// sharedResults belongs to computeOnce.
+	sharedResults sync.Map
 	// temporarySums bounds the memory of the sums that are being assembled.
 	temporarySums *semaphore.Weighted
 	// computationEnded is closed when the model is on disk, or will not be computed.
@@ -55,7 +61,9 @@ type holderSet struct {
 	updates []protocol.CommittedUpdate
 	// isSmall is true if the result consists of the blobs, which are smaller than their sum.
 	isSmall bool
-	result  atomic.Pointer[completeSum]
+	// prefix, unless nil, is a sum of most updates. The blobs of the others are smaller than a sum.
+	prefix *runningsums.Sum
+	result atomic.Pointer[completeSum]
 	// ctx ends once result is set, or with the aggregation.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -64,8 +72,9 @@ type holderSet struct {
 // newAggregation returns the aggregation of manifest, which lasts until ctx ends.
 func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapshot *chain.Snapshot, manifest *protocol.Manifest) *aggregation {
 	a := &aggregation{
-		Publisher: p, self: work.self, snapshot: snapshot, manifest: manifest, schema: &snapshot.Config.Schema, accumulator: work.accumulator,
-		writer: &work.writer, offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
+		Publisher: p, ctx: ctx, self: work.self, snapshot: snapshot, manifest: manifest, schema: &snapshot.Config.Schema,
+		accumulator: work.accumulator, writer: &work.writer,
+		offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
 		temporarySums: semaphore.NewWeighted(maxTemporarySums), computationEnded: make(chan struct{}),
 	}
 	included, blobSizes := manifest.ListIncludedUpdates(), map[protocol.DepotSet]int64{}
@@ -75,17 +84,20 @@ func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapsho
 		updatesByHolders[update.Holders] = append(updatesByHolders[update.Holders], update)
 		blobSizes[update.Holders] += blobSize
 	}
-	minSummedCount := runningsums.CountMinSummedUpdates(a.schema)
+	a.minSummedCount = runningsums.CountMinSummedUpdates(a.schema)
 	for holders, updates := range updatesByHolders {
 		set := &holderSet{holders: holders, updates: updates}
-		set.isSmall = holders != sumexchange.TotalHolders && len(updates) < minSummedCount
+		set.isSmall = holders != sumexchange.TotalHolders && len(updates) < a.minSummedCount
+		if holders.Contains(a.self.DepotIndex) && !set.isSmall {
+			a.heldSetCount++
+		}
 		set.ctx, set.cancel = context.WithCancel(ctx)
 		a.sets[holders] = set
 	}
 	a.maxAttestationCount = len(blobSizes) + 2
 	a.exchange = sumexchange.New(sumexchange.Config{
 		Committee:  snapshot.GetCommittee(),
-		DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes, MinExchangedSize: int64(minSummedCount) * blobSize,
+		DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes, MinExchangedSize: int64(a.minSummedCount) * blobSize,
 	})
 	return a
 }
@@ -106,12 +118,17 @@ func (a *aggregation) run(ctx, roundContext context.Context) {
 		defer close(a.computationEnded)
 		_ = a.retryUntilSuccess(roundContext, "compute model", func() error { return a.publishModel(ctx, roundContext) }) // Fails only with its context.
 	})
-	// Other depots may need these sums, also if this store reuses or downloads the total.
-	ownSets := a.assignHolderSets()[a.self]
-	a.requestSums(ownSets)
-	foreignCount := len(slices.DeleteFunc(ownSets, func(holders protocol.DepotSet) bool {
-		return holders.Contains(a.self.DepotIndex) || a.sets[holders].isSmall
-	}))
+	var foreignCount int
+	for _, holders := range a.assignHolderSets()[a.self] {
+		switch {
+		case a.sets[holders].isSmall:
+		case holders.Contains(a.self.DepotIndex):
+			// Other depots may need this sum, also if this store reuses or downloads the total.
+			a.requestSums([]protocol.DepotSet{holders})
+		default:
+			foreignCount++
+		}
+	}
 	timer := time.NewTimer(sumexchange.Never)
 	for startTime := time.Now(); ctx.Err() == nil; {
 		changed, liveDepots := a.inputs.Watch(), a.config.Peers.GetLiveDepots()
@@ -141,6 +158,8 @@ func (a *aggregation) run(ctx, roundContext context.Context) {
 func (a *aggregation) executeStep(ready *sumexchange.Ready, foreignCount int) {
 	for _, holders := range ready.Assemblies {
 		switch set := a.sets[holders]; {
+		case set.prefix != nil:
+			a.startResolving(set, "extend sum", a.extendSum)
 		case holders == sumexchange.TotalHolders:
 			a.startResolving(set, "compute total", a.computeTotal)
 		case set.isSmall:
@@ -200,13 +219,14 @@ func (a *aggregation) downloadSum(ctx context.Context, download *sumexchange.Dow
 	if limit := aggregate.GetMaxEncodedSumSize(a.schema); int64(statement.Size) > int64(limit) {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "attested sum has %d bytes, limit is %d", statement.Size, limit)
 	}
+	request := SumRequest{"sums", []protocol.DepotSet{statement.Holders}, aggregate.WholeSum}
 	file := &peers.File{
-		Path: formatSumPath(statement.Manifest, "sums", statement.Holders), Hash: statement.Hash, Size: int(statement.Size),
+		Path: request.formatPath(statement.Manifest), Hash: statement.Hash, Size: int(statement.Size),
 		PreferredDepots: download.Signers,
 		Stores:          slices.DeleteFunc(a.config.Peers.ListAllStores(), func(store peers.Peer) bool { return !slices.Contains(download.Stores, convertPeer(store)) }),
 	}
 	for depotIndex := range (cmp.Or(statement.Holders, a.config.Peers.GetCommittee().GetMembers()) &^ download.Signers).All() {
-		file.Stores = append(file.Stores, a.findResponsibleStore(depotIndex, statement.Holders))
+		file.Stores = append(file.Stores, a.rankStores(depotIndex, statement.Holders)[0])
 	}
 	if statement.Holders != sumexchange.TotalHolders {
 		file.OtherCount = max(0, foreignCount-1)
@@ -216,7 +236,7 @@ func (a *aggregation) downloadSum(ctx context.Context, download *sumexchange.Dow
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("downloaded").Inc()
-	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
+	return newCompleteSum(data, nil)
 }
 
 var errAggregationFinished = protocol.Errorf(protocol.CodeRoundClosed, "aggregation of the manifest has finished")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
@@ -35,8 +36,7 @@ func (a *aggregation) newSum(ctx context.Context) *aggregate.Sum {
 	return sum
 }
 
-func encodeCompleteSum(sum *aggregate.Sum) (*completeSum, error) {
-	data, err := sum.Encode()
+func newCompleteSum(data []byte, err error) (*completeSum, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -78,29 +78,34 @@ func (a *aggregation) assembleSumWhenAvailable(ctx context.Context, set *holderS
 
 // assembleSum combines the running sums of this depot's stores, and corrects the result with
 // blobs until it holds each update of set exactly once.
-func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*completeSum, error) {
-	var local runningsums.Sum
-	isHolder := set.holders.Contains(a.self.DepotIndex)
-	if isHolder {
-		var err error
-		if local, err = a.waitForRunningSum(ctx, set.holders); err != nil {
-			return nil, err
-		}
+func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (_ *completeSum, err error) {
+	// The sets are divided among the stores. If those outnumber them, several stores add ranges of one set.
+	stores := a.rankStores(a.self.DepotIndex, set.holders)
+	stores = slices.DeleteFunc(stores, func(store peers.Peer) bool { return !a.config.Peers.IsLive(store) })
+	rangeCount := max(1, len(stores)/max(1, a.heldSetCount))
+	// Fewer blobs are smaller than the running sums that one of those stores would fetch.
+	prefersBlobs := len(set.updates)*rangeCount < a.minSummedCount*(len(stores)-1)
+	var running runningsums.Sum
+	switch isHolder := set.holders.Contains(a.self.DepotIndex); {
+	case !isHolder:
+		prefersBlobs = false
+	case rangeCount > 1 && !prefersBlobs:
+		running, err = a.fetchDepotSum(ctx, set, stores[:rangeCount])
+	case !prefersBlobs:
+		running, err = a.addRunningSums(ctx, set, aggregate.WholeSum)
+	}
+	if err != nil {
+		return nil, err
 	}
 	counts := runningsums.NewUpdateCounts(set.updates)
-	if !counts.AddMembers(local.Members) {
+	if !counts.AddMembers(running.Members) {
 		return nil, runningsums.ErrAhead
 	}
-	if len(counts.ListMissing()) == 0 {
+	switch missingCount := len(counts.ListMissing()); {
+	case missingCount == 0 && len(running.Members) == len(set.updates):
 		a.metrics.sums.WithLabelValues("running").Inc()
-		return &completeSum{EncodedSum: newEncodedSum(local.Encoded)}, nil
-	}
-
-	var parts []runningsums.Sum
-	if isHolder {
-		parts = slices.DeleteFunc(a.fetchRunningSums(ctx, set.holders), func(part runningsums.Sum) bool { return !counts.AddMembers(part.Members) })
-	}
-	if a.isSpeculative() && len(counts.ListMissing()) > maxSpeculativeBlobs {
+		return newCompleteSum(running.Encoded, nil)
+	case a.isSpeculative() && missingCount > maxSpeculativeBlobs && !prefersBlobs:
 		return nil, errTooManyMissingBlobs
 	}
 	if err := a.temporarySums.Acquire(ctx, 1); err != nil {
@@ -108,22 +113,26 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 	}
 	defer a.temporarySums.Release(1)
 	combined := a.newSum(ctx)
-	var errs []error
-	if len(local.Members) > 0 {
-		errs = append(errs, combined.MergeEncoded(local.Encoded))
+	if len(running.Members) > 0 {
+		err = combined.MergeEncoded(running.Encoded)
 	}
-	for _, part := range parts {
-		errs = append(errs, combined.MergeEncoded(part.Encoded))
-	}
-	if err := errors.Join(append(errs, a.correctSum(ctx, combined, counts))...); err != nil {
+	if err := errors.Join(err, a.correctSum(ctx, combined, counts)); err != nil {
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("assembled").Inc()
-	return encodeCompleteSum(combined)
+	return newCompleteSum(combined.Encode())
 }
 
-func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.DepotSet) (runningsums.Sum, error) {
-	return a.accumulator.WaitForSum(ctx, holders, len(a.manifest.Updates))
+// extendSum adds the blobs of the latest updates to the sum that an earlier aggregation has resolved.
+func (a *aggregation) extendSum(ctx context.Context, set *holderSet) (*completeSum, error) {
+	counts := runningsums.NewUpdateCounts(set.updates)
+	counts.AddMembers(set.prefix.Members) // A round only appends updates, and exclusions are final.
+	sum := a.newSum(ctx)
+	if err := errors.Join(sum.MergeEncoded(set.prefix.Encoded), a.correctSum(ctx, sum, counts)); err != nil {
+		return nil, err
+	}
+	a.metrics.sums.WithLabelValues("extended").Inc()
+	return newCompleteSum(sum.Encode())
 }
 
 // correctSum adds the missing updates, and subtracts those that a failover left on several

@@ -7,9 +7,6 @@ import (
 // Timeouts. Each only decides when a second source or method starts beside the first, so
 // a timeout that is too short costs bandwidth and never the result.
 const (
-	// siblingTimeout is the wait for another store of this depot that seems live, before its
-	// work is repeated. Meanwhile the sums of other depots can replace that work.
-	siblingTimeout = 3 * time.Second
 	// aggregationWaitTimeout limits the wait of a peer's request for this store's cutoff.
 	aggregationWaitTimeout = time.Second
 	// offerRetention is the time after a round for which a store still serves its sums, so that

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -80,14 +81,24 @@ func (p *Publisher) computeSpeculationDelay(snapshot *chain.Snapshot, idleDelay 
 
 // reuseResults takes over what previous, an earlier aggregation of the round or nil, has resolved
 // for the same updates. A round only appends updates, and exclusions are final at commit, so
-// equal counts imply equal updates. Call it before run.
+// equal counts imply equal updates. A sum that lacks only a few becomes a prefix. Call it before run.
 func (a *aggregation) reuseResults(previous *aggregation) {
 	if previous == nil {
 		return
 	}
 	for holders, previousSet := range previous.sets {
-		if set, sum := a.sets[holders], previousSet.result.Load(); sum != nil && len(set.updates) == len(previousSet.updates) {
+		set, sum, prefix := a.sets[holders], previousSet.result.Load(), previousSet.prefix
+		if sum != nil && len(set.updates) == len(previousSet.updates) {
 			a.resolveSum(set, sum)
+			continue
+		} else if sum != nil && !previousSet.isSmall {
+			prefix = &runningsums.Sum{Encoded: sum.Data}
+			for _, update := range previousSet.updates {
+				prefix.Members = append(prefix.Members, update.Unit)
+			}
+		}
+		if prefix != nil && len(set.updates)-len(prefix.Members) < a.minSummedCount {
+			set.prefix = prefix
 		}
 	}
 }

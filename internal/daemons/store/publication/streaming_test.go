@@ -36,6 +36,7 @@ func TestOnlyHolderSetsLargerThanTheirSumHaveOne(t *testing.T) {
 				cluster := teststores.NewCluster(t, newSlicedOptions(storeCount, 4096))
 				interceptRequests(cluster, func(request *http.Request) {
 					_, holders, isSum := strings.Cut(request.URL.Path, "sums/")
+					holders, _, _ = strings.Cut(holders, "-")
 					if isSum && holders != "00" && holders != fmt.Sprintf("%02x", byte(testchain.FirstQuorum)) {
 						t.Errorf("a store requested %s, the sum of a small holder set", request.URL.Path)
 					}

@@ -3,82 +3,104 @@ package publication
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func (a *aggregation) findResponsibleStore(depotIndex int, holders protocol.DepotSet) peers.Peer {
-	return a.config.Peers.RankStores(depotIndex, a.manifest.Round, protocol.PublicKey{byte(holders), byte(holders >> 8)})[0]
+// rankStores returns the stores of a depot, starting with the one that is responsible for the sum of holders.
+func (a *aggregation) rankStores(depotIndex int, holders protocol.DepotSet) []peers.Peer {
+	return a.config.Peers.RankStores(depotIndex, a.manifest.Round, protocol.PublicKey{byte(holders), byte(holders >> 8)})
 }
 
 // assignHolderSets divides the holder sets among the live stores of this depot.
 func (a *aggregation) assignHolderSets() map[peers.Peer][]protocol.DepotSet {
 	setsByStore := map[peers.Peer][]protocol.DepotSet{}
 	for _, holders := range slices.Sorted(maps.Keys(a.sets))[1:] { // The first is that of the total.
-		store := a.findResponsibleStore(a.self.DepotIndex, holders)
+		store := a.rankStores(a.self.DepotIndex, holders)[0]
 		setsByStore[store] = append(setsByStore[store], holders)
 	}
 	return setsByStore
 }
 
-// computeTotal adds the subtotals of this depot's stores.
+// computeTotal joins the ranges of the total, of which each store of this depot computes one.
 func (a *aggregation) computeTotal(ctx context.Context, _ *holderSet) (*completeSum, error) {
-	var subtotals [][]*completeSum
-	var mutex sync.Mutex
-	group, groupContext := errgroup.WithContext(ctx)
-	for store, holderSets := range a.assignHolderSets() {
-		group.Go(func() error {
-			parts, err := a.fetchSubtotal(groupContext, store, holderSets)
-			mutex.Lock()
-			defer mutex.Unlock()
-			subtotals = append(subtotals, parts)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	data, err := a.addSums(ctx, slices.Concat(subtotals...))
+	stores := a.config.Peers.ListStores(a.self.DepotIndex)
+	ranges, err := askStores(ctx, stores, func(ctx context.Context, index int) ([]byte, error) {
+		sumRange := aggregate.SumRange{Index: index, Count: len(stores)}
+		request := SumRequest{resourceTotal, []protocol.DepotSet{sumexchange.TotalHolders}, sumRange}
+		return a.fetchOrComputeSum(ctx, stores[index], request)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
+	return newCompleteSum(aggregate.JoinSumRanges(ranges))
 }
 
-// fetchSubtotal returns the parts of the sum of holderSets, for which store is responsible. This store
-// repeats the work of a sibling that fails or is late.
-func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holderSets []protocol.DepotSet) (
-	result []*completeSum, err error,
-) {
-	if a.config.Peers.IsSelf(store) {
-		return a.waitForSums(ctx, holderSets)
+// computeTotalRange adds a range of the subtotals of this depot's stores.
+func (a *aggregation) computeTotalRange(ctx context.Context, sumRange aggregate.SumRange) ([]byte, error) {
+	if total := a.sets[sumexchange.TotalHolders].result.Load(); total != nil {
+		return sumRange.Extract(a.schema, total.Data)
 	}
-	err = hedge.Run(ctx, hedge.Plan[int]{
-		Race:    flow.NewRace(a.config.Peers.GetCommittee(), flow.RaceConfig{HedgeDelay: siblingTimeout, TargetDuration: siblingTimeout}),
-		Sources: []int{0, 1}, GetGroup: func(methodIndex int) int { return methodIndex },
-		Try: func(ctx context.Context, methodIndex int, attempt *hedge.Attempt) (err error) {
-			parts := []*completeSum{{}}
-			if methodIndex == 0 {
-				parts[0].Data, err = a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "subtotals",
-					holderSets...))
-			} else {
-				parts, err = a.waitForSums(ctx, holderSets)
-			}
-			return hedge.StoreResult(attempt, &result, parts, err)
-		},
-		OnFailure: func(int, int, error) (time.Duration, bool) { return hedge.NoRetry, false },
+	return a.computeOnce(ctx, sumRange, func(ctx context.Context) ([]byte, error) {
+		setsByStore := a.assignHolderSets()
+		stores := slices.Collect(maps.Keys(setsByStore))
+		subtotals, err := askStores(ctx, stores, func(ctx context.Context, index int) ([]byte, error) {
+			return a.fetchOrComputeSum(ctx, stores[index], SumRequest{resourceSubtotal, setsByStore[stores[index]], sumRange})
+		})
+		if err != nil {
+			return nil, err
+		}
+		return sumRange.Add(a.schema, tiles.NewScheduler(ctx), subtotals)
 	})
-	return result, err
+}
+
+// computeSubtotal resolves the sums that this store lacks.
+func (a *aggregation) computeSubtotal(ctx context.Context, request SumRequest) ([]byte, error) {
+	subtotal, err := a.computeOnce(ctx, fmt.Sprint(request.HolderSets), func(ctx context.Context) ([]byte, error) {
+		parts, err := a.waitForSums(ctx, request.HolderSets)
+		if err != nil {
+			return nil, err
+		}
+		return a.addSums(ctx, parts)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return request.Range.Extract(a.schema, subtotal)
+}
+
+// sharedResult is a value of aggregation.sharedResults. lock guards data.
+type sharedResult struct {
+	lock *semaphore.Weighted
+	data []byte
+}
+
+// computeOnce returns the first successful result of compute for key, which every sibling requests. Only the end
+// of the aggregation interrupts compute.
+func (a *aggregation) computeOnce(ctx context.Context, key any, compute func(context.Context) ([]byte, error)) (
+	_ []byte, err error,
+) {
+	value, _ := a.sharedResults.LoadOrStore(key, &sharedResult{lock: semaphore.NewWeighted(1)})
+	result := value.(*sharedResult)
+	if err := result.lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer result.lock.Release(1)
+	if result.data == nil {
+		if result.data, err = compute(a.ctx); err != nil {
+			result.data = nil
+		}
+	}
+	return result.data, err
 }
 
 func (a *aggregation) requestSums(holderSets []protocol.DepotSet) {

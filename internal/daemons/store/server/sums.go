@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -23,11 +22,7 @@ type SumHandlers struct {
 func (h *SumHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+publication.PatternAttestations, flow.ClassControl, h.serveAttestations)
 	mux.Handle("GET "+publication.PatternSum, flow.ClassPublication, h.transfers.limitHandler(h.serveSum))
-	mux.Handle("GET "+publication.PatternRunningSum, flow.ClassPublication, requireSibling(h.Peers, h.newSumHandler(
-		func(ctx context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
-			return h.Publisher.GetRunningSum(ctx, manifest, holderSets[0])
-		})))
-	mux.Handle("GET "+publication.PatternSubtotal, flow.ClassPublication, requireSibling(h.Peers, h.newSumHandler(h.Publisher.GetSubtotal)))
+	mux.Handle("GET "+publication.PatternSiblingSum, flow.ClassPublication, requireSibling(h.Peers, h.serveSiblingSum))
 }
 
 func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *http.Request) error {
@@ -46,11 +41,11 @@ func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *htt
 }
 
 func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request) error {
-	manifest, holderSets, err := h.parseSumPath(request)
+	manifest, name, err := h.parseSumPath(request)
 	if err != nil {
 		return err
 	}
-	sum, err := h.Publisher.GetEncodedSum(manifest, holderSets[0])
+	sum, err := h.Publisher.GetEncodedSum(manifest, name.HolderSets[0])
 	if err != nil {
 		return err
 	}
@@ -59,25 +54,23 @@ func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request
 }
 
 // parseSumPath returns at least one holder set.
-func (h *SumHandlers) parseSumPath(request *http.Request) (manifest protocol.Hash, holderSets []protocol.DepotSet, err error) {
-	if manifest, err = transport.ParsePathHash(request, "manifest"); err == nil {
-		holderSets, err = publication.ParseHolderSets(h.Peers.GetCommittee(), request.PathValue("holders"))
+func (h *SumHandlers) parseSumPath(request *http.Request) (hash protocol.Hash, name publication.SumRequest, err error) {
+	if hash, err = transport.ParsePathHash(request, "manifest"); err == nil {
+		name, err = publication.ParseSumRequest(h.Peers.GetCommittee(), request.PathValue("resource"), request.PathValue("name"))
 	}
-	return manifest, holderSets, err
+	return hash, name, err
 }
 
-func (h *SumHandlers) newSumHandler(getBody func(context.Context, protocol.Hash, []protocol.DepotSet) ([]byte, error)) transport.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		manifest, holderSets, err := h.parseSumPath(request)
-		if err != nil {
-			return err
-		}
-		body, err := getBody(request.Context(), manifest, holderSets)
-		if err == nil {
-			transport.WriteBody(writer, contentTypeBinary, transport.CacheNever, body)
-		}
+func (h *SumHandlers) serveSiblingSum(writer http.ResponseWriter, request *http.Request) error {
+	manifest, name, err := h.parseSumPath(request)
+	if err != nil {
 		return err
 	}
+	body, err := h.Publisher.GetSiblingSum(request.Context(), manifest, name)
+	if err == nil {
+		transport.WriteBody(writer, contentTypeBinary, transport.CacheNever, body)
+	}
+	return err
 }
 
 // requireSibling admits only the stores of this depot to handler.
