@@ -183,13 +183,23 @@ func (r *Roster) RankStores(depotIndex int, round uint64, unit PublicKey) []Stor
 	if len(stores) == 1 {
 		return stores
 	}
-	scores := make(map[string]Hash, len(stores))
-	for _, store := range stores {
-		scores[store.Name] = HashValue([]any{depotIndex, round, unit, store.Name})
+	// A score is the hash of [depotIndex, round, unit, name]. All share the encoding up to the name.
+	type scoredStore struct {
+		score Hash
+		store Store
 	}
-	return slices.SortedFunc(slices.Values(stores), func(a, b Store) int {
-		return scores[a.Name].Compare(scores[b.Name])
-	})
+	input := Encode([]any{depotIndex, round, unit, ""})
+	prefixSize, scored := len(input)-1, make([]scoredStore, len(stores))
+	for index, store := range stores {
+		input = append(input[:prefixSize], Encode(store.Name)...)
+		scored[index] = scoredStore{HashBytes(input), store}
+	}
+	slices.SortFunc(scored, func(a, b scoredStore) int { return a.score.Compare(b.score) })
+	ranked := make([]Store, len(stores))
+	for index := range scored {
+		ranked[index] = scored[index].store
+	}
+	return ranked
 }
 
 var addressPattern = regexp.MustCompile(`^(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})$`)

@@ -23,7 +23,7 @@ func (p *Pool) ListFormerStores() []Peer {
 // recordUnreachableStore handles a request that got no response. A former store has no probes.
 func (p *Pool) recordUnreachableStore(peer Peer) {
 	if peer.Name != "" {
-		p.triggerProbe(peer)
+		p.triggerProbe(peer, 0)
 		return
 	}
 	p.accessState(peer, func(state *peerState) { state.downTime = time.Now() })

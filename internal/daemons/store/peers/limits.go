@@ -20,7 +20,8 @@ const (
 // Limits on liveness probes.
 const (
 	// liveProbeInterval separates the probes of a live store, and downProbeInterval those
-	// of a store that is down. A failed request triggers a probe at once.
+	// of a store that is down. An idle store of another depot with k stores waits for 1 to k intervals.
+	// A failed request triggers a probe at once.
 	liveProbeInterval = time.Second
 	downProbeInterval = 200 * time.Millisecond
 	// probeTimeout allows for two retransmissions on a saturated link.

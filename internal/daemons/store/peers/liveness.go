@@ -3,6 +3,7 @@ package peers
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -23,15 +24,14 @@ const HeaderDiskFull = "Fedledger-Disk-Full"
 type peerState struct {
 	// downTime is zero while the store is live.
 	downTime time.Time
-	// wasProbed is false while the store is only assumed to be live.
-	wasProbed bool
 	// isDiskFull is what the last response to a probe stated.
 	isDiskFull bool
 	// probeTrigger wakes the probe loop. It is nil until Run has started one.
 	probeTrigger chan struct{}
-	// triggerTime is when GetQueueingDelay last asked for a probe.
-	triggerTime time.Time
-	delay       delayEstimator
+	// triggerTime is when GetQueueingDelay last asked for a probe, and probeTime the end of the last one. That is zero
+	// while the store is only assumed to be live.
+	triggerTime, probeTime time.Time
+	delay                  delayEstimator
 }
 
 func (s *peerState) triggerProbe() {
@@ -81,7 +81,7 @@ func (p *Pool) IsDiskFull(peer Peer) (isDiskFull bool) {
 // ConfirmLiveness is IsLive, except that it probes a store that has not been probed yet.
 func (p *Pool) ConfirmLiveness(ctx context.Context, peer Peer) bool {
 	var isLive, wasProbed bool
-	p.accessState(peer, func(state *peerState) { isLive, wasProbed = state.downTime.IsZero(), state.wasProbed })
+	p.accessState(peer, func(state *peerState) { isLive, wasProbed = state.downTime.IsZero(), !state.probeTime.IsZero() })
 	if wasProbed {
 		return isLive
 	}
@@ -98,9 +98,10 @@ func (p *Pool) GetDowntime(peer Peer) (downtime time.Duration) {
 	return downtime
 }
 
-func (p *Pool) triggerProbe(peer Peer) {
+// triggerProbe probes peer if it is live, and its last probe is at least minAge old.
+func (p *Pool) triggerProbe(peer Peer, minAge time.Duration) {
 	p.accessState(peer, func(state *peerState) {
-		if state.downTime.IsZero() {
+		if state.downTime.IsZero() && time.Since(state.probeTime) >= minAge {
 			state.triggerProbe()
 		}
 	})
@@ -162,6 +163,10 @@ func (p *Pool) runProbeLoop(ctx context.Context, peer Peer, trigger <-chan struc
 		if err != nil {
 			interval = downProbeInterval
 		}
+		// The stores of another depot share its probes, so their total grows with the depots and not with the stores.
+		if peer.Key != p.options.Key.GetPublicKey() {
+			interval *= time.Duration(1 + rand.IntN(max(1, len(p.ListStores(peer.DepotIndex)))))
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -201,7 +206,7 @@ func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 func (p *Pool) recordProbe(peer Peer, err error) {
 	isLive, hasChanged := err == nil, false
 	p.accessState(peer, func(state *peerState) {
-		state.wasProbed = true
+		state.probeTime = time.Now()
 		if hasChanged = isLive != state.downTime.IsZero(); !hasChanged {
 			return
 		}

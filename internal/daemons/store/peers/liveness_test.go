@@ -1,14 +1,18 @@
 package peers
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestSilentStoreIsDownAtTheProbeTimeout(t *testing.T) {
@@ -57,5 +61,65 @@ func TestStatesOfFormerStoresEndWithTheirRetryDelay(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		stop()
 		testutil.RequireEqual(t, "state after the delay", pool.states[former], nil)
+	})
+}
+
+// startLargestDepot gives depot 1 the most stores, which count their probes. One that equals silent does not answer.
+func (f *poolFixture) startLargestDepot(probeCount *atomic.Int32, silent *atomic.Pointer[Peer]) {
+	roster := *f.roster.Load()
+	roster[1].Endpoints.Stores = nil
+	for index := range protocol.MaxStoresPerDepot {
+		store := protocol.Store{Name: fmt.Sprint(index), Address: fmt.Sprintf("store-%d.invalid:1", index)}
+		roster[1].Endpoints.Stores = append(roster[1].Endpoints.Stores, store)
+	}
+	f.roster.Store(&roster)
+	for _, store := range f.pool.ListStores(1) {
+		f.startStore(store, func(_ http.ResponseWriter, request *http.Request) {
+			probeCount.Add(1)
+			if current := silent.Load(); current != nil && *current == store {
+				<-request.Context().Done()
+			}
+		})
+	}
+}
+
+func TestStoresOfADepotShareItsProbesUntilTheyGetReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var probeCount atomic.Int32
+		var silent atomic.Pointer[Peer]
+		f := newPoolFixture(t)
+		f.startLargestDepot(&probeCount, &silent)
+		testutil.RunUntilCleanup(t, f.pool.Run)
+		const intervalCount = 200
+		time.Sleep(intervalCount * liveProbeInterval)
+		if count := probeCount.Load(); count < intervalCount || count > 3*intervalCount {
+			t.Errorf("depot got %d probes in %d intervals, expected about 2 per interval", count, intervalCount)
+		}
+		for round := range uint64(8) {
+			silent.Store(new(f.pool.SelectHolder(1, round, protocol.PublicKey{})))
+			for startTime := time.Now(); f.pool.SelectHolder(1, round, protocol.PublicKey{}) == *silent.Load(); {
+				if time.Sleep(10 * time.Millisecond); time.Since(startTime) > liveProbeInterval+probeTimeout+time.Second/10 {
+					t.Fatalf("silent store is still the holder after %v", time.Since(startTime))
+				}
+			}
+		}
+	})
+}
+
+func TestNeighborOfADepotChangesOnlyWhileItIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var silent atomic.Pointer[Peer]
+		f := newPoolFixture(t)
+		f.startLargestDepot(new(atomic.Int32), &silent)
+		testutil.RunUntilCleanup(t, f.pool.Run)
+		neighbors := f.pool.ListNeighbors()
+		testutil.RequireEqual(t, "neighbor count", len(neighbors), 6)
+		silent.Store(&neighbors[0])
+		time.Sleep(protocol.MaxStoresPerDepot*liveProbeInterval + probeTimeout + time.Second)
+		if replacement := f.pool.ListNeighbors()[0]; replacement == neighbors[0] || replacement.DepotIndex != 1 {
+			t.Errorf("neighbor is %v, expected another store of depot 1", replacement)
+		}
+		silent.Store(nil)
+		testutil.WaitUntil(t, "the neighbor returns", func() bool { return slices.Equal(f.pool.ListNeighbors(), neighbors) })
 	})
 }

@@ -164,10 +164,28 @@ func (p *Pool) RankStores(depotIndex int, round uint64, unit protocol.PublicKey)
 	return append(liveStores, downStores...)
 }
 
-// SelectHolder returns the first of RankStores that is live and has disk space, or else the first.
+// SelectHolder returns the first of RankStores that is live and has disk space, or else the first. A store
+// that gets replicas is probed once per liveProbeInterval.
 func (p *Pool) SelectHolder(depotIndex int, round uint64, unit protocol.PublicKey) Peer {
 	stores := p.RankStores(depotIndex, round, unit)
-	return stores[max(slices.IndexFunc(stores, func(peer Peer) bool { return p.IsLive(peer) && !p.IsDiskFull(peer) }), 0)]
+	holder := stores[max(slices.IndexFunc(stores, func(peer Peer) bool { return p.IsLive(peer) && !p.IsDiskFull(peer) }), 0)]
+	p.triggerProbe(holder, liveProbeInterval)
+	return holder
+}
+
+// ListNeighbors returns the siblings of this store, and one store of each other depot. That is the same while it is
+// live, and differs among the siblings.
+func (p *Pool) ListNeighbors() (stores []Peer) {
+	self, _ := p.GetSelf()
+	key := protocol.PublicKey(protocol.HashValue([]any{self.Key, self.Name}))
+	for depotIndex := range p.GetCommittee().All() {
+		if depotIndex == self.DepotIndex {
+			stores = append(stores, slices.DeleteFunc(p.ListStores(depotIndex), p.IsSelf)...)
+		} else if ranked := p.RankStores(depotIndex, 0, key); len(ranked) > 0 {
+			stores = append(stores, ranked[0])
+		}
+	}
+	return stores
 }
 
 // ConvertStores returns stores, which belong to depot, as peers.

@@ -35,14 +35,32 @@ func (a *aggregation) publishAttestation(attestation *sumexchange.Attestation) {
 
 func getRosterHash(snapshot *chain.Snapshot) protocol.Hash { return snapshot.State.Roster }
 
+// receiveAllAttestations starts with the stores that normally suffice: the neighbors for the total and the model, and
+// those that are responsible for the holder sets of this one. It adds all others if the result is late.
 func (a *aggregation) receiveAllAttestations(ctx context.Context, _ *chain.Snapshot) {
 	var streams sync.WaitGroup
 	defer streams.Wait()
-	for _, store := range a.config.Peers.ListAllStores() {
-		// The next round may have opened with new keys, which this round does not know.
-		if !a.config.Peers.IsSelf(store) && store.Key == a.snapshot.StoreKeys[store.DepotIndex] {
-			streams.Go(func() { a.receiveAttestations(ctx, store) })
+	isSubscribed := map[peers.Peer]bool{}
+	subscribe := func(stores []peers.Peer) {
+		for _, store := range stores {
+			// The next round may have opened with new keys, which this round does not know.
+			if !isSubscribed[store] && !a.config.Peers.IsSelf(store) && store.Key == a.snapshot.StoreKeys[store.DepotIndex] {
+				isSubscribed[store] = true
+				streams.Go(func() { a.receiveAttestations(ctx, store) })
+			}
 		}
+	}
+	subscribe(a.config.Peers.ListNeighbors())
+	for _, holders := range a.assignHolderSets()[a.self] {
+		for depotIndex := range (holders & a.config.Peers.GetCommittee().GetMembers()).All() {
+			if !a.sets[holders].isSmall {
+				subscribe(a.rankStores(depotIndex, holders)[:1])
+			}
+		}
+	}
+	if notify.WaitForDuration(ctx, subscriptionDelay) == nil &&
+		(!a.isSpeculative() || a.sets[sumexchange.TotalHolders].result.Load() == nil) {
+		subscribe(a.config.Peers.ListAllStores())
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 // Timeouts. Each only decides when a second source or method starts beside the first, so
 // a timeout that is too short costs bandwidth and never the result.
 const (
+	// subscriptionDelay is the time after which an unfinished aggregation reads the attestations of all stores.
+	subscriptionDelay = time.Second
 	// aggregationWaitTimeout limits the wait of a peer's request for this store's cutoff.
 	aggregationWaitTimeout = time.Second
 	// offerRetention is the time after a round for which a store still serves its sums, so that

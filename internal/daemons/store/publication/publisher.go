@@ -156,7 +156,8 @@ func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *ch
 	work := &roundWork{task: snapshot.State.Task, key: getRoundKey(snapshot), self: self, writer: modelWriter{ctx: ctx}}
 	work.accumulator = runningsums.NewAccumulator(runningsums.Config{
 		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex,
-		Task: work.task, Round: work.key.number, Schema: &snapshot.Config.Schema, Memory: p.passMemory,
+		StoreCount: max(1, len(p.config.Peers.ListStores(self.DepotIndex))),
+		Task:       work.task, Round: work.key.number, Schema: &snapshot.Config.Schema, Memory: p.passMemory,
 		DueTime: getSpeculationTime(&snapshot.State.Round), OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
 		Scheduler: tiles.NewScheduler(ctx),
 	})

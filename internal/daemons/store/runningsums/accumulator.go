@@ -27,6 +27,8 @@ type Config struct {
 	Mirror     *mirror.Mirror
 	Source     *BlobSource
 	DepotIndex int
+	// StoreCount stores of the depot divide its blobs.
+	StoreCount int
 	Task       protocol.TaskName
 	Round      uint64
 	Schema     *protocol.Schema
@@ -124,7 +126,7 @@ func computePassDelay(pendingBytes int64, timeUntilDue time.Duration) time.Durat
 	}
 }
 
-// listUpdates queues the new included updates that this depot holds.
+// listUpdates queues the new included updates that this depot holds. pendingBytes is the share of this store.
 func (a *Accumulator) listUpdates(config *protocol.Config, updates []chain.Update) (
 	largestSet *holderSet, pendingBytes int64,
 ) {
@@ -137,10 +139,10 @@ func (a *Accumulator) listUpdates(config *protocol.Config, updates []chain.Updat
 	}
 	blobSize := int64(a.config.Schema.GetBlobSize())
 	for _, set := range a.sets {
-		if len(set.sum.Members)+len(set.pending) < a.minSummedCount {
+		if len(set.sum.Members)+len(set.pending) < a.minSummedCount*a.config.StoreCount {
 			continue
 		}
-		pendingBytes += int64(len(set.pending)) * blobSize
+		pendingBytes += int64(len(set.pending)) * blobSize / int64(a.config.StoreCount)
 		if largestSet == nil || len(set.pending) > len(largestSet.pending) {
 			largestSet = set
 		}

@@ -31,7 +31,7 @@ func FuzzDecodeRunningSum(f *testing.F) {
 func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
 	schema, random := &testchain.NewConfig(1).Schema, rand.NewChaCha8([32]byte{})
 	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: crashfs.New(), Directory: "blobs"}))
-	accumulator := NewAccumulator(Config{Memory: NewMemoryLimit(), Source: &BlobSource{Blobs: blobs}, Schema: schema, OnAddedBlob: func() {}})
+	accumulator := NewAccumulator(Config{StoreCount: 1, Memory: NewMemoryLimit(), Source: &BlobSource{Blobs: blobs}, Schema: schema, OnAddedBlob: func() {}})
 	reference, updates := aggregate.NewSum(schema), make([]chain.Update, 24)
 	expected := make([]Sum, len(updates)+1)
 	for index := range updates {

@@ -66,11 +66,12 @@ func (r *Registry) Run(ctx context.Context) error {
 	return nil
 }
 
-// fetchFromPeers returns the new cursors of the stores of the roster.
+// fetchFromPeers returns the new cursors. The neighbors relay what they know, so a report reaches every store
+// within two rounds.
 func (r *Registry) fetchFromPeers(ctx context.Context, previousCursors map[peers.Peer]*uint64) map[peers.Peer]*uint64 {
 	cursors := map[peers.Peer]*uint64{}
 	var group sync.WaitGroup
-	for _, peer := range slices.DeleteFunc(r.options.Peers.ListAllStores(), r.options.Peers.IsSelf) {
+	for _, peer := range r.options.Peers.ListNeighbors() {
 		cursor := cmp.Or(previousCursors[peer], new(uint64))
 		cursors[peer] = cursor
 		group.Go(func() { *cursor = r.fetchPages(ctx, peer, *cursor) })
