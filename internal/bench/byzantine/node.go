@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ type Conditions struct {
 	// Behaviors holds elements of DepotBehaviors, and Colluders the depots that have them.
 	Behaviors []Behavior
 	Colluders protocol.DepotSet
+	// Committee is zero while it is that of the genesis.
+	Committee protocol.Committee
 	// What the process sends to LostSends, or receives from LostReceives, is dropped.
 	LostSends, LostReceives protocol.DepotSet
 	ClockOffset             time.Duration
@@ -24,6 +27,8 @@ type Conditions struct {
 // NodeConfig describes the process that a Node wraps.
 type NodeConfig struct {
 	Network *protocol.Network
+	// Depots also holds those that join later. Nil stands for the depots of the genesis.
+	Depots *protocol.Roster
 	// Config is the ledger configuration of the rounds in which the node misbehaves.
 	Config     *protocol.Config
 	DepotIndex int
@@ -40,19 +45,20 @@ type Node struct {
 	Activations
 	config     NodeConfig
 	conditions atomic.Pointer[Conditions]
-	// depotsByAddress holds the depot index of every address in the genesis.
+	// depotsByAddress holds the depot index of every address in config.Depots.
 	depotsByAddress map[string]int
 }
 
 func (n *Node) getCommittee() protocol.Committee {
-	return n.config.Network.Genesis.Depots.GetCommittee()
+	return cmp.Or(n.conditions.Load().Committee, n.config.Network.Genesis.Depots.GetCommittee())
 }
 
 // NewNode returns a healthy node.
 func NewNode(config NodeConfig) *Node {
+	config.Depots = cmp.Or(config.Depots, &config.Network.Genesis.Depots)
 	node := &Node{config: config, depotsByAddress: map[string]int{}}
 	node.SetConditions(Conditions{})
-	for depotIndex, depot := range config.Network.Genesis.Depots.All() {
+	for depotIndex, depot := range config.Depots.All() {
 		node.depotsByAddress[depot.Endpoints.ValidatorAddress] = depotIndex
 		for _, store := range depot.Endpoints.Stores {
 			node.depotsByAddress[store.Address] = depotIndex

@@ -111,9 +111,13 @@ func (s *store) openStream(inner http.RoundTripper, request *http.Request) (*htt
 // chooseHolders spreads the updates over all holder sets that contain the colluders. Each set
 // then has the fewest honest holders, and other depots fetch the most sums.
 func (s *store) chooseHolders(envelope *protocol.Envelope) protocol.DepotSet {
-	holders := s.conditions.Load().Colluders
-	for random := rand.New(rand.NewChaCha8(envelope.Blob)); holders.Len() < int(s.config.Config.Parameters.WriteQuorum); {
-		holders = holders.Add(random.IntN(s.getCommittee().Len()))
+	committee, writeQuorum := s.getCommittee(), int(s.config.Config.Parameters.WriteQuorum)
+	if s.conditions.Load().Committee != 0 {
+		writeQuorum = committee.GetWriteQuorum()
+	}
+	holders := s.conditions.Load().Colluders & committee.GetMembers()
+	for random := rand.New(rand.NewChaCha8(envelope.Blob)); holders.Len() < writeQuorum; {
+		holders = holders.Add(committee.GetSuccessor(-1, uint64(1+random.IntN(committee.Len()))))
 	}
 	return holders
 }

@@ -64,7 +64,7 @@ func (v *validator) getTimeShift() time.Duration {
 func (v *validator) isEquivocationTarget(recipient protocol.PublicKey) bool {
 	honestDepots := slices.Collect((v.getCommittee().GetMembers() &^ v.conditions.Load().Colluders).All())
 	return slices.ContainsFunc(honestDepots[:min(len(honestDepots), v.getCommittee().GetMaxFaultyCount())], func(depotIndex int) bool {
-		return v.config.Network.Genesis.Depots[depotIndex].ValidatorKey == recipient
+		return v.config.Depots[depotIndex].ValidatorKey == recipient
 	})
 }
 
@@ -218,8 +218,10 @@ func (n *Node) forgeQuorum(message []byte) (signatures protocol.MultiSignature) 
 		signature = n.config.ValidatorKeys[depotIndex].Sign(message)
 		signatures = signatures.Add(depotIndex, signature)
 	}
-	for depotIndex := 0; signatures.Signers.Len() < n.getCommittee().GetQuorum(); depotIndex++ {
-		signatures = signatures.Add(depotIndex, signature)
+	for depotIndex := range n.getCommittee().All() {
+		if signatures.Signers.Len() < n.getCommittee().GetQuorum() {
+			signatures = signatures.Add(depotIndex, signature)
+		}
 	}
 	return signatures
 }

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	actionReplaceDepot   = 4
 	actionSetDelegate    = 7
 	actionSwapUnit       = 8
 	actionSetEndpoints   = 11
@@ -27,6 +28,9 @@ type authorities struct {
 	operatorSequence, upgradeSequence uint64
 	depotSequences                    [maxDepotCount]uint64
 	delegates                         map[publicKey]*delegate
+	// depotChange is nil unless one is pending. nextNames holds the names of the depots after the pending replacements.
+	depotChange *depotChange
+	nextNames   [maxDepotCount]string
 }
 
 type delegate struct {
@@ -37,6 +41,12 @@ type delegate struct {
 
 // checkProposals checks the signatures, sequence number and expiry of each proposal of current. depots is the roster of before.
 func (c *checker) checkProposals(before *state, current *chainBlock, depots *roster) {
+	if before.Round.OpenHeight+1 == current.Header.Height {
+		clear(c.authorities.nextNames[:])
+		for index, depot := range (*depots)[:min(len(*depots), maxDepotCount)] {
+			c.authorities.nextNames[index] = depot.Name
+		}
+	}
 	for _, entry := range current.Entries {
 		if entry.Proposal == nil {
 			continue
@@ -71,13 +81,23 @@ func (a *authorities) applyProposal(p *proposal, depots roster) (keys []publicKe
 	switch action {
 	case actionSetEndpoints, actionSupportUpgrade:
 		depotIndex := getElement[uint8](p.Action[action], 0)
-		if int(depotIndex) >= len(depots) {
+		if listMembers(depots)>>depotIndex&1 == 0 {
 			return nil, 0, fmt.Errorf("it names depot %d", depotIndex)
 		}
 		keys, lastSequence = []publicKey{depots[depotIndex].OperatorKey}, &a.depotSequences[depotIndex]
 		if action == actionSupportUpgrade {
 			keys, lastSequence = []publicKey{depots[depotIndex].ValidatorKey}, new(a.upgradeSequence-1)
 		}
+	case actionSupportDepotChange:
+		depotIndex, change := getElement[uint8](p.Action[action], 0), a.depotChange
+		if change == nil || change.supporters>>depotIndex&1 == 1 {
+			return nil, 0, fmt.Errorf("no change awaits the support of depot %d", depotIndex)
+		} else if change.joining != nil && int(depotIndex) == change.index {
+			keys = []publicKey{change.joining.ValidatorKey}
+		} else if listMembers(depots)>>depotIndex&1 == 1 {
+			keys = []publicKey{depots[depotIndex].ValidatorKey}
+		}
+		change.supporters, lastSequence = change.supporters|1<<depotIndex, new(change.sequence-1)
 	case actionSwapUnit:
 		key := getElement[publicKey](p.Action[action], 0)
 		if a.delegates[key] == nil || !a.delegates[key].canSwap {
@@ -85,9 +105,9 @@ func (a *authorities) applyProposal(p *proposal, depots roster) (keys []publicKe
 		}
 		keys, lastSequence = []publicKey{key}, &a.delegates[key].sequence
 	default:
-		threshold = computeQuorum(len(depots))
-		for _, depot := range depots {
-			keys = append(keys, depot.OperatorKey)
+		threshold = computeQuorum(listMembers(depots))
+		for _, depotIndex := range listDepots(listMembers(depots)) {
+			keys = append(keys, depots[depotIndex].OperatorKey)
 		}
 		a.applyOperatorAction(action, p)
 	}
@@ -102,6 +122,11 @@ func (a *authorities) applyOperatorAction(action int, p *proposal) {
 	switch action {
 	case actionUpgrade:
 		a.upgradeSequence = p.Sequence
+	case actionReplaceDepot:
+		depotIndex := getElement[uint8](p.Action[action], 0) % maxDepotCount
+		a.nextNames[depotIndex] = getElement[depot](p.Action[action], 1).Name
+	case actionAddDepot, actionRemoveDepot:
+		a.applyDepotAction(action, p.Action[action], p.Sequence)
 	case actionSetDelegate:
 		key := getElement[publicKey](p.Action[action], 0)
 		if a.delegates[key] == nil {

@@ -91,7 +91,6 @@ func (c *checker) readGenesis() (digest, error) {
 	for _, depot := range file.Genesis.Depots {
 		validators.Keys = append(validators.Keys, depot.ValidatorKey)
 	}
-	c.maxFaultCount = countToleratedFaults(len(validators.Keys))
 	c.validatorSets[hashValue(validators)] = validators
 	return hashValue(validators), nil
 }
@@ -157,7 +156,7 @@ func (c *checker) verifyQuorum(height uint64, signatures multiSignature, message
 	if validators == nil {
 		return errors.New("its validator set is unknown")
 	}
-	return signatures.verifySignatures(validators.Keys, message, computeQuorum(len(validators.Keys)))
+	return signatures.verifySignatures(validators.Keys, message, computeQuorum(listKeyHolders(validators.Keys)))
 }
 
 // checkCheckpoint checks a checkpoint that the client or store of event accepted.

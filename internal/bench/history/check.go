@@ -97,9 +97,7 @@ type checker struct {
 	record    *Record
 	events    map[Kind][]*Event // Each list ascends by return time.
 	networkID digest
-	// maxFaultCount is f for the depots of the genesis.
-	maxFaultCount int
-	offers        map[envelope]*Event // The first offer of each envelope.
+	offers    map[envelope]*Event // The first offer of each envelope.
 
 	chain               []*chainBlock  // By height.
 	tasks               []*taskHistory // By index.

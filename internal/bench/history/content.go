@@ -50,7 +50,8 @@ func (c *checker) checkReplicas() {
 	for _, id := range probedBlobs {
 		answers := slices.DeleteFunc(lastAnswers[id][:], func(answer *Event) bool { return answer == nil })
 		failures := slices.DeleteFunc(slices.Clone(answers), func(answer *Event) bool { return answer.Failure == "" })
-		isLost := len(failures) == len(answers) && len(failures) > c.maxFaultCount
+		members := c.getMembers(c.listRounds(id.round)[0].OpenHeight)
+		isLost := len(failures) == len(answers) && len(failures) > countToleratedFaults(members)
 		if index := slices.IndexFunc(failures, func(failure *Event) bool { return isLost || c.isFinal(failure) }); index >= 0 {
 			c.reportf(RuleContent, "%d of %d probed holders did not serve the retained blob of round %d and unit %x; %s: %s",
 				len(failures), len(answers), id.round, id.unit, failures[index].Client, failures[index].Failure)

@@ -108,10 +108,6 @@ func buildCheckpointBody(networkID digest, value checkpoint) []byte {
 	return fmt.Appendf(nil, "fedledger/log/%x\n%d\n%s\n", networkID, value.Size, base64.StdEncoding.EncodeToString(value.Root[:]))
 }
 
-func countToleratedFaults(depotCount int) int { return (depotCount - 1) / 3 }
-
-func computeQuorum(depotCount int) int { return depotCount - countToleratedFaults(depotCount) }
-
 func listDepots(set uint16) []int {
 	var depots []int
 	for ; set != 0; set &= set - 1 {
@@ -122,7 +118,7 @@ func listDepots(set uint16) []int {
 
 func (m multiSignature) verifySignatures(keys []publicKey, message []byte, threshold int) error {
 	signers := listDepots(m.Signers)
-	if m.Signers>>len(keys) != 0 || len(signers) != len(m.Signatures) {
+	if m.Signers&^listKeyHolders(keys) != 0 || len(signers) != len(m.Signatures) {
 		return fmt.Errorf("%d signatures do not match the signers %v", len(m.Signatures), signers)
 	}
 	if len(signers) < threshold {

@@ -4,6 +4,7 @@ import "time"
 
 // Constants of the protocol, from docs/protocol.md.
 const (
+	minDepotCount       = 4
 	maxDepotCount       = 16
 	maxSquaredNorm      = 1 << 32
 	maxBlocksPerRequest = 256

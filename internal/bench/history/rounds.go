@@ -48,6 +48,7 @@ func (c *checker) replayRounds() bool {
 		}
 		c.checkSeeds(parent.state, current, depots)
 		c.checkProposals(parent.state, current, depots)
+		c.checkCommittee(parent.state, current, *depots)
 	}
 	return true
 }
@@ -212,7 +213,7 @@ func (c *checker) replayEntries(parent, current *chainBlock, depots *roster, isC
 		case entry.Model != nil:
 			statement := entry.Model.Statement
 			err := entry.Model.Attestations.verifySignatures(storeKeys, buildMessage("model", c.networkID, statement),
-				countToleratedFaults(len(storeKeys))+1)
+				countToleratedFaults(listMembers(*depots))+1)
 			if err != nil {
 				c.reportf(RuleModel, "model certificate of round %d: %v", statement.Round, err)
 			}

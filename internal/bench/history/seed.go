@@ -30,8 +30,8 @@ func readSeedState(s *state) seedState {
 }
 
 // listSeedOrder returns the depots by descending priority of their seeds in the round with roundNumber.
-func listSeedOrder(depotCount int, roundNumber uint64, demotedDepots uint16) []int {
-	rotating := listDepots((1<<depotCount - 1) &^ demotedDepots)
+func listSeedOrder(members uint16, roundNumber uint64, demotedDepots uint16) []int {
+	rotating := listDepots(members &^ demotedDepots)
 	first := roundNumber % uint64(max(1, len(rotating)))
 	return slices.Concat(rotating[first:], rotating[:first], listDepots(demotedDepots))
 }
@@ -48,11 +48,12 @@ func (c *checker) checkSeeds(before *state, current *chainBlock, depots *roster)
 
 func (c *checker) computeSeedState(before *state, current *chainBlock, depots *roster) (seedState, error) {
 	seeds, proposer := readSeedState(before), int(current.Header.Proposer)
-	depotCount := len(*depots)
-	if proposer >= depotCount {
+	members := listMembers(*depots)
+	depotCount := len(listDepots(members))
+	if members>>proposer&1 == 0 {
 		return seeds, errors.New("its proposer is no depot")
 	}
-	order, opensRound := listSeedOrder(depotCount, before.Round.Number, seeds.DemotedDepots), current.state.Round.Number != before.Round.Number
+	order, opensRound := listSeedOrder(members, before.Round.Number, seeds.DemotedDepots), current.state.Round.Number != before.Round.Number
 	priority := uint8(depotCount - slices.Index(order, proposer))
 	if before.Version == 1 && opensRound || before.Version > 1 && priority > seeds.RevealedPriority {
 		latestSeed := seeds.NextSeed
@@ -76,8 +77,10 @@ func (c *checker) computeSeedState(before *state, current *chainBlock, depots *r
 	} else if current.state.Version > 1 {
 		opened.NextSeed = sha256.Sum256(seeds.RevealedSeed[:])
 	}
-	if before.Version >= 4 && before.Round.Phase != phaseGenesis && int(seeds.RevealedPriority) < depotCount {
-		if len(listDepots(opened.DemotedDepots)) >= c.maxFaultCount {
+	if c.getMembers(current.Header.Height) != members {
+		opened.DemotedDepots = 0
+	} else if before.Version >= 4 && before.Round.Phase != phaseGenesis && int(seeds.RevealedPriority) < depotCount {
+		if len(listDepots(opened.DemotedDepots)) >= countToleratedFaults(members) {
 			opened.DemotedDepots = 0
 		}
 		opened.DemotedDepots |= 1 << order[0]

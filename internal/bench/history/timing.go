@@ -65,7 +65,7 @@ func (c *checker) checkStalls() {
 				unavailable |= 1 << outage.Depot
 			}
 		}
-		if bits.OnesCount16(unavailable) > c.maxFaultCount {
+		if members := c.getMembers(max(size, 2) - 2); bits.OnesCount16(unavailable&members) > countToleratedFaults(members) {
 			c.reportf(RuleStall, "block %d was created and committed during an outage of the validators %v", size-1, listDepots(unavailable))
 		}
 	}
@@ -80,18 +80,18 @@ func (c *checker) checkProgress() {
 	nextGrowth := finalProbes[0].InvokedAt
 	for _, size := range slices.Backward(slices.Sorted(maps.Keys(c.firstObservations))) {
 		if first := c.firstObservations[size]; first.Before(nextGrowth) {
-			if c.hasFaultTolerantWindow(first, nextGrowth) {
+			if members := c.getMembers(size - 1); c.hasFaultTolerantWindow(members, first, nextGrowth) {
 				c.reportf(RuleProgress, "the log stayed at size %d for %v, of which %v had at most %d faulty validators",
-					size, nextGrowth.Sub(first), progressTimeout, c.maxFaultCount)
+					size, nextGrowth.Sub(first), progressTimeout, countToleratedFaults(members))
 			}
 			nextGrowth = first
 		}
 	}
 }
 
-// hasFaultTolerantWindow reports whether at most f validators were faulty for one progressTimeout
+// hasFaultTolerantWindow reports whether at most f of members were faulty for one progressTimeout
 // between start and end.
-func (c *checker) hasFaultTolerantWindow(start, end time.Time) bool {
+func (c *checker) hasFaultTolerantWindow(members uint16, start, end time.Time) bool {
 	if end.Sub(start) < progressTimeout {
 		return false
 	}
@@ -108,6 +108,6 @@ func (c *checker) hasFaultTolerantWindow(start, end time.Time) bool {
 				faulty |= 1 << fault.Depot
 			}
 		}
-		return !windowEnd.After(end) && bits.OnesCount16(faulty) <= c.maxFaultCount
+		return !windowEnd.After(end) && bits.OnesCount16(faulty&members) <= countToleratedFaults(members)
 	})
 }

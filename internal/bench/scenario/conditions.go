@@ -70,7 +70,7 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 	}
 	keys := d.buildKeyPlan()
 	config := byzantine.NodeConfig{
-		Network: network, Config: d.buildConfig(), DepotIndex: node.DepotIndex, IsValidator: node.Role == devnet.RoleValidator,
+		Network: network, Depots: d.buildFullRoster(), Config: d.buildConfig(), DepotIndex: node.DepotIndex, IsValidator: node.Role == devnet.RoleValidator,
 		DataDirectory: devnet.GetDataDirectory(d.Directory, node), StoreKey: keys.DeriveKey(devnet.RoleStore, node.DepotIndex),
 	}
 	for depotIndex := range d.Depots.Count {

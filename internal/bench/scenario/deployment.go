@@ -41,7 +41,8 @@ func (d *Deployment) buildArguments(commandName string, flags ...string) []strin
 // buildKeyPlan returns a plan that only derives keys, which is much cheaper than buildNetwork.
 func (s *Scenario) buildKeyPlan() *devnet.Plan {
 	seed := protocol.HashValue([]any{"fedledger-bench", s.Seed})
-	return &devnet.Plan{KeySeed: seed, Layout: &devnet.Layout{DepotCount: s.Depots.Count}}
+	return &devnet.Plan{KeySeed: seed, Layout: &devnet.Layout{DepotCount: s.Depots.Count},
+		SpareDepotCount: s.Depots.Count - s.Depots.getInitialCount()}
 }
 
 // buildNetwork returns the plan and the genesis, which are equal on all machines.

@@ -200,7 +200,8 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 		processNames = append(processNames, fmt.Sprintf("%s-%d", devnet.RoleStore, storeIndex))
 	}
 	errs := []error{
-		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions, taskActions, []Action{ActionJitter})),
+		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions, taskActions,
+			committeeActions, []Action{ActionJitter})),
 		checkRange("round", fault.Round, 1-s.Rounds.WarmupCount, s.Rounds.Count),
 		checkRange("offset_seconds", fault.Offset, -s.Rounds.Period, maxSeconds),
 		checkRange("max_recovery_seconds", fault.MaxRecovery, 0, maxSeconds),

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,9 @@ func (o *observer) recordHistory(ctx context.Context, recorder *history.Recorder
 	transport.DialContext = o.Runtime.Stack.Dial
 	defer transport.CloseIdleConnections()
 	stores, finalStores := o.listStores(func(*Fault) bool { return false }), o.listStores((*Fault).isBeyondRecovery)
+	finalStores = slices.DeleteFunc(finalStores, func(store history.Store) bool {
+		return !o.getFinalCommittee().Contains(store.Depot)
+	})
 	if len(finalStores) == 0 {
 		return errors.New("the promise check needs a depot whose stores are never Byzantine and run at the end")
 	}

@@ -44,7 +44,7 @@ func (s *Scenario) findOperatorKey(roster *protocol.Roster, depotIndex int) *pro
 // authorities, so sequence numbers do not order them.
 func (t *timeline) waitForDepotTurn(ctx context.Context, index int) {
 	for earlierIndex, earlier := range t.Faults[:index] {
-		if slices.Contains(depotActions, earlier.Action) && earlier.Depots[0] == t.Faults[index].Depots[0] {
+		if earlier.isChangingDepot() && earlier.Depots[0] == t.Faults[index].Depots[0] {
 			select {
 			case <-t.completions[earlierIndex]:
 			case <-ctx.Done():
@@ -94,7 +94,7 @@ func (p *proposer) replaceStore(ctx context.Context) error {
 	}
 	p.waitForDepotTurn(ctx, p.fault.index)
 	setStoreCount := func(sequence uint64, count int) error {
-		endpoints := p.network.Genesis.Depots[node.DepotIndex].Endpoints
+		endpoints := p.buildFullRoster()[node.DepotIndex].Endpoints
 		endpoints.Stores = endpoints.Stores[:count]
 		return p.commitAction(ctx, sequence, func(*client.View, *protocol.Config) protocol.Action {
 			return protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(node.DepotIndex), Endpoints: endpoints}}

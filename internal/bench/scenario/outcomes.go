@@ -65,7 +65,9 @@ func (s *Scenario) isFaultModelExceeded(executed []*FaultEvent, startTime, endTi
 			continue // The events belong to another scenario file, which fails the other checks.
 		}
 		fault, faultEnd := &s.Faults[event.Index], cmp.Or(event.EndTime, endOfRun)
-		if slices.Contains(depotActions, fault.Action) {
+		if fault.isChangingCommittee() {
+			continue
+		} else if slices.Contains(depotActions, fault.Action) {
 			faultEnd = event.AppliedTime
 		}
 		if event.StartTime.Before(endTime) && faultEnd.Add(s.Rounds.Period.ToDuration()).After(startTime) {

@@ -234,7 +234,7 @@ func (m *merger) findFaultyDepots(startTime, endTime time.Time) protocol.DepotSe
 	stoppedDepots := newDepotSet(m.scenario.Depots.Stopped)
 	for _, event := range m.report.Faults {
 		isActive := event.StartTime.Before(endTime) && (event.EndTime.IsZero() || event.EndTime.After(startTime))
-		if isActive && !slices.Contains(proposalActions, event.Action) {
+		if isActive && !(&Fault{Action: event.Action}).isProposal() {
 			depots |= event.Depots
 		}
 	}

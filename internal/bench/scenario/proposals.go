@@ -14,9 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Actions that submit a proposal until it commits, in the order of the file. Only rotate_keys,
-// replace_depot and replace_store take Depots, with one element, whose processes they restart once
-// no other fault has them stopped.
+// Actions that submit a proposal until it commits, in the order of the file. Only depotActions and committeeActions
+// take Depots, with one element. The replacements restart its processes once no other fault has them stopped.
 const (
 	// ActionEnrollUnit enrolls a unit that never reports, and ActionRevokeUnit revokes a running one.
 	ActionEnrollUnit Action = "enroll_unit"
@@ -33,6 +32,10 @@ const (
 	// ActionReplaceStore removes the last of several stores, erases its disk once the handover is
 	// complete, and adds it again.
 	ActionReplaceStore Action = "replace_store"
+	// ActionAddDepot adds the depot whose index is the lowest vacant slot. ActionRemoveDepot removes any, and then stops
+	// it. Each ends once the handover is complete.
+	ActionAddDepot    Action = "add_depot"
+	ActionRemoveDepot Action = "remove_depot"
 	// ActionRollBack restores the model of the last finished round.
 	ActionRollBack Action = "roll_back"
 	// ActionReplaceModel sets other random weights.
@@ -67,6 +70,8 @@ var (
 		ActionEnrollUnit, ActionRevokeUnit, ActionSetDelegate, ActionSwapUnit, ActionChangeParameters,
 		ActionRollBack, ActionReplaceModel, ActionSetRetention, ActionAbandonRound, ActionUpgrade,
 	})
+	// committeeActions have one target depot too, and are not generated.
+	committeeActions = []Action{ActionAddDepot, ActionRemoveDepot}
 	// taskActions require a Task other than "default", and perTaskActions accept one.
 	taskActions    = []Action{ActionAddTask, ActionPauseTask, ActionResumeTask, ActionRemoveTask}
 	perTaskActions = slices.Concat(taskActions, []Action{
@@ -76,7 +81,7 @@ var (
 )
 
 func (f *Fault) isProposal() bool {
-	return slices.Contains(proposalActions, f.Action) || slices.Contains(taskActions, f.Action)
+	return slices.Contains(slices.Concat(proposalActions, taskActions, committeeActions), f.Action)
 }
 
 func hasAction(faults []Fault, action Action) bool {
@@ -102,7 +107,7 @@ func (s *Scenario) validateProposal(index int) error {
 	fault := &s.Faults[index]
 	errs := []error{checkProposalOrder(s.ProtocolVersion, s.Faults[:index], fault.Action),
 		s.checkTaskOrder(s.Faults[:index], fault)}
-	if slices.Contains(depotActions, fault.Action) {
+	if fault.isChangingDepot() {
 		errs = append(errs, checkRange("number of depots", len(fault.Depots), 1, 1), checkMembers("process", []string{fault.Process}, []string{""}),
 			checkMembers("leader", []bool{fault.IsLeader}, []bool{false}))
 	}
@@ -110,6 +115,9 @@ func (s *Scenario) validateProposal(index int) error {
 		if fault.isChangingKeys() && other.isByzantine() && len(fault.Depots) == 1 && slices.Contains(other.Depots, fault.Depots[0]) && other.Round > fault.Round {
 			errs = append(errs, errors.New("a depot cannot turn Byzantine after a change of its keys, because its behaviors sign with those of the genesis"))
 		}
+	}
+	if fault.isChangingCommittee() {
+		errs = append(errs, s.validateDepotChange(index))
 	}
 	if fault.Action == ActionReplaceStore {
 		errs = append(errs, checkRange("depots.stores", s.Depots.StoreCount, 2, protocol.MaxStoresPerDepot))
@@ -163,6 +171,8 @@ func (t *timeline) executeProposal(ctx context.Context, fault *activeFault) erro
 		return p.replaceDepot(ctx)
 	case ActionReplaceStore:
 		return p.replaceStore(ctx)
+	case ActionAddDepot, ActionRemoveDepot:
+		return p.changeCommittee(ctx)
 	default:
 		return p.commitAction(ctx, t.getSequence(fault.index), p.buildAction)
 	}
@@ -205,7 +215,7 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 func (p *proposer) submitProposal(ctx context.Context, signed *protocol.SignedProposal) error {
 	if config := signed.Proposal.Action.GetInstalledConfig(); config != nil {
 		// As in `proposal submit`, which alone checks this in version 1.
-		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&config.Schema).Model); depotCount < p.getCommittee().GetQuorum() {
+		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&config.Schema).Model); depotCount < p.client.GetCommittee().GetQuorum() {
 			return errors.Join(fmt.Errorf("%d depots stored the model", depotCount), err)
 		}
 	}
@@ -220,7 +230,7 @@ func (p *proposer) signProposal(roster *protocol.Roster, proposal protocol.Propo
 	case action.SetEndpoints != nil:
 		signed.AddSignature(p.network.ID, p.findOperatorKey(roster, int(action.SetEndpoints.DepotIndex)))
 	default:
-		for depotIndex := range p.getCommittee().GetQuorum() {
+		for _, depotIndex := range slices.Collect(roster.GetCommittee().All())[:roster.GetCommittee().GetQuorum()] {
 			signed.AddSignature(p.network.ID, p.findOperatorKey(roster, depotIndex))
 		}
 	}

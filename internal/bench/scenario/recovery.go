@@ -116,7 +116,7 @@ func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest, 
 	if err != nil {
 		return err
 	}
-	roster, buffer := &t.network.Genesis.Depots, make([]byte, blobSize)
+	roster, buffer := t.buildFullRoster(), make([]byte, blobSize)
 	for index := range manifest.Updates {
 		update := &manifest.Updates[index]
 		if update.Holders.Contains(node.DepotIndex) &&
@@ -138,7 +138,7 @@ func (t *timeline) checkAgreement(ctx context.Context) error {
 	expected := &summaries[len(summaries)-1]
 	var errs []error
 	for _, node := range devnet.FilterNodes(t.nodes, devnet.RoleStore) {
-		if slices.ContainsFunc(t.listActiveActions(node.String()), func(action Action) bool { return action != ActionCorruptBlobs }) {
+		if !t.getFinalCommittee().Contains(node.DepotIndex) || slices.ContainsFunc(t.listActiveActions(node.String()), func(action Action) bool { return action != ActionCorruptBlobs }) {
 			continue
 		}
 		reader, err := t.openClient(t.network, client.Options{Mirrors: []string{t.Layout.GetPlainURL(node)}})
@@ -211,10 +211,11 @@ func (t *timeline) readAllBlobs(ctx context.Context, manifests []*protocol.Manif
 	return blobCount, group.Wait()
 }
 
-// listStoppedSets returns every set of f depots.
+// listStoppedSets returns every set of f depots of the final committee.
 func (s *Scenario) listStoppedSets() (sets []protocol.DepotSet) {
-	for set := range s.getCommittee().GetMembers() {
-		if set.Len() == s.getCommittee().GetMaxFaultyCount() {
+	committee := s.getFinalCommittee()
+	for set := range committee.GetMembers() {
+		if set.Len() == committee.GetMaxFaultyCount() && set&^committee.GetMembers() == 0 {
 			sets = append(sets, set)
 		}
 	}

@@ -111,6 +111,8 @@ type ModelSettings struct {
 type DepotSettings struct {
 	// Count is the number of depots. The defaults of rounds.write_quorum and random_faults.depots follow it.
 	Count int `toml:"count"`
+	// InitialCount of them are in the genesis, by default all. The others run from the start, and await add_depot.
+	InitialCount int `toml:"initial_count"`
 	// StoreCount is the number of stores per depot.
 	StoreCount int `toml:"stores"`
 	// LinkMbits is the emulated line rate of each validator and store, in each direction: one value, or
@@ -121,6 +123,8 @@ type DepotSettings struct {
 	// Stopped lists up to f depots that never start.
 	Stopped []int `toml:"stopped"`
 }
+
+func (d *DepotSettings) getInitialCount() int { return cmp.Or(d.InitialCount, d.Count) }
 
 // FleetSettings describes the units.
 type FleetSettings struct {
@@ -239,7 +243,9 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	if err := config.Decode(fileName, data, scenario); err != nil {
 		return nil, err
 	}
-	if err := protocol.CheckDepotCount(scenario.Depots.Count, scenario.ProtocolVersion); err != nil {
+	depots := &scenario.Depots
+	if err := cmp.Or(protocol.CheckDepotCount(depots.getInitialCount(), scenario.ProtocolVersion),
+		checkRange("depots.count", depots.Count, depots.getInitialCount(), protocol.MaxDepotCount)); err != nil {
 		return nil, fmt.Errorf("%s: depots.count: %w", fileName, err)
 	}
 	if scenario.RandomFaults.Depots == nil {
@@ -257,10 +263,11 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	return scenario, nil
 }
 
+// getCommittee returns all depots of the run.
 func (s *Scenario) getCommittee() protocol.Committee { return protocol.NewCommittee(s.Depots.Count) }
 
 func (s *Scenario) getWriteQuorum() uint8 {
-	return cmp.Or(s.Rounds.WriteQuorum, uint8(s.getCommittee().GetWriteQuorum()))
+	return cmp.Or(s.Rounds.WriteQuorum, uint8(s.getCommitteeAfter(0).GetWriteQuorum()))
 }
 
 func (s *Scenario) validate() error {
@@ -318,7 +325,7 @@ func (s *Scenario) validate() error {
 		return err
 	}
 	fleetConfig, stormConfig := s.buildFleetConfig(), fleet.Config{ArrivalSeconds: s.Catchup.ArrivalSeconds}
-	return errors.Join(s.buildConfig().Validate(s.getCommittee()), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies(), s.validateTasks())
+	return errors.Join(s.buildConfig().Validate(s.getCommitteeAfter(0)), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies(), s.validateTasks())
 }
 
 // checkRange requires low <= value <= high, which NaN does not satisfy.

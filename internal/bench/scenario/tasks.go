@@ -40,7 +40,7 @@ func (s *Scenario) validateTasks() error {
 			err = cmp.Or(parseErr, fmt.Errorf("name %s is reserved", task.Name))
 		}
 		if err = cmp.Or(err, checkRange("fraction", task.Fraction, 0, 1)); err == nil {
-			err = s.buildTaskConfig(task.Name).Validate(s.getCommittee())
+			err = s.buildTaskConfig(task.Name).Validate(s.getCommitteeAfter(0))
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("task %d: %w", index+1, err))

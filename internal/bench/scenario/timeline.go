@@ -67,6 +67,8 @@ type timeline struct {
 
 	mutex        sync.Mutex
 	activeFaults []*activeFault
+	// committee holds the members after the last change that has taken effect, or is zero.
+	committee protocol.Committee
 	// summaries holds the summaries of the rounds of the run.
 	summaries []protocol.Summary
 }
@@ -254,6 +256,7 @@ func (t *timeline) updateFaults(change func()) (err error) {
 	change()
 	for _, node := range t.nodes {
 		conditions := nodeConditions{LinkMbits: t.getLinkMbits(node)}
+		conditions.Committee = t.committee
 		for _, fault := range t.activeFaults {
 			fault.addToConditions(t.getCommittee(), node, &conditions)
 		}

@@ -37,7 +37,9 @@ type Plan struct {
 	// KeySeed determines the keys of the depots.
 	KeySeed protocol.Hash
 	Layout  *Layout
-	Config  protocol.Config
+	// SpareDepotCount is the number of the last depots of Layout that the genesis omits.
+	SpareDepotCount int
+	Config          protocol.Config
 	// Model is the initial model, a safetensors file.
 	Model     []byte
 	Retention protocol.Retention
@@ -86,7 +88,7 @@ func ListUnits(seed uint64, count int) []protocol.Unit {
 // SignProposal returns proposal with the signatures of a quorum of the operators.
 func (p *Plan) SignProposal(networkID protocol.Hash, proposal protocol.Proposal) *protocol.SignedProposal {
 	signed := &protocol.SignedProposal{Proposal: proposal}
-	for depotIndex := range protocol.NewCommittee(p.Layout.DepotCount).GetQuorum() {
+	for depotIndex := range protocol.NewCommittee(p.Layout.DepotCount - p.SpareDepotCount).GetQuorum() {
 		signed.AddSignature(networkID, p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return signed
@@ -94,7 +96,9 @@ func (p *Plan) SignProposal(networkID protocol.Hash, proposal protocol.Proposal)
 
 // BuildNetwork returns the genesis, signed by all operators.
 func (p *Plan) BuildNetwork() (*protocol.Network, error) {
-	if err := p.Config.Validate(protocol.NewCommittee(p.Layout.DepotCount)); err != nil {
+	roster, depotCount := p.BuildRoster(), p.Layout.DepotCount-p.SpareDepotCount
+	clear(roster[depotCount:])
+	if err := p.Config.Validate(roster.GetCommittee()); err != nil {
 		return nil, err
 	}
 	modelFiles, err := aggregate.NewInitialFiles(&p.Config.Schema, p.Model)
@@ -104,13 +108,13 @@ func (p *Plan) BuildNetwork() (*protocol.Network, error) {
 	network, err := protocol.NewNetwork(protocol.Genesis{
 		Version:   cmp.Or(p.Version, protocol.LatestVersion),
 		Name:      p.Name,
-		Depots:    p.BuildRoster(),
+		Depots:    roster,
 		Config:    p.Config,
 		Model:     modelFiles.Hashes,
 		Retention: p.Retention,
 		Units:     p.Units,
 	})
-	for depotIndex := 0; err == nil && depotIndex < p.Layout.DepotCount; depotIndex++ {
+	for depotIndex := 0; err == nil && depotIndex < depotCount; depotIndex++ {
 		err = network.AddSignature(p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return network, err

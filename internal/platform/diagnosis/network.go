@@ -65,6 +65,8 @@ type StoreReport struct {
 	DepotIndex int
 	Health     Health
 	Status     *httpapi.Status
+	// IsBehind is the result of that function, also if Health names another condition.
+	IsBehind bool
 }
 
 // Observation is what a reader or store knows about a network. Only Reports is unverified.
