@@ -74,8 +74,8 @@ type sourceSet struct {
 func newSourceSet(roster *protocol.Roster, mirrors []string, preferredDepots []int) (*sourceSet, error) {
 	s := &sourceSet{roster: roster, penalties: map[source]penalty{}, readKey: protocol.PublicKey(protocol.HashValue(rand.Uint64()))}
 	for _, depotIndex := range preferredDepots {
-		if committee := roster.GetCommittee(); !committee.Contains(depotIndex) {
-			return nil, fmt.Errorf("preferred depot is %d, expected 0 to %d", depotIndex, committee.Len()-1)
+		if depotIndex < 0 || depotIndex >= protocol.MaxDepotCount { // A vacant slot may get a depot later.
+			return nil, fmt.Errorf("preferred depot is %d, expected 0 to %d", depotIndex, protocol.MaxDepotCount-1)
 		}
 	}
 	for _, depotIndex := range slices.Concat(preferredDepots, rand.Perm(protocol.MaxDepotCount)) {

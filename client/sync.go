@@ -36,7 +36,8 @@ type SyncResult struct {
 // A client that was restarted, was offline for a round or missed one needs answers from three
 // depots, or from all mirrors if there are fewer, because retired validator keys may have leaked.
 // A new client needs three depots or one mirror, because two depots may be stale. Otherwise one
-// answer is enough.
+// answer is enough. If too few of the known depots have answered for 12 round periods, the depots of the
+// largest head's roster take their position.
 //
 // A client with Options.UnitKey and a view gets those answers without a handshake where it can: three
 // store keys attest their logs, and its new head extends them all.
@@ -85,6 +86,7 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 	}
 	if len(m.heads) < targetCount {
 		if err := c.compareSources(ctx, m, targetCount); err != nil {
+			c.recordComparison(len(m.heads), err)
 			if ctx.Err() == nil && !isFatal(err) && c.switchSources(m.askedSources[0]) {
 				return nil, outageError{err} // The next attempt asks the depots.
 			}
@@ -96,6 +98,7 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 			}
 		}
 	}
+	c.recordComparison(len(m.heads), nil)
 	if targetCount == allSourcesCount {
 		if err := c.compareAddedSources(ctx, m); err != nil {
 			return nil, err
@@ -136,7 +139,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 		}
 		var unaskedSources []source
 		if len(m.heads) < quorum {
-			unaskedSources = m.listUnaskedSources(ctx)
+			unaskedSources = m.listUnaskedSources(ctx, &quorum)
 		}
 		switch {
 		case ctx.Err() != nil:

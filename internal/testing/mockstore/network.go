@@ -163,3 +163,19 @@ func requireSuccess(err error) {
 		panic(err)
 	}
 }
+
+// AddDepot starts the store of a new depot, and commits what makes it join when the next round opens.
+func (n *Network) AddDepot(scope Scope, name string) *Store {
+	listener := openSocket(scope, n.openListener())
+	n.Modify(func(ledger *testchain.Ledger) {
+		depot := ledger.DeriveDepot(name)
+		depot.Endpoints = newEndpoints(listener.Addr().String())
+		ledger.AppendDepotChange(ledger.SignProposal(protocol.Action{AddDepot: &depot}))
+	})
+	return n.startStore(scope, listener, testchain.DeriveKey(name, 2))
+}
+
+// RemoveDepot commits what makes the depot with name leave when the next round opens. Its store keeps running.
+func (n *Network) RemoveDepot(name string) {
+	n.Modify(func(ledger *testchain.Ledger) { ledger.AppendDepotChange(ledger.SignDepotRemoval(name)) })
+}
