@@ -325,7 +325,7 @@ paths:
   /v1/explorer/depots:
     get:
       operationId: listExplorerDepots
-      summary: The health of every store
+      summary: The health of every store, by depot, with the `index` and `name` of each
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}

@@ -177,10 +177,13 @@ func (e *Endpoints) Validate() error {
 
 // RankStores orders the stores of a depot by rendezvous hashing. The first live store of the
 // result is responsible for the update of unit in round. Depots that use the same store names
-// have independent orders, so load that leaves a slow store spreads over all others.
+// have independent orders, so load that leaves a slow store spreads over all others. Work for a round can
+// outlast the removal of a depot, so a vacant slot has one store without an address, whose requests fail.
 func (r *Roster) RankStores(depotIndex int, round uint64, unit PublicKey) []Store {
 	stores := r[depotIndex].Endpoints.Stores
-	if len(stores) == 1 {
+	if len(stores) == 0 {
+		return []Store{{}}
+	} else if len(stores) == 1 {
 		return stores
 	}
 	// A score is the hash of [depotIndex, round, unit, name]. All share the encoding up to the name.

@@ -43,7 +43,9 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	if file.ExpiryTime != 0 && l.getCorrectedTime() > file.ExpiryTime {
 		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired at %s", formatTime(file.ExpiryTime))
 	}
-	if action.SetRetention != nil {
+	if action.AddDepot != nil || action.RemoveDepot != nil {
+		return l.checkDepotChange(ctx, next.Record.DepotChange)
+	} else if action.SetRetention != nil {
 		return l.checkRetention(ctx, file)
 	}
 	if action.IsChangingConfig() {

@@ -44,6 +44,14 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.ReplaceDepot != nil:
 		printLine(writer, "at the next round: replace depot %d", action.ReplaceDepot.DepotIndex)
 		printDepot(writer, &action.ReplaceDepot.Depot)
+	case action.AddDepot != nil:
+		printLine(writer, "at the first round after it has caught up: add this depot")
+		printDepot(writer, action.AddDepot)
+	case action.RemoveDepot != nil:
+		printLine(writer, "at the first round with a quorum of the remaining depots: remove depot %q", action.RemoveDepot.Name)
+		if action.RemoveDepot.MayLowerFaultTolerance {
+			printLine(writer, "  also if they tolerate fewer faulty depots")
+		}
 	case action.RollBackModel != nil:
 		printLine(writer, "at the next round: restore model %s of round %d", action.RollBackModel.Model.Model, action.RollBackModel.Round)
 	case action.ReplaceModel != nil:
@@ -74,8 +82,9 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.Upgrade != nil:
 		printLine(writer, "at the first round with a quorum of supporting validators: run protocol version %d, which needs fedledger %s or later on every unit and auditor",
 			action.Upgrade.Version, protocol.FormatRelease(action.Upgrade.Version))
-	case action.SupportUpgrade != nil:
-		printLine(writer, "at commit: the validator of depot %d supports the upgrade", action.SupportUpgrade.DepotIndex)
+	case action.GetSupport() != nil:
+		printLine(writer, "at commit: the validator of depot %d supports proposal %d", action.GetSupport().DepotIndex,
+			proposal.Sequence)
 	}
 }
 
@@ -140,6 +149,7 @@ func (l *governedLedger) printSideEffects(ctx context.Context, writer io.Writer,
 	l.printOutdatedDepots(ctx, writer, proposal.Action.Upgrade)
 	l.printUnitEffects(writer, proposal)
 	l.printEndpointEffects(writer, proposal.Action.ReplaceDepot)
+	l.printDepotChangeEffects(writer, proposal)
 	l.printReleaseEffects(writer, proposal)
 }
 

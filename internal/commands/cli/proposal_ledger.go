@@ -272,8 +272,8 @@ func haveSameSequence(first, second *protocol.Proposal) bool {
 			return action.SetEndpoints.DepotIndex
 		case action.SwapUnit != nil:
 			return action.SwapUnit.Delegate
-		case action.SupportUpgrade != nil:
-			return *action.SupportUpgrade
+		case action.GetSupport() != nil:
+			return *action.GetSupport()
 		default:
 			return nil
 		}
@@ -293,7 +293,7 @@ func checkStillValid(signed *protocol.SignedProposal, view *client.View) error {
 	keys, _, err := governance.GetAuthority(&view.Roster, &proposal.Action)
 	for _, signature := range signed.Signatures {
 		if err == nil && !slices.Contains(keys, signature.Key) {
-			err = protocol.Errorf(protocol.CodeForbidden, "a replace-depot retired key %s before the proposal could commit; submit it again if enough other keys have signed it", signature.Key)
+			err = protocol.Errorf(protocol.CodeForbidden, "a remove-depot or a replace-depot retired key %s before the proposal could commit; submit it again if enough other keys have signed it", signature.Key)
 		}
 	}
 	return err

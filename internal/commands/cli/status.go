@@ -35,6 +35,8 @@ type statusOutput struct {
 	NetworkHealth diagnosis.NetworkHealth `json:"network_health"`
 	// QuantizedFrozenTensors names the frozen tensors whose values the 8-bit copy rounds.
 	QuantizedFrozenTensors []string `json:"quantized_frozen_tensors,omitzero"`
+	// Committee is absent if no head could be verified.
+	Committee *committeeOutput `json:"committee,omitempty"`
 	// Handovers is derived from Stores.
 	Handovers []handoverOutput `json:"handovers"`
 	// Tasks is absent unless a proposal has added or paused a task. The round, Release and Bounds are those of --task.
@@ -89,7 +91,7 @@ The command succeeds if it verifies a head, also if depots are down.`,
 	flags.registerTask(command)
 	command.Flags().TextVar(&comparedTask, "compare", protocol.DefaultTask, "print the recent rounds of --task beside those of the task `NAME`")
 	command.Flags().Lookup("compare").DefValue = ""
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every handover is complete, the network is not stalled and the last round of --task, or else of each active task, is aggregated, else exit with code 3; --store then only serves to find the depots")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every change of depots is in force, every handover is complete, the network is not stalled and the last round of --task, or else of each active task, is aggregated, else exit with code 3; --store then only serves to find the depots")
 	return command
 }
 
@@ -138,6 +140,9 @@ func waitUntilHealthy(command *cobra.Command, flags *readerFlags, timeout time.D
 }
 
 func (s *statusOutput) checkHealth() error {
+	if err := s.Committee.checkCompletion(); err != nil {
+		return err
+	}
 	for _, store := range s.Stores {
 		if store.Health != diagnosis.HealthOK {
 			return fmt.Errorf("%w: store at %s is %s", client.ErrUnavailable, store.URL, store.Health)
@@ -194,6 +199,9 @@ func collectStatus(ctx context.Context, task *client.Task) (*statusOutput, error
 	output.QuantizedFrozenTensors = config.Schema.ListQuantizedFrozenTensors()
 	output.rosterHash = result.View.GetState().Roster
 	output.Handovers = listHandovers(output.Stores, output.rosterHash)
+	if output.Committee, err = collectCommittee(ctx, lightClient, result.View, output.Stores); err != nil {
+		return output, err
+	}
 	if output.lastOpenedSummary != nil {
 		output.Bounds, err = assessBounds(ctx, task, output.lastOpenedSummary.Round)
 	}
@@ -276,7 +284,10 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		tasksErr = printTasks(writer, output.Tasks)
 	}
 	printStoreWarnings(writer, output.Stores)
-	printHandovers(writer, output.Handovers)
+	if output.Committee != nil {
+		output.Committee.printChanges(writer)
+	}
+	printHandovers(writer, output.Handovers, output.Committee != nil && output.Committee.hasRecentChange)
 	printLine(writer, "")
 	rows := newTable(writer, "DEPOT", "STORE", "HEALTH", "HEIGHT", "ROUND", "MISSING BLOBS", "DISK FREE", "DAYS LEFT")
 	for _, store := range output.Stores {

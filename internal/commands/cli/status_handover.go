@@ -92,7 +92,12 @@ func (r *rosterObservation) checkStores(output *statusOutput) error {
 	return nil
 }
 
-func printHandovers(writer io.Writer, handovers []handoverOutput) {
+// printHandovers writes one line for all depots if each has completed the handover of a change of the committee.
+func printHandovers(writer io.Writer, handovers []handoverOutput, hasCommitteeChange bool) {
+	if hasCommitteeChange && len(handovers) > 0 && checkHandovers(handovers) == nil {
+		printLine(writer, "handover is complete at %s", formatCount(len(handovers), "depot"))
+		return
+	}
 	for _, handover := range handovers {
 		advice := "is not complete: keep its former stores running, with their disks"
 		if handover.IsComplete {

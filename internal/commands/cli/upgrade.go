@@ -18,7 +18,7 @@ type protocolOutput struct {
 	Version uint64 `json:"version"`
 	// PendingVersion is zero unless an upgrade is pending. Supporters holds names of depots.
 	PendingVersion uint64   `json:"pending_version,omitzero"`
-	Supporters     []string `json:"supporters,omitzero"`
+	Supporters     []string `json:"supporters,omitempty"`
 }
 
 func fetchProtocolOutput(ctx context.Context, lightClient *client.Client, view *client.View) (*protocolOutput, error) {
@@ -28,9 +28,7 @@ func fetchProtocolOutput(ctx context.Context, lightClient *client.Client, view *
 	}
 	output := &protocolOutput{Version: view.GetState().Version, PendingVersion: record.Upgrade.Version}
 	output.quorum = view.Roster.GetCommittee().GetQuorum()
-	for depotIndex := range record.Upgrade.Supporters.All() {
-		output.Supporters = append(output.Supporters, view.Roster[depotIndex].Name)
-	}
+	output.Supporters = listDepotNames(&view.Roster, record.Upgrade.Supporters)
 	return output, nil
 }
 

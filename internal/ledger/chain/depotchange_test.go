@@ -150,6 +150,26 @@ func TestOverdueTaskPostponesADepotChange(t *testing.T) {
 	requireRestorable(t, ledger)
 }
 
+func TestTasksThatChangeWithTheCommitteeGetItsWriteQuorum(t *testing.T) {
+	ledger := newLedgerWithDepots(7)
+	parameters := ledger.GetView().Config.Parameters
+	parameters.SampleSize = 2
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+	ledger.AppendNext(ledger.SignAddTask("paused", protocol.AddTask{Config: *testchain.NewConfig(2)}))
+	ledger.AppendCutoff()
+	ledger.AppendNext(ledger.SelectTask("paused").SignTaskStatus(protocol.TaskPaused))
+	ledger.AppendNext(ledger.SignAddTask("added", protocol.AddTask{Config: *testchain.NewConfig(2)}))
+	ledger.AppendDepotChange(ledger.SignDepotRemoval("depot-0"))
+	later := parameters
+	later.ReplayWindow++
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{ChangeParameters: &later}))
+	for _, view := range ledger.AppendCutoff().Snapshot.ListTasks() {
+		testutil.RequireEqual(t, "write_quorum of "+view.State.Task.String(), view.Config.Parameters.WriteQuorum, 3)
+	}
+	ledger.AppendRound(2)
+	requireRestorable(t, ledger)
+}
+
 // A restored roster has decoded vacant slots, which must have the encoding of the zero Depot.
 func TestRandomDepotChangesAreRestorable(t *testing.T) {
 	for seed := range uint64(4) {

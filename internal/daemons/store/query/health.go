@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,7 @@ type HealthReport struct {
 
 // DepotHealth holds what the stores of one depot report about themselves.
 type DepotHealth struct {
+	Index  int           `json:"index"`
 	Name   string        `json:"name"`
 	Stores []StoreHealth `json:"stores"`
 }
@@ -82,9 +82,9 @@ func (c *HealthCollector) GetReport() *HealthReport {
 		c.expiryTime = time.Now().Add(healthLifetime)
 	}
 	observation := c.observeLedger()
-	for depotIndex, depot := range c.depots {
+	for _, depot := range c.depots {
 		for _, store := range depot.Stores {
-			observation.Reports = append(observation.Reports, diagnosis.StoreReport{DepotIndex: depotIndex, Health: store.Health, Status: store.Status})
+			observation.Reports = append(observation.Reports, diagnosis.StoreReport{DepotIndex: depot.Index, Health: store.Health, Status: store.Status})
 		}
 	}
 	return &HealthReport{NetworkHealth: diagnosis.AssessNetwork(observation), Depots: c.depots}
@@ -116,18 +116,19 @@ func (c *HealthCollector) collectHealth() []DepotHealth {
 	ctx, cancel := notify.WithActiveTimeout(context.Background(), healthTimeout)
 	defer cancel()
 	snapshot := c.mirror.GetSnapshot()
-	depots := make([]DepotHealth, bits.Len16(uint16(snapshot.GetCommittee()))) // Indexed by depot.
+	var depots []DepotHealth
 	var requests sync.WaitGroup
 	for depotIndex, depot := range snapshot.Roster.All() {
 		stores := peers.ConvertStores(depotIndex, depot, depot.Endpoints.Stores)
-		depots[depotIndex] = DepotHealth{Name: depot.Name, Stores: make([]StoreHealth, len(stores))}
+		results := make([]StoreHealth, len(stores))
+		depots = append(depots, DepotHealth{Index: depotIndex, Name: depot.Name, Stores: results})
 		for storeIndex, store := range stores {
 			requests.Go(func() {
 				result := StoreHealth{Name: store.Name, Health: diagnosis.HealthUnreachable}
 				if body, err := c.fetchStatus(ctx, store); err == nil {
 					result.Health, result.Status = diagnosis.AssessListedStore(body, snapshot.NetworkID, snapshot.Header.Time, store.Name)
 				}
-				depots[depotIndex].Stores[storeIndex] = result
+				results[storeIndex] = result
 			})
 		}
 	}

@@ -43,7 +43,8 @@ async function searchPrivately(text, overview) {
   return {
     round: ["", "round"].includes(kind) && number >= 1 && number <= overview.round.number ? number : undefined,
     height: ["", "block", "height"].includes(kind) && number <= overview.header.height ? number : undefined,
-    depots: depots.map(({ name }) => name).filter((name, index) => name.toLowerCase().includes(text.toLowerCase()) || (kind === "depot" && index === number)),
+    depots: depots.filter(({ name, index }) => name.toLowerCase().includes(text.toLowerCase()) || (kind === "depot" && index === number))
+      .map(({ name }) => name),
   };
 }
 

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func buildDepotAddition(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+	depot, err := readDepotDescriptor(arguments[0])
+	return protocol.Action{AddDepot: &depot}, err
+}
+
+func newDepotRemovalCommand() *cobra.Command {
+	removal := &protocol.RemoveDepot{}
+	command := newActionCommand("remove-depot DEPOT", "Remove a depot, or cancel its pending addition", 1,
+		func(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+			removal.Name = arguments[0]
+			_, err := findDepotByName(ledger.state.GetPeerRoster(), removal.Name)
+			return protocol.Action{RemoveDepot: removal}, err
+		})
+	command.Flags().BoolVar(&removal.MayLowerFaultTolerance, "lower-fault-tolerance", false,
+		"accept that the remaining depots tolerate fewer faulty ones")
+	return command
+}
+
+// checkDepotChange refuses change, which may be nil, unless a quorum of the resulting committee is running and, for a
+// removal, holds all its content. A joining depot counts as running, because the change waits for it.
+func (l *governedLedger) checkDepotChange(ctx context.Context, change *protocol.DepotChange) error {
+	if change == nil {
+		return nil
+	}
+	roster := l.state.Current.Roster
+	next := change.ApplyToRoster(roster).GetCommittee()
+	var running, incomplete protocol.DepotSet
+	for _, store := range l.fetchStoreOutputs(ctx) {
+		if store.DepotIndex < 0 {
+			continue
+		}
+		status := store.Status
+		if status != nil && !store.isBehind && !status.IsDiskFull && status.IsValidatorReachable &&
+			status.ValidatorFault == "" {
+			running = running.Add(store.DepotIndex)
+		}
+		if status == nil || store.Health == diagnosis.HealthCatchingUp ||
+			status.Handover != nil && !status.Handover.IsComplete {
+			incomplete = incomplete.Add(store.DepotIndex)
+		}
+	}
+	if change.JoiningDepot != nil {
+		running, incomplete = running.Add(int(change.DepotIndex)), 0
+	}
+	checkQuorum := func(depots protocol.DepotSet, condition string) error {
+		if count := (depots & next.GetMembers()).Len(); count < next.GetQuorum() {
+			return protocol.Errorf(protocol.CodeNotYetAvailable,
+				"after the change, %d of %d depots would %s, and %d are needed; see `fedledger status` for %q",
+				count, next.Len(), condition, next.GetQuorum(), listDepotNames(roster, next.GetMembers()&^depots))
+		}
+		return nil
+	}
+	if err := checkQuorum(running, "have a voting validator and a store that takes uploads"); err != nil {
+		return err
+	}
+	return checkQuorum(running&^incomplete, "hold all their replicas")
+}
+
+// printDepotChangeEffects writes nothing unless proposal validly adds or removes a depot.
+func (l *governedLedger) printDepotChangeEffects(writer io.Writer, proposal *protocol.Proposal) {
+	if proposal.Action.AddDepot == nil && proposal.Action.RemoveDepot == nil {
+		return
+	}
+	next, err := l.previewProposal(*proposal)
+	if err != nil {
+		return
+	} else if next.Record.DepotChange == nil {
+		printLine(writer, "cancels the pending change of that depot instead")
+		return
+	}
+	roster := next.Record.DepotChange.ApplyToRoster(next.Next.Roster)
+	before, after := l.state.GetCommittee(), roster.GetCommittee()
+	printLine(writer, "changes the depots from %d to %d, the quorum from %d to %d, and the tolerated faulty depots "+
+		"from %d to %d; sets write_quorum to %d", before.Len(), after.Len(), before.GetQuorum(), after.GetQuorum(),
+		before.GetMaxFaultyCount(), after.GetMaxFaultyCount(), after.GetWriteQuorum())
+	for depotIndex := range l.network.Genesis.Depots.All() {
+		for _, store := range l.network.Genesis.Depots[depotIndex].Endpoints.Stores {
+			if slices.ContainsFunc(roster[:], func(depot protocol.Depot) bool {
+				return slices.ContainsFunc(depot.Endpoints.Stores, func(listed protocol.Store) bool {
+					return listed.Address == store.Address
+				})
+			}) {
+				return
+			}
+		}
+	}
+	printLine(writer, "warning: no store address of the genesis remains; a unit that knows no later one needs "+
+		"mirror_urls, unless one of those addresses leads to a current store")
+}
+
+func listDepotNames(roster *protocol.Roster, depots protocol.DepotSet) []string {
+	names := []string{}
+	for depotIndex := range depots.All() {
+		names = append(names, roster[depotIndex].Name)
+	}
+	return names
+}
