@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,11 +20,32 @@ import (
 // it. Its primary store does so shortly before the opening. The others do so once they have served their own units,
 // so idle depots take over the units of a slow or hostile one, and no timer has to guess which it is.
 
-// handshakeCounts holds, for each store key, the number of tokens of the sample of seed that the unit has sent.
+// handshakeCounts holds what the unit has sent to each store key in the sample of seed.
 type handshakeCounts struct {
 	mutex      sync.Mutex
 	seed       protocol.Hash
-	byStoreKey map[protocol.PublicKey]int
+	byStoreKey map[protocol.PublicKey]*storeTokens
+}
+
+// storeTokens has nil Tokens if the store key is invalid.
+type storeTokens struct {
+	*notice.Tokens
+	// sequence is that of the latest request for an invitation.
+	handshakeCount, sequence atomic.Uint32
+}
+
+func (c *Client) getTokens(seed protocol.Hash, storeKey protocol.PublicKey) *storeTokens {
+	counts := &c.handshakeCounts
+	counts.mutex.Lock()
+	defer counts.mutex.Unlock()
+	if counts.seed != seed || counts.byStoreKey == nil {
+		counts.seed, counts.byStoreKey = seed, map[protocol.PublicKey]*storeTokens{}
+	}
+	if counts.byStoreKey[storeKey] == nil {
+		tokens := notice.ComputeSecret(c.unitKey, storeKey).DeriveTokens(c.network.ID, seed)
+		counts.byStoreKey[storeKey] = &storeTokens{Tokens: tokens}
+	}
+	return counts.byStoreKey[storeKey]
 }
 
 // attachTokens returns the context for the requests of the unit in the sample of seed.
@@ -31,101 +54,147 @@ func (c *Client) attachTokens(ctx context.Context, seed protocol.Hash) context.C
 		return ctx
 	}
 	return transport.WithTokens(ctx, func(storeKey protocol.PublicKey) (transport.Token, bool) {
-		tokens, counts := notice.ComputeSecret(c.unitKey, storeKey).DeriveTokens(c.network.ID, seed), &c.handshakeCounts
-		counts.mutex.Lock()
-		defer counts.mutex.Unlock()
-		if counts.seed != seed || counts.byStoreKey == nil {
-			counts.seed, counts.byStoreKey = seed, map[protocol.PublicKey]int{}
+		tokens := c.getTokens(seed, storeKey)
+		if count := tokens.handshakeCount.Add(1); tokens.Tokens != nil && count <= notice.MaxHandshakeTokens {
+			return tokens.Handshakes[count-1], true
 		}
-		if counts.byStoreKey[storeKey]++; tokens == nil || counts.byStoreKey[storeKey] > len(tokens.Handshakes) {
-			return transport.Token{}, false
-		}
-		return tokens.Handshakes[counts.byStoreKey[storeKey]-1], true
+		return transport.Token{}, false
 	})
 }
 
-func (s *pollSet) isDecided() bool {
-	select {
-	case <-s.decided:
-		return true
-	default:
-		return false
+func (s *pollSet) isDecided() bool { return isClosed(s.decided) }
+
+// runPoll returns the result of poll. Anyone on the path can drop a datagram, so every failure without
+// TLS leads to a long poll, which alone can count against the store. Release 0.4.0 answers no datagram.
+func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, error) {
+	c, seed := s.client, s.seed.Load()
+	if seed == nil {
+		return c.pollSource(ctx, poll.source, s.afterRound)
+	}
+	var status notice.InvitationStatus
+	var err error
+	// The view of a unit that was away has the seed of an earlier sample. The notice has the current one.
+	for passCount := 0; passCount < 2 && err == nil; passCount++ {
+		if status = notice.StatusUnknown; seed.afterRound >= s.afterRound || passCount > 0 {
+			status, err = c.waitForInvitation(ctx, poll.source, seed.hash, s.newSchedule(poll))
+		}
+		if poll.hasRoom = status == notice.StatusOpened; poll.hasRoom && s.isDecided() {
+			return nil, nil
+		} else if err != nil || status == notice.StatusConnect {
+			break
+		}
+		var head *candidate
+		if head, err = s.fetchOpeningNotice(ctx, poll); err == nil && head.getRound() > s.afterRound {
+			return head, nil
+		} else if err == nil && head.head.Last.State.NextSeed == seed.hash {
+			break
+		} else if err == nil {
+			seed = &announcedSeed{head.head.Last.State.NextSeed, head.getRound()}
+			s.seed.Store(seed)
+		}
+	}
+	if status == notice.StatusUnknown {
+		ctx = transport.WithPollHandshakes(ctx)
+	} else {
+		ctx = context.WithValue(c.attachTokens(ctx, seed.hash), sampledKey{}, true)
+	}
+	poll.hasRoom = true
+	return c.pollSource(ctx, poll.source, s.afterRound)
+}
+
+// checkIn gives a unit that is still queued after delay the notice of its round, as an unsampled one gets it. A missed
+// round would cost the overloaded stores a comparison and a connection for the summaries. The polls continue.
+func (s *pollSet) checkIn(ctx context.Context, store source, delay time.Duration) {
+	if notify.WaitForDuration(ctx, delay) != nil || s.isDecided() {
+		return
+	}
+	poll := &longPoll{source: store}
+	if poll.head, poll.err = s.fetchOpeningNotice(ctx, poll); poll.err == nil && poll.head.getRound() > s.afterRound {
+		s.reportResult(ctx, poll)
 	}
 }
 
-// runPoll returns the result of poll. Anyone on the path can forge or drop a datagram, so every failure without
-// TLS leads to a long poll, which alone can count against the store. Release 0.4.0 answers no datagram.
-func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, error) {
+// announcedSeed selects the sample of the round after afterRound.
+type announcedSeed struct {
+	hash       protocol.Hash
+	afterRound uint64
+}
+
+// fetchOpeningNotice has a short timeout at a store that has room for a handshake.
+func (s *pollSet) fetchOpeningNotice(ctx context.Context, poll *longPoll) (*candidate, error) {
+	c, timeout := s.client, s.client.getFailoverTimeout()
+	if len(c.listRoutes([]source{poll.source}, routeDatagram)) == 0 {
+		return nil, errNoDatagrams
+	} else if poll.hasRoom {
+		timeout = c.getRaceConfig().ResultDelay
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.fetchNotice(ctx, routedSource{poll.source, routeDatagram}, c.GetView())
+}
+
+func (s *pollSet) newSchedule(poll *longPoll) *invitationSchedule {
 	c := s.client
-	if s.seed == (protocol.Hash{}) {
-		return c.pollSource(ctx, poll.source, s.afterRound)
+	schedule := &invitationSchedule{dueDelay: c.estimateTimeUntilRound(s.afterRound), connectionDelay: math.MaxInt64}
+	if timeout := c.getFailoverTimeout(); poll.isPrimary {
+		// That follows the prefetches, and leaves a carrier no time to drop the connection.
+		schedule.connectionDelay = schedule.dueDelay - timeout/2 - rand.N(3*timeout/2)
 	}
-	status, err := s.waitForInvitation(ctx, poll.source, poll.isPrimary)
-	if err != nil {
-		return c.pollSource(transport.WithPollHandshakes(ctx), poll.source, s.afterRound)
-	}
-	if status == notice.StatusOpened && !s.isDecided() {
-		noticeContext, cancel := context.WithTimeout(ctx, c.getRaceConfig().ResultDelay)
-		defer cancel()
-		head, err := c.fetchNotice(noticeContext, routedSource{poll.source, routeDatagram}, c.GetView())
-		if err == nil && head.getRound() > s.afterRound {
-			return head, nil
-		}
-	}
-	if status == notice.StatusOpened && s.isDecided() {
-		return nil, nil
-	}
-	return c.pollSource(c.attachTokens(ctx, s.seed), poll.source, s.afterRound)
+	return schedule
 }
 
 var errNoDatagrams = errors.New("client sends no datagram to this source")
 
-// waitForInvitation returns the first status of store other than notice.StatusQueued. It fails if store
-// confirms none of maxUnconfirmedRequests, at the start or after a silence of maxStorePause.
-func (s *pollSet) waitForInvitation(ctx context.Context, store source, isPrimary bool,
+// waitForInvitation returns the first status of store other than notice.StatusQueued. It fails, with
+// notice.StatusUnknown, if store stays silent.
+func (c *Client) waitForInvitation(ctx context.Context, store source, seed protocol.Hash, schedule *invitationSchedule,
 ) (notice.InvitationStatus, error) {
-	c := s.client
-	tokens := notice.ComputeSecret(c.unitKey, store.target.Key).DeriveTokens(c.network.ID, s.seed)
-	if tokens == nil || len(c.listRoutes([]source{store}, routeDatagram)) == 0 {
-		return 0, errNoDatagrams
+	if len(c.listRoutes([]source{store}, routeDatagram)) == 0 || c.getTokens(seed, store.target.Key).Tokens == nil {
+		return notice.StatusUnknown, errNoDatagrams
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	socket, err := c.openDatagramSocket(ctx, store)
 	if err != nil {
-		return 0, err
+		return notice.StatusUnknown, err
 	}
-	schedule := invitationSchedule{
-		dueDelay: c.estimateTimeUntilRound(s.afterRound), connectionDelay: math.MaxInt64,
-		hedgeDelay: c.getRaceConfig().HedgeDelay,
+	tokens := c.getTokens(seed, store.target.Key)
+	schedule.hedgeDelay = c.getRaceConfig().HedgeDelay
+	if schedule.maxSilence = 2 * schedule.hedgeDelay; c.routes.hasRecentDatagram() {
+		schedule.maxSilence = c.getFailoverTimeout()
 	}
-	if c.GetView().GetRound().Number > s.afterRound {
-		schedule.dueDelay = 0
-	} else if timeout := c.getFailoverTimeout(); isPrimary {
-		// That follows the prefetches, and leaves a carrier no time to drop the connection.
-		schedule.connectionDelay = schedule.dueDelay - timeout/2 - rand.N(3*timeout/2)
-	}
-	request := &notice.Request{Nonce: tokens.Invitation}
-	for startTime := time.Now(); ; {
-		var timeout time.Duration
-		request.Kind, timeout = schedule.planRequest(time.Since(startTime))
+	// A response up to confirmedSequence is a replay, unless it is the invitation that a confirmation has promised.
+	confirmedSequence := tokens.sequence.Load()
+	firstSequence := confirmedSequence + 1
+	for startTime := time.Now(); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
+		kind, timeout := schedule.planRequest(time.Since(startTime))
 		if timeout == 0 {
-			return 0, os.ErrDeadlineExceeded
+			break
 		}
-		for err = socket.sendRequest(request, timeout); err == nil; {
+		for err = socket.sendRequest(tokens.NewRequest(kind, uint16(tokens.sequence.Add(1))), timeout); err == nil; {
 			var invitation *notice.Invitation
-			if invitation, err = socket.receiveInvitation(request.Nonce); err != nil {
+			if invitation, err = socket.receiveInvitation(tokens.Invitation); err != nil {
 				break
-			} else if invitation.Status != notice.StatusQueued {
-				return invitation.Status, nil
 			}
-			s.hasQueuedRequest.Store(true)
-			err = socket.SetReadDeadline(time.Now().Add(schedule.recordConfirmation(time.Since(startTime))))
-		}
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return 0, err
+			switch sequence := uint32(invitation.Sequence); {
+			case invitation.Status == notice.StatusUnknown && schedule.isUnconfirmed:
+				return invitation.Status, nil
+			case !tokens.IsAuthenticInvitation(invitation) || sequence < firstSequence:
+			case invitation.Status != notice.StatusQueued:
+				c.routes.recordResult(routeDatagram, true, 0)
+				return invitation.Status, nil
+			case sequence > tokens.sequence.Load(): // The unit has restarted, and the store has ignored its request.
+				tokens.sequence.Store(sequence)
+				schedule.isUnconfirmed, err = false, os.ErrDeadlineExceeded
+			case sequence > confirmedSequence:
+				confirmedSequence = sequence
+				c.routes.recordResult(routeDatagram, true, 0)
+				resendDelay := schedule.recordConfirmation(time.Since(startTime), invitation.Delay)
+				err = socket.SetReadDeadline(time.Now().Add(resendDelay))
+			}
 		}
 	}
+	return notice.StatusUnknown, err
 }
 
 func (s *datagramSocket) receiveInvitation(nonce notice.Nonce) (*notice.Invitation, error) {
@@ -140,43 +209,39 @@ func (s *datagramSocket) receiveInvitation(nonce notice.Nonce) (*notice.Invitati
 type invitationSchedule struct {
 	// The round is due after dueDelay, and the unit offers a connection from connectionDelay.
 	dueDelay, connectionDelay, hedgeDelay time.Duration
-	// kind is that of the latest request, and unconfirmedCount counts the requests since the last confirmation.
-	kind             notice.Kind
-	unconfirmedCount int
-	// isConfirmed is set from a confirmation until the store has been silent for maxStorePause since silenceTime.
-	isConfirmed bool
-	silenceTime time.Duration
+	// isRenewal is set until the store has confirmed that it has queued the unit again.
+	isRenewal bool
+	// kind is that of the latest request.
+	kind notice.Kind
+	// isUnconfirmed is set while the store is silent since silenceTime, which it may be for maxSilence.
+	isUnconfirmed           bool
+	silenceTime, maxSilence time.Duration
 }
 
-// planRequest returns the kind of the request at elapsed, and the timeout of its confirmation. That is zero for an
-// unconfirmed store. A confirmed one may only be paused, and its queue of datagrams recovers first.
+// planRequest returns the kind of the request at elapsed, and the timeout of its confirmation. That is zero after
+// maxSilence. The timeouts double, but a last request precedes the end, because the store may only be paused.
 func (s *invitationSchedule) planRequest(elapsed time.Duration) (notice.Kind, time.Duration) {
 	if s.kind = notice.KindInvitation; elapsed >= s.connectionDelay {
 		s.kind = notice.KindEarlyInvitation
+	} else if s.isRenewal {
+		s.kind = notice.KindRenewedInvitation
 	}
-	if s.unconfirmedCount == 0 {
-		s.silenceTime = elapsed
-	} else if s.isConfirmed && elapsed-s.silenceTime > maxStorePause {
-		s.isConfirmed, s.unconfirmedCount = false, 0
+	if !s.isUnconfirmed {
+		s.isUnconfirmed, s.silenceTime = true, elapsed
 	}
-	if s.unconfirmedCount++; s.unconfirmedCount <= maxUnconfirmedRequests {
-		return s.kind, s.hedgeDelay
-	} else if !s.isConfirmed {
-		return s.kind, 0
+	if silence := elapsed - s.silenceTime; silence < s.maxSilence {
+		return s.kind, max(s.hedgeDelay, min(silence, s.maxSilence-silence-s.hedgeDelay))
 	}
-	return s.kind, s.computeResendDelay(elapsed)
+	return s.kind, 0
 }
 
-// recordConfirmation returns the time until the next request.
-func (s *invitationSchedule) recordConfirmation(elapsed time.Duration) time.Duration {
-	s.isConfirmed, s.unconfirmedCount = true, 0
-	return s.computeResendDelay(elapsed)
-}
-
-// computeResendDelay keeps the mapping of a carrier NAT alive. Once the round is due, the invitation may be lost, so
-// the delays start short and double.
-func (s *invitationSchedule) computeResendDelay(elapsed time.Duration) time.Duration {
-	delay := min(idleConnectionTimeout, max(s.dueDelay-elapsed+2*s.hedgeDelay, elapsed-s.dueDelay))
+// recordConfirmation returns the time until the next request, which keeps the mapping of a carrier NAT alive. Once the
+// invitation is due, it may be lost, so the delays start short and double. Without the store's
+// queueMilliseconds, the requests of a long queue would take the processor from the units at its head.
+func (s *invitationSchedule) recordConfirmation(elapsed time.Duration, queueMilliseconds uint16) time.Duration {
+	s.isUnconfirmed, s.isRenewal, s.maxSilence = false, false, maxStorePause
+	delay := max(s.dueDelay-elapsed+2*s.hedgeDelay, elapsed-s.dueDelay)
+	delay = min(delay+time.Duration(queueMilliseconds)*time.Millisecond, idleConnectionTimeout)
 	if s.kind != notice.KindEarlyInvitation {
 		delay = min(delay, s.connectionDelay-elapsed)
 	}

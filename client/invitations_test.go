@@ -66,6 +66,12 @@ func repeatStatus(status notice.InvitationStatus, count int) mockstore.DatagramF
 	})
 }
 
+func setBusy(stores []*mockstore.Store, isBusy bool) {
+	for _, store := range stores {
+		store.SetBusy(isBusy)
+	}
+}
+
 func TestSampledUnitUsesOneConnectionThatItOpensShortlyBeforeTheDeadline(t *testing.T) {
 	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
 		var earlyCount, timelyCount atomic.Int64
@@ -91,7 +97,8 @@ func TestSampledUnitSeesAnEarlyOpeningWithoutAHandshake(t *testing.T) {
 
 func TestTwoDepotsCannotDelayAnOpeningWithFalseInvitations(t *testing.T) {
 	for name, fault := range map[string]mockstore.DatagramFault{
-		"silent": mockstore.DropDatagrams, "never inviting": repeatStatus(notice.StatusQueued, 1),
+		"silent": mockstore.DropDatagrams, "rewritten": repeatStatus(notice.StatusQueued, 1), "never inviting": nil,
+		"unknown token":  repeatStatus(notice.StatusUnknown, 1),
 		"always connect": repeatStatus(notice.StatusConnect, 1), "always opened": repeatStatus(notice.StatusOpened, 1),
 		"unknown status": repeatStatus(200, 1), "flood": repeatStatus(notice.StatusQueued, 1000),
 	} {
@@ -99,6 +106,7 @@ func TestTwoDepotsCannotDelayAnOpeningWithFalseInvitations(t *testing.T) {
 			runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
 				setFaults(u.network.Stores[:2], mockstore.NeverRespond())
 				setDatagramFaults(u.network.Stores[:2], fault)
+				setBusy(u.network.Stores[:2], fault == nil)
 				traffic := u.GetTraffic()
 				testutil.RequireEqual(t, "delay", u.waitForOpening(t, u.GetTimeLeft()), 0)
 				if size := u.GetTraffic().Subtract(traffic).ReceivedBytes; size > 8<<10 {
@@ -158,16 +166,16 @@ func TestPauseOfAConfirmedStoreCausesNoHandshake(t *testing.T) {
 
 func TestDownloadOpensNoConnectionToADepotThatHasNotInvitedTheUnit(t *testing.T) {
 	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
-		setDatagramFaults(u.network.Stores[1:], repeatStatus(notice.StatusQueued, 1))
+		setBusy(u.network.Stores[1:], true)
 		u.network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/models/"))
-		u.network.Stores[0].SetDatagramFault(repeatStatus(notice.StatusConnect, 1))
+		u.network.Stores[0].SetDatagramFault(repeatStatus(notice.StatusUnknown, 1))
 		u.waitForOpening(t, u.GetTimeLeft())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var waitingCount atomic.Int64
 		time.AfterFunc(20*time.Second, func() {
 			waitingCount.Store(u.countHandshakes(1))
-			u.network.Stores[3].SetDatagramFault(nil)
+			u.network.Stores[3].SetBusy(false)
 		})
 		testutil.RequireValue(u.GetModel(ctx, u.GetView().GetTrainingFile()))
 		testutil.RequireEqual(t, "handshakes before and after the invitation",
@@ -177,9 +185,7 @@ func TestDownloadOpensNoConnectionToADepotThatHasNotInvitedTheUnit(t *testing.T)
 
 func TestUploadAfterMinutesOfTrainingHasAnotherValidToken(t *testing.T) {
 	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
-		for _, store := range u.network.Stores[1:] {
-			store.SetDatagramFault(repeatStatus(notice.StatusQueued, 1))
-		}
+		setBusy(u.network.Stores[1:], true)
 		u.waitForOpening(t, u.GetTimeLeft())
 		testutil.RequireValue(u.GetModel(t.Context(), u.GetView().GetTrainingFile()))
 		time.Sleep(period / 2)
@@ -187,5 +193,94 @@ func TestUploadAfterMinutesOfTrainingHasAnotherValidToken(t *testing.T) {
 		testutil.RequireValue(u.Submit(t.Context(), u.network.UnitKeys[0], update))
 		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 2)
 		testutil.RequireEqual(t, "redeemed tokens", u.network.Stores[0].TokenCount.Load(), 2)
+	})
+}
+
+func TestUnitPollsOverTLSWhereAllStatusesAreRewrittenOrReplayed(t *testing.T) {
+	for name, newFault := range map[string]func() mockstore.DatagramFault{
+		"rewritten": func() mockstore.DatagramFault { return repeatStatus(notice.StatusQueued, 1) },
+		"replayed": func() mockstore.DatagramFault {
+			var first atomic.Pointer[[]byte]
+			return func(honest []byte) [][]byte {
+				first.CompareAndSwap(nil, &honest)
+				return [][]byte{*first.Load()}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+				for _, store := range u.network.Stores {
+					store.SetDatagramFault(newFault())
+				}
+				if delay := u.waitForOpening(t, u.GetTimeLeft()); delay > 20*time.Second {
+					t.Errorf("delay is %v, expected at most 20 s", delay)
+				}
+			})
+		})
+	}
+}
+
+func TestInjectedStatusesCauseNoHandshake(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setDatagramFaults(u.network.Stores[:], rewriteInvitations(func(honest notice.InvitationStatus) []notice.InvitationStatus {
+			return []notice.InvitationStatus{notice.StatusConnect, honest, notice.StatusUnknown}
+		}))
+		testutil.RequireEqual(t, "delay", u.waitForOpening(t, period/10), 0)
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
+	})
+}
+
+func TestRestartedUnitIsInvitedAtItsNewAddress(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		ctx, cancel := context.WithTimeout(t.Context(), period/3)
+		defer cancel()
+		_, _ = u.WaitForCheckIn(ctx, u.round)
+		u.restartClient(t)
+		testutil.RequireEqual(t, "delay", u.waitForOpening(t, time.Second), 0)
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
+	})
+}
+
+func TestUnitWithAnOldViewWaitsWithoutAConnection(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		u.network.FinishRounds(3)
+		u.round += 3
+		synctest.Wait()
+		testutil.RequireEqual(t, "delay", u.waitForOpening(t, time.Minute), 0)
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
+	})
+}
+
+func TestUnitThatNoStoreHasRoomForLearnsOfItsRoundWithoutAConnection(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setBusy(u.network.Stores[:], true)
+		if delay := u.waitForOpening(t, u.GetTimeLeft()); delay < period/2-time.Second || delay > period*9/10 {
+			t.Errorf("delay is %v, expected the time of a check-in", delay)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, _ = u.GetModel(ctx, u.GetView().GetTrainingFile())
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
+	})
+}
+
+func TestUploadMovesOnlyToADepotThatHasRoomNow(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setBusy(u.network.Stores[1:], true)
+		u.waitForOpening(t, u.GetTimeLeft())
+		testutil.RequireValue(u.GetModel(t.Context(), u.GetView().GetTrainingFile()))
+		setBusy(u.network.Stores[1:], false)
+		time.Sleep(time.Second)
+		setBusy(u.network.Stores[1:], true)
+		u.network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/uploads/"))
+		var waitingCount atomic.Int64
+		time.AfterFunc(20*time.Second, func() {
+			waitingCount.Store(u.countHandshakes(1))
+			u.network.Stores[2].SetBusy(false)
+		})
+		update, _ := newUpdate(u.network, u.network.UnitKeys[0], 1)
+		testutil.RequireValue(u.Submit(t.Context(), u.network.UnitKeys[0], update))
+		testutil.RequireEqual(t, "handshakes before and after the invitation",
+			[]int64{waitingCount.Load(), u.countHandshakes(1), u.handshakeCounts[2].Load()}, []int64{0, 1, 1})
 	})
 }

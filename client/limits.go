@@ -72,8 +72,6 @@ const (
 	maxNoticeParts = 6
 	// maxIgnoredDatagrams limits the bytes that a hostile store can add to the traffic count in one exchange.
 	maxIgnoredDatagrams = 8
-	// maxUnconfirmedRequests for an invitation, one hedge delay apart, precede a long poll.
-	maxUnconfirmedRequests = 2
 	// maxEpoch limits the transitions that one source can make a client fetch.
 	maxEpoch = 4096
 	// maxRosterSize and maxConfigSize limit those ledger objects. The largest roster has 110 KB.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -31,33 +32,46 @@ func (c *Client) findOpeningPoll(store source) *longPoll {
 // hasOpened reports whether the depot of store has answered a poll for the round, and has no penalty.
 // Penalties of all polled depots, of which one is honest, come from an outage and do not count.
 func (c *Client) hasOpened(store source) bool {
-	poll := c.findOpeningPoll(store)
-	if poll == nil {
-		return false
-	}
+	poll, set := c.findOpeningPoll(store), c.openingPolls.Load()
+	return poll != nil && poll.hasEnded() && poll.err == nil && set != nil && (!c.sources.hasPenalty(store) ||
+		!slices.ContainsFunc(set.polls, func(other *longPoll) bool { return !c.sources.hasPenalty(other.source) }))
+}
+
+func (p *longPoll) hasEnded() bool { return isClosed(p.ended) }
+
+func isClosed(channel <-chan struct{}) bool {
 	select {
-	case <-poll.ended:
-		set := c.openingPolls.Load()
-		return poll.err == nil && set != nil && (!c.sources.hasPenalty(store) ||
-			!slices.ContainsFunc(set.polls, func(other *longPoll) bool { return !c.sources.hasPenalty(other.source) }))
+	case <-channel:
+		return true
 	default:
 		return false
 	}
 }
 
-// waitForOpening waits while a poll at the depot of store is open.
-func (c *Client) waitForOpening(ctx context.Context, store source) error {
+// waitForRoom precedes a download from store in the open round, so that a busy store gets no connection.
+func (c *Client) waitForRoom(ctx context.Context, store source) error {
 	if poll := c.findOpeningPoll(store); poll != nil {
-		return notify.WaitForChannel(ctx, poll.ended)
+		if err := notify.WaitForChannel(ctx, poll.ended); err != nil || poll.hasRoom {
+			return err
+		}
 	}
-	return nil
+	return c.renewInvitation(ctx, store)
 }
 
-// waitForRoom is waitForOpening that asks any other depot for an invitation, so a busy one gets no connection.
-func (c *Client) waitForRoom(ctx context.Context, store source) error {
-	if set := c.openingPolls.Load(); set != nil && set.afterRound+1 == c.GetView().GetRound().Number &&
-		set.hasQueuedRequest.Load() && c.findOpeningPoll(store) == nil {
-		_, _ = set.waitForInvitation(ctx, store, false) // After a failure, the store is asked directly.
+// waitForUploadRoom precedes an upload to a store that has not served the download. An earlier invitation does not
+// count: if the first store is late because all are busy, the repeated work would make them later still.
+func (c *Client) waitForUploadRoom(ctx context.Context, store source) error {
+	if poll := c.findOpeningPoll(store); poll != nil && !poll.hasEnded() {
+		return c.waitForRoom(ctx, store)
 	}
-	return c.waitForOpening(ctx, store)
+	return c.renewInvitation(ctx, store)
+}
+
+// renewInvitation fails only with ctx. After any other failure, store is asked directly.
+func (c *Client) renewInvitation(ctx context.Context, store source) error {
+	if c.routes.areDatagramsProven() {
+		schedule := &invitationSchedule{connectionDelay: math.MaxInt64, isRenewal: true}
+		_, _ = c.waitForInvitation(ctx, store, c.GetView().GetNetworkRound().Seed, schedule)
+	}
+	return context.Cause(ctx)
 }

@@ -32,6 +32,8 @@ type longPoll struct {
 	ended chan struct{}
 	head  *candidate
 	err   error
+	// hasRoom is unset if the store has not queued the unit, which has fetched head as a notice.
+	hasRoom bool
 }
 
 // pollSet holds the long polls of one wait for a round.
@@ -51,10 +53,8 @@ type pollSet struct {
 	hedgeInterval time.Duration
 	// isFailover is that of the next poll.
 	isFailover bool
-	// seed is that of the next sample, or zero if that lacks the unit.
-	seed protocol.Hash
-	// hasQueuedRequest tells that a store has confirmed a request for an invitation.
-	hasQueuedRequest atomic.Bool
+	// seed is that of the next sample, or nil if that lacks the unit.
+	seed atomic.Pointer[announcedSeed]
 }
 
 // pollSources returns a head with a round number above afterRound, or nil if the roster is outdated,
@@ -73,7 +73,8 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	set.stop = stop
 	isSampledNext := c.isSampledNext()
 	if isSampledNext {
-		set.seed = c.GetView().Head.Last.State.NextSeed
+		state := c.GetView().GetState()
+		set.seed.Store(&announcedSeed{state.NextSeed, state.Round.Number})
 	}
 	keepPolls := context.AfterFunc(ctx, stop)
 	head := set.waitForHead(pollContext, isSampledNext)
@@ -101,6 +102,9 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 	var earlyPollTimer <-chan time.Time
 	if c.unitKey == nil || isSampledNext {
 		earlyPollTimer = time.After(roundDelay - timeout/2 - rand.N(timeout/2+1))
+	}
+	if period := protocol.NewMilliseconds(c.getRoundPeriod()); isSampledNext {
+		s.requests.Go(func() { s.checkIn(ctx, sources[0], roundDelay+drawCheckInOffset(period).ToDuration()) })
 	}
 	overdueTimer := time.After(roundDelay + 2*timeout)
 	for minPollCount, hedgeTimer := 1, time.After(hedgeDelay); len(s.polls) > 0 || len(s.idleSources) > 0; {
@@ -180,15 +184,18 @@ func (s *pollSet) startPolls(ctx context.Context, pollCount int) {
 			defer cancel()
 			poll.head, poll.err = s.runPoll(ctx, poll)
 			close(poll.ended)
-			if ctx.Err() != nil || s.isDecided() {
-				return
-			}
-			select {
-			case s.results <- poll:
-			case <-s.decided:
-			case <-ctx.Done():
-			}
+			s.reportResult(ctx, poll)
 		})
+	}
+}
+
+func (s *pollSet) reportResult(ctx context.Context, poll *longPoll) {
+	if ctx.Err() == nil && !s.isDecided() {
+		select {
+		case s.results <- poll:
+		case <-s.decided:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -48,7 +48,8 @@ type routeSet struct {
 		failureCount int
 		pauseEnd     time.Time
 		// isProven is set while the last operation that tried the route has got an answer on it.
-		isProven bool
+		isProven   bool
+		answerTime time.Time
 	}
 }
 
@@ -63,6 +64,13 @@ func (s *routeSet) areDatagramsProven() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.routes[routeDatagram].isProven
+}
+
+// hasRecentDatagram reports whether a store has answered within two of the longest intervals between requests.
+func (s *routeSet) hasRecentDatagram() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.routes[routeDatagram].answerTime) < 2*idleConnectionTimeout
 }
 
 // presumeDatagrams counts that route as proven unless it has failed. A check-in has time to find out otherwise.
@@ -80,7 +88,7 @@ func (s *routeSet) recordResult(tried route, hasWorked bool, roundPeriod time.Du
 	state := &s.routes[tried]
 	state.isProven = hasWorked
 	if state.failureCount++; hasWorked {
-		state.failureCount = 0
+		state.failureCount, state.answerTime = 0, time.Now()
 	} else if state.failureCount > 1 {
 		state.pauseEnd = time.Now().Add(roundPeriod << (2 * min(state.failureCount-1, maxRoutePauseQuadruplings)))
 	}

@@ -210,6 +210,11 @@ func (s *submission) offerToDepots(race *flow.Race) {
 		Try: func(attemptContext context.Context, first source, attempt *hedge.Attempt) error {
 			store := getStore(first)
 			defer s.client.demoteIfOvertaken(attemptContext, store)
+			if !isDownloadSource(store) && !s.isTooLate() {
+				if err := s.client.waitForUploadRoom(attemptContext, store); err != nil {
+					return err
+				}
+			}
 			return s.offerToStore(attemptContext, store, attempt)
 		},
 		OnFailure: func(_ source, failureIndex int, _ error) (time.Duration, bool) {
@@ -225,9 +230,6 @@ var errNoReceipt = errors.New("store served no receipt")
 // The long poll outlasts ctx.
 func (s *submission) offerToStore(ctx context.Context, store source, attempt *hedge.Attempt) error {
 	if !s.isTooLate() {
-		if err := s.client.waitForOpening(ctx, store); err != nil {
-			return err
-		}
 		if err := s.uploadTo(ctx, store, attempt); err != nil && !s.handleUploadError(ctx, store, err) {
 			if s.hasSentLastByte.Load() && ctx.Err() == nil && !errors.Is(err, hedge.ErrNotNeeded) { // Only the acknowledgement may be lost.
 				s.startContinuousPoll(s.ctx)

@@ -15,17 +15,13 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
 | The pacer is charged whole messages, so a blob of 42 KB counts as 64 KB. The capacity estimate of a link of 4.1 MB/s swings between 4 and 9 MB/s. | `store/replication/outbound.go` | Reproduced in virtual time at 33 Mbit/s. |
 | Storm publishes its model of 8 MB slowly. The pacer already prioritizes it; the suspect is the reader's six new connections per depot in the `WorkHandshake` queue. | `flow/admission.go` | Seen at full size, not reproduced at a smaller one. |
-| One queued upload stops all prefetch at a store, which compromised units could exploit. | `takeResources` in `flow/admission.go` | Read |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
 
 ## Invitations
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| An on-path party rewrites every status of all depots to `StatusQueued`. The unit waits indefinitely, although TLS works. The party must suppress the true responses; injection or replay alone does not suffice. | `client/invitations.go` | Reproduced; see [below](#reproductions). |
 | The request kinds 3 and 4 and the ALPN prefix are cleartext, and samples are public. An observer of an address identifies its unit by intersecting about five samples, with 20,000 units and a tenth sampled. Transfer sizes allowed that in 0.4.0 too. | `client/invitations.go` | Read |
-| A request that is replayed from another address redirects the pushed invitation, and one with kind 4 makes the store invite early. The unit learns its status at its next request: 1 s after the deadline, or up to 25 s after an early opening. | `store/notices/invitations.go` | Read |
-| A unit that starts to wait in the first tenth of a round, because it is new or sampled twice in a row, finds no tokens yet. It holds a TLS poll at its first depot for that round. | `store/notices/invitations.go` | Seen with new units in [one-connection.md](one-connection.md#each-step-alone) |
 
 ## Hostile and slow sources
 
@@ -132,10 +128,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `devnet` has no flag for its first port. About nine lines of the tests of tasks exceed 120 columns. | | Known |
 
 ## Reproductions
-
-**Rewritten invitations.** In `client/invitations_test.go`, inside `runInvitedUnit`: four minutes before the deadline,
-call `setDatagramFaults(u.network.Stores[:], repeatStatus(notice.StatusQueued, 1))`, and one second after it
-`u.network.FinishRounds(1)`. `u.WaitForCheckIn(ctx, u.round)` returns only at the context's timeout of three periods.
 
 **A failed witness.** In the package `client_test`, use `mockstore.RunInVirtualTime` with a model of
 `5 * largeElementCount` elements. Store 1 gets `mockstore.NeverRespond()`, and store 2 is stopped. Store 0 gets a

@@ -42,8 +42,9 @@ func (s *noticeSocket) WriteTo(honest []byte, address net.Addr) (int, error) {
 	}
 	if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil && s.store.isEnabled(EndlessQueue) {
 		s.store.record(EndlessQueue)
-		invitation.Status = notice.StatusQueued
-		honest = protocol.Encode(invitation)
+		if invitation.Status != notice.StatusQueued {
+			return len(honest), nil
+		}
 	}
 	if behavior == "" {
 		return s.PacketConn.WriteTo(honest, address)
@@ -79,8 +80,8 @@ func (s *noticeSocket) falsifyResponse(honest []byte, behavior Behavior) []byte 
 		return protocol.Encode(&notice.SignAttestations(config.Network.ID, config.StoreKey, log, nonces)[0])
 	}
 	if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil {
-		if invitation.Status = notice.StatusQueued; behavior == ForgedResponses { // Variant 2 is no status.
-			invitation.Status = notice.StatusConnect + notice.InvitationStatus(variant)
+		if invitation.Status = notice.StatusQueued; behavior == ForgedResponses { // Only StatusUnknown needs no tag.
+			invitation.Status = notice.StatusOpened + notice.InvitationStatus(variant)
 		}
 		return protocol.Encode(invitation)
 	}

@@ -12,7 +12,7 @@ const (
 	maxForwardedSize  = 1 << 20
 )
 
-// The tokens of the next sample are computed after 1/tokenDelayDivisor of a round: behind the transfers of its
+// The key exchanges for the next sample start after 1/tokenDelayDivisor of a round: behind the transfers of its
 // opening, and before the first check-ins.
 const tokenDelayDivisor = 10
 

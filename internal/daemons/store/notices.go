@@ -7,7 +7,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,9 +17,9 @@ func (s *Store) openNotices() error {
 		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.mirror.GetDB(), GetHead: s.getNoticeHead,
 		Admit: s.admission.WaitForNotices, Logger: c.Logger, Registerer: c.Registerer,
 		AdmitKeyExchanges: func(ctx context.Context) error {
-			return s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkPrefetch})
+			return s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkKeyExchange})
 		},
-		IsNearConnectionLimit: transport.IsNearConnectionLimit, AdmitInvitations: func(ctx context.Context) {
+		HasSpareConnections: transport.HasSpareConnections, AdmitInvitations: func(ctx context.Context) {
 			// The units of a closed round get their invitations too, and so learn of the next round.
 			_ = s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkInvitation})
 		},
@@ -50,10 +49,10 @@ func (s *Store) announceSamples(ctx context.Context) error {
 		roundContext, endRound := context.WithCancel(ctx)
 		var announcement sync.WaitGroup
 		announcement.Go(func() {
-			err := notify.WaitForDuration(roundContext, state.Round.GetDuration()/tokenDelayDivisor)
+			exchangeDelay := state.Round.GetDuration() / tokenDelayDivisor
 			// A snapshot of a later round announces another sample, and its head follows at once.
-			if snapshot := s.mirror.GetSnapshot(); err == nil && snapshot.State.NextSeed == state.NextSeed {
-				s.notices.AnnounceSample(roundContext, state.NextSeed, listNextSample(snapshot))
+			if snapshot := s.mirror.GetSnapshot(); snapshot.State.NextSeed == state.NextSeed {
+				s.notices.AnnounceSample(roundContext, state.NextSeed, listNextSample(snapshot), exchangeDelay)
 			}
 		})
 		s.mirror.WaitForRound(ctx, state.Round.Number)

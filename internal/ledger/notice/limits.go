@@ -7,7 +7,7 @@ const (
 	// AttestationDatagramSize holds any attestation of a batch of at most MaxBatchSize nonces.
 	AttestationDatagramSize = 320
 	// invitationDatagramSize covers two invitations, and the headers of IPv6 and UDP for the second.
-	invitationDatagramSize = 96
+	invitationDatagramSize = 120
 	// MaxHandshakeTokens covers a long poll, an upload after the training, and two interruptions.
 	MaxHandshakeTokens = 4
 	// MaxBatchSize limits the nonces under one signature. The signature then costs less than a tenth of the

@@ -186,7 +186,7 @@ func TestTokensAreSharedOnlyByOneUnitAndOneDepotForOneSample(t *testing.T) {
 }
 
 func FuzzDecodeInvitation(f *testing.F) {
-	f.Add(protocol.Encode(&notice.Invitation{Nonce: notice.Nonce{1}, Status: notice.StatusOpened}))
+	f.Add(protocol.Encode(&notice.Invitation{Nonce: notice.Nonce{1}, Status: 255, Sequence: 65535, Delay: 65535}))
 	requestSize := len((&notice.Request{Kind: notice.KindInvitation}).FormatDatagram())
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		invitation, err := protocol.Decode[notice.Invitation](datagram)

@@ -28,14 +28,17 @@ const (
 	KindNotice      Kind = 1
 	KindAttestation Kind = 2
 	// KindInvitation waits for the opening. KindEarlyInvitation also offers a connection before it.
-	KindInvitation      Kind = 3
-	KindEarlyInvitation Kind = 4
+	// KindRenewedInvitation queues a unit again that the store has invited before.
+	KindInvitation        Kind = 3
+	KindEarlyInvitation   Kind = 4
+	KindRenewedInvitation Kind = 5
 )
 
 // datagramSizes holds the size to which each kind is padded. It covers all responses to the request.
 var datagramSizes = map[Kind]int{
 	KindNotice: MaxDatagramSize, KindAttestation: AttestationDatagramSize,
 	KindInvitation: invitationDatagramSize, KindEarlyInvitation: invitationDatagramSize,
+	KindRenewedInvitation: invitationDatagramSize,
 }
 
 // Nonce is random and differs in each exchange, unless it is a token.
@@ -50,6 +53,9 @@ type Request struct {
 	// HeadSize and Offset continue the notice of an earlier Part. They are zero for the latest head.
 	HeadSize uint64
 	Offset   uint16
+	// Sequence and Tag are zero, unless Tokens.NewRequest has set them.
+	Sequence uint16
+	Tag      Tag
 }
 
 // Query determines the notice of a head. It does not identify a unit.
@@ -65,7 +71,7 @@ type Query struct {
 // Validate checks the limits of r.
 func (r *Request) Validate() error {
 	if datagramSizes[r.Kind] == 0 {
-		return protocol.Errorf(protocol.CodeUnsupportedVersion, "notice request has kind %d, expected 1 to 4", r.Kind)
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "notice request has kind %d, expected 1 to 5", r.Kind)
 	}
 	if count := len(r.Query.KnownSizes); count > MaxKnownSizes {
 		return protocol.Errorf(protocol.CodeTooLarge, "notice request has %d sizes, limit is %d", count, MaxKnownSizes)

@@ -5,6 +5,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,7 @@ import (
 var ErrRoundClosed = protocol.Errorf(protocol.CodeOverloaded, "round closed before the store had room for the request")
 
 // ErrAbandoned means that flow.AdmissionRequest.IsAbandoned has returned true.
-var ErrAbandoned = errors.New("client closed the connection before its admission")
+var ErrAbandoned = fmt.Errorf("client closed the connection before its admission: %w", context.Canceled)
 
 // ErrRefused means that a connection has waited for flow.RefusalDelay.
 var ErrRefused = errors.New("connection timed out in the admission queue")

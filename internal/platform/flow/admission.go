@@ -31,6 +31,9 @@ const (
 	WorkPrefetch
 	// WorkNotice is a batch of check-ins that arrive as datagrams.
 	WorkNotice
+	// WorkKeyExchange is a batch of those for the tokens of the next sample. A unit without a token costs three
+	// handshakes, so an overload that excluded this work would cause the next one.
+	WorkKeyExchange
 	// WorkRead is an anonymous request on an admitted connection.
 	WorkRead
 	// WorkPeerHandshake is a TLS handshake from an address of a depot.
@@ -54,8 +57,8 @@ const (
 func (w Work) String() string {
 	return [workCount]string{
 		"upload", "unit_handshake", "resumed_download", "download", "excess_download", "opening", "invitation",
-		"prefetch", "notice", "read", "peer_handshake", "handshake", "plain_connection", "poll_handshake",
-		"deferrable_handshake",
+		"prefetch", "notice", "key_exchange", "read", "peer_handshake", "handshake", "plain_connection",
+		"poll_handshake", "deferrable_handshake",
 	}[w]
 }
 
@@ -295,19 +298,21 @@ func (a *Admission) findSignedRequest(work Work) *AdmissionRequest {
 
 func (a *Admission) takeResources(now time.Time, next *AdmissionRequest) bool {
 	excess := &a.queues[workExcessDownload]
+	var uploadArrivalTime time.Time
+	if oldest := a.queues[WorkUpload].getFirst(nil); oldest != nil {
+		uploadArrivalTime = oldest.arrivalTime
+	}
 	switch {
+	case next.Work >= WorkOpening && !uploadArrivalTime.IsZero() && now.Sub(uploadArrivalTime) > uploadBacklogDelay:
+		return false
 	case next.Link != nil:
-		var uploadArrivalTime time.Time
-		if oldest := a.queues[WorkUpload].getFirst(nil); oldest != nil {
-			uploadArrivalTime = oldest.arrivalTime
-		}
 		isStarted := next.Link.TryAdmitDownload(now, next.Spec, next.Work == workExcessDownload, uploadArrivalTime)
 		if isStarted && next.Work == workExcessDownload {
 			a.trialOpeningTime = time.Time{}
 		}
 		return isStarted
 	case next.Work == WorkPrefetch:
-		return a.queues[WorkUpload].requestCount == 0 && excess.requestCount == 0
+		return excess.requestCount == 0
 	case next.Work == WorkOpening || next.Work == WorkInvitation:
 		if excess.requestCount > 0 && now.Before(a.trialOpeningTime) &&
 			excess.requestCount > excessDownloadsPerPatch*excess.getFirst(nil).Link.CountRecentPatches() {

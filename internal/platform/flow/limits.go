@@ -232,6 +232,9 @@ const (
 	excessDownloadsPerPatch = 8
 	// maxTrialOpeningInterval applies while running excess downloads let no other start.
 	maxTrialOpeningInterval = 500 * time.Millisecond
+	// While an upload has waited for uploadBacklogDelay, a store takes on no further unit. That is below the hedge
+	// delay, after which the waiting units would turn to other depots.
+	uploadBacklogDelay = 200 * time.Millisecond
 	// standingQueueDelay is the hedge delay of a unit's transfers.
 	standingQueueDelay = maxRaceHedgeDelay
 	// A queue of over minRefusalQueueLength refuses a connection after RefusalDelay, which is below the timeouts of
@@ -247,5 +250,5 @@ const (
 // or serve other depots have the most.
 var admissionWeights = [workCount]float64{
 	signedShare: 32, WorkRead: 32, WorkPeerHandshake: 32, WorkHandshake: 16, WorkNotice: 16, WorkPlainConnection: 16,
-	WorkPollHandshake: 2, WorkDeferrableHandshake: 2,
+	WorkKeyExchange: 8, WorkPollHandshake: 2, WorkDeferrableHandshake: 2,
 }

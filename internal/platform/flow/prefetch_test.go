@@ -65,7 +65,7 @@ func TestPrefetchesOfAClosedRoundYieldLikeReaders(t *testing.T) {
 }
 
 func TestPrefetchStartsOnlyWhileNoStageOfTheRoundWaits(t *testing.T) {
-	for work := WorkUpload; work < WorkPrefetch; work++ {
+	for work := WorkUpload + 1; work < WorkPrefetch; work++ {
 		f := newAdmissionFixture()
 		blocked := f.addRequests(1, AdmissionRequest{Work: work, TryStart: func() bool { return false }})
 		f.addRequests(5, AdmissionRequest{Work: WorkPrefetch})
@@ -74,5 +74,23 @@ func TestPrefetchStartsOnlyWhileNoStageOfTheRoundWaits(t *testing.T) {
 		testutil.RequireEqual(t, "starts without it", f.runTurns(4), [workCount]int{WorkPrefetch: 4})
 		f.CloseRound()
 		testutil.RequireEqual(t, "expired prefetches", f.DecisionCounts[WorkPrefetch][DecisionExpired], 1)
+	}
+}
+
+func TestOnlyABacklogOfUploadsStopsFurtherUnits(t *testing.T) {
+	for _, work := range []Work{WorkOpening, WorkInvitation, WorkPrefetch} {
+		var admission Admission
+		admission.RecordCompletion(100)
+		startTime, startedCount := time.Now(), 0
+		countStarts := func(elapsed time.Duration) int {
+			admission.AddRequest(startTime.Add(elapsed), &AdmissionRequest{Work: work, OnDecision: func(Decision) { startedCount++ }})
+			admission.Advance(startTime.Add(elapsed))
+			return startedCount
+		}
+		upload := &AdmissionRequest{Work: WorkUpload, TryStart: func() bool { return false }}
+		admission.AddRequest(startTime, upload)
+		actual := []int{countStarts(uploadBacklogDelay), countStarts(2 * uploadBacklogDelay)}
+		admission.CancelRequest(upload)
+		testutil.RequireEqual(t, "starts of "+work.String(), append(actual, countStarts(time.Second)), []int{1, 1, 3})
 	}
 }

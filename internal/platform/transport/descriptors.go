@@ -136,9 +136,12 @@ func (t *connectionTable) evictAnonymousConnection() (victim *serverConnection) 
 
 // IsNearConnectionLimit reports whether the listeners of this process hold nine tenths of the
 // connections that they may.
-func IsNearConnectionLimit() bool { return processBudget.isNearLimit() }
+func IsNearConnectionLimit() bool { return processBudget.exceedsPercent(90) }
 
-func (b *descriptorBudget) isNearLimit() bool {
+// HasSpareConnections reports whether they hold at most a quarter, so that a round has room beside the waiting ones.
+func HasSpareConnections() bool { return !processBudget.exceedsPercent(25) }
+
+func (b *descriptorBudget) exceedsPercent(percent int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	totalCount := 0
@@ -146,5 +149,5 @@ func (b *descriptorBudget) isNearLimit() bool {
 		count, _ := table.countConnections()
 		totalCount += count
 	}
-	return totalCount > min(b.maxConnections, defaultMaxConnections)*9/10
+	return totalCount > min(b.maxConnections, defaultMaxConnections)*percent/100
 }

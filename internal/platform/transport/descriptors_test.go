@@ -32,14 +32,14 @@ func TestFloodsOfTwoListenersShareOneBudget(t *testing.T) {
 	peer, unit, scraper := openConnection(encrypted), openConnection(encrypted), openConnection(monitoring)
 	encrypted.protectConnection(peer, connectionOwner{key: protocol.PublicKey{1}, isPeer: true})
 	encrypted.protectConnection(unit, connectionOwner{key: protocol.PublicKey{2}})
-	testutil.RequireEqual(t, "isNearLimit", budget.isNearLimit(), false)
+	testutil.RequireEqual(t, "isNearLimit", budget.exceedsPercent(90), false)
 	for _, table := range []*connectionTable{plain, encrypted, plain} {
 		for range 100 {
 			openConnection(table)
 		}
 		testutil.RequireEqual(t, "number of open connections", openCount, maxConnections)
 	}
-	testutil.RequireEqual(t, "isNearLimit", budget.isNearLimit(), true)
+	testutil.RequireEqual(t, "isNearLimit", budget.exceedsPercent(90), true)
 	if peer.element == nil || unit.element == nil || scraper.element == nil {
 		t.Fatal("a flood evicted the peer, the unit or the monitoring client")
 	}

@@ -26,6 +26,12 @@ func DropDatagrams([]byte) [][]byte { return nil }
 // Fault. They are then truncated, so that a client proceeds to that fault at once.
 func (s *Store) SetDatagramFault(fault DatagramFault) { s.datagramFault.Store(&fault) }
 
+// SetBusy makes the store keep all units in its queue of invitations.
+func (s *Store) SetBusy(isBusy bool) {
+	s.isBusy.Store(isBusy)
+	s.busyChanged.Broadcast()
+}
+
 // RewriteHeads lets change modify the head of httpapi.PathHead and of each notice. It replaces the Fault.
 func (s *Store) RewriteHeads(change func(*protocol.Head)) {
 	s.headChange.Store(&change)
@@ -39,6 +45,9 @@ func (s *Store) startNotices() {
 	history := s.history.Load()
 	service := notices.NewService(notices.Options{
 		NetworkID: history.Network.ID, Key: s.privateKey, Ledger: noticeLedger{history},
+		AdmitInvitations: func(ctx context.Context) {
+			_ = s.busyChanged.WaitUntil(ctx, func() bool { return !s.isBusy.Load() }) // The service checks ctx.
+		},
 		GetHead: func() *protocol.Head {
 			history.mutex.Lock()
 			defer history.mutex.Unlock()
@@ -73,7 +82,7 @@ func (h *History) announceSamples(ctx context.Context, service *notices.Service)
 				units = append(units, key.GetPublicKey())
 			}
 		}
-		service.AnnounceSample(ctx, state.NextSeed, units)
+		service.AnnounceSample(ctx, state.NextSeed, units, 0)
 		_ = h.changed.WaitUntil(ctx, func() bool { return h.GetHead().Last.State.Round.Number > state.Round.Number })
 		service.OpenRound()
 	}

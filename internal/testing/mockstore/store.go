@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -41,6 +42,8 @@ type Store struct {
 	notices       atomic.Pointer[notices.Service]
 	endNotices    atomic.Pointer[func()]
 	headChange    atomic.Pointer[func(*protocol.Head)]
+	isBusy        atomic.Bool
+	busyChanged   notify.Signal
 	datagramFault atomic.Pointer[DatagramFault]
 }
 

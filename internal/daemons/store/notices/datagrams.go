@@ -79,12 +79,17 @@ func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) err
 		}
 		received, queue := receivedRequest{request, sender, size}, unsigned
 		switch request.Kind {
-		case notice.KindInvitation, notice.KindEarlyInvitation:
-			status := notice.StatusConnect // Only TLS leads a unit from a store without a head to its successor.
+		case notice.KindInvitation, notice.KindEarlyInvitation, notice.KindRenewedInvitation:
+			// Only TLS leads a unit from a store without a head to its successor.
+			invitation := &notice.Invitation{Nonce: request.Nonce, Status: notice.StatusUnknown}
 			if s.options.GetHead() != nil {
-				status = s.invitations.addRequest(received)
+				invitation = s.invitations.addRequest(received)
 			}
-			s.sendInvitation(socket, received, status, s.metrics.invitationRequests)
+			if invitation == nil {
+				s.metrics.malformed.Inc()
+			} else {
+				s.sendResponse(socket, received, protocol.Encode(invitation), s.metrics.invitationRequests)
+			}
 			continue
 		case notice.KindAttestation:
 		case notice.KindNotice:

@@ -3,10 +3,10 @@ package notices
 import (
 	"cmp"
 	"context"
+	"math"
 	"net"
 	"sync"
-
-	"github.com/prometheus/client_golang/prometheus"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -21,16 +21,23 @@ type sample struct {
 	isOpened        bool
 	// waiting holds the units that have sent a request before the opening, oldest first.
 	waiting []*invitee
+	// Of the entryCount entries that wait for the opening or follow it, takenCount have left the queue.
+	entryCount, takenCount int
 }
 
-// invitee is one sampled unit. It enters the queue at most twice: for an early invitation, and at the opening.
+// invitee is one sampled unit. It enters the queue for an early invitation, at the opening, and for each renewal.
 type invitee struct {
 	sample *sample
-	// request is the latest one, and has no Request before the first.
+	tokens *notice.Tokens
+	// request has the highest sequence, and has no Request before the first.
 	request receivedRequest
 	isEarly bool
 	status  notice.InvitationStatus
+	// entryIndex is the sample's entryCount before the latest entry of this unit.
+	entryIndex, renewalCount int
 }
+
+func (u *invitee) getPosition() int { return max(0, u.entryIndex-u.sample.takenCount) }
 
 // invitationQueue orders the units that wait for an invitation. Only a token gets an entry, so no flood lengthens it.
 type invitationQueue struct {
@@ -40,33 +47,59 @@ type invitationQueue struct {
 	// samples holds the opened and the announced one. Either may be nil.
 	samples [2]*sample
 	queue   []*invitee
+	// takenCount entries have needed busyDuration. Both halve at each opening.
+	takenCount   int
+	busyDuration time.Duration
+}
+
+// estimateDelay returns the time that the entries in front of unit take once their round is open.
+func (q *invitationQueue) estimateDelay(unit *invitee) time.Duration {
+	return q.busyDuration / time.Duration(1+q.takenCount) * time.Duration(unit.getPosition())
+}
+
+func (q *invitationQueue) newInvitation(unit *invitee) *notice.Invitation {
+	delay := max(q.estimateDelay(unit), min(time.Duration(unit.getPosition())*resendSpacing, maxResendSpacing))
+	return unit.tokens.NewInvitation(unit.status, unit.request.Sequence, uint16(min(delay.Milliseconds(), math.MaxUint16)))
 }
 
 // AnnounceSample computes the tokens of units for the round that opens next. A unit whose secret is not cached needs
-// a key exchange. It gets no token, and so holds long polls, if Options.AdmitKeyExchanges has failed before.
-func (s *Service) AnnounceSample(ctx context.Context, seed protocol.Hash, units []protocol.PublicKey) {
+// a key exchange, which waits for exchangeDelay. It gets no token, and so holds long polls, if ctx ends before.
+func (s *Service) AnnounceSample(ctx context.Context, seed protocol.Hash, units []protocol.PublicKey,
+	exchangeDelay time.Duration,
+) {
 	announced := &sample{byInvitationToken: map[notice.Nonce]*invitee{}, handshakeTokens: map[notice.Nonce]struct{}{}}
-	var admissionErr error
-	exchangeCount := 0
+	s.invitations.mutex.Lock()
+	s.invitations.samples[1] = announced
+	s.invitations.mutex.Unlock()
+	var uncached []protocol.PublicKey
 	for _, unit := range units {
-		secret, isCached := s.secrets.Get(unit)
-		if !isCached && admissionErr == nil && exchangeCount%keyExchangesPerAdmission == 0 {
-			admissionErr = cmp.Or(ctx.Err(), s.options.AdmitKeyExchanges(ctx))
-		}
-		if !isCached && admissionErr == nil {
-			secret, exchangeCount = notice.ComputeSecret(s.options.Key, unit), exchangeCount+1
-			s.secrets.Add(unit, secret)
-		}
-		if tokens := secret.DeriveTokens(s.options.NetworkID, seed); tokens != nil {
-			announced.byInvitationToken[tokens.Invitation] = &invitee{sample: announced}
-			for _, token := range tokens.Handshakes {
-				announced.handshakeTokens[token] = struct{}{}
-			}
+		if secret, isCached := s.secrets.Get(unit); isCached {
+			s.invitations.addTokens(announced, secret.DeriveTokens(s.options.NetworkID, seed))
+		} else {
+			uncached = append(uncached, unit)
 		}
 	}
-	s.invitations.mutex.Lock()
-	defer s.invitations.mutex.Unlock()
-	s.invitations.samples[1] = announced
+	_ = notify.WaitForDuration(ctx, exchangeDelay) // The loop checks ctx.
+	for index, unit := range uncached {
+		if index%keyExchangesPerAdmission == 0 && cmp.Or(ctx.Err(), s.options.AdmitKeyExchanges(ctx)) != nil {
+			return
+		}
+		secret := notice.ComputeSecret(s.options.Key, unit)
+		s.secrets.Add(unit, secret)
+		s.invitations.addTokens(announced, secret.DeriveTokens(s.options.NetworkID, seed))
+	}
+}
+
+// addTokens ignores nil.
+func (q *invitationQueue) addTokens(announced *sample, tokens *notice.Tokens) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if tokens != nil {
+		announced.byInvitationToken[tokens.Invitation] = &invitee{sample: announced, tokens: tokens}
+		for _, token := range tokens.Handshakes {
+			announced.handshakeTokens[token] = struct{}{}
+		}
+	}
 }
 
 // OpenRound queues the units of the announced sample. Options.GetHead must already return a head of their round.
@@ -75,6 +108,7 @@ func (s *Service) OpenRound() {
 	defer q.queued.Broadcast()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.takenCount, q.busyDuration = q.takenCount/2, q.busyDuration/2
 	if q.samples = [2]*sample{q.samples[1]}; q.samples[0] != nil {
 		q.samples[0].isOpened, q.queue = true, append(q.queue, q.samples[0].waiting...)
 	}
@@ -95,8 +129,8 @@ func (s *Service) RedeemToken(token notice.Nonce) bool {
 	return false
 }
 
-// addRequest returns the immediate response to request.
-func (q *invitationQueue) addRequest(request receivedRequest) notice.InvitationStatus {
+// addRequest returns the immediate response to request, or nil for a forged one. A replayed one changes nothing.
+func (q *invitationQueue) addRequest(request receivedRequest) *notice.Invitation {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, known := range q.samples {
@@ -104,18 +138,33 @@ func (q *invitationQueue) addRequest(request receivedRequest) notice.InvitationS
 			continue
 		}
 		unit := known.byInvitationToken[request.Nonce]
-		isFirst, isEarly := unit.request.Request == nil, request.Kind == notice.KindEarlyInvitation
-		if isFirst && !known.isOpened {
-			known.waiting = append(known.waiting, unit)
+		if !unit.tokens.IsAuthenticRequest(request.Request) {
+			return nil
+		} else if unit.request.Request == nil || request.Sequence > unit.request.Sequence {
+			q.updateInvitee(unit, request)
 		}
-		if known.isOpened && isFirst || !known.isOpened && isEarly && !unit.isEarly {
-			q.queue = append(q.queue, unit)
-			q.queued.Broadcast()
-		}
-		unit.request, unit.isEarly = request, unit.isEarly || isEarly
-		return unit.status
+		return q.newInvitation(unit)
 	}
-	return notice.StatusConnect
+	return &notice.Invitation{Nonce: request.Nonce, Status: notice.StatusUnknown}
+}
+
+func (q *invitationQueue) updateInvitee(unit *invitee, request receivedRequest) {
+	known, isEarly := unit.sample, request.Kind == notice.KindEarlyInvitation
+	needsEntry := unit.request.Request == nil
+	if request.Kind == notice.KindRenewedInvitation && unit.status != notice.StatusQueued && unit.renewalCount < maxRenewals {
+		needsEntry, unit.status, unit.renewalCount = true, notice.StatusQueued, unit.renewalCount+1
+	}
+	if needsEntry {
+		unit.entryIndex, known.entryCount = known.entryCount, known.entryCount+1
+	}
+	if needsEntry && !known.isOpened {
+		known.waiting = append(known.waiting, unit)
+	}
+	if needsEntry && known.isOpened || !known.isOpened && isEarly && !unit.isEarly {
+		q.queue = append(q.queue, unit)
+		q.queued.Broadcast()
+	}
+	unit.request, unit.isEarly = request, unit.isEarly || isEarly
 }
 
 func (q *invitationQueue) hasInvitees() bool {
@@ -124,17 +173,21 @@ func (q *invitationQueue) hasInvitees() bool {
 	return len(q.queue) > 0
 }
 
-// takeInvitees returns copies of the next units, with their final status. Without hasRoom for a connection, a unit
-// waits for the opening instead.
-func (q *invitationQueue) takeInvitees(hasRoom bool) (taken []invitee) {
+// takeInvitees returns the next invitations. Their admission took delay. A unit waits for the opening instead of
+// connecting early, unless the store hasRoom for the connection and will serve it soon.
+func (q *invitationQueue) takeInvitees(delay time.Duration, hasRoom bool) map[*notice.Invitation]receivedRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for ; len(q.queue) > 0 && len(taken) < invitationsPerAdmission; q.queue = q.queue[1:] {
-		if unit := q.queue[0]; unit.status == notice.StatusQueued && (hasRoom || unit.sample.isOpened) {
-			if unit.status = notice.StatusConnect; unit.sample.isOpened {
-				unit.status = notice.StatusOpened
-			}
-			taken = append(taken, *unit)
+	taken := map[*notice.Invitation]receivedRequest{}
+	for q.busyDuration += delay; len(q.queue) > 0 && len(taken) < invitationsPerAdmission; q.queue = q.queue[1:] {
+		unit, status := q.queue[0], notice.StatusConnect
+		if unit.sample.isOpened {
+			status, unit.sample.takenCount = notice.StatusOpened, unit.sample.takenCount+1
+		}
+		isDue := unit.sample.isOpened || hasRoom && q.estimateDelay(unit) < maxEarlyInvitationDelay
+		if q.takenCount++; isDue && unit.status == notice.StatusQueued {
+			unit.status = status
+			taken[q.newInvitation(unit)] = unit.request
 		}
 	}
 	return taken
@@ -142,15 +195,10 @@ func (q *invitationQueue) takeInvitees(hasRoom bool) (taken []invitee) {
 
 func (s *Service) sendInvitations(ctx context.Context, socket net.PacketConn) {
 	for s.invitations.queued.WaitUntil(ctx, s.invitations.hasInvitees) == nil && ctx.Err() == nil {
+		startTime := time.Now()
 		s.options.AdmitInvitations(ctx)
-		for _, unit := range s.invitations.takeInvitees(!s.options.IsNearConnectionLimit()) {
-			s.sendInvitation(socket, unit.request, unit.status, s.metrics.invitations)
+		for invitation, request := range s.invitations.takeInvitees(time.Since(startTime), s.options.HasSpareConnections()) {
+			s.sendResponse(socket, request, protocol.Encode(invitation), s.metrics.invitations)
 		}
 	}
-}
-
-func (s *Service) sendInvitation(socket net.PacketConn, request receivedRequest, status notice.InvitationStatus,
-	sent prometheus.Counter,
-) {
-	s.sendResponse(socket, request, protocol.Encode(&notice.Invitation{Nonce: request.Nonce, Status: status}), sent)
 }

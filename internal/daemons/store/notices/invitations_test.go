@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
@@ -22,6 +23,7 @@ type invitationFixture struct {
 	// admissions receives one element for each batch that the store has room for.
 	admissions                chan struct{}
 	isNearLimit, isOverloaded atomic.Bool
+	sequence                  uint16
 }
 
 func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) {
@@ -29,8 +31,8 @@ func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) 
 		f := &invitationFixture{fixture: newFixture(t), admissions: make(chan struct{}, 100)}
 		f.service = notices.NewService(notices.Options{
 			NetworkID: f.Network.ID, Key: f.StoreKeys[0], Ledger: f, GetHead: f.head.Load,
-			AdmitInvitations:      func(ctx context.Context) { _ = notify.WaitForChannel(ctx, f.admissions) },
-			IsNearConnectionLimit: f.isNearLimit.Load,
+			AdmitInvitations:    func(ctx context.Context) { _ = notify.WaitForChannel(ctx, f.admissions) },
+			HasSpareConnections: func() bool { return !f.isNearLimit.Load() },
 			AdmitKeyExchanges: func(context.Context) error {
 				if f.isOverloaded.Load() {
 					return errors.New("round has closed")
@@ -39,7 +41,7 @@ func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) 
 			},
 		})
 		units := []protocol.PublicKey{f.UnitKeys[0].GetPublicKey(), f.UnitKeys[1].GetPublicKey()}
-		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units)
+		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units, 0)
 		f.socket = f.connect(t)
 		test(t, f)
 	})
@@ -51,7 +53,8 @@ func (f *invitationFixture) computeTokens(unitIndex int) *notice.Tokens {
 }
 
 func (f *invitationFixture) formatRequest(unitIndex int, kind notice.Kind) []byte {
-	return (&notice.Request{Kind: kind, Nonce: f.computeTokens(unitIndex).Invitation}).FormatDatagram()
+	f.sequence++
+	return f.computeTokens(unitIndex).NewRequest(kind, f.sequence).FormatDatagram()
 }
 
 // listStatuses sends requests, and returns the statuses that arrive in the next second.
@@ -98,7 +101,7 @@ func TestRequestWithoutATokenIsNeverQueued(t *testing.T) {
 		close(f.admissions)
 		withHandshakeToken := &notice.Request{Kind: notice.KindInvitation, Nonce: f.computeTokens(0).Handshakes[0]}
 		actual := f.listStatuses(f.formatRequest(2, notice.KindInvitation), withHandshakeToken.FormatDatagram())
-		requireStatuses(t, actual, notice.StatusConnect, notice.StatusConnect)
+		requireStatuses(t, actual, notice.StatusUnknown, notice.StatusUnknown)
 		f.service.OpenRound()
 		requireStatuses(t, f.listStatuses())
 	})
@@ -122,7 +125,7 @@ func TestHandshakeTokenIsValidOnceAndUntilTheRoundAfterItsOwn(t *testing.T) {
 func TestStoreWithoutACurrentHeadAsksForALongPoll(t *testing.T) {
 	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
 		f.head.Store(nil)
-		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindInvitation)), notice.StatusConnect)
+		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindInvitation)), notice.StatusUnknown)
 	})
 }
 
@@ -130,8 +133,55 @@ func TestOverloadedStoreHasTokensOnlyForCachedSecrets(t *testing.T) {
 	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
 		f.isOverloaded.Store(true)
 		units := []protocol.PublicKey{f.UnitKeys[2].GetPublicKey(), f.UnitKeys[0].GetPublicKey()}
-		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units)
+		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units, 0)
 		actual := f.listStatuses(f.formatRequest(2, notice.KindInvitation), f.formatRequest(0, notice.KindInvitation))
-		requireStatuses(t, actual, notice.StatusConnect, notice.StatusQueued)
+		requireStatuses(t, actual, notice.StatusUnknown, notice.StatusQueued)
+	})
+}
+
+func TestReplayedAndForgedRequestsNeitherRedirectNorAdvanceAnInvitation(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		close(f.admissions)
+		older, latest := f.formatRequest(0, notice.KindInvitation), f.formatRequest(0, notice.KindInvitation)
+		requireStatuses(t, f.listStatuses(older, latest), notice.StatusQueued, notice.StatusQueued)
+		early, later := testutil.RequireValue(notice.ParseDatagram(latest)), testutil.RequireValue(notice.ParseDatagram(latest))
+		early.Kind, later.Sequence = notice.KindEarlyInvitation, later.Sequence+1
+		otherSocket := f.connect(t)
+		responses := exchange(otherSocket, older, latest, early.FormatDatagram(), later.FormatDatagram())
+		testutil.RequireEqual(t, "responses to two replays and two forgeries", len(responses), 2)
+		requireStatuses(t, f.listStatuses())
+		f.service.OpenRound()
+		requireStatuses(t, f.listStatuses(), notice.StatusOpened)
+		testutil.RequireEqual(t, "invitations at the other address", len(exchange(otherSocket)), 0)
+	})
+}
+
+func TestRenewalWaitsForAnotherAdmissionUpToALimit(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		f.service.OpenRound()
+		var renewal []byte
+		for range 1 + 8 {
+			renewal = f.formatRequest(0, notice.KindRenewedInvitation)
+			requireStatuses(t, f.listStatuses(renewal), notice.StatusQueued)
+			f.admissions <- struct{}{}
+			requireStatuses(t, f.listStatuses(), notice.StatusOpened)
+			requireStatuses(t, f.listStatuses(renewal), notice.StatusOpened)
+		}
+		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindRenewedInvitation)), notice.StatusOpened)
+	})
+}
+
+func TestUnitBehindASlowQueueLearnsItsDelay(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		f.service.OpenRound()
+		f.listStatuses(f.formatRequest(0, notice.KindInvitation))
+		time.Sleep(19 * time.Second)
+		f.admissions <- struct{}{}
+		requireStatuses(t, f.listStatuses(), notice.StatusOpened)
+		var delays []uint16
+		for _, response := range exchange(f.socket, f.formatRequest(1, notice.KindInvitation), f.formatRequest(0, notice.KindRenewedInvitation)) {
+			delays = append(delays, testutil.RequireValue(protocol.Decode[notice.Invitation](response)).Delay)
+		}
+		testutil.RequireEqual(t, "milliseconds", delays, []uint16{0, 10_000})
 	})
 }

@@ -14,6 +14,13 @@ const (
 	datagramsPerAdmission = 32
 	// invitationsPerAdmission gives 6,400 invitations a second. Most reach units that another depot has served.
 	invitationsPerAdmission = 4
+	// maxEarlyInvitationDelay limits the early connections to those that the store serves that soon after the opening.
+	maxEarlyInvitationDelay = time.Second
+	// Each unit in front adds resendSpacing to the delay of a repeated request, up to maxResendSpacing. A whole sample
+	// would otherwise repeat its requests three times during a slow publication.
+	resendSpacing, maxResendSpacing = 2 * time.Millisecond, 3 * time.Second
+	// After maxRenewals in a round, a unit keeps its invitation, so compromised units cannot keep the queue busy.
+	maxRenewals = 8
 	// keyExchangesPerAdmission cost about as much as a TLS handshake. maxCachedSecrets take about 200 bytes each.
 	keyExchangesPerAdmission = 8
 	maxCachedSecrets         = 32768

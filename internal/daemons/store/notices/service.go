@@ -45,12 +45,12 @@ type Options struct {
 	Admit func(ctx context.Context) error
 	// AdmitInvitations blocks until the store has room for invitationsPerAdmission more units, or ctx ends.
 	AdmitInvitations func(ctx context.Context)
-	// AdmitKeyExchanges blocks until no work of the open round waits. It fails once that round has closed.
+	// AdmitKeyExchanges blocks until the processor has room for keyExchangesPerAdmission. It fails only with ctx.
 	AdmitKeyExchanges func(ctx context.Context) error
-	// IsNearConnectionLimit stops the invitations before the opening.
-	IsNearConnectionLimit func() bool
-	Logger                *slog.Logger
-	Registerer            prometheus.Registerer
+	// HasSpareConnections permits the invitations before the opening.
+	HasSpareConnections func() bool
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
 }
 
 // Service answers the requests to one store.
@@ -94,8 +94,8 @@ func NewService(options Options) *Service {
 	if options.AdmitInvitations == nil {
 		options.AdmitInvitations = func(context.Context) {}
 	}
-	if options.IsNearConnectionLimit == nil {
-		options.IsNearConnectionLimit = func() bool { return false }
+	if options.HasSpareConnections == nil {
+		options.HasSpareConnections = func() bool { return true }
 	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {

@@ -103,10 +103,10 @@ func TestPrefetchIsRefusedWhileTheRoundOrItsPublicationWaits(t *testing.T) {
 				Work: flow.WorkUpload, TryStart: func() bool { return false },
 			})
 		}()
-		synctest.Wait()
+		time.Sleep(time.Second)
 		startTime := time.Now()
 		_, err := f.requestCopy(f.nextKey, 2, 1)
-		testutil.RequireEqual(t, "refusal beside an upload", errors.Is(err, errQueueTimeout), true)
+		testutil.RequireEqual(t, "refusal beside a backlog of uploads", errors.Is(err, errQueueTimeout), true)
 		testutil.RequireEqual(t, "duration", time.Since(startTime), queueTimeout)
 	})
 	runPrefetchFixture(t, func(t *testing.T, f *prefetchFixture) {
