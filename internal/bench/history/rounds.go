@@ -295,8 +295,9 @@ func (c *checker) closeRound(history *roundHistory, cutoff header, manifestHash 
 		BaseModel: history.BaseModel, Config: history.configHash, Sample: history.sample,
 		Exclusions: actual.Exclusions, BoundUsage: actual.BoundUsage,
 	}
-	if name := history.task.name; name != "" {
-		expected.Extension = extension(encode(map[int]string{statementTaskKey: name}))
+	fields := map[int]any{statementTaskKey: history.task.name, manifestMetricsKey: c.computeMetricsHash(history)}
+	if maps.DeleteFunc(fields, func(_ int, value any) bool { return value == "" || value == digest{} }); len(fields) > 0 {
+		expected.Extension = extension(encode(fields))
 	}
 	var expectedExclusions []exclusion
 	for _, key := range slices.SortedFunc(maps.Keys(history.updates), compareKeys) {
@@ -350,6 +351,13 @@ func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summa
 	var actual outcome
 	if len(summaries) > 0 {
 		first := summaries[0]
+		var metrics digest
+		if expected.Outcome == outcomeAggregated && history.manifest != nil {
+			metrics = getField[digest](history.manifest.Extension, manifestMetricsKey)
+		}
+		if getField[digest](first.Extension, summaryMetricsKey) != metrics {
+			c.reportf(RuleOutcome, "the summary of round %d names other metrics than its manifest", history.Number)
+		}
 		actual = outcome{first.Outcome, first.Reason, first.Round, int(first.CommittedCount), int(first.IncludedCount), first.Model}
 	}
 	if actual != expected {

@@ -11,7 +11,12 @@ import (
 
 // The proof of the last header and that of the first prefix are two paths of one tree. Where they meet, each holds the
 // root of a subtree that the lower part of the other determines. Markers in place of these two hashes make room for the
-// tasks. Clients of a network without tasks may not know markers.
+// tasks and the metrics. Clients of a network without them may not know markers.
+
+func (n *Notice) hasMarkers() bool {
+	hasMetrics := len(n.Summaries) > 0 && n.Summaries[0].Metrics != protocol.Hash{}
+	return len(n.Prefixes) > 0 && (n.Head.Last.State.HasTasks() || hasMetrics)
+}
 
 // markPrefixProof inserts or resolves the marker in the proof of the first prefix.
 func (n *Notice) markPrefixProof(isInserting bool) {

@@ -80,7 +80,7 @@ var (
 // Compress returns n without the hashes that Decompress computes, compressed against dictionary.
 func (n Notice) Compress(dictionary Dictionary) []byte {
 	last := &n.Head.Last
-	if last.State.HasTasks() && len(n.Prefixes) > 0 {
+	if n.hasMarkers() {
 		n.Prefixes = slices.Clone(n.Prefixes)
 		n.markPrefixProof(true)
 		n.markHeaderProof(true)
@@ -121,7 +121,7 @@ func Decompress(compressed []byte, dictionary Dictionary) (*Notice, error) {
 		last.State.LastSummary = protocol.HashValue(&n.Summaries[0])
 	}
 	last.Header.State = protocol.HashValue(&last.State)
-	if last.State.HasTasks() && len(n.Prefixes) > 0 {
+	if n.hasMarkers() {
 		n.markHeaderProof(false)
 		n.markPrefixProof(false)
 	}

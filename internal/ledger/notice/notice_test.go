@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -215,6 +216,10 @@ func appendDitheredRound(ledger *testchain.Ledger) uint64 {
 	for _, task := range tasks {
 		updates = append(updates, task.CertifyUpdates(3)...)
 	}
+	if count := len(ledger.GetView().Config.Parameters.Metrics); count > 0 {
+		random := rand.New(rand.NewPCG(uint64(len(ledger.Blocks)), 0))
+		updates[0] = ledger.AddMetrics(updates[0], testchain.DrawMetricValues(random, count))
+	}
 	round := ledger.AppendNext(updates...).Snapshot.State.Round.Number
 	ledger.AppendCutoff()
 	for _, task := range tasks {
@@ -254,6 +259,39 @@ func TestNoticeOfSixteenTasksFitsOneDatagram(t *testing.T) {
 	}
 	slices.Sort(sizes)
 	t.Logf("median %d bytes, at most %d", sizes[len(sizes)/2], sizes[len(sizes)-1])
+}
+
+// With 16 tasks and metrics, the rounds with the longest proofs need a second datagram.
+func TestNoticeWithMetricsFitsOneDatagram(t *testing.T) {
+	t.Parallel()
+	for taskCount, maxOverflowCount := range map[int]int{1: 0, protocol.MaxTaskCount: 4} {
+		config := testchain.NewConfig(3)
+		config.Parameters.Metrics = testchain.NewMetricSpecs(protocol.MaxMetricCount)
+		ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 200, Config: config}))
+		ledger.AppendNext()
+		for index := range taskCount - 1 {
+			action := protocol.AddTask{Config: *config, Model: testchain.DeriveModel(0)}
+			ledger.AppendNext(ledger.SignAddTask(protocol.TaskName(fmt.Sprint("task-", index)), action))
+		}
+		appendDitheredRound(ledger)
+		var sizes []int
+		var overflowCount int
+		for baseSize := appendDitheredRound(ledger); len(sizes) < 200; {
+			headSize := appendDitheredRound(ledger)
+			built, dictionary := buildNotice(ledger, baseSize, headSize)
+			compressed := built.Compress(dictionary)
+			datagram := notice.FormatPart(notice.Nonce{}, headSize, compressed, 0, notice.MaxDatagramSize)
+			if len(testutil.RequireValue(protocol.Decode[notice.Part](datagram)).Data) < len(compressed) {
+				overflowCount++
+			}
+			restored := testutil.RequireValue(notice.Decompress(compressed, dictionary))
+			testutil.RequireEqual(t, "notice", protocol.Encode(restored), protocol.Encode(built))
+			baseSize, sizes = headSize, append(sizes, len(compressed))
+		}
+		slices.Sort(sizes)
+		t.Logf("%d tasks: median %d bytes, at most %d, %d too large", taskCount, sizes[100], sizes[199], overflowCount)
+		testutil.RequireEqual(t, "too many notices overflow", overflowCount > maxOverflowCount, false)
+	}
 }
 
 func TestMarkersRestoreBothProofsForAllSizes(t *testing.T) {

@@ -184,6 +184,10 @@ func (h *History) appendUpdates(task *testchain.Ledger, round *Round) {
 		h.content[path], h.blobTasks[path] = blob, task.Task
 		entries[position] = task.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms,
 			protocol.DepotSet(1<<(2*h.GetMaxFaultyCount()+1)-1)<<(position%(h.GetMaxFaultyCount()+1)))
+		if count := len(snapshot.Config.Parameters.Metrics); count > 0 { // They are those of testchain.NewMetricSpecs.
+			random := rand.New(rand.NewPCG(roundNumber, uint64(position)))
+			entries[position] = h.AddMetrics(entries[position], testchain.DrawMetricValues(random, count))
+		}
 		if round.Score != protocol.ScoreAbsent {
 			entries[position] = h.AddScore(entries[position], round.Score)
 		}

@@ -193,6 +193,8 @@ class Chain:
                 task = tasks[self.task_set.find_index(envelope.task)]
                 is_open = task.state.round.phase == "open" and not effects.is_closing
                 require(is_open, "the block has an update after the cutoff")
+                is_allowed = self.state.version > 4 or not envelope.example_count
+                require(is_allowed, "an example count needs version 5")
                 task.update_set.verify_certificate(entry, self.network_id, self._list_store_keys())
                 replayed_round = max(other.replays.get(envelope.blob, 0) for other in tasks)
                 task.update_set.add_update(entry, replayed_round)

@@ -261,9 +261,12 @@ def _round_to_float(number: Decimal) -> int:
     """Returns the bits of the nearest binary32 number. Rounding through binary64 can miss it."""
     require(abs(number.adjusted()) < 100, f"{number} is outside the range of binary32")
     magnitude = abs(Fraction(number))
-    estimate = int(np.float32(float(magnitude)).view(np.uint32))
+    require(magnitude < 2**128 - 2**103, f"{number} is outside the range of binary32")
+    largest_bits = 0x7F7FFFFF
+    finite = min(float(magnitude), float(decode_float(largest_bits)))
+    estimate = int(np.float32(finite).view(np.uint32))
     bits = min(
-        range(max(estimate - 1, 0), estimate + 2),
+        range(max(estimate - 1, 0), min(estimate + 1, largest_bits) + 1),
         key=lambda bits: (abs(Fraction(float(decode_float(bits))) - magnitude), bits % 2),
     )
     return bits | number.is_signed() << 31

@@ -90,6 +90,14 @@ DEFAULT_OPTIMIZER = ServerOptimizer("", 0, 0)
 
 
 @dataclass(frozen=True)
+class MetricSpec:
+    name: str
+    min: F32
+    max: F32
+    unmasked: bool
+
+
+@dataclass(frozen=True)
 class Parameters:
     round_period_ms: I64
     min_round_duration_ms: I64
@@ -115,6 +123,8 @@ class Parameters:
     aggregation_timeout_ms: Annotated[I64, Extension(14)] = 0
     server_optimizer: Annotated[ServerOptimizer, Extension(15)] = DEFAULT_OPTIMIZER
     max_example_count: Annotated[U32, Extension(16)] = 0
+    metrics: Annotated[tuple[MetricSpec, ...], Extension(20)] = ()
+    unmasked_example_counts: Annotated[bool, Extension(21)] = False
 
 
 @dataclass(frozen=True)

@@ -40,6 +40,7 @@ class Envelope:
     score: Annotated[U8, Extension(1)] = 0
     task: Annotated[str, Extension(2)] = ""
     example_count: Annotated[U32, Extension(3)] = 0
+    metrics: Annotated[bytes, Extension(4)] = b""
 
 
 @dataclass(frozen=True)
@@ -239,6 +240,7 @@ class Manifest:
     exclusions: tuple[Exclusion, ...]
     bound_usage: tuple[BoundUsage, ...]
     task: Annotated[str, Extension(1)] = ""
+    metrics: Annotated[Hash, Extension(2)] = ZERO
 
 
 @dataclass(frozen=True)
@@ -264,6 +266,7 @@ class Summary:
     decision: Annotated[Decision | None, Extension(2)] = None
     released: Annotated[RoundModel | None, Extension(3)] = None
     task: Annotated[str, Extension(4)] = ""
+    metrics: Annotated[Hash, Extension(5)] = ZERO
 
 
 @dataclass(frozen=True)

@@ -18,6 +18,7 @@ from fedledger_audit.ledger_records import (
     Round,
 )
 from fedledger_audit.merkle import compute_root, hash_leaf, hash_value
+from fedledger_audit.metrics import Values, hash_statistics, parse_values
 from fedledger_audit.release import MAX_SCORE
 from fedledger_audit.signatures import build_message, verify_multi_signature, verify_signature
 
@@ -50,6 +51,7 @@ class UpdateSet:
         self.sample = sample
         self.updates: dict[bytes, CommittedUpdate] = {}
         self.exclusions: dict[bytes, Exclusion] = {}
+        self.metrics: dict[bytes, Values] = {}
 
     def add_update(self, certificate: AvailabilityCertificate, replayed_round: int) -> None:
         """replayed_round is the latest round of a replay window that has the blob, or 0."""
@@ -64,6 +66,8 @@ class UpdateSet:
             envelope.score,
             envelope.example_count,
         )
+        specs = self.config.parameters.metrics
+        self.metrics[unit] = parse_values(specs, envelope.metrics, f"unit {unit.hex()}")
         groups = [group for group, norm in enumerate(norms) if norm > MAX_SQUARED_NORM]
         if groups:
             self.exclusions[unit] = Exclusion(unit, "l2_bound", groups[0], norms[groups[0]])
@@ -91,6 +95,9 @@ class UpdateSet:
             exclusions=exclusions,
             bound_usage=tuple(bound_usage),
             task=task,
+            metrics=hash_statistics(
+                self.config.parameters.metrics, [self.metrics[update.unit] for update in included]
+            ),
         )
 
     def verify_certificate(

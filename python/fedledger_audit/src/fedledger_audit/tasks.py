@@ -161,6 +161,7 @@ class Task:
             previous=self.state.last_summary,
             time_offset_ms=network.time_offset_ms,
             task=self.state.task,
+            metrics=manifest.metrics if manifest and not reason else ZERO,
         )
         if self.state.release is None or old.phase == "genesis":
             return summary
@@ -195,6 +196,7 @@ class Task:
                 committed_count=0,
                 included_count=0,
                 median_loss=0,
+                metrics=ZERO,
                 manifest=ZERO,
                 open_height=finished.height,
                 previous=hash_value(finished),

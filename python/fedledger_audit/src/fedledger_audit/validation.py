@@ -32,6 +32,7 @@ from fedledger_audit.genesis_records import (
     UnitRegistry,
 )
 from fedledger_audit.merkle import hash_value
+from fedledger_audit.metrics import check_metric_specs
 from fedledger_audit.proposal_records import SetEncoding
 from fedledger_audit.signatures import build_message, count_tolerated_faults, verify_multi_signature
 from fedledger_audit.units import is_paged
@@ -157,6 +158,10 @@ def check_encoding_version(value: object, version: int) -> None:
         and (parameters.server_optimizer != DEFAULT_OPTIMIZER or parameters.max_example_count)
     )
     require(version > 4 or not has_optimizer, "a server optimizer or weights need version 5")
+    has_metrics = isinstance(parameters, Parameters) and (
+        parameters.metrics or parameters.unmasked_example_counts
+    )
+    require(version > 4 or not has_metrics, "metrics need version 5")
     has_base = isinstance(model, ModelHashes) and model.frozen_base != ZERO
     require(version > 4 or not has_base, "a frozen base needs version 5")
     if isinstance(config, Config):
@@ -185,6 +190,7 @@ def _check_server_optimizer(config: Config) -> None:
 def check_config(config: Config, depot_count: int) -> None:
     check_schema(config.schema)
     _check_server_optimizer(config)
+    check_metric_specs(config.parameters.metrics)
     fault_count = count_tolerated_faults(depot_count)
     parameters = config.parameters
     period = parameters.round_period_ms

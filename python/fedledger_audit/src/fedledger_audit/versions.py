@@ -87,7 +87,7 @@ def merge_action(proposal: Proposal, current: Config) -> Action:
     assert isinstance(proposed, Parameters)
     kept = {}
     for name in (field.name for field in fields(Parameters)):
-        is_list = isinstance(getattr(proposed, name), tuple)
+        is_list = name == "l2_bounds"
         if is_list and isinstance(action, ReplaceModel):
             continue
         if getattr(proposed, name) == getattr(base.parameters, name):
