@@ -14,7 +14,7 @@ from pathlib import Path
 import torch
 from torch import nn
 
-from fedledger_trainer import Request, is_held_out, run_trainer
+from fedledger_trainer import Request, Result, is_held_out, run_trainer
 from fedledger_trainer.arguments import StoreOnce
 
 LAG_HOURS = 48
@@ -112,13 +112,15 @@ def predict_counts(model: nn.Module, request: Request) -> list[float] | None:
     return [math.expm1(log_count) for log_count in predictions]
 
 
-def train_model(model: nn.Module, request: Request) -> float | None:
-    """Train model and return the loss that it had before, with its running statistics."""
+def train_model(model: nn.Module, request: Request) -> Result | None:
+    """Train model and return the errors that it had before, with its running statistics."""
     features, targets = read_examples(request.log_counts_path, held_out=False)
     if len(targets) < BATCH_SIZE:
         return None
     with torch.no_grad():
-        base_loss = nn.functional.mse_loss(model.eval()(features), targets).item()
+        residuals = model.eval()(features) - targets
+    metrics = {"within_25_percent": (residuals.abs() < math.log(1.25)).float().mean()}
+    declared_metrics = {name: metrics[name] for name in metrics.keys() & set(request.metric_names)}
 
     options = request.parse_config()
     optimizer_class, default_rate = OPTIMIZERS[options.get("optimizer", "sgd")]
@@ -131,7 +133,7 @@ def train_model(model: nn.Module, request: Request) -> float | None:
         optimizer.step()
         if request.get_seconds_left() < SAVE_SECONDS:
             break
-    return base_loss
+    return Result(residuals.square().mean(), len(targets), declared_metrics)
 
 
 if __name__ == "__main__":

@@ -87,7 +87,8 @@ def test_config_is_a_json_object(request_path: Path) -> None:
 @pytest.mark.parametrize(
     ("task", "result", "expected_message"),
     [
-        ("train", {"loss": 0.5}, "train_model has the type dict, expected one number"),
+        ("train", {"error": 0.5}, 'train_model is a dictionary without the key "loss"'),
+        ("train", {"loss": [0.5]}, "train_model has the type list, expected one number"),
         ("train", torch.zeros(3), r"train_model has the type Tensor with the shape \[3\]"),
         ("evaluate", (0.5, 0.9), "evaluate_model has the type tuple, expected one number"),
         ("predict", {0: 1.5}, "predict_counts has the type dict, expected a sequence"),

@@ -35,6 +35,8 @@ class Request:
     """Whether the caller accepts an offer to stay running between requests."""
     frozen_base_path: Path | None = None
     """The safetensors file with the frozen tensors that base_model_path lacks, if any."""
+    metric_names: tuple[str, ...] = ()
+    """The metrics that the task declares, in a request to train."""
 
     def get_seconds_left(self) -> float:
         """Return the time within which the command must finish."""
@@ -72,4 +74,5 @@ def read_request(path: Path) -> Request:
         seed=fields.get("seed"),
         may_stay_running=fields.get("may_stay_running", False),
         frozen_base_path=Path(fields["frozen_base_path"]) if "frozen_base_path" in fields else None,
+        metric_names=tuple(fields.get("metrics", ())),
     )
