@@ -135,3 +135,14 @@ type MetricStatistics struct {
 	Median        Float32 `json:"median"`
 	UpperQuartile Float32 `json:"upper_quartile"`
 }
+
+// StatisticNames holds the JSON names of the values of MetricStatistics.ListValues.
+var StatisticNames = [...]string{"mean", "lower_quartile", "median", "upper_quartile"}
+
+// ListValues returns the mean and the quartiles, or nil if Count is zero.
+func (s *MetricStatistics) ListValues() []Float32 {
+	if s.Count == 0 {
+		return nil
+	}
+	return []Float32{s.Mean, s.LowerQuartile, s.Median, s.UpperQuartile}
+}

@@ -2,10 +2,11 @@
 // scores candidates. The daemon "fedledger unit" is built on it, and examples/unit is a complete
 // unit that needs no other part of this module than client and protocol.
 //
-// In a round in which it is sampled, a unit calls CopyCache.LoadCopy, Trainer.Train with NewRequest, EncodeUpdate and
-// Client.Submit. In every round it calls Scorer.ComputeScore if Scorer.NeedsScore, and then CopyCache.Prefetch.
+// In a round in which it is sampled, a unit calls CopyCache.LoadCopy, Trainer.Train with NewRequest, EncodeUpdate,
+// AddMetrics and Client.Submit. In every round it calls Scorer.ComputeScore if Scorer.NeedsScore, and then
+// CopyCache.Prefetch.
 //
-// Updates and losses are public, and this package adds no noise. See docs/privacy.md.
+// Updates and losses are public, and this package adds no noise to them. See docs/privacy.md.
 package training
 
 import (
@@ -15,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/masking"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/protocol"
@@ -28,13 +30,14 @@ type Model = tensor.Model
 type Tensor = tensor.Tensor
 
 // Request holds the Model, which a trainer must not modify, the Round, the TimeLeft, the ledger's
-// trainer_config as Config, and the Clock.
+// trainer_config as Config, the Clock, and the Metrics that the task declares.
 type Request = trainer.Request
 
 // Clock holds the verified time Now, and the network's TimeZone.
 type Clock = trainer.Clock
 
-// Result holds the trained Model, and the finite Loss that the ledger publishes.
+// Result holds the trained Model, the finite Loss that the ledger publishes, and for AddMetrics an ExampleCount and
+// Metrics by name.
 type Result = trainer.Result
 
 // Trainer has the method Train(context.Context, *Request) (*Result, error).
@@ -67,7 +70,19 @@ func NewClock(view *client.View, config *protocol.Config) Clock {
 
 // NewRequest returns the request to train or evaluate model in the round of view, which has config.
 func NewRequest(view *client.View, config *protocol.Config, model *Model, timeLeft time.Duration) *Request {
-	return &Request{Model: model, Round: view.GetRound().Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig, Clock: NewClock(view, config)}
+	return &Request{
+		Model: model, Round: view.GetRound().Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig,
+		Clock: NewClock(view, config), Metrics: config.Parameters.Metrics,
+	}
+}
+
+// AddMetrics adds those metrics of result that config declares to envelope, which is from View.NewEnvelope, and the
+// example count if config weights updates. It masks them with a secret of key, unless they are declared unmasked. An
+// error names the undeclared and invalid values that it has omitted; envelope is still valid for client.SignUpdate.
+func AddMetrics(envelope *protocol.Envelope, key *protocol.PrivateKey, config *protocol.Config, round *protocol.Round,
+	result *Result,
+) error {
+	return masking.DeriveKey(key).AddMetrics(envelope, &config.Parameters, round, result)
 }
 
 // EncodeUpdate returns the blob for client.NewUpdate: the change from base to trained, clipped to

@@ -8,6 +8,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"log"
@@ -47,7 +48,11 @@ func (t meanTrainer) Train(ctx context.Context, request *training.Request) (*tra
 		weights[index] -= step
 	}
 	loss, err := t.Evaluate(ctx, request)
-	return &training.Result{Model: trained, Loss: float32(loss)}, err
+	result := &training.Result{Model: trained, Loss: float32(loss), ExampleCount: 1}
+	if len(request.Metrics) > 0 {
+		result.Metrics = map[string]float64{"bias": float64(t.computeError(request.Model))}
+	}
+	return result, err
 }
 
 func (meanTrainer) CanEvaluate() bool { return true }
@@ -143,9 +148,15 @@ func (u *unit) submitUpdate(ctx context.Context, view *client.View) error {
 	if err != nil {
 		return err
 	}
-	update := client.NewUpdate(networkID, u.key, round, blob, result.Loss)
-	update.SetScore(networkID, u.key, u.scorer.GetScore(view))
-	_, err = u.client.Submit(ctx, u.key, update)
+	envelope := view.NewEnvelope(u.key.GetPublicKey(), result.Loss)
+	envelope.Score = u.scorer.GetScore(view)
+	if err := training.AddMetrics(&envelope, u.key, config, round, result); err != nil {
+		log.Printf("round %d: not published: %v", round.Number, err)
+	}
+	update, err := client.SignUpdate(networkID, u.key, envelope, bytes.NewReader(blob), int64(len(blob)))
+	if err == nil {
+		_, err = u.client.Submit(ctx, u.key, update)
+	}
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/masking"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -151,7 +152,7 @@ func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int
 		addScaledVector(stop.delta, 1/float64(exposure.UpdateCount), subtractVectors(flattenModel(result.Model), parameters))
 		stop.loss += result.Loss / float32(exposure.UpdateCount)
 	}
-	stop.heldOut, stop.maskedLoss = heldOut, key.MaskLoss(stop.loss)
+	stop.heldOut, stop.maskedLoss = heldOut, masking.Key(key).MaskLoss(stop.loss)
 	return stop, nil
 }
 

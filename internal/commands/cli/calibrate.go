@@ -4,18 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
-type calibrateFlags struct {
-	simulationFlags
-	isDataRaw bool
-}
+type calibrateFlags struct{ simulationFlags }
 
 func newCalibrateCommand() *cobra.Command {
 	var flags calibrateFlags
@@ -28,16 +23,12 @@ the second half of the rounds, and recommend an l2_bound for each tensor group. 
 		RunE: flags.runCalibration,
 	}
 	flags.register(command, calibrationRoundCount)
-	command.Flags().BoolVar(&flags.isDataRaw, "raw-data", false, "pass each DATA_PATH to --trainer as it is, like raw_data in unit.toml")
 	return command
 }
 
 func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []string) (err error) {
-	if f.isDataRaw && f.pool.Command == "" {
-		return newUsageError("--raw-data needs --trainer")
-	}
 	f.pool.IsVerbose = true
-	stops, err := f.readCalibratedStops(command, dataPaths)
+	stops, err := f.readStops(command, dataPaths, f.readCalibratedStops)
 	if err != nil {
 		return err
 	}
@@ -57,19 +48,7 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 }
 
 func (f *calibrateFlags) readCalibratedStops(command *cobra.Command, paths []string) (stops []*simulator.Stop, err error) {
-	if f.isDataRaw {
-		for _, path := range paths {
-			if _, err := os.Stat(path); err != nil {
-				return nil, newUsageError("%w", err)
-			}
-			stops = append(stops, &simulator.Stop{Name: path})
-		}
-		return stops, nil
-	}
 	stopSeries, err := f.sensor.readStops(command, paths, "")
-	if errors.Is(err, sensorfile.ErrNotSensorFile) && f.pool.Command != "" {
-		return nil, fmt.Errorf("%w; for other data, pass --raw-data", err)
-	}
 	for index, stop := range stopSeries {
 		stops = append(stops, simulator.NewStop(stop.Name, stop.Series, len(stop.Series.Counts), simulator.NewNoiseKey(0, index)))
 	}

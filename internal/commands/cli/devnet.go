@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -19,7 +20,8 @@ per round. With --rounds N it trains N more rounds, audits them and exits. While
 of them are void, it continues up to the eighth.
 
 Each CSV_FILE is the sensor data of one unit process, which replays it as if it were current.
-Without files, the data is synthetic.
+Without files, the data is synthetic. With --raw-data, each argument is a file or directory
+in any format, which one unit process passes to --trainer without noise.
 
 Without --directory the network is deleted on exit. With it, the same directory resumes
 the network, and holds its genesis file, operator keys, configuration files and logs.`
@@ -28,6 +30,7 @@ func newDevnetCommand() *cobra.Command {
 	options := devnet.Options{Settings: devnet.NewSettings()}
 	settingsFlags := newDevnetSettingsFlags(&options.Settings)
 	var sensor sensorFlags
+	var isDataRaw bool
 	command := &cobra.Command{
 		Use:   "devnet [CSV_FILE...]",
 		Short: "Run a complete network on this machine",
@@ -42,6 +45,12 @@ func newDevnetCommand() *cobra.Command {
 			}
 			if err := checkModelOutputPath(options.OutputPath); err != nil {
 				return err
+			}
+			if isDataRaw {
+				if options.Settings.RawDataPaths, err = resolveRawDataPaths(paths); err != nil {
+					return err
+				}
+				options.Settings.UnitProcessCount, paths = len(paths), nil
 			}
 			for _, path := range paths {
 				series, err := sensor.readSeries(command, path, options.Settings.TimeZone)
@@ -67,6 +76,7 @@ func newDevnetCommand() *cobra.Command {
 	command.Flags().StringVar(&options.OutputPath, "output", "",
 		"with --rounds, write the trained model to `FILE` (default: "+devnet.TrainedModelFileName+" in --directory)")
 	command.Flags().AddFlagSet(settingsFlags)
+	addRawDataFlag(command, &isDataRaw)
 	sensor.registerColumns(command)
 	command.AddCommand(newSimulatorCommand())
 	return command
@@ -92,6 +102,7 @@ func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags.DurationVar(&settings.RoundPeriod, "period", 0, "round period (default: chosen from the number of cores and the trainer)")
 	addEncodingFlag(flags, &settings.EncodingName)
 	addOptimizerFlags(flags, &settings.ServerOptimizer, &settings.MaxExampleCount)
+	addMetricFlags(flags, &settings.Metrics, &settings.HasUnmaskedExampleCounts)
 	flags.Float32Var(&settings.L2Bound, "l2-bound", 0, "`BOUND` on the L2 norm of an update's weights (default: chosen from the model)")
 	return flags
 }
@@ -118,8 +129,9 @@ func resolveDevnetSettings(directory string, settings *devnet.Settings, flags *p
 	if err != nil {
 		return err
 	}
-	if hasRecordings && settings.RecordingsHash != stored.RecordingsHash {
-		return fmt.Errorf("the devnet in %s was created with other data; omit the CSV files or use a new directory", directory)
+	if hasRecordings && settings.RecordingsHash != stored.RecordingsHash ||
+		settings.RawDataPaths != nil && !slices.Equal(settings.RawDataPaths, stored.RawDataPaths) {
+		return fmt.Errorf("the devnet in %s was created with other data; omit the files or use a new directory", directory)
 	}
 	requestedValues := map[string]string{}
 	flags.VisitAll(func(flag *pflag.Flag) { requestedValues[flag.Name] = flag.Value.String() })

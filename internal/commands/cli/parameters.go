@@ -29,6 +29,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Var((*float32Value)(&p.CoordinateLimit), "coordinate-limit", "limit of a weight's mean update, in bounds spread evenly over its tensor; 0 sets none (new networks: 0.5)")
 	flags.Var((*float32Value)(&p.Momentum), "momentum", "decay of the server optimizer's velocity or first moment")
 	addOptimizerFlags(flags, &p.ServerOptimizer, &p.MaxExampleCount)
+	addMetricFlags(flags, &p.Metrics, &p.HasUnmaskedExampleCounts)
 	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed; --sample-size lowers it to 2,097,152 blobs")
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
 	flags.Var((*evaluatorsValue)(&p.Evaluators), "evaluators",

@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	root := newGroupCommand("fedledger", "Auditable federated learning without a coordinator", newVersionCommand())
 	addSection(root, "Run:", newDevnetCommand(), newValidatorCommand(), newStoreCommand(), newEvaluatorCommand(), newUnitCommand())
 	addSection(root, "Read and verify:",
-		newStatusCommand(), newSyncCommand(), newAuditCommand(), newArchiveCommand(),
+		newStatusCommand(), newMetricsCommand(), newSyncCommand(), newAuditCommand(), newArchiveCommand(),
 		newModelCommand(), newBlockCommand(), newReceiptCommand(), newEvidenceCommand())
 	addSection(root, "Set up and govern:", newKeyCommand(), newDepotCommand(), newGenesisCommand(), newProposalCommand())
 	addSection(root, "Work with sensor data:",

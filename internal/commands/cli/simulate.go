@@ -37,7 +37,8 @@ func newSimulateCommand() *cobra.Command {
 aggregation, releases and prediction guard. Then compare the result with each stop alone, central
 training and last week's value, on the final week, which no training sees.
 
-A file holds one stop, or several with a column such as stop_id.
+A file holds one stop, or several with a column such as stop_id. With --raw-data, each argument is
+the data of one unit, in any format, and the trainer's task evaluate measures the models.
 
 LOSS is the mean squared error of log(1 + count), one hour ahead; the other errors are in passengers.
 No network is needed, and the files are not sent anywhere.`,
@@ -52,13 +53,15 @@ No network is needed, and the files are not sent anywhere.`,
 	parameters.Lookup("l2-bound").Usage = "L2 bound of each tensor group, separated by commas (default: the recommended one)"
 	parameters.Lookup("pretrained").Usage = "keep the model of --model at the stops until a candidate scores no worse"
 	for _, name := range []string{"sample-size", "min-updates", "l2-bound", "min-bound-ratio", "coordinate-limit", "momentum",
-		"server-optimizer", "server-learning-rate", "server-epsilon", "max-example-count", "release-interval", "pretrained", "dithered-copies"} {
+		"server-optimizer", "server-learning-rate", "server-epsilon", "max-example-count", "unmasked-example-counts",
+		"metrics", "release-interval", "pretrained", "dithered-copies"} {
 		flags.AddFlag(parameters.Lookup(name))
 	}
 	flags.Float64Var(&f.dropoutFraction, "dropout", 0.3, "`FRACTION` of the sampled stops that do not report")
 	flags.Uint16Var(&f.heldOutDays, "held-out-days", 7, "measure on the last `N` days")
 	flags.Uint64Var(&f.seed, "seed", 1, "`N` that selects the noise, the samples and the dropouts")
 	flags.StringVar(&f.plotPath, "plot", "", "write the learning curve and the comparison to the SVG `FILE`")
+	command.MarkFlagsMutuallyExclusive("raw-data", "held-out-days")
 	return command
 }
 
@@ -66,7 +69,7 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	if err := f.checkFlags(); err != nil {
 		return err
 	}
-	stops, err := f.readSimulatedStops(command, paths)
+	stops, err := f.readStops(command, paths, f.readSimulatedStops)
 	if err != nil {
 		return err
 	}
@@ -86,6 +89,7 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	printLine(command.ErrOrStderr(), "calibrating the bound")
 	parameters := &settings.Config.Parameters
 	result := &simulationResult{StopCount: len(stops), RoundCount: f.roundCount, SampleSize: parameters.SampleSize}
+	result.IsDataRaw = f.isDataRaw
 	if result.Recommendations, err = simulator.Calibrate(command.Context(), settings, calibrationRoundCount, func(uint64, int, float32) {}); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ type simulationResult struct {
 	StopCount  int    `json:"stop_count"`
 	RoundCount int    `json:"round_count"`
 	SampleSize uint32 `json:"sample_size"`
+	IsDataRaw  bool   `json:"raw_data,omitzero"`
 	// L2Bounds are those of the simulation.
 	L2Bounds        []protocol.Float32         `json:"l2_bounds"`
 	Recommendations []simulator.Recommendation `json:"recommendations"`
@@ -70,7 +71,21 @@ func (r *simulationResult) writeText(writer io.Writer) error {
 		return err
 	}
 	printLine(writer, "")
-	if r.UsesTrainerLoss {
+	if len(r.RoundMetrics) > 0 {
+		last := r.RoundMetrics[len(r.RoundMetrics)-1]
+		table = newTable(writer, fmt.Sprint("METRIC IN ROUND ", last.Round), "MASKED", "COUNT", "MEAN", "QUARTILES")
+		for _, s := range last.Statistics {
+			table.addRow(s.Spec.Name, !s.Spec.IsUnmasked, s.Count, fmt.Sprintf("%.4g", s.Mean.ToFloat()),
+				fmt.Sprintf("%.4g, %.4g, %.4g", s.LowerQuartile.ToFloat(), s.Median.ToFloat(), s.UpperQuartile.ToFloat()))
+		}
+		if err := table.flush(); err != nil {
+			return err
+		}
+		printLine(writer, "")
+	}
+	if r.IsDataRaw {
+		printLine(writer, "Raw data gets no noise, so a network would publish updates that may reveal it.")
+	} else if r.UsesTrainerLoss {
 		printLine(writer, "The trainer cannot predict, so stops have no forecast from this model. Pass predict_counts to run_trainer for the full comparison.")
 	} else {
 		printLine(writer, "scored %d of %s with a reading", r.HourCount, formatCount(r.HourCount+r.UnscoredHourCount, "held-out hour"))

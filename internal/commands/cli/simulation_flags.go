@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
@@ -26,7 +30,7 @@ type simulationFlags struct {
 	schemaOptions                          tensor.SchemaOptions
 	roundCount                             int
 	timeout                                time.Duration
-	isJSON                                 bool
+	isJSON, isDataRaw                      bool
 }
 
 func (f *simulationFlags) register(command *cobra.Command, defaultRoundCount int) {
@@ -41,7 +45,48 @@ func (f *simulationFlags) register(command *cobra.Command, defaultRoundCount int
 	flags.IntVar(&f.pool.JobCount, "jobs", runtime.GOMAXPROCS(0), "run `N` trainers at a time, each on one core")
 	flags.DurationVar(&f.timeout, "timeout", 4*time.Minute, "time limit of one request to the trainer command")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
+	addRawDataFlag(command, &f.isDataRaw)
 	f.sensor.register(command)
+}
+
+func addRawDataFlag(command *cobra.Command, isDataRaw *bool) {
+	command.Flags().BoolVar(isDataRaw, "raw-data", false,
+		"pass the data to --trainer as it is, in any format and without noise, like raw_data in unit.toml")
+}
+
+// resolveRawDataPaths returns the absolute forms of paths, each of which must exist.
+func resolveRawDataPaths(paths []string) (resolved []string, _ error) {
+	if len(paths) == 0 {
+		return nil, newUsageError("--raw-data needs a file or directory for each unit")
+	}
+	for _, path := range paths {
+		absolute, err := filepath.Abs(path)
+		if _, statErr := os.Stat(path); err != nil || statErr != nil {
+			return nil, newUsageError("%w", cmp.Or(statErr, err))
+		}
+		resolved = append(resolved, absolute)
+	}
+	return resolved, nil
+}
+
+// readStops returns a stop for each of paths with --raw-data, and otherwise the result of readSensorStops.
+func (f *simulationFlags) readStops(command *cobra.Command, paths []string,
+	readSensorStops func(*cobra.Command, []string) ([]*simulator.Stop, error),
+) (stops []*simulator.Stop, err error) {
+	if !f.isDataRaw {
+		stops, err = readSensorStops(command, paths)
+		if errors.Is(err, sensorfile.ErrNotSensorFile) && f.pool.Command != "" {
+			err = fmt.Errorf("%w; for other data, pass --raw-data", err)
+		}
+		return stops, err
+	} else if f.pool.Command == "" {
+		return nil, newUsageError("--raw-data needs --trainer")
+	}
+	paths, err = resolveRawDataPaths(paths)
+	for _, path := range paths {
+		stops = append(stops, &simulator.Stop{Name: path})
+	}
+	return stops, err
 }
 
 // buildSettings returns settings in which all stops are sampled. The caller closes their pool.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/masking"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
@@ -256,6 +258,13 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 		return "", err
 	}
 	description := fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond)) + dataNote
+	if len(result.Metrics)+len(request.Metrics) > 0 {
+		description += "; metrics " + strings.TrimPrefix(fmt.Sprint(result.Metrics), "map")
+	}
+	var noiseKey masking.Key // Only the error is used.
+	if err := noiseKey.AddMetrics(&protocol.Envelope{}, &roundConfig.Parameters, view.GetRound(), result); err != nil {
+		description += "; not published: " + strings.ReplaceAll(err.Error(), "\n", ", ")
+	}
 	c.trainer = unitTrainer
 	inference, err := c.checkInference(ctx, request)
 	if architectures := trainer.ListArchitectures(unitTrainer); len(architectures) > 0 {

@@ -26,18 +26,31 @@ func newUnitInitCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	addRequiredFlag(command, &directory, "directory", "`DIR` for the key, configuration and state")
-	dataFile := command.Flags().String("data-file", "", "sensor CSV `FILE` of a new configuration (default: DIR/sensor.csv)")
+	dataFile := command.Flags().String("data-file", "", "sensor CSV `FILE`, or raw data, of a new configuration (default: DIR/sensor.csv)")
 	name := command.Flags().String("name", "", "`NAME` of the stop; prints an enrollment CSV file instead of only the key")
+	trainerCommand := command.Flags().String("trainer", "",
+		"shell `COMMAND` of a new configuration, which runs in the current directory (default: the built-in trainer)")
+	var isDataRaw bool
+	addRawDataFlag(command, &isDataRaw)
 	var sensorSettings sensorFlags
 	sensorSettings.register(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if isDataRaw && (*trainerCommand == "" || *dataFile == "") {
+			return newUsageError("--raw-data needs --trainer and --data-file")
+		}
 		if err := makeUnitDirectory(directory); err != nil {
 			return err
 		}
 		configPath := filepath.Join(directory, unitConfigFileName)
 		if _, err := os.Stat(configPath); errors.Is(err, os.ErrNotExist) {
 			settings := config.NewUnit()
-			settings.DataFile = "sensor.csv"
+			settings.DataFile, settings.IsDataRaw = "sensor.csv", isDataRaw
+			if *trainerCommand != "" {
+				settings.TrainerCommand = []string{"/bin/sh", "-c", *trainerCommand}
+				if settings.TrainerDirectory, err = os.Getwd(); err != nil {
+					return err
+				}
+			}
 			if settings.Declaration, err = sensorSettings.loadDeclaration(""); err != nil {
 				return err
 			} else if sensorSettings.path != "" {
@@ -56,6 +69,8 @@ func newUnitInitCommand() *cobra.Command {
 		settings := config.NewUnit()
 		if err := config.Load(configPath, settings); err != nil {
 			return newUsageError("%w", err)
+		} else if isDataRaw && !settings.IsDataRaw || *trainerCommand != "" && len(settings.TrainerCommand) == 0 {
+			return newUsageError("%s exists, and is not changed; set its trainer_command and raw_data", configPath)
 		}
 		if err := vfs.MakeDirectory(vfs.Default, settings.DataDirectory); err != nil {
 			return err

@@ -3,6 +3,7 @@ package devnet
 import (
 	"errors"
 	"path/filepath"
+	"regexp"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/protocol"
@@ -25,6 +26,12 @@ func (l *launcher) startEvaluators() error {
 		name, settings := evaluator.Depot+"/evaluator", config.NewEvaluator()
 		settings.GenesisFile, settings.MonitoringAddress = filepath.Join("..", GenesisFileName), ""
 		settings.DataFiles = []string{filepath.Join("..", "unit-*", sensorFileName)}
+		if settings.IsDataRaw = l.Settings.RawDataPaths != nil; settings.IsDataRaw {
+			settings.DataFiles = nil
+			for _, path := range l.Settings.RawDataPaths {
+				settings.DataFiles = append(settings.DataFiles, regexp.QuoteMeta(path)) // A glob has the same escapes.
+			}
+		}
 		if l.Settings.TrainerCommand != "" {
 			settings.TrainerCommand = []string{"/bin/sh", "-c", l.Settings.TrainerCommand}
 			settings.TrainerDirectory = l.Settings.TrainerDirectory

@@ -39,10 +39,14 @@ func (l *launcher) writeUnitFiles(processIndex int) error {
 			return err
 		}
 	}
+	if l.Settings.RawDataPaths != nil {
+		settings.DataFile, settings.IsDataRaw = l.Settings.RawDataPaths[processIndex], true
+	} else if err := l.writeSensorFile(processIndex); err != nil {
+		return err
+	}
 	unitIndex := l.Settings.SimulatedUnitCount + processIndex
 	return errors.Join(
 		writeMissingKey(filepath.Join(dataDirectory, unit.KeyFileName), DeriveUnitKey(fleetSeed, unitIndex)),
-		l.writeSensorFile(processIndex),
 		config.Write(configPath, settings),
 	)
 }

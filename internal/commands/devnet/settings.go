@@ -61,6 +61,11 @@ type Settings struct {
 	ServerOptimizer protocol.ServerOptimizer `json:"server_optimizer,omitzero"`
 	MaxExampleCount uint32                   `json:"max_example_count,omitempty"`
 
+	Metrics                  []protocol.MetricSpec `json:"metrics,omitempty"`
+	HasUnmaskedExampleCounts bool                  `json:"unmasked_example_counts,omitempty"`
+	// RawDataPaths is empty, or holds the absolute data_file of each unit process.
+	RawDataPaths []string `json:"raw_data_paths,omitempty"`
+
 	// TrainerDirectory is the working directory in which the devnet was created.
 	TrainerDirectory string `json:"trainer_directory"`
 	// KeySeed is random, so every devnet has its own network ID.
@@ -120,6 +125,8 @@ func (s *Settings) Complete() (err error) {
 		return errors.New("--evaluators needs the sensor files of at least one of --unit-processes")
 	case s.countUnits() == 0:
 		return errors.New("--unit-processes and --simulated-units are both 0")
+	case s.RawDataPaths != nil && s.TrainerCommand == "":
+		return errors.New("--raw-data needs --trainer")
 	case s.CompromisedUnitCount < 0:
 		return fmt.Errorf("--compromised-units is %d, expected 0 or more", s.CompromisedUnitCount)
 	case !(s.DropoutFraction >= 0 && s.DropoutFraction < 1):
@@ -179,6 +186,8 @@ func (s *Settings) buildConfig() (*protocol.Config, *modelfile.Source, error) {
 	ledgerConfig.Parameters.TimeZone, ledgerConfig.Parameters.WriteQuorum = s.TimeZone, uint8(committee.GetWriteQuorum())
 	ledgerConfig.Parameters.ServerOptimizer = s.ServerOptimizer
 	ledgerConfig.Parameters.MaxExampleCount = s.MaxExampleCount
+	ledgerConfig.Parameters.Metrics = s.Metrics
+	ledgerConfig.Parameters.HasUnmaskedExampleCounts = s.HasUnmaskedExampleCounts
 	ledgerConfig.Parameters.TrainerConfig, ledgerConfig.Parameters.Evaluators = s.TrainerConfig, s.listEvaluators()
 	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
 		return nil, nil, err

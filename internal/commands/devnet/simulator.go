@@ -186,7 +186,7 @@ func (s *simulator) submitUpdate(ctx context.Context, unit *simulatedUnit, name 
 	}
 	untilDeadline, cancel := context.WithTimeout(ctx, unit.client.GetTimeLeft())
 	defer cancel()
-	blob, loss, err := unit.trainUpdate(untilDeadline, task, view)
+	blob, envelope, err := unit.trainUpdate(untilDeadline, task, view)
 	if err != nil {
 		return err
 	}
@@ -197,7 +197,6 @@ func (s *simulator) submitUpdate(ctx context.Context, unit *simulatedUnit, name 
 	if view.GetState().Release.IsScoring() && task.scorer.NeedsScore(view) {
 		_ = task.scorer.ComputeScore(untilDeadline, view) // After a failure, GetScore returns an abstention.
 	}
-	envelope := view.NewEnvelope(unit.key.GetPublicKey(), loss)
 	envelope.Score = task.scorer.GetScore(view)
 	update, err := client.SignUpdate(unit.client.GetNetwork().ID, unit.key, envelope, bytes.NewReader(blob), int64(len(blob)))
 	if err == nil {
@@ -207,19 +206,21 @@ func (s *simulator) submitUpdate(ctx context.Context, unit *simulatedUnit, name 
 }
 
 func (u *simulatedUnit) trainUpdate(ctx context.Context, task *simulatedTask, view *client.View,
-) (blob []byte, loss float32, err error) {
+) (blob []byte, envelope protocol.Envelope, err error) {
 	config, err := u.client.GetConfig(ctx, view.GetState().Config)
 	if err != nil {
-		return nil, 0, err
+		return nil, envelope, err
 	}
 	base, err := task.copies.LoadCopy(ctx, view.SelectTrainingFile(u.key.GetPublicKey()), &config.Schema)
 	if err != nil {
-		return nil, 0, err
+		return nil, envelope, err
 	}
 	result, err := task.scorer.Trainer.Train(ctx, training.NewRequest(view, config, base, u.client.GetTimeLeft()))
 	if err != nil {
-		return nil, 0, err
+		return nil, envelope, err
 	}
 	blob, err = training.EncodeUpdate(config, base, result.Model, view.GetRound(), u.key.GetPublicKey())
-	return blob, result.Loss, err
+	envelope = view.NewEnvelope(u.key.GetPublicKey(), result.Loss)
+	_ = training.AddMetrics(&envelope, u.key, config, view.GetRound(), result) // The unit processes log the same error.
+	return blob, envelope, err
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/masking"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -114,7 +115,7 @@ func TestPublishedLossHasAPermanentSecretFactor(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
 		u.config.Source = &laggingSource{}
 		u.startDaemon()
-		expected := privacy.DeriveNoiseKey(u.config.Key).MaskLoss(1)
+		expected := masking.DeriveKey(u.config.Key).MaskLoss(1)
 		for round := uint64(1); round <= 2; round++ {
 			u.waitForLog(fmt.Sprintf(`"update saved" round=%d`, round))
 			var receipt protocol.Receipt

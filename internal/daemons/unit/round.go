@@ -13,9 +13,9 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
-	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/masking"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
@@ -217,7 +217,7 @@ func (t *task) trainUpdate(ctx context.Context, view *client.View, config *proto
 	}
 	defer result.Model.Close()
 	if t.config.Source != nil {
-		key := privacy.DeriveNoiseKey(t.config.Key)
+		key := masking.DeriveKey(t.config.Key)
 		result.Loss = key.PerturbLoss(key.MaskLoss(result.Loss), round)
 	}
 	debug.FreeOSMemory()
@@ -226,6 +226,9 @@ func (t *task) trainUpdate(ctx context.Context, view *client.View, config *proto
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
 	envelope := view.NewEnvelope(t.GetPublicKey(), result.Loss)
+	if err := training.AddMetrics(&envelope, t.config.Key, config, round, result); err != nil {
+		t.logger.Warn("trainer returned values that are not published", "round", round.Number, "cause", err)
+	}
 	return client.SignUpdate(t.config.Network.ID, t.config.Key, envelope, bytes.NewReader(blob), int64(len(blob)))
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/masking"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -148,7 +149,7 @@ func (s *LogSource) appendSettledHours(log *unitLog, lastHour int64, clock train
 	if err != nil {
 		return nil, err
 	}
-	key, loggedCounts := DeriveNoiseKey(privateKey), readings.indexCounts(log.entries)
+	key, loggedCounts := NoiseKey(masking.DeriveKey(privateKey)), readings.indexCounts(log.entries)
 	noisy := &series.Series{StartHour: exact.StartHour, Counts: slices.Clone(exact.Counts), Zone: exact.Zone}
 	var drawn []entry
 	var skippedCount int

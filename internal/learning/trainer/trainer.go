@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // ErrNoData reports that the unit has too little data to train in this round.
@@ -42,8 +43,8 @@ type Request struct {
 	// Config is the trainer_config of the round.
 	Config string
 	Clock  Clock
-	// MetricNames lists the metrics that the task declares, so that a trainer need not compute others.
-	MetricNames []string
+	// Metrics lists those that the task declares, so that a trainer need not compute others.
+	Metrics []protocol.MetricSpec
 	// IsLocal marks an evaluation whose result stays on the unit, and so uses the inputs of a
 	// forecast: exact counts in the built-in trainer, and noisy ones in a trainer command.
 	IsLocal bool

@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"chain"},
 	{"consensus"},
 	{"validator/engine"},
-	{"httpapi", "flow", "diagnosis", "checksums"},
+	{"httpapi", "flow", "diagnosis", "checksums", "tensorboard"},
 	{"durable", "vfs", "keyfile", "transport", "admission", "hedge", "csvtable", "notify"},
 	{"archive", "ledgerdb", "store/blobfiles"},
 	{"ledgersync"},

@@ -19,28 +19,40 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
-func TestExternalTasksPage(t *testing.T) {
+// runPage runs the scripts of a page of the manual in one shell, and then epilogue. The output must match patterns.
+func runPage(t *testing.T, page, epilogue string, patterns ...string) {
 	root, directory := testutil.RequireValue(filepath.Abs(repositoryRoot)), t.TempDir()
 	script := fmt.Sprintf(`export PYTHONPATH=%[1]s/python/fedledger_trainer/src:%[1]s/python/fedledger_audit/src TMPDIR=%s
 trap 'kill $(jobs -p) || true; wait' EXIT
 `, root, directory)
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readRepositoryFile(t, "docs/tasks.md"), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readRepositoryFile(t, page), -1) {
 		script += strings.ReplaceAll(block[1], "fedledger-audit", "python3 -m fedledger_audit")
 	}
 	scriptPath := filepath.Join(directory, "page.sh")
-	testutil.RequireNoError(t, os.WriteFile(scriptPath, []byte(script+"cat unit-0/unit.log; ls unit-0/unit-data\n"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(scriptPath, []byte(script+epilogue), 0o600))
 	output, err := runScript(newTestContext(t), root, "bash -e "+scriptPath)
 	t.Logf("%s", output)
 	testutil.RequireNoError(t, err)
-	for _, pattern := range []string{
-		`gru +active +3 listed units +\d+ \w+ +[23]/3`, `ROUND +SAVED treatment +LOSS treatment +SAVED control`,
-		`"update saved" role=unit task=gru`, `model-gru.safetensors\n`, `(?s)("verified": true.*){2}`,
-	} {
+	for _, pattern := range patterns {
 		if !regexp.MustCompile(pattern).Match(output) {
 			t.Errorf("the output does not match %s", pattern)
 		}
 	}
 	requireEqual(t, "the output has a warning", false, strings.Contains(string(output), "warning: "))
+}
+
+func TestExternalTasksPage(t *testing.T) {
+	runPage(t, "docs/tasks.md", "cat unit-0/unit.log; ls unit-0/unit-data; grep -al mae/median runs/*/*\n",
+		`gru +active +3 listed units +\d+ \w+ +[23]/3`, `ROUND +SAVED treatment +LOSS treatment +SAVED control`,
+		`"update saved" role=unit task=gru`, `model-gru.safetensors\n`, `(?s)("verified": true.*){3}`,
+		`,gru,within_25_percent,false,[23](,0\.\d+){4}\n`, `,treatment,mae,false,\d+(,[\d.]+){4}\n`,
+		`runs/control/events.*\nruns/treatment/events`)
+}
+
+func TestExternalRawDataPage(t *testing.T) {
+	runPage(t, "docs/raw-data.md", "grep raw_data unit/unit.toml\n",
+		`accuracy +false +\d +0\.[89]`, `Raw data gets no noise`, `,default,accuracy,false,6,0\.[789]`,
+		`trained.safetensors +0\.[0-5]`, `raw_data = true`)
 }
 
 // One task reads the sensor of "default", one a copy of its file, and the trainer of a third is missing. The unit is

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -64,6 +65,28 @@ func (l *Ledger) collectRoundMetrics(sink gaugeSink) {
 	if summary.IncludedCount > 0 {
 		sink.addGauge("round_median_loss", "Median training loss of the last finished round.", float64(summary.MedianLoss.ToFloat()), nil)
 	}
+	statistics, _ := l.loadStatistics(summary) // The metrics of the ledger database report an error.
+	for _, metric := range statistics {
+		sink.addGauge("round_metric_values", "Included updates with a value of a metric in the last finished round.",
+			float64(metric.Count), prometheus.Labels{"metric": metric.Spec.Name})
+		for index, value := range metric.ListValues() {
+			sink.addGauge("round_metric", "Statistic of a metric of the task in the last finished round.",
+				float64(value.ToFloat()),
+				prometheus.Labels{"metric": metric.Spec.Name, "statistic": protocol.StatisticNames[index]})
+		}
+	}
+}
+
+// loadStatistics returns nil unless summary, which may be nil, records metrics.
+func (l *Ledger) loadStatistics(summary *protocol.Summary) ([]protocol.MetricStatistics, error) {
+	if summary == nil || summary.Metrics == (protocol.Hash{}) {
+		return nil, nil
+	}
+	statistics, err := ledgerdb.LoadObject[[]protocol.MetricStatistics](l.db, summary.Metrics)
+	if err != nil {
+		return nil, err
+	}
+	return *statistics, nil
 }
 
 func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {

@@ -29,6 +29,8 @@ type RoundDetails struct {
 	TimeOffset protocol.Milliseconds `json:"time_offset_ms,omitzero"`
 	// Manifest is nil for a skipped round number.
 	Manifest *ManifestDetails `json:"manifest,omitempty"`
+	// Metrics is the object that Summary.Metrics names.
+	Metrics []protocol.MetricStatistics `json:"metrics,omitempty"`
 }
 
 // ManifestDetails describes the manifest of a round. While the round is open, it describes
@@ -70,7 +72,8 @@ func (l *Ledger) DescribeRound(roundNumber uint64, filter Filter, offset uint64)
 	} else {
 		details.TimeOffset = summary.TimeOffset
 	}
-	if manifest != nil {
+	// A store that fetches older blocks may have the manifest before this object.
+	if details.Metrics, _ = l.loadStatistics(summary); manifest != nil {
 		details.Manifest, err = l.describeManifest(manifest, filter, offset)
 	}
 	return details, err

@@ -89,6 +89,8 @@ type SeriesPoint struct {
 	SampledCount  uint32             `json:"sampled_count"`
 	IncludedCount uint32             `json:"included_count"`
 	MedianLoss    protocol.Float32   `json:"median_loss"`
+	// Metrics is empty unless the round is aggregated and the task declares some.
+	Metrics []protocol.MetricStatistics `json:"metrics,omitempty"`
 	// Events covers every event since the previous point, with one element per kind.
 	Events []EventGroup `json:"events,omitempty"`
 }
@@ -155,13 +157,17 @@ func (l *Ledger) SampleSeries(length uint64) (*Series, error) {
 			return nil, err
 		}
 		summary := &summaries[0]
+		statistics, err := l.loadStatistics(summary)
+		if err != nil {
+			return nil, err
+		}
 		if index == start {
 			firstRound, endRound = summary.FirstRound, summary.FirstRound
 		}
 		series.Points = append(series.Points, SeriesPoint{
 			Index: index, FirstRound: summary.FirstRound, Round: summary.Round, Time: summary.GetWallTime(), Outcome: summary.Outcome,
 			SampledCount: summary.SampledCount, IncludedCount: summary.IncludedCount, MedianLoss: summary.MedianLoss,
-			Events: groupEvents(indexed.selectEvents(endRound, summary.Round)),
+			Metrics: statistics, Events: groupEvents(indexed.selectEvents(endRound, summary.Round)),
 		})
 		endRound = summary.Round + 1
 	}

@@ -89,6 +89,8 @@ type requestFile struct {
 	ResultPath       string  `json:"result_path"`
 	Seed             uint32  `json:"seed,omitempty"`
 	MayStayRunning   bool    `json:"may_stay_running,omitempty"`
+	// MetricNames is set only for training.
+	MetricNames []string `json:"metrics,omitempty"`
 
 	// endHour is the UTC hour after the last one to predict.
 	endHour int64
@@ -149,12 +151,16 @@ func New(config Config) (*Trainer, error) {
 
 // Train implements trainer.Trainer.
 func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained *trainer.Result, err error) {
-	err = t.runTask(ctx, request, new(t.template), func(result *resultFile) error {
+	content := t.template
+	for _, spec := range request.Metrics {
+		content.MetricNames = append(content.MetricNames, spec.Name)
+	}
+	err = t.runTask(ctx, request, &content, func(result *resultFile) error {
 		model, err := readTrainedModel(t.template.TrainedModelPath, request.Model)
 		if err != nil {
 			return fmt.Errorf("trainer command returned an invalid model: %w", err)
 		}
-		trained = &trainer.Result{Model: model, Loss: *result.Loss}
+		trained = result.buildTrainingResult(model)
 		return nil
 	})
 	return trained, err

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -18,6 +20,9 @@ type resultFile struct {
 	CanStayRunning bool                    `json:"can_stay_running"`
 	HasNoData      bool                    `json:"no_data"`
 	Loss           *float32                `json:"loss"`
+	// ExampleCount and Metrics accept any value, so that an invalid one does not cost the update.
+	ExampleCount json.RawMessage            `json:"example_count"`
+	Metrics      map[string]json.RawMessage `json:"metrics"`
 	// HasDiverged replaces a held-out loss that is NaN or infinite.
 	HeldOutLoss *float64 `json:"held_out_loss"`
 	HasDiverged bool     `json:"diverged"`
@@ -59,6 +64,26 @@ func (r *resultFile) hasOutput(task string) bool {
 	default:
 		return r.Loss != nil
 	}
+}
+
+// buildTrainingResult has NaN for a metric that is no number, and a negative example count for an invalid one.
+func (r *resultFile) buildTrainingResult(model *tensor.Model) *trainer.Result {
+	result := &trainer.Result{Model: model, Loss: *r.Loss, Metrics: map[string]float64{}}
+	for name, text := range r.Metrics {
+		result.Metrics[name] = parseNumber(text)
+	}
+	if count := parseNumber(r.ExampleCount); count >= 0 && count == math.Trunc(count) {
+		result.ExampleCount = int(min(count, math.MaxInt32))
+	} else if r.ExampleCount != nil {
+		result.ExampleCount = -1
+	}
+	return result
+}
+
+func parseNumber(text json.RawMessage) float64 {
+	number := math.NaN()
+	_ = json.Unmarshal(text, &number) // Any other value leaves NaN.
+	return number
 }
 
 func (r *resultFile) getHeldOutLoss() float64 {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -28,7 +29,12 @@ type Options struct {
 	HistoryHours int `json:"history_hours"`
 	// WeightDecay is the rate of decayWeights.
 	WeightDecay float32 `json:"weight_decay"`
+
+	reportsAbsoluteError bool
 }
+
+// absoluteErrorName is the metric with the mean absolute error in passengers, on the examples of the loss.
+const absoluteErrorName = "mae"
 
 // minLearningRate is the lowest power of ten at which one step changes a model enough to encode.
 const minLearningRate = 1e-8
@@ -75,7 +81,14 @@ func TrainModel(base *tensor.Model, examples []Example, options Options, seed ui
 	for index := range sample {
 		sample[index] = examples[random.IntN(len(examples))]
 	}
-	loss := float32(network.ComputeLoss(sample[:]))
+	loss, result := float32(network.ComputeLoss(sample[:])), &trainer.Result{ExampleCount: len(examples)}
+	if options.reportsAbsoluteError {
+		result.Metrics = map[string]float64{absoluteErrorName: 0}
+		for index := range sample {
+			residual := network.PredictCount(&sample[index]) - math.Expm1(float64(max(0, sample[index].Target)))
+			result.Metrics[absoluteErrorName] += math.Abs(residual) / lossExampleCount
+		}
+	}
 	// Drawing without replacement lowers the variance of an update, so more of its bound opposes an attack.
 	order := random.Perm(len(examples))
 	for step := range options.StepCount {
@@ -85,7 +98,8 @@ func TrainModel(base *tensor.Model, examples []Example, options Options, seed ui
 	if !protocol.NewFloat32(loss).IsFinite() || model.CheckSchema(NewSchema()) != nil {
 		return nil, fmt.Errorf("training diverged with learning_rate %v: the loss or a weight is not finite", options.LearningRate)
 	}
-	return &trainer.Result{Model: model, Loss: loss}, nil
+	result.Model, result.Loss = model, loss
+	return result, nil
 }
 
 // FitModel trains a copy of base on examples until it converges, as a baseline without federation.
@@ -159,6 +173,8 @@ func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*tr
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	options.reportsAbsoluteError = slices.ContainsFunc(request.Metrics,
+		func(spec protocol.MetricSpec) bool { return spec.Name == absoluteErrorName })
 	return TrainModel(request.Model, inputs.Training, options, request.Round^inputs.seed)
 }
 

@@ -66,6 +66,14 @@ type Report struct {
 	Curve          []CurvePoint         `json:"curve"`
 	CurveStopCount int                  `json:"curve_stop_count"`
 	CurveMetrics   []evaluation.Metrics `json:"curve_metrics"`
+	// RoundMetrics holds what the ledger would record for each aggregated round, if metrics are declared.
+	RoundMetrics []RoundMetrics `json:"round_metrics,omitempty"`
+}
+
+// RoundMetrics holds the statistics of one round.
+type RoundMetrics struct {
+	Round      uint64                      `json:"round"`
+	Statistics []protocol.MetricStatistics `json:"statistics"`
 }
 
 // CurvePoint is the loss after one round.
@@ -98,7 +106,8 @@ func NewComparison(settings Settings, roundCount int) (*Comparison, error) {
 	if err != nil {
 		return nil, err
 	} else if !s.canPredict() && !s.canEvaluate() {
-		return nil, errors.New("trainer command declares neither the task predict nor evaluate, so its models cannot be measured; pass predict_counts to run_trainer")
+		return nil, errors.New("trainer command declares neither the task predict nor evaluate, so its models cannot " +
+			"be measured; pass evaluate_model to run_trainer, or for hourly counts predict_counts")
 	}
 	c := &Comparison{federated: s, roundCount: roundCount, exactStops: s.Stops, firstCallCount: s.Pool.callCount.Load()}
 	c.report.UsesTrainerLoss = !s.canPredict()
@@ -106,7 +115,7 @@ func NewComparison(settings Settings, roundCount int) (*Comparison, error) {
 		c.exactStops = removeNoise(s.Stops)
 	}
 	for index, stop := range s.Stops {
-		if stop.HeldOutIndex < len(stop.Series.Counts) {
+		if stop.Series == nil || stop.HeldOutIndex < len(stop.Series.Counts) {
 			c.allIndexes = append(c.allIndexes, index)
 		}
 	}
@@ -202,6 +211,8 @@ func (c *Comparison) runFederation(ctx context.Context, group *errgroup.Group) e
 		}
 		if len(manifest.Updates) < int(s.Config.Parameters.MinUpdates) {
 			report.VoidRoundCount++
+		} else if len(s.statistics) > 0 {
+			report.RoundMetrics = append(report.RoundMetrics, RoundMetrics{s.Round, s.statistics})
 		}
 		if decision.Verdict != "" {
 			report.Decisions = append(report.Decisions, decision)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -27,6 +28,8 @@ type Pool struct {
 	canEvaluate, canPredict atomic.Bool
 	// callCount counts the finished calls of trainers.
 	callCount atomic.Int64
+	// warnings holds the text of each warning that has been printed.
+	warnings sync.Map
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, so that a small simulation starts few programs.
@@ -71,6 +74,18 @@ func (p *Pool) Close() (err error) {
 		err = errors.Join(err, idle.log.Close(), os.RemoveAll(idle.directory))
 	}
 	return errors.Join(err, os.RemoveAll(p.config.FrozenBaseDirectory))
+}
+
+// warnOnce prints err, which may be nil, unless an earlier call has.
+func (p *Pool) warnOnce(err error) {
+	if err == nil || p.config.Output == nil {
+		return
+	}
+	if _, isPrinted := p.warnings.LoadOrStore(err.Error(), nil); !isPrinted {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		_, _ = fmt.Fprintln(p.config.Output, "warning: not published:", err) // Diagnostics have no fallback.
+	}
 }
 
 func (p *Pool) hasCommand() bool { return p.config.Command != "" }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/masking"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
@@ -49,6 +50,8 @@ type Simulation struct {
 	// IsUnapproved is that of release.Round, for a study that runs evaluators.
 	IsUnapproved bool
 	replays      *round.ReplayIndex
+	// statistics belongs to the last finished round.
+	statistics []protocol.MetricStatistics
 	// hasNoEncoding is set by removeEncoding.
 	hasNoEncoding bool
 }
@@ -146,7 +149,10 @@ func (s *Simulation) TrainStop(ctx context.Context, base *tensor.Model, stopInde
 	result, err := s.trainModel(ctx, s.Stops[stopIndex], base, s.Round, random.Uint32())
 	trained.StopIndex = stopIndex
 	if result != nil {
-		trained.Loss = result.Loss
+		key, envelope := masking.Key(*NewNoiseKey(s.Seed, stopIndex)), protocol.Envelope{}
+		opened := &protocol.Round{Number: s.Round, SampledCount: min(s.Config.Parameters.SampleSize, uint32(len(s.Stops)))}
+		s.Pool.warnOnce(key.AddMetrics(&envelope, &s.Config.Parameters, opened, result))
+		trained.Loss, trained.ExampleCount, trained.Metrics = result.Loss, envelope.ExampleCount, envelope.Metrics
 		trained.Delta, err = update.ComputeDelta(&s.Config.Schema, base, result.Model)
 	}
 	return trained, err
@@ -172,11 +178,14 @@ func (s *Simulation) FinishRound(updates []Update) (manifest *protocol.Manifest,
 	updates = slices.SortedFunc(slices.Values(updates), func(a, b Update) int { return a.StopIndex - b.StopIndex })
 	manifest, sum := &protocol.Manifest{Round: s.Round, BaseModel: s.Training.Files.Hashes}, aggregate.NewSum(&s.Config.Schema)
 	s.replays.RemoveBefore(s.Round - min(s.Round, uint64(s.Config.Parameters.ReplayWindow)))
+	var committed []round.Update
 	for _, submitted := range updates {
 		if submitted.Blob != nil && err == nil {
-			err = s.commitUpdate(manifest, sum, &submitted)
+			committed = append(committed, round.Update{Certificate: &protocol.AvailabilityCertificate{}})
+			err = s.commitUpdate(manifest, sum, &submitted, &committed[len(committed)-1])
 		}
 	}
+	s.statistics = round.ComputeMetrics(s.Config.Parameters.Metrics, committed)
 	s.replays.AddManifest(manifest)
 	isAggregated := len(manifest.Updates) >= int(s.Config.Parameters.MinUpdates)
 	if isAggregated && err == nil {
@@ -188,19 +197,21 @@ func (s *Simulation) FinishRound(updates []Update) (manifest *protocol.Manifest,
 	return manifest, decision, err
 }
 
-// commitUpdate adds submitted to manifest, and to sum unless a bound rule excludes it.
-func (s *Simulation) commitUpdate(manifest *protocol.Manifest, sum *aggregate.Sum, submitted *Update) (err error) {
-	var certificate protocol.AvailabilityCertificate
+// commitUpdate adds submitted to manifest, and to sum unless a bound rule excludes it. It completes entry.
+func (s *Simulation) commitUpdate(manifest *protocol.Manifest, sum *aggregate.Sum, submitted *Update,
+	entry *round.Update,
+) (err error) {
+	certificate := entry.Certificate
 	if certificate.SquaredNorms, err = update.ComputeSquaredNorms(&s.Config.Schema, submitted.Blob); err != nil {
 		return err
 	}
 	envelope := &certificate.Envelope.Envelope
 	envelope.Unit, envelope.Blob = FormatKey(submitted.StopIndex), protocol.HashBytes(submitted.Blob)
-	envelope.Score, envelope.ExampleCount = submitted.Score, submitted.ExampleCount
+	envelope.Score, envelope.ExampleCount, envelope.Metrics = submitted.Score, submitted.ExampleCount, submitted.Metrics
 	committed := certificate.BuildRecord()
 	manifest.Updates = append(manifest.Updates, committed)
-	if exclusion := round.ApplyBoundRules(&certificate, s.replays); exclusion != nil {
-		manifest.Exclusions = append(manifest.Exclusions, *exclusion)
+	if entry.Exclusion = round.ApplyBoundRules(certificate, s.replays); entry.Exclusion != nil {
+		manifest.Exclusions = append(manifest.Exclusions, *entry.Exclusion)
 		return nil
 	}
 	summand := s.Config.ComputeSummand(s.Round, manifest.BaseModel.Model, &committed)

@@ -14,11 +14,18 @@ import (
 )
 
 func (s *Simulation) newRequest(model *tensor.Model) *trainer.Request {
-	return &trainer.Request{Model: model, Round: s.Round, TimeLeft: s.Timeout, Config: s.Config.Parameters.TrainerConfig, Seed: 1}
+	return &trainer.Request{
+		Model: model, Round: s.Round, TimeLeft: s.Timeout, Config: s.Config.Parameters.TrainerConfig, Seed: 1,
+		Metrics: s.Config.Parameters.Metrics,
+	}
 }
 
 func (s *Simulation) canEvaluate() bool { return !s.Pool.hasCommand() || s.Pool.canEvaluate.Load() }
-func (s *Simulation) canPredict() bool  { return !s.Pool.hasCommand() || s.Pool.canPredict.Load() }
+
+// canPredict is false for raw data, which has no hours.
+func (s *Simulation) canPredict() bool {
+	return !s.Pool.hasCommand() || s.Pool.canPredict.Load() && s.Stops[0].Series != nil
+}
 
 // describeFailure returns nil for a stop without data, which is no failure.
 func describeFailure(err error, format string, arguments ...any) error {

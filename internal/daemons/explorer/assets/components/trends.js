@@ -2,7 +2,7 @@
 
 import { formatQuery, formatUrl } from "../api.js";
 import { html } from "../dom.js";
-import { formatChange, formatCount, formatDecimal, formatPercent } from "../format.js";
+import { formatChange, formatCount, formatDecimal, formatPercent, formatQuantity } from "../format.js";
 import { createChart } from "./chart.js";
 import { createCard, createNote, createTabs } from "./elements.js";
 import { VERDICT_LABELS, createEventSymbol, formatScore } from "./events.js";
@@ -13,25 +13,42 @@ const SERIES_LENGTHS = [["All rounds", undefined], ["Last 2,000", "2000"], ["Las
 const MARKED_KINDS = ["release", "proposal", "replacement", "return", "rollback"];
 const LEGEND = { release: "Release", rollback: "Rollback or return", replacement: "New model", proposal: "Other proposal" };
 
+const describeEvents = ({ events }) => events?.map(({ kind, round }) => `${EVENT_STYLES[kind].label} in round ${formatCount(round)}`).join(", ");
+
 /** Returns the points with a value. The line breaks at one without, and at skipped rounds as wide as a point. */
-function selectPoints({ stride, points }, getValue) {
+function selectPoints({ stride, points }, getValue, getNote = describeEvents) {
   return points.map((point, index) => {
     const previous = points[index - 1] ?? point;
     const skippedCount = point.round - previous.round - (point.index - previous.index);
     return {
       round: point.round, time: point.time_ms, value: getValue(point), isAfterGap: getValue(previous) === undefined || skippedCount >= stride,
-      note: point.events?.map(({ kind, round }) => `${EVENT_STYLES[kind].label} in round ${formatCount(round)}`).join(", "),
+      note: getNote(point),
     };
   }).filter(({ value }) => value !== undefined);
 }
 
+/** Returns the chart of the median of each of metrics, which are declarations. */
+function listMetricCharts(series, metrics) {
+  return metrics.map(({ name, unmasked: isUnmasked }) => {
+    const findStatistics = (point) => point.metrics?.find(({ metric, count }) => metric.name === name && count > 0);
+    const describeStatistics = ({ metric, count, mean, lower_quartile: lower, upper_quartile: upper }) =>
+      `Quartiles ${formatDecimal(lower)} and ${formatDecimal(upper)}, mean ${formatDecimal(mean)}, `
+      + formatQuantity(count, metric.unmasked ? "value" : "masked value");
+    return [`Median ${name}`, isUnmasked ? "A metric that units report." : "Units mask this metric, so only the trend of many units is meaningful.", {
+      points: selectPoints(series, (point) => findStatistics(point)?.median, (point) => findStatistics(point) && describeStatistics(findStatistics(point))),
+      formatValue: formatDecimal, emptyText: "No charted round has a value.",
+    }];
+  });
+}
+
 /** Returns the label, the description and the options of each chart of series. */
-function listCharts(series) {
+function listCharts(series, metrics) {
   return [
     ["Median loss", "The training error that units report. Lower is better.", {
       points: selectPoints(series, (point) => (point.included_count > 0 ? point.median_loss : undefined)),
       formatValue: formatDecimal, emptyText: "No charted round has a loss.",
     }],
+    ...listMetricCharts(series, metrics),
     ["Participation", "Sampled units whose update counted. A void round is 0%.", {
       points: selectPoints(series, (point) => (point.sampled_count > 0 ? point.included_count / point.sampled_count : undefined)),
       formatValue: formatPercent, range: [0, 1], emptyText: "No charted round has sampled units.",
@@ -57,8 +74,9 @@ export function createFigures(series, length, comparison) {
   // The first point of a task covers the rounds before it existed.
   const firstRound = Math.min(...points.map((point) => (point.index === 0 && points.length > 1 ? point.round : point.first_round)));
   const shared = { firstRound, lastRound: Math.max(...points.map(({ round }) => round)), eventGroups: eventGroups.filter(({ round }) => round >= firstRound) };
-  const comparedCharts = comparison && listCharts(comparison.series);
-  return listCharts(series).map(([label, description, options], index) => html.figure({},
+  const metrics = [...new Map(series.points.flatMap((point) => point.metrics ?? []).map(({ metric }) => [metric.name, metric])).values()];
+  const comparedCharts = comparison && listCharts(comparison.series, metrics);
+  return listCharts(series, metrics).map(([label, description, options], index) => html.figure({},
     html.figcaption({}, html.h3({}, label), createNote(description)),
     createChart({
       id: `${label} ${length} ${comparison?.names}`, label, ...shared, ...options,
@@ -76,6 +94,6 @@ export function createTrendsCard(series, length) {
     html.p({ class: "note legend" }, Object.entries(LEGEND).map(([kind, label]) => html.span({}, createEventSymbol(kind), " ", label)),
       html.a({ href: "#/governance" }, "Who signed them"), html.a({ href: formatUrl("rounds.csv", { length }), download: "rounds.csv" }, "Download CSV")),
     createNote("A gap stands for rounds without a value, such as skipped ones.",
-      series.stride > 1 && ` Loss and participation are a sample of one round in every ${formatCount(series.stride)}; the CSV has all.`),
+      series.stride > 1 && ` Loss, metrics and participation are a sample of one round in every ${formatCount(series.stride)}; the CSV and fedledger metrics have all.`),
   ]);
 }

@@ -64,6 +64,15 @@ function createUnitsCard(round, { summary, manifest }, query) {
   ], manifest.units.items, "No unit matches this filter.", ({ unit }) => unit.key)));
 }
 
+function createMetricsCard(metrics) {
+  const statistics = { Mean: "mean", "Lower quartile": "lower_quartile", Median: "median", "Upper quartile": "upper_quartile" };
+  return createCard("Metrics", undefined, createTable([
+    { title: "Metric", getCell: ({ metric }) => [createName(metric.name), html.small({}, metric.unmasked ? "Unmasked" : "Masked")] },
+    { title: "Values", isNumeric: true, getCell: ({ count }) => formatCount(count) },
+    ...Object.entries(statistics).map(([title, key]) => ({ title, isNumeric: true, getCell: (row) => (row.count > 0 ? formatDecimal(row[key]) : "–") })),
+  ], metrics));
+}
+
 function createBoundsCard({ bounds }) {
   return createCard("Bounds", undefined,
     createNote("A bound limits how far one update can move the model. It is too loose if the median norm is below 10% of it, "
@@ -126,6 +135,7 @@ export async function loadPage({ id, query, overview }) {
       isCurrent && html.section({ class: "card progress", "data-key": "progress" }, createRoundProgress(overview)),
       createEventCards(history, details.summary),
       details.manifest && createStatistics(details),
+      details.metrics && createMetricsCard(details.metrics),
       createRecordCard(details),
       details.manifest && [createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
       createVerificationCard(overview, ...selectCommand(round, details)),

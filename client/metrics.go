@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// maxMetricsSize limits the statistics of a round, which have at most 72 bytes per metric.
+	maxMetricsSize = 2 << 10
+	// metricsBatchLength rounds are fetched at a time.
+	metricsBatchLength = 32
+)
+
+// RoundMetrics holds the verified figures of an aggregated round.
+type RoundMetrics struct {
+	Round         uint64
+	WallTime      protocol.Timestamp
+	IncludedCount uint32
+	MedianLoss    protocol.Float32
+	// Statistics has an element for each metric that the task declared in that round.
+	Statistics []protocol.MetricStatistics
+
+	hash protocol.Hash
+}
+
+// VisitMetrics passes the aggregated rounds of view from firstRound on to visit, oldest first.
+func (t *Task) VisitMetrics(ctx context.Context, view *View, firstRound uint64, visit func(*RoundMetrics) error) error {
+	if view.LastSummary == nil || view.LastSummary.Round < firstRound {
+		return nil
+	}
+	var rounds []RoundMetrics
+	// Each summary covers at least one round number.
+	start := view.LastSummary.Index - min(view.LastSummary.Index, view.LastSummary.Round-firstRound)
+	known := []protocol.Summary{*view.LastSummary}
+	err := t.visitSummaries(ctx, t.sources.listForRead(), view.GetState(), start, known, &summaryRange{},
+		func(page []protocol.Summary) {
+			for _, summary := range slices.Backward(page) {
+				if summary.Outcome == protocol.OutcomeAggregated && summary.Round >= firstRound {
+					rounds = append(rounds, RoundMetrics{
+						Round: summary.Round, WallTime: summary.GetWallTime(), IncludedCount: summary.IncludedCount,
+						MedianLoss: summary.MedianLoss, hash: summary.Metrics,
+					})
+				}
+			}
+		})
+	slices.Reverse(rounds)
+	for batch := range slices.Chunk(rounds, metricsBatchLength) {
+		if batch = slices.Clone(batch); err == nil { // The clone releases the statistics after the batch.
+			err = t.fetchStatistics(ctx, batch)
+		}
+		for index := 0; err == nil && index < len(batch); index++ {
+			err = visit(&batch[index])
+		}
+	}
+	return err
+}
+
+func (t *Task) fetchStatistics(ctx context.Context, rounds []RoundMetrics) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, round := range rounds {
+		if round.hash == (protocol.Hash{}) {
+			continue
+		}
+		group.Go(func() error {
+			statistics, err := fetchObject[[]protocol.MetricStatistics](ctx, t.Client, t.sources.listForRead(),
+				round.hash, maxMetricsSize)
+			if err != nil {
+				return err
+			}
+			rounds[index].Statistics = *statistics
+			return nil
+		})
+	}
+	return group.Wait()
+}
