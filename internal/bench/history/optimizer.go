@@ -100,8 +100,8 @@ func (o serverOptimizer) bindState(p *parameters, spreadBound float64, state []b
 			return float32(cmp.Or(rate, 1) * velocity)
 		}
 	}
-	rate = cmp.Or(rate, float32(min(max(1*spreadBound, 0x1p-40), 16)))
-	epsilon := cmp.Or(math.Float32frombits(o.Epsilon), max(rate/16, 0x1p-40))
+	rate = cmp.Or(rate, float32(min(max(4*spreadBound, 0x1p-40), 16)))
+	epsilon := cmp.Or(math.Float32frombits(o.Epsilon), max(rate/32, 0x1p-40))
 	return func(index int, mean float32) float32 {
 		index = 2 * (firstIndex + index)
 		second, square := readFloat(state, index+1), float32(mean*mean)

@@ -24,7 +24,7 @@ const (
 	minMoment = 0x1p-100
 	// A default learning rate is defaultRateRatio times the bound spread evenly over the group, and a default epsilon
 	// is the learning rate over defaultMaxGain. journal/server-optimizers.md has the study.
-	defaultRateRatio, defaultMaxGain = 1, 16
+	defaultRateRatio, defaultMaxGain = 4, 32
 )
 
 func hasMomentum(schema *protocol.Schema, spec *protocol.TensorSpec) bool {

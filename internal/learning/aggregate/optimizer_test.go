@@ -134,7 +134,7 @@ func TestRoundsMatchReferenceAndPinnedHashesUnderServerOptimizers(t *testing.T) 
 		hashes = slices.Concat(hashes, files.Hashes.Model[:], files.Hashes.Optimizer[:])
 	}
 	testutil.RequireEqual(t, "the moments have become zero", bytes.Count(files.Optimizer[prefixSize:], []byte{0}), 8*4507)
-	testutil.RequireEqual(t, "hash of the models and states", protocol.HashBytes(hashes).String(), "b2f01c540ba3a976a53ebc44a0a74d421cb86e53a9c7b46f66540177a1677358")
+	testutil.RequireEqual(t, "hash of the models and states", protocol.HashBytes(hashes).String(), "7fab4a1ee7c04dec9315a1eed222175366949a84371d7573a30c66d9405bc757")
 }
 
 func TestOptimizerStateContinuesOnlyUnderItsOwnKind(t *testing.T) {

@@ -76,7 +76,7 @@ def test_rounds_match_the_hash_that_the_go_test_pins() -> None:
         hashes += hash_bytes(files[0]) + hash_bytes(files[2])
     assert (
         hash_bytes(hashes).hex()
-        == "b2f01c540ba3a976a53ebc44a0a74d421cb86e53a9c7b46f66540177a1677358"
+        == "7fab4a1ee7c04dec9315a1eed222175366949a84371d7573a30c66d9405bc757"
     )
     negative_state = files[2][:-4] + np.float32(-1).tobytes()
     with pytest.raises(VerificationError, match="negative second moment"):

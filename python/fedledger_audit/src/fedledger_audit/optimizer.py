@@ -11,7 +11,7 @@ from fedledger_audit.genesis_records import Parameters
 MAX_WEIGHT_SUM = 32767
 MIN_CONSTANT, MAX_CONSTANT = 2.0**-40, 16.0
 MIN_MOMENT = 2.0**-100
-DEFAULT_RATE_RATIO, DEFAULT_MAX_GAIN = 1, 16
+DEFAULT_RATE_RATIO, DEFAULT_MAX_GAIN = 4, 32
 
 Floats = NDArray[np.float32]
 
