@@ -118,8 +118,8 @@ func (c *Cluster) ComputeModel() {
 	if snapshot := c.Task.GetView(); snapshot.State.Round.Phase == protocol.PhaseAggregating {
 		sum := aggregate.NewSum(&snapshot.Config.Schema)
 		for _, blob := range c.includedBlobs {
-			record := snapshot.Manifest.FindUpdate(blob.Key.Unit)
-			summand := snapshot.Config.ComputeSummand(blob.Key.Round, c.Model.Hashes.Model, record)
+			record := blob.Entry.Update.BuildRecord()
+			summand := snapshot.Config.ComputeSummand(snapshot.Manifest.Round, c.Model.Hashes.Model, &record)
 			testutil.RequireNoError(c.test, sum.AddBlobs(summand, blob.Data))
 		}
 		model, err := aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, c.Model, sum, snapshot.Manifest.ListIncludedUpdates())
