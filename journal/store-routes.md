@@ -32,5 +32,4 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/peer/blobs/{round}/{name}`, `GET /v1/peer/models/{hash}` | Store key | The depot's share of the link; 64 model transfers per depot | A file, or tracked from its eviction |
 | `GET /v1/peer/aggregations/{manifest}/attestations`, `GET /v1/peer/aggregations/{manifest}/sums/{name}` | Store key | 64 sums per depot | Shared, and tracked from its withdrawal |
 | `GET /v1/peer/aggregations/{manifest}/{resource}/{name}`, `GET /v1/peer/handovers/{roster}/{round}/{name}`, `GET /v1/peer/inventories/{round}` | The depot's own store key | Trusted | Not counted |
-| `GET /v1/peer/takeovers` | Store key | One number per store of the roster | One number |
 | `GET /v1/peer/stored-round`, `GET /v1/peer/stored-round/{task}`, `GET /v1/peer/unit-reports/{cursor}` | Store key | One page | Small, or tracked |

@@ -106,7 +106,7 @@ func TestOverdueTaskSurvivesTheReplacementOfAllItsHolders(t *testing.T) {
 	})
 }
 
-func TestHandoverCompletesOnceTheOverdueRoundIsAbandoned(t *testing.T) {
+func TestHandoverCompletesWhileATaskIsOverdue(t *testing.T) {
 	runWithOverdueTask(t, func(t *testing.T, f *overdueFixture) {
 		baseModel := f.overdue.Task.GetView().State.Round.BaseModel
 		f.CommitEntries(f.SignProposal(protocol.Action{
@@ -114,16 +114,16 @@ func TestHandoverCompletesOnceTheOverdueRoundIsAbandoned(t *testing.T) {
 		}))
 		f.runHealthyRounds(3)
 		f.waitForOverdueBlobs(t, f.blobs[1:])
-		// The removed store may have the only attested copy of the model of the overdue round.
-		isComplete := func() bool {
+		testutil.WaitUntil(t, "the handover is complete", func() bool {
 			time.Sleep(100 * time.Millisecond)
 			return f.Nodes[0].Daemon.GetStatus().Handover.IsComplete
+		})
+		for _, blob := range f.blobs[1:] {
+			testutil.RequireEqual(t, "presence of a blob", f.Nodes[0].HasBlob(blob), blob.Holders.Contains(0))
 		}
-		testutil.RequireEqual(t, "completion while the task is overdue", isComplete(), false)
-		f.CommitEntries(f.overdue.Task.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: 2}}))
-		f.runHealthyRounds(1)
-		testutil.WaitUntil(t, "the handover is complete", isComplete)
 		testutil.RequireEqual(t, "files of the base model", f.Nodes[0].CountModelFiles(baseModel), 3)
+		f.Nodes[1].Stop()
+		f.recoverOverdueTask(t)
 	})
 }
 

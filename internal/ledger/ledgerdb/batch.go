@@ -112,11 +112,15 @@ func (b *Batch) readLogHashes(indexes []int64) ([]tlog.Hash, error) {
 	return hashes, nil
 }
 
+func (b *Batch) indexSummary(summary *protocol.Summary) {
+	b.setValue(tableSummary.buildTaskKey(summary.Task, nil, summary.Index), summary)
+	b.setValue(tableRound.buildTaskKey(summary.Task, nil, summary.Round), summary.Index)
+}
+
 func (b *Batch) indexRounds(result *chain.Result) {
 	for index := range result.AllSummaries {
 		summary := &result.AllSummaries[index]
-		b.setValue(tableSummary.buildTaskKey(summary.Task, nil, summary.Index), summary)
-		b.setValue(tableRound.buildTaskKey(summary.Task, nil, summary.Round), summary.Index)
+		b.indexSummary(summary)
 		b.indexModel(summary.Task, summary.Model, summary.Round)
 	}
 	if result.Snapshot.State.Round.OpenHeight == result.Block.Header.Height {

@@ -1,6 +1,7 @@
 package ledgerdb
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 
@@ -44,6 +45,18 @@ func (db *DB) BuildSnapshot() (*Snapshot, error) {
 func (db *DB) PutObject(object chain.Object) error {
 	return db.useStore(func(store *pebble.DB) error {
 		return db.storeFS.checkWrite(func() error { return store.Set(tableObject.buildKey(object.Hash[:]), object.Data, pebble.NoSync) })
+	})
+}
+
+// PutSummaries indexes verified summaries of the gap, whose manifests and configs are stored, like PutObject.
+func (db *DB) PutSummaries(summaries []protocol.Summary) error {
+	return db.useStore(func(store *pebble.DB) error {
+		batch := Batch{writes: store.NewBatch()}
+		defer batch.writes.Close()
+		for index := range summaries {
+			batch.indexSummary(&summaries[index])
+		}
+		return db.storeFS.checkWrite(func() error { return cmp.Or(batch.err, batch.writes.Commit(pebble.NoSync)) })
 	})
 }
 

@@ -132,13 +132,23 @@ func (l *snapshotLoader) copyObjects(ctx context.Context, snapshot *ledgerdb.Sna
 
 // copyReplayWindow stores and returns the summaries of the replay window of state and the one before
 // them, with their manifests and configs. chain.Restore would fetch them one round trip at a time.
-func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.State) (summaries []protocol.Summary, _ error) {
+func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.State) ([]protocol.Summary, error) {
+	return l.copyRounds(ctx, state.Task, state.LastSummary, state.SummaryCount, func(summary *protocol.Summary) bool {
+		return summary.Round < state.Round.ReplayStart
+	})
+}
+
+// copyRounds stores the objects of the summaries of task below the index end, from the one with hash back to the
+// first for which isFirst is true. It returns those summaries in ascending order.
+func (l *snapshotLoader) copyRounds(ctx context.Context, task protocol.TaskName, hash protocol.Hash, end uint64,
+	isFirst func(*protocol.Summary) bool,
+) (summaries []protocol.Summary, _ error) {
 	objects := map[protocol.Hash]bool{}
-	for hash, end := state.LastSummary, state.SummaryCount; end > 0; end-- {
+	for ; end > 0; end-- {
 		summary, err := chain.LoadObject[protocol.Summary](func(hash protocol.Hash) ([]byte, error) {
 			if _, err := l.destination.GetObject(hash); err != nil && l.sources.readLocalObject(hash) == nil {
 				// A store that has a gap itself may lack the range, but has the object.
-				_ = l.copySummaries(ctx, state.Task, hash, end-min(end, summariesPerRequest), end)
+				_ = l.copySummaries(ctx, task, hash, end-min(end, summariesPerRequest), end)
 			}
 			return l.copyObject(ctx, hash)
 		}, hash)
@@ -147,7 +157,7 @@ func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.S
 		}
 		objects[summary.Manifest], objects[summary.Config] = true, true
 		hash, summaries = summary.Previous, append(summaries, *summary)
-		if summary.Round < state.Round.ReplayStart {
+		if isFirst(summary) {
 			break
 		}
 	}

@@ -6,7 +6,8 @@
 //   - Otherwise, it appends the blocks of its damaged copies. A validator that its peers do not
 //     advance also appends those of the stores.
 //   - A snapshot leaves a gap in the history. It fills that by replaying the blocks, from the damaged
-//     copies where they are readable, and otherwise from other depots.
+//     copies where they are readable, and otherwise from other depots. Meanwhile a store copies the summaries and
+//     manifests of the gap, newest first, so that it can restore and serve their content.
 //
 // The database keeps its single writer: the daemon's writing goroutine executes each Write that it
 // receives from GetWrites.
@@ -89,6 +90,9 @@ func (s *Syncer) Run(ctx context.Context) {
 	var scrubber sync.WaitGroup
 	defer scrubber.Wait()
 	scrubber.Go(func() { s.scrubDatabase(ctx) })
+	if s.options.DeliverBlocks != nil {
+		scrubber.Go(func() { s.copyRetainedRounds(ctx) })
+	}
 	for failureIndex := 0; ctx.Err() == nil; failureIndex++ {
 		damaged := s.db.WatchDamage()
 		if s.db.GetHealth().IsDamaged {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
@@ -14,13 +13,17 @@ import (
 
 // recordRoundSize takes the growth rate from the recent rounds that stored blobs. A full disk
 // makes rounds void, which must not look like an end of the growth.
-func (r *Repairer) recordRoundSize(content *mirror.ClosedRound, localShare float64) {
-	isRecent := content.Last+recentRoundCount >= r.config.Mirror.GetSnapshot().State.Round.Number
-	for _, task := range content.Tasks {
-		size := uint64(math.Round(localShare*float64(len(task.Manifest.Updates)))) * uint64(task.Schema.GetBlobSize())
-		if recorded := r.blobBytesPerRound.GetValue(task.Name); size > 0 && (isRecent || recorded.Load() == 0) {
-			recorded.Store(size)
+func (r *Repairer) recordRoundSize(l *layout, content *roundContent) {
+	sizes := map[protocol.TaskName]uint64{}
+	isRecent := content.round+recentRoundCount >= r.config.Mirror.GetSnapshot().State.Round.Number
+	for _, next := range content.items {
+		if next.isBlob() && (isRecent || r.blobBytesPerRound.GetValue(next.task).Load() == 0) &&
+			l.isRequired(next) && l.findOwner(next) == nil {
+			sizes[next.task] += uint64(next.size)
 		}
+	}
+	for task, size := range sizes {
+		r.blobBytesPerRound.GetValue(task).Store(size)
 	}
 }
 

@@ -1,6 +1,8 @@
 package repair
 
-import "time"
+import (
+	"time"
+)
 
 // Limits on rates.
 const (
@@ -12,28 +14,37 @@ const (
 	burstSize = 4 << 20
 	// maxPause is the longest time for which a transfer yields to an aggregation or to uploads.
 	maxPause = time.Second
+	// A retry without progress delays the next by retryCost, and by failureCost for each failed action.
+	retryCost   = 100 * time.Millisecond
+	failureCost = 20 * time.Millisecond
 )
 
-// Limits on concurrency and memory.
+// Limits on concurrency and memory. See journal/repair-planner.md.
 const (
-	// maxConcurrentFetches limits the blobs of one round that are fetched at once.
-	maxConcurrentFetches = 12
-	// maxFailuresPerCheck ends the check of a round whose sources are unreachable.
-	maxFailuresPerCheck = 16
-	// maxIncompleteRounds limits the rounds that wait for a retry: two weeks at full size.
-	maxIncompleteRounds = 4096
-	// startupRoundCount is the number of newest rounds that every start checks before the store is ready.
+	// The running actions number minWindowSize to maxWindowSize. Beyond the minimum, they hold at most maxWindowBytes.
+	minWindowSize  = 12
+	maxWindowSize  = 128
+	maxWindowBytes = 64 << 20
+	// targetFetchDuration is half of the time after which peers.Pool.FetchBlob asks a second store.
+	targetFetchDuration = 500 * time.Millisecond
+	// maxPlannedRounds limits the rounds of a class whose actions wait for the window.
+	maxPlannedRounds = 4
+	// maxFailuresPerAttempt ends the job of a round whose sources are unreachable.
+	maxFailuresPerAttempt = 16
+	// maxSearchesPerAttempt limits the requests for blobs that this store does not fetch itself.
+	maxSearchesPerAttempt = 4
+	// startupRoundCount is the number of rounds below progress.IntactBelow that readiness awaits after a restart.
 	startupRoundCount = 256
-	// recentRoundCount is the number of newest rounds that get half of the probes.
+	// recentRoundCount is the number of newest rounds that get half of the probes, and that the status compares.
 	recentRoundCount = 4
+	// maxVisitedRounds limits one step of scrubbing. A deletion of more rounds lists the directory instead.
+	maxVisitedRounds = 256
+	// A store copies the blobs of a sibling that is down only while one in coverReserveRatio bytes of its disk is free.
+	coverReserveRatio = 4
 	// maxProbeCandidates limits the updates that are searched for a blob of each store.
 	maxProbeCandidates = 128
 	// maxInventorySize admits several uncommitted blobs for each unit of the largest sample.
 	maxInventorySize = 4 << 20
-	// maxEncodedCountSize is that of the greatest uint64.
-	maxEncodedCountSize = 9
-	// minLoggedSiblingFailures lets a sibling restart without a warning.
-	minLoggedSiblingFailures = 16
 	// maxLosses limits the blobs and model files that are remembered as lost.
 	maxLosses = 1 << 18
 	// maxQueuedReports limits the reports of damage. Scrubbing finds what is dropped.
@@ -42,25 +53,18 @@ const (
 
 // Intervals and timeouts.
 const (
-	// minRetryInterval doubles up to maxRetryInterval between the checks of an incomplete round.
+	// minRetryInterval doubles up to maxRetryInterval between the jobs of an incomplete round.
 	minRetryInterval = 250 * time.Millisecond
 	maxRetryInterval = time.Minute
-	// openRoundCheckInterval separates the checks of the open round. It doubles up to
-	// maxOpenRoundRetryInterval while they fail.
-	openRoundCheckInterval    = time.Second
-	maxOpenRoundRetryInterval = 8 * time.Second
-	// maxSiblingRetryInterval separates the searches for the blobs of a round among the stores of the depot.
-	maxSiblingRetryInterval = 2 * time.Second
-	// takeoverReportInterval separates the reports of an unchanged takeover count.
-	takeoverReportInterval = 5 * time.Second
+	// minReportInterval separates a job from the next one that a report causes.
+	minReportInterval = 2 * time.Second
+	// The queue follows new blocks after minRefreshInterval, and the disk and the peers after maxRefreshInterval.
+	minRefreshInterval = 100 * time.Millisecond
+	maxRefreshInterval = time.Second
 	// newModelTimeout is the time for which the model of the round that has just ended does not count as missing.
 	newModelTimeout = 10 * time.Second
-	// lossReviewCost lengthens the interval of forgetObsoleteLosses for each loss.
-	lossReviewCost = 100 * time.Microsecond
-	// nameCheckInterval separates the searches of a store for itself in the roster.
-	nameCheckInterval = time.Second
-	// expiryRetryInterval separates the attempts of a deletion that cannot proceed.
-	expiryRetryInterval = 500 * time.Millisecond
+	// expiryInterval separates the searches for a change of the retention.
+	expiryInterval = 500 * time.Millisecond
 	// saveInterval limits the work that a crash repeats.
 	saveInterval = 5 * time.Second
 	// Probes and scrubbing passes repeat probesPerRepairDelay times per repair_delay, but

@@ -24,7 +24,7 @@ const (
 
 // GetModelStatus applies the retention rules to the model file with hash.
 func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
-	return r.applyModelRetention(hash, r.getDeletedRetention())
+	return r.applyModelRetention(hash, r.config.Mirror.GetRetention())
 }
 
 // applyModelRetention expires a file only if it has expired for every task that refers to it.

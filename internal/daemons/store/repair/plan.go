@@ -1,131 +1,167 @@
 package repair
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
-	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// committedBlob is the blob of a committed update, with the depots that attested it.
-type committedBlob struct {
-	key     blobfiles.Key
-	holders protocol.DepotSet
-	size    int
+// contentID identifies a blob or a model file. The other field is zero.
+type contentID struct {
+	blob      blobfiles.Key
+	modelFile protocol.Hash
 }
 
-// repairPlan is the difference between the disk and what the ledger obliges the store to hold of one round.
-type repairPlan struct {
-	round uint64
-	// heldBlobs were attested by this depot, and substituteBlobs by a lost one.
-	heldBlobs, substituteBlobs []committedBlob
-	misplacedBlobs             []blobfiles.Key
-	modelFiles                 []modelsync.ModelFile
-	// No store has lostBlobs and lostModelFiles. The other lists exclude them.
-	lostBlobs      []committedBlob
-	lostModelFiles []modelsync.ModelFile
-	// awaitedBlobs were attested by this depot, and the sibling that they belong to has yet to fetch them.
-	awaitedBlobs []committedBlob
+func (id contentID) isBlob() bool { return id.modelFile == protocol.Hash{} }
+
+// item is a committed blob or a model file.
+type item struct {
+	contentID
+	size int
+	// task and attesters belong to a blob.
+	task      protocol.TaskName
+	attesters protocol.DepotSet
+	// isExpired marks a blob that is not restored, but stays until n - f depots have a later model.
+	isExpired    bool
+	isFrozenBase bool
 }
 
-func (p *repairPlan) getShortfall() shortfall {
-	return shortfall{
-		HeldBlobs: uint64(len(p.heldBlobs)), SubstituteBlobs: uint64(len(p.substituteBlobs)),
-		MisplacedBlobs: uint64(len(p.misplacedBlobs)), ModelFiles: uint64(len(p.modelFiles)),
-		lostFiles: uint64(len(p.lostBlobs) + len(p.lostModelFiles)),
-	}
+// roundContent is what the ledger records about the round numbers first to round. They differ only without blobs.
+type roundContent struct {
+	first, round uint64
+	// isOpen is true until the next round opens. items may then be a subset.
+	isOpen bool
+	items  []item
 }
 
-// planRepair compares the stored keys and file names of a finished round with the ledger.
-func (r *Repairer) planRepair(layout *placement, content *mirror.ClosedRound) (*repairPlan, error) {
-	plan := &repairPlan{round: content.Last}
-	tasks := r.config.Mirror.GetSnapshot().ListTasks()
-	for _, file := range listModelFiles(content) {
-		// The syncer fetches the current model, without a rate limit.
-		if r.config.Models.HasFile(file.Hash) || slices.ContainsFunc(tasks, func(task *chain.Snapshot) bool {
-			return containsFile(&task.State.Round.BaseModel, file.Hash)
-		}) {
+// inventory is what the stores of the depot have of one round.
+type inventory struct {
+	// local holds the durable files of this store. The value is false for a corrupt one.
+	local    map[contentID]bool
+	siblings siblingInventory
+	// losses holds the content that no store of the roster has.
+	losses lossMap
+}
+
+// siblingInventory is the union of the inventories of the siblings.
+type siblingInventory struct {
+	// hashes holds the hashKey of each listed blob.
+	hashes map[protocol.Hash]bool
+	// isComplete is true if the store has siblings, and each has answered or is covered.
+	isComplete bool
+}
+
+type actionKind int
+
+const (
+	// actionFetch stores a verified copy from another store. If that fails, it continues as actionSearch.
+	actionFetch actionKind = iota
+	// actionHandOver deletes a local blob once the responsible sibling has verified and fsynced its own copy.
+	actionHandOver
+	// actionSearch asks all stores whether the content is lost. That also reports it to those that should have it.
+	actionSearch
+)
+
+type action struct {
+	kind actionKind
+	item
+}
+
+// shortfall counts the content of a round that is not where it belongs. It excludes lost content.
+type shortfall struct {
+	// This store lacks heldBlobs, which its depot attested, substituteBlobs, which it did not, and modelFiles.
+	heldBlobs, substituteBlobs, modelFiles uint64
+	// absentBlobs were attested by this depot, and are in no inventory of it.
+	absentBlobs uint64
+	// unplacedFiles are in no inventory of the depot, or belong to this store while it has space for them.
+	unplacedFiles uint64
+	// surplusBlobs are local and belong to a sibling.
+	surplusBlobs uint64
+	// isUnknown is true if the comparison has failed.
+	isUnknown bool
+}
+
+// plan is the difference between the inventories and the ledger for one round.
+type plan struct {
+	shortfall
+	// actions is in order of priority.
+	actions []action
+	// deletions holds the local blobs that are uncommitted, or that have expired for good.
+	deletions []blobfiles.Key
+	// missingItems holds all items that the shortfall or a loss is about, except surplusBlobs.
+	missingItems []item
+}
+
+// planRound is the only place that decides what a store fetches, hands over or lacks. It does no I/O.
+//
+// An inventory can make a store wait or fetch, but never delete: deletions depends on the ledger alone, and
+// actionHandOver needs the confirmation of the sibling.
+func planRound(l *layout, content *roundContent, found *inventory) *plan {
+	p, isKept := &plan{}, make(map[contentID]bool, len(content.items))
+	var handovers, searches, lostActions []action
+	for _, next := range content.items {
+		isKept[next.contentID] = true
+		if next.isExpired {
 			continue
 		}
-		if status, err := r.GetModelStatus(file.Hash); err != nil {
-			return nil, err
-		} else if status == ModelRetained && !r.losses.hasExpiredInState(contentID{modelFile: file.Hash}) {
-			r.addMissingModelFile(plan, file)
+		isIntact, isLocal := found.local[next.contentID]
+		owner := l.findOwner(next)
+		// The blobs of the open round also record which envelopes this store has attested.
+		if isLocal && owner != nil && !content.isOpen {
+			if p.surplusBlobs++; owner.isLive && !owner.isFull {
+				handovers = append(handovers, action{actionHandOver, next})
+			}
 		}
-	}
-	blobs := r.listRetainedBlobs(content)
-	if len(blobs) == 0 {
-		return plan, nil
-	}
-	localCount, err := r.addMissingBlobs(plan, layout, blobs)
-	r.recordRoundSize(content, float64(localCount)/float64(len(blobs)))
-	return plan, err
-}
-
-// listRetainedBlobs returns the committed blobs of the tasks for which the round has not expired.
-func (r *Repairer) listRetainedBlobs(content *mirror.ClosedRound) (blobs []committedBlob) {
-	for _, task := range content.Tasks {
-		if task.Summary != nil && r.config.Mirror.GetRetention()[task.Name].HasExpiredBlobs(task.Summary) ||
-			task.Name == protocol.DefaultTask && r.losses.hasExpiredInState(newRoundID(content.Last)) {
+		if isIntact || !l.isRequired(next) && !(isLocal && owner == nil) {
 			continue
 		}
-		size := task.Schema.GetBlobSize()
-		for index := range task.Manifest.Updates {
-			update := &task.Manifest.Updates[index]
-			blobs = append(blobs, committedBlob{blobfiles.NewUpdateKey(content.Last, update), update.Holders, size})
+		isAbsent := !next.isBlob() || len(found.siblings.hashes) == 0 || !found.siblings.hashes[hashKey(next.blob)]
+		if owner != nil && (!isAbsent || !l.isListed || content.isOpen && !l.awaitsOpenRound) {
+			continue
+		}
+		p.missingItems = append(p.missingItems, next)
+		repair := action{actionSearch, next}
+		if !next.isBlob() || l.hasSpace && (owner == nil || owner.isCovered && found.siblings.isComplete) {
+			repair.kind = actionFetch
+		}
+		if _, isLost := found.losses[next.contentID]; isLost { // A disk may have been restored since.
+			lostActions = append(lostActions, repair)
+			continue
+		}
+		p.countMissingItem(l, next, owner == nil, isAbsent)
+		if repair.kind == actionFetch {
+			p.actions = append(p.actions, repair)
+		} else if isAbsent && found.siblings.isComplete && len(searches) < maxSearchesPerAttempt {
+			searches = append(searches, repair)
 		}
 	}
-	return blobs
-}
-
-func (r *Repairer) addMissingModelFile(plan *repairPlan, file modelsync.ModelFile) {
-	list := &plan.modelFiles
-	if r.losses.contains(contentID{modelFile: file.Hash}) {
-		list = &plan.lostModelFiles
-	}
-	if !slices.Contains(*list, file) {
-		*list = append(*list, file)
-	}
-}
-
-// addMissingBlobs compares blobs, which it shuffles, with the disk. It returns the number of local blobs of the round.
-func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []committedBlob) (localCount int, err error) {
-	localKeys, err := r.config.Blobs.ListBlobs(plan.round)
-	if err != nil {
-		return 0, err
-	}
-	isLocal := make(map[blobfiles.Key]bool, len(localKeys))
-	for _, key := range localKeys {
-		isLocal[key] = true
-	}
-	fullNames, isListed := r.listFullSiblings(layout), layout.isListed()
-	rand.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] }) // Unavailable blobs must not always be first.
-	for _, blob := range blobs {
-		switch id, isHolder := (contentID{blob: blob.key}), blob.holders.Contains(layout.self.depotIndex); {
-		case !layout.isResponsible(blob.key):
-			if !isListed || isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key) {
-				r.losses.removeLoss(id)
-			} else if r.losses.contains(id) { // coverSiblings has found that.
-				plan.lostBlobs = append(plan.lostBlobs, blob)
-			}
-			// Scrubbing starts the handover to a full sibling once it has space.
-			if isLocal[blob.key] && !slices.Contains(fullNames, layout.getResponsibleStore(layout.self.depotIndex, blob.key).name) {
-				plan.misplacedBlobs = append(plan.misplacedBlobs, blob.key)
-			}
-		case isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key):
-			r.losses.removeLoss(id)
-		case !isHolder && !layout.isSubstitute(blob.key, blob.holders):
-		case r.losses.contains(id):
-			plan.lostBlobs = append(plan.lostBlobs, blob)
-		case isHolder:
-			plan.heldBlobs = append(plan.heldBlobs, blob)
-		default:
-			plan.substituteBlobs = append(plan.substituteBlobs, blob)
+	p.actions = slices.Concat(p.actions, handovers, searches, lostActions)
+	for id := range found.local {
+		if id.isBlob() && !isKept[id] && !content.isOpen {
+			p.deletions = append(p.deletions, id.blob)
 		}
 	}
-	return len(localKeys), nil
+	return p
 }
+
+func (s *shortfall) countMissingItem(l *layout, missing item, isOwn, isAbsent bool) {
+	isAttested := missing.attesters.Contains(l.self.depotIndex)
+	switch {
+	case !missing.isBlob():
+		s.modelFiles++
+	case isOwn && isAttested:
+		s.heldBlobs++
+	case isOwn:
+		s.substituteBlobs++
+	}
+	if isAbsent && isAttested {
+		s.absentBlobs++
+	}
+	if isAbsent || l.hasSpace {
+		s.unplacedFiles++
+	}
+}
+
+// hashKey returns the element of an inventory that stands for key.
+func hashKey(key blobfiles.Key) protocol.Hash { return protocol.HashBytes([]byte(key.FormatName())) }

@@ -22,15 +22,15 @@ import (
 // Each store decides alone, so no depot can accuse another.
 func (r *Repairer) probeStores(ctx context.Context) {
 	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
-		layout := r.getPlacement()
-		if layout == nil {
+		l := r.getLayout()
+		if l == nil {
 			continue
 		}
-		samples, err := r.sampleBlobs(layout)
+		samples, err := r.sampleBlobs(l)
 		r.logFailure(ctx, "no blobs were selected for probing", err)
-		r.accessProgress(func(state *progress) { state.Suspects = layout.transferSuspects(state.Suspects) })
+		r.accessQueue(func(*queue) { r.progress.Suspects = l.transferSuspects(r.progress.Suspects) })
 		var probes sync.WaitGroup
-		for _, store := range layout.listOtherStores() {
+		for _, store := range l.listOtherStores() {
 			probes.Go(func() { r.probeStore(ctx, store, samples[storeID{store.DepotIndex, store.Name}]) })
 		}
 		probes.Wait()
@@ -49,11 +49,11 @@ func findSuspect(suspects []suspect, store peers.Peer) int {
 // longer lists has passed to its successors in the depot, so that a new name does not reset the
 // downtime. The successor is the store that must now hold the withheld blob, or else every store,
 // until its next probe succeeds.
-func (p *placement) transferSuspects(suspects []suspect) []suspect {
+func (l *layout) transferSuspects(suspects []suspect) []suspect {
 	if len(suspects) == 0 {
 		return nil
 	}
-	stores := p.listOtherStores()
+	stores := l.listOtherStores()
 	isRemoved := func(entry suspect) bool { return !slices.ContainsFunc(stores, entry.isAbout) }
 	current := slices.DeleteFunc(slices.Clone(suspects), isRemoved)
 	for _, entry := range suspects {
@@ -62,7 +62,7 @@ func (p *placement) transferSuspects(suspects []suspect) []suspect {
 		}
 		for _, store := range stores {
 			if store.DepotIndex != entry.DepotIndex ||
-				entry.Evidence != nil && p.getResponsibleStore(store.DepotIndex, *entry.Evidence).name != store.Name {
+				entry.Evidence != nil && l.getResponsibleStore(store.DepotIndex, *entry.Evidence).name != store.Name {
 				continue
 			}
 			entry.StoreName = store.Name
@@ -78,7 +78,7 @@ func (p *placement) transferSuspects(suspects []suspect) []suspect {
 
 // sampleBlobs selects a finished round, and from it one random blob for each store that must
 // hold one. Half of the time it takes a round near the newest, to find a new fault early.
-func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, error) {
+func (r *Repairer) sampleBlobs(l *layout) (map[storeID]*blobfiles.Key, error) {
 	retention := r.config.Mirror.GetRetention()
 	tasks := slices.DeleteFunc(slices.Clone(r.config.Mirror.GetSnapshot().ListTasks()), func(task *chain.Snapshot) bool {
 		return task.GetTaskSpec().Status == protocol.TaskRemoved || max(retention[task.State.Task].BlobsFrom, 1) >= task.State.Round.Number
@@ -103,15 +103,15 @@ func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, e
 	if err != nil {
 		return nil, err
 	}
-	content, err := r.config.Mirror.LoadClosedRound(summaries[0].Round)
+	closed, err := r.loadClosedRound(summaries[0].Round, retention)
 	if err != nil {
 		return nil, err
 	}
-	samples, blobs := map[storeID]*blobfiles.Key{}, r.listRetainedBlobs(content)
-	for _, index := range rand.Perm(len(blobs))[:min(len(blobs), maxProbeCandidates)] {
-		key := blobs[index].key
-		for depotIndex := range blobs[index].holders.All() {
-			samples[layout.getResponsibleStore(depotIndex, key)] = &key
+	samples, items := map[storeID]*blobfiles.Key{}, r.listContent(closed, retention).items
+	for _, index := range rand.Perm(len(items))[:min(len(items), maxProbeCandidates)] {
+		key := items[index].blob
+		for depotIndex := range (items[index].attesters & l.placement.Committee.GetMembers()).All() {
+			samples[l.getResponsibleStore(depotIndex, key)] = &key
 		}
 	}
 	return samples, nil
@@ -120,13 +120,15 @@ func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, e
 // probeStore requests the blob that store failed to return before, else sample, which may be nil.
 func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blobfiles.Key) {
 	var evidence *blobfiles.Key
-	r.accessProgress(func(state *progress) {
-		if index := findSuspect(state.Suspects, store); index >= 0 {
-			evidence = state.Suspects[index].Evidence
+	r.accessQueue(func(*queue) {
+		if index := findSuspect(r.progress.Suspects, store); index >= 0 {
+			evidence = r.progress.Suspects[index].Evidence
 		}
 	})
-	if evidence != nil && !r.hasExpiredBlob(*evidence) {
-		sample = evidence
+	if evidence != nil {
+		if blob, err := r.findCommittedBlob(*evidence); err != nil || !r.hasExpired(blob) {
+			sample = evidence
+		}
 	}
 	switch isLive := r.config.Peers.ConfirmLiveness(ctx, store); {
 	case ctx.Err() != nil:
@@ -135,8 +137,8 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 	case sample != nil && r.isWithheld(ctx, store, *sample):
 		r.recordFailedProbe(store, sample)
 	case ctx.Err() == nil && (sample != nil || evidence == nil):
-		r.accessProgress(func(state *progress) {
-			state.Suspects = slices.DeleteFunc(state.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
+		r.accessQueue(func(*queue) {
+			r.progress.Suspects = slices.DeleteFunc(r.progress.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
 		})
 	}
 }
@@ -144,7 +146,8 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 // isWithheld reports whether store fails to return a blob that exists elsewhere. A blob that
 // is lost everywhere says nothing about one holder, and a sibling may hold it for a full store.
 func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfiles.Key) bool {
-	holders, size, err := r.findCommittedBlob(key)
+	blob, err := r.findCommittedBlob(key)
+	size := blob.size
 	if err != nil || r.waitForQuota(ctx, r.scrubLimiter, size) != nil {
 		return false
 	}
@@ -154,36 +157,32 @@ func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfil
 		return sibling == store || !r.config.Peers.IsDiskFull(store) || !r.config.Peers.IsLive(sibling)
 	})
 	for _, source := range append([]peers.Peer{store}, siblings...) {
-		blob, err := r.config.Peers.Fetch(probeContext, source, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
-		if err == nil && protocol.HashBytes(blob) == key.Blob || ctx.Err() != nil || vfs.IsResourceError(err) {
+		body, err := r.config.Peers.Fetch(probeContext, source, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
+		if err == nil && protocol.HashBytes(body) == key.Blob || ctx.Err() != nil || vfs.IsResourceError(err) {
 			return false
 		}
 	}
-	return r.config.Blobs.Has(key) || r.fetchRetainedBlob(ctx, key, holders.Remove(store.DepotIndex), make([]byte, size)) == nil
+	return r.config.Blobs.Has(key) || r.downloadBlob(ctx, blob, blob.attesters.Remove(store.DepotIndex), make([]byte, size)) == nil
 }
 
 func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) {
 	now := protocol.NewTimestamp(r.config.Now())
 	repairDelay := r.config.Mirror.GetSnapshot().Config.Parameters.RepairDelay
 	isNewlyLost := false
-	r.accessProgress(func(state *progress) {
-		index := findSuspect(state.Suspects, store)
+	r.accessQueue(func(*queue) {
+		index := findSuspect(r.progress.Suspects, store)
 		if index < 0 {
-			index = len(state.Suspects)
-			state.Suspects = append(state.Suspects, suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now})
+			index = len(r.progress.Suspects)
+			r.progress.Suspects = append(r.progress.Suspects, suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now})
 		}
-		entry := &state.Suspects[index]
+		entry := &r.progress.Suspects[index]
 		// Since is in the future if it was read from a wrong clock.
 		entry.Evidence, entry.Since = evidence, min(entry.Since, now)
 		isNewlyLost = !entry.IsLost && now >= entry.Since.Add(repairDelay)
-		if isNewlyLost {
-			entry.IsLost = true
-			state.recheckBelow = state.QueuedBelow
-		}
+		entry.IsLost = entry.IsLost || isNewlyLost
 	})
 	if isNewlyLost {
 		r.config.Logger.Warn("store is lost; substitute depots rebuild its replicas",
 			"depot", store.DepotIndex, "store", store.Name, "is_reachable", r.config.Peers.IsLive(store))
-		r.checkRequests.Broadcast()
 	}
 }

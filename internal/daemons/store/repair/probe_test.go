@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -30,7 +31,9 @@ func newIdleRepairer(t *testing.T, suspects ...suspect) (*Repairer, *testfeed.Ne
 		GetRoster: func() *protocol.Roster { return ledger.GetSnapshot().Roster },
 	})
 	t.Cleanup(pool.Close)
-	return &Repairer{config: Config{Mirror: ledger, Peers: pool, Now: time.Now, Logger: logger}, progress: progress{Suspects: suspects}}, network
+	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: crashfs.New(), Directory: "blobs"}))
+	config := Config{Mirror: ledger, Peers: pool, Blobs: blobs, Now: time.Now, Logger: logger}
+	return &Repairer{config: config, progress: progress{Suspects: suspects}}, network
 }
 
 func TestUnprobedStoreRemainsSuspectUntilItResponds(t *testing.T) {
@@ -50,6 +53,6 @@ func TestUnprobedStoreRemainsSuspectUntilItResponds(t *testing.T) {
 func TestRenamedStoreIsLostBeforeTheNextProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := newIdleRepairer(t, suspect{DepotIndex: 1, StoreName: "previous-name", IsLost: true})
-		testutil.RequireEqual(t, "lost stores", r.getPlacement().lostStores, map[storeID]bool{{1, "store-0"}: true})
+		testutil.RequireEqual(t, "lost stores", r.getLayout().lostStores, map[storeID]bool{{1, "store-0"}: true})
 	})
 }

@@ -1,22 +1,19 @@
-// Package repair keeps the blobs and model files of a store equal to what the ledger says it
-// should hold. Its loops run beside each other, so that a long repair delays no deletion:
+// Package repair keeps the blobs and model files of a store equal to what the ledger says it should hold.
 //
-//   - lifecycle.go deletes uncommitted and expired content;
-//   - check.go compares each finished round with the disk once after the start, and again while
-//     it is incomplete, fetches what is missing and hands blobs over to the sibling that they belong to;
-//   - openround.go does that every second for the open round and the models in use;
-//   - siblings.go confirms that the other stores of the depot have their blobs, and fetches those that a full one lacks;
+// planRound (plan.go) is a pure function from the content of one round, the layout and the inventories of the depot to
+// fetches, handovers and deletions. Readiness and the verdict on a handover derive from the same plans. The queue
+// (queue.go) orders the rounds: the open one and the models in use, then reported damage, then the history from the
+// newest round back. driver.go does the I/O of both. Beside it,
+//
+//   - expiry.go deletes uncommitted and expired content as the ledger advances;
 //   - scrub.go verifies all retained content, endlessly and slowly, and compacts packs;
-//   - probe.go samples the blobs of other stores, and declares a store lost after
-//     repair_delay, which makes substitute depots copy its blobs.
+//   - probe.go samples the blobs of other stores, and declares a store lost after repair_delay, which makes
+//     substitute depots copy its blobs.
 //
-// A round covers all tasks, and is finished once the next has opened. Content expires per task.
+// A round covers all tasks, and is closed here once the next has opened. Content expires per task.
 //
-// Repair, the status and the handover verdict all derive from the comparisons of plan.go. The verdict
-// relies only on those that this process has made, and the status also on those that resume.go accepts.
-//
-// The results and the cursors are in <blob directory>/repair-progress, a CBOR array of
-// format version, checksum and content. The file takeovers-1 beside it holds what other stores have reported.
+// Every start compares all retained rounds again. <blob directory>/repair-progress holds only the scrub cursor and the
+// starts of outages, as a CBOR array of format version, checksum and content. repair-progress-id tells it from a copy.
 //
 // Call New, then Run once. The other methods are safe for concurrent use.
 package repair
@@ -74,29 +71,25 @@ type Repairer struct {
 	metrics                       *metrics
 	downloadLimiter, scrubLimiter *rate.Limiter
 	damagedBlobs                  chan blobfiles.Key
-	blobFetches                   singleflight.Group
-	// checkRequests announces that progress has a new round to check.
-	checkRequests notify.Signal
-	// handoverMutex orders the deletion of a misplaced blob and the confirmation of a held one.
+	fetches                       singleflight.Group
+	// handoverMutex orders the deletion of a surplus blob and the confirmation of a held one.
 	handoverMutex sync.Mutex
 	// blobBytesPerRound is the size of this store's blobs of a recent round of each task.
 	blobBytesPerRound mirror.TaskMap[atomic.Uint64]
+	// attestedRounds holds, for each task, the greatest round whose model n - f depots have attested.
+	attestedRounds mirror.TaskMap[atomic.Uint64]
+	// excusedContent holds the contentID of what no store has because isDeletedByEarlierReleases.
+	excusedContent sync.Map
+	openRound      openRound
+	// changes announces that the queue may have a job to start or an action to admit.
+	changes notify.Signal
 
-	openRound openRoundCache
-	losses    lossSet
-	takeovers takeoverRecords
-	// takeoverChanges announces a new siblingProgress.TakeoverCount.
-	takeoverChanges notify.Signal
-	// takeoverLock orders the reports of that count, so that none is answered with a later one.
-	takeoverLock chan struct{}
-	restore      restoreEvidence
-	// listedName is the name under which the roster lists this store, if that differs from its own.
-	listedName atomic.Pointer[string]
-	// inspectionMutex lets concurrent readers of the status share the comparison of a new round.
-	inspectionMutex sync.Mutex
-
+	// mutex guards the following fields. It is never held during I/O.
 	mutex    sync.Mutex
+	queue    queue
 	progress progress
+	// listedName is the name under which the roster lists this store, if that differs from its own.
+	listedName string
 }
 
 // New loads the saved progress. Its cost does not depend on the length of the ledger.
@@ -107,13 +100,9 @@ func New(config Config) *Repairer {
 		downloadLimiter: rate.NewLimiter(cmp.Or(rate.Limit(config.BytesPerSecond), rate.Inf), burstSize),
 		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, burstSize),
 		damagedBlobs:    make(chan blobfiles.Key, maxQueuedReports),
-		losses:          lossSet{losses: map[contentID]loss{}},
-		takeoverLock:    make(chan struct{}, 1),
 	}
 	r.loadProgress()
-	r.restore.startCount = r.progress.siblings.TakeoverCount
-	r.loadTakeoverRecords()
-	r.metrics = newMetrics(r)
+	r.queue, r.metrics = newQueue(r.progress.IntactBelow), newMetrics(r)
 	return r
 }
 
@@ -121,9 +110,8 @@ func New(config Config) *Repairer {
 func (r *Repairer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		r.pruneRounds, r.expireContent, r.expireAheadOfLedger, r.checkRounds, r.repairReportedBlobs, r.scrubContent,
-		r.expireVoidRounds, r.scrubKeptModels, r.probeStores, r.saveProgressPeriodically, r.repairOpenRound, r.forgetObsoleteLosses, r.watchListedName,
-		r.confirmSiblingRounds, r.reportTakeovers,
+		r.runQueue, r.processReports, r.deleteContent, r.scrubContent, r.probeStores, r.watchSiblings,
+		r.saveProgressPeriodically,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
@@ -131,16 +119,37 @@ func (r *Repairer) Run(ctx context.Context) error {
 	return nil
 }
 
-// listModelFiles returns the files of the results and base models of content. They may repeat.
-func listModelFiles(content *mirror.ClosedRound) (files []modelsync.ModelFile) {
-	for _, task := range content.Tasks {
-		if task.Summary != nil {
-			files = append(files, modelsync.ListModelFiles(task.Summary.Model, task.Schema)...)
-		}
-		files = append(files, modelsync.ListModelFiles(task.Manifest.BaseModel, task.Schema)...)
-		files = append(files, modelsync.ListFrozenBase(task.Schema)...)
+// ReportDamagedBlob asks for the repair of a blob that was missing or corrupt when it was
+// read. It does not block. key need not be trusted: the report is ignored unless the ledger
+// assigns that blob to this store and the replica is indeed damaged.
+func (r *Repairer) ReportDamagedBlob(key blobfiles.Key) {
+	select {
+	case r.damagedBlobs <- key:
+	default:
 	}
-	return files
+}
+
+// ReportMissingModelFile asks for the repair of a retained model file. It does not block.
+func (r *Repairer) ReportMissingModelFile(hash protocol.Hash) {
+	for _, task := range r.config.Mirror.GetSnapshot().ListTasks() {
+		round, isFound, err := r.config.Mirror.GetDB().SelectTask(task.State.Task).GetModelRound(hash)
+		if err == nil && isFound && round < task.State.Round.Number {
+			r.updateQueue(func(q *queue) { q.reportDamage(max(round, 1)) })
+		}
+	}
+}
+
+// accessQueue calls access with the mutex held.
+func (r *Repairer) accessQueue(access func(*queue)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	access(&r.queue)
+}
+
+// updateQueue is accessQueue for a change that others may wait for.
+func (r *Repairer) updateQueue(change func(*queue)) {
+	r.accessQueue(change)
+	r.changes.Broadcast()
 }
 
 // waitForQuota waits until limiter admits a file of size bytes, and briefly for the end of

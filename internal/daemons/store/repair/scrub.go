@@ -5,122 +5,111 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// scrubContent verifies all retained content, pass after pass. A restart resumes the pass.
+// scrubContent verifies the kept models and at most maxVisitedRounds rounds per interval, so its cost does not grow
+// with the history. A pass goes from the newest round back, and a restart resumes it.
 func (r *Repairer) scrubContent(ctx context.Context) {
+	var cursor uint64
 	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
-		state, scrubbedBases := &r.config.Mirror.GetSnapshot().State, map[protocol.Hash]bool{}
-		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, r.getFirstRetainedRound()) })
-		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, r.config.Mirror.LoadClosedRound, func(content *mirror.ClosedRound) error {
-			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content, scrubbedBases), "round",
-				content.Last)
-			return ctx.Err()
-		})
+		snapshot, first := r.config.Mirror.GetSnapshot(), r.getFirstRetainedRound()
+		verifiedFiles := map[contentID]bool{}
+		kept, err := r.loadKeptModels(snapshot, func(protocol.ModelHashes) bool { return false })
 		if err == nil {
-			r.accessProgress(func(saved *progress) { saved.ScrubRound = 1 })
-			r.metrics.scrubbingPasses.Inc()
-			err = r.deleteLeftoverFiles()
+			err = r.scrubItems(ctx, kept.items, verifiedFiles)
 		}
-		r.logFailure(ctx, "scrubbing pass failed", err)
+		r.logFailure(ctx, "model in use was not verified", err)
+		end := snapshot.State.Round.Number
+		r.accessQueue(func(*queue) { cursor = min(cmp.Or(r.progress.ScrubBelow, end), end) })
+		for count := 0; cursor > first && count < maxVisitedRounds; count++ {
+			deletable, _ := r.getDeletableRetention()
+			closed, err := r.loadClosedRound(cursor-1, deletable)
+			if cursor--; err == nil {
+				cursor, err = closed.First, r.scrubRound(ctx, r.listContent(closed, deletable), verifiedFiles)
+			}
+			if ctx.Err() != nil {
+				return
+			}
+			r.logFailure(ctx, "scrubbing left a damaged file", err, "round", cursor)
+			r.accessQueue(func(*queue) { r.progress.ScrubBelow = cursor })
+		}
+		if cursor <= first {
+			r.accessQueue(func(*queue) { r.progress.ScrubBelow = 0 })
+			r.metrics.scrubbingPasses.Inc()
+			r.logFailure(ctx, "leftover files were not deleted", r.deleteLeftoverFiles(ctx))
+		}
 	}
 }
 
-// scrubRound replaces corrupt files, leaves missing ones to a check, and compacts the packs. It
-// returns the last error.
-func (r *Repairer) scrubRound(
-	ctx context.Context, content *mirror.ClosedRound, scrubbedBases map[protocol.Hash]bool,
-) (lastErr error) {
-	for _, file := range listModelFiles(content) {
-		lastErr = cmp.Or(r.scrubModelFile(ctx, file, scrubbedBases), lastErr)
-	}
+// scrubRound leaves missing and corrupt files to a job, and compacts the packs.
+func (r *Repairer) scrubRound(ctx context.Context, content *roundContent, verifiedFiles map[contentID]bool) error {
+	err := r.scrubItems(ctx, content.items, verifiedFiles)
+	r.updateQueue(func(q *queue) { q.getState(content.round) })
+	return cmp.Or(err, r.config.Blobs.CompactRound(ctx, content.round, func(size int) error {
+		return r.waitForQuota(ctx, r.scrubLimiter, size)
+	}))
+}
+
+// scrubItems returns the last error. It skips the model files in verifiedFiles, to which it adds.
+func (r *Repairer) scrubItems(ctx context.Context, items []item, verifiedFiles map[contentID]bool) (lastErr error) {
 	var buffer []byte
-	for _, blob := range r.listRetainedBlobs(content) {
-		if !r.config.Blobs.Has(blob.key) {
+	for _, next := range items {
+		if next.isExpired || verifiedFiles[next.contentID] || !r.hasContent(next.contentID) {
 			continue
 		}
-		buffer = slices.Grow(buffer[:0], blob.size)[:blob.size]
-		if err := r.waitForQuota(ctx, r.scrubLimiter, len(buffer)); err != nil {
+		if err := r.waitForQuota(ctx, r.scrubLimiter, next.size); err != nil {
 			return err
 		}
-		if err := r.verifyOrFetchBlob(ctx, blob.key, blob.holders, buffer); err != nil {
+		if next.isBlob() {
+			buffer = slices.Grow(buffer[:0], next.size)[:next.size]
+			_ = r.verifyBlob(next, buffer) // It logs a corruption.
+			continue
+		}
+		// VerifyFile deletes a corrupt file. A read error may be transient, and this copy may be the last.
+		verifiedFiles[next.contentID] = true
+		if _, err := r.config.Models.VerifyFile(next.modelFile); vfs.IsResourceError(err) {
 			lastErr = err
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			lastErr = errors.Join(err, r.config.ModelSyncer.ReplaceModelFile(ctx, next.getModelFile()))
 		}
 	}
-	if layout := r.getPlacement(); layout != nil {
-		r.coverFullSiblings(ctx, layout, content.Last)
-		if plan, err := r.planRepair(layout, content); err != nil || plan.getShortfall() != (shortfall{}) {
-			r.requestCheck(content.Last)
-		}
-	}
-	lastErr = cmp.Or(r.pruneRound(content, r.getDeletedRetention()), lastErr)
-	waitForQuota := func(size int) error { return r.waitForQuota(ctx, r.scrubLimiter, size) }
-	return cmp.Or(r.config.Blobs.CompactRound(ctx, content.Last, waitForQuota), lastErr)
+	return lastErr
 }
 
-// scrubModelFile skips the frozen bases in scrubbedBases, to which it adds, so that a pass reads each once.
-func (r *Repairer) scrubModelFile(
-	ctx context.Context, file modelsync.ModelFile, scrubbedBases map[protocol.Hash]bool,
-) error {
-	// The round may be retained only for another task.
-	if scrubbedBases[file.Hash] || !r.config.Models.HasFile(file.Hash) {
-		return nil
+// deleteLeftoverFiles deletes model files that the ledger never referred to, and expired content whose deletion has
+// failed, or was undone by a power loss.
+func (r *Repairer) deleteLeftoverFiles(ctx context.Context) error {
+	deletable, _ := r.getDeletableRetention()
+	end, snapshot := uint64(math.MaxUint64), r.config.Mirror.GetSnapshot()
+	for _, kept := range deletable {
+		end = min(end, kept.BlobsFrom)
 	}
-	if file.IsFrozenBase {
-		scrubbedBases[file.Hash] = true
-	}
-	if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
-		return err
-	}
-	// A read error may be transient, and this copy may be the last, so it is never deleted.
-	switch _, err := r.config.Models.VerifyFile(file.Hash); {
-	case err == nil || errors.Is(err, fs.ErrNotExist):
-		return nil
-	case vfs.IsResourceError(err):
-		return err
-	default:
-		return errors.Join(err, r.config.ModelSyncer.ReplaceModelFile(ctx, file))
-	}
-}
-
-// deleteLeftoverFiles deletes what the cursors cannot know about: model files that the ledger
-// never referred to, and expired content whose deletion has failed, or was undone by a power loss.
-func (r *Repairer) deleteLeftoverFiles() error {
+	r.pruneRounds(ctx, 1, max(end, min(r.getFirstRetainedRound(), snapshot.State.Round.Number)), deletable)
 	hashes, err := r.config.Models.ListFiles()
-	errs := []error{err, r.deleteExpiredRounds(r.getDeletedRetention())}
 	for _, hash := range hashes {
-		errs = append(errs, r.deleteLeftoverModelFile(hash))
+		// A block that this store lacks, or the summary of the running aggregation, may refer to the file again.
+		if !r.config.Mirror.GetStatus().IsCatchingUp && r.config.Mirror.GetSnapshot().State.Round.Phase != protocol.PhaseAggregating {
+			err = errors.Join(err, r.deleteModelFileIfExpired(hash))
+		}
 	}
-	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file.
-	// The age includes a step of the clock that the mirror ignores, as that of the files does.
+	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file, as may the
+	// summary of a manifest. The age includes a step of the clock that the mirror ignores, as that of the files does.
+	endTime := snapshot.Header.Time
+	for _, task := range snapshot.ListTasks() {
+		if task.Manifest != nil {
+			endTime = min(endTime, task.Manifest.CutoffTime)
+		}
+	}
 	ledgerTime := protocol.NewTimestamp(r.config.Now()).Add(r.config.Mirror.GetLatestSnapshot().State.TimeOffset)
-	blockAge := max(ledgerTime.ToTime().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
-	errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime+blockAge, r.isModelFileNeeded))
-	return errors.Join(errs...)
-}
-
-// deleteLeftoverModelFile deletes an expired file that the cursor has passed, unless a block that this
-// store lacks, or the summary of the running aggregation, may refer to it again.
-func (r *Repairer) deleteLeftoverModelFile(hash protocol.Hash) error {
-	if r.config.Mirror.GetStatus().IsCatchingUp || mirror.HasUnrecordedManifest(r.config.Mirror.GetSnapshot()) {
-		return nil
-	}
-	return r.deleteModelFileIfExpired(hash)
-}
-
-// isModelFileNeeded holds for every file during an aggregation, so that not even a jump of the
-// clock deletes a model between its attestation and its summary.
-func (r *Repairer) isModelFileNeeded(hash protocol.Hash) bool {
-	if mirror.HasUnrecordedManifest(r.config.Mirror.GetSnapshot()) {
-		return true
-	}
-	status, err := r.GetModelStatus(hash)
-	return err != nil || status == ModelRetained
+	minAge := unreferencedModelLifetime + max(ledgerTime.ToTime().Sub(endTime.ToTime()), 0)
+	return errors.Join(err, r.config.Models.DeleteUnreferencedFiles(minAge, func(hash protocol.Hash) bool {
+		status, err := r.applyModelRetention(hash, deletable)
+		return err != nil || status != ModelUnknown
+	}))
 }

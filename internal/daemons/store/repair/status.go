@@ -1,6 +1,13 @@
 package repair
 
-import "github.com/ciderlane/fedledger/internal/platform/httpapi"
+import (
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // Status describes what a store lacks. The counts cover the open round, the models in use, and the
 // finished rounds that have been checked.
@@ -23,92 +30,113 @@ type Status struct {
 	IsCatchingUp bool
 	// DiskDaysLeft is nil if the filesystem cannot report its usage.
 	DiskDaysLeft *float64
-	// Handover is nil unless the depot has removed or replaced a store.
+	// Handover is nil unless the depot has removed or replaced a store, or the committee has changed.
 	Handover *httpapi.Handover
 }
 
 // GetStatus compares the disk with the latest block, so a caller never sees the result for an earlier one.
 func (r *Repairer) GetStatus() Status {
-	status := Status{DiskDaysLeft: r.estimateDiskDaysLeft()}
-	view, _ := r.config.Mirror.Watch()
-	layout := r.getPlacement()
-	if layout == nil { // The ledger obliges a key outside the roster to hold nothing.
+	status, l := Status{DiskDaysLeft: r.estimateDiskDaysLeft()}, r.refreshQueue()
+	if l == nil { // The ledger obliges a key outside the roster to hold nothing.
 		return status
 	}
-	openRound, end := shortfall{isUnknown: true}, view.Snapshot.State.Round.Number
-	if plan, err := r.planOpenRound(layout, view); err == nil {
-		openRound = plan.getShortfall()
-	}
-	r.inspectNewRounds(layout, end, view.Snapshot.State.SummaryCount)
-	status.addShortfall(openRound)
-	isCurrent := !r.config.Mirror.GetStatus().IsCatchingUp
-	downName := r.findDownSibling(layout)
-	r.accessProgress(func(state *progress) {
-		state.updateQueues(r.getFirstRetainedRound(), end, layout.computeHash())
-		for _, entry := range state.Incomplete {
-			status.addShortfall(entry.Shortfall)
-		}
-		if len(state.Incomplete) >= maxIncompleteRounds { // Further incomplete rounds are not recorded.
-			status.UncheckedRoundCount++
-		}
-		for _, rounds := range state.Unchecked {
-			status.UncheckedRoundCount += min(rounds.End, end) - min(rounds.Start, end)
-		}
-		if len(layout.listSiblings()) > 0 {
-			position := state.getSiblingProgress(layout)
-			unconfirmedCount := position.countUnconfirmedRounds(r.getFirstRetainedRound(), view, isCurrent)
-			if unconfirmedCount > 0 && !position.HasCaughtUp {
-				status.AwaitedName = downName
+	lostModelFiles := map[protocol.Hash]bool{}
+	r.accessQueue(func(q *queue) {
+		for _, state := range q.states {
+			status.MissingBlobCount += state.heldBlobs
+			status.UnderReplicatedBlobCount += state.heldBlobs + state.substituteBlobs
+			status.MissingModelFileCount += state.modelFiles
+			for id := range state.losses {
+				if id.isBlob() {
+					status.LostBlobCount++
+				} else {
+					lostModelFiles[id.modelFile] = true
+				}
 			}
-			status.UncheckedRoundCount = max(status.UncheckedRoundCount, unconfirmedCount)
 		}
-		for _, entry := range state.Suspects {
+		status.UncheckedRoundCount, status.ListedName = q.countUncheckedRounds(), r.listedName
+		for _, store := range slices.Backward(l.siblings) {
+			if q.isStarting && l.isListed && !store.isLive && status.UncheckedRoundCount > 0 {
+				status.AwaitedName = store.Name
+			}
+		}
+		for _, entry := range r.progress.Suspects {
 			if entry.IsLost {
 				status.LostStoreCount++
 			}
 		}
 	})
-	if name := r.listedName.Load(); name != nil {
-		status.ListedName = *name
-	}
-	status.IsCatchingUp = status.MissingBlobCount > 0 || status.MissingModelFileCount > 0 || status.UncheckedRoundCount > 0
-	status.LostBlobCount, status.LostModelFileCount = r.losses.countLosses()
+	status.IsCatchingUp = status.MissingBlobCount+status.MissingModelFileCount+status.UncheckedRoundCount > 0
 	status.MissingBlobCount += status.LostBlobCount
-	status.Handover = r.assessHandover(layout, openRound)
+	status.LostModelFileCount, status.Handover = uint64(len(lostModelFiles)), r.assessHandover(l)
 	return status
 }
 
-func (s *Status) addShortfall(missing shortfall) {
-	s.MissingBlobCount += missing.HeldBlobs
-	s.UnderReplicatedBlobCount += missing.HeldBlobs + missing.SubstituteBlobs
-	s.MissingModelFileCount += missing.ModelFiles
-	if missing.isUnknown {
-		s.UncheckedRoundCount++
+// listRemovedStores returns the former stores of this depot and of removed depots, newest first. It omits those whose
+// handover was no longer reported at the last removal. The handover of any other may have been incomplete then.
+func (r *Repairer) listRemovedStores(l *layout) []ledgerdb.FormerStore {
+	stores := slices.DeleteFunc(r.config.Mirror.GetDB().ListFormerStores(), func(former ledgerdb.FormerStore) bool {
+		return former.DepotIndex != l.self.depotIndex && l.placement.Committee.GetMembers().Contains(former.DepotIndex)
+	})
+	if index := slices.IndexFunc(stores, func(former ledgerdb.FormerStore) bool {
+		return former.Time.Add(httpapi.HandoverReportDuration) < stores[0].Time
+	}); index >= 0 {
+		return stores[:index]
 	}
+	return stores
 }
 
-// inspectNewRounds checks the unchecked rounds below end at once if they all belong to the last few of
-// summaryCount summaries. A store would otherwise be unready after each round, until checkRounds gets to it.
-func (r *Repairer) inspectNewRounds(layout *placement, end, summaryCount uint64) {
-	r.inspectionMutex.Lock()
-	defer r.inspectionMutex.Unlock()
-	for range recentRoundCount {
-		round := end
-		r.accessProgress(func(state *progress) {
-			if state.updateQueues(r.getFirstRetainedRound(), end, layout.computeHash()); len(state.Unchecked) > 0 {
-				round = state.Unchecked[0].Start
-			}
-		})
-		if round >= end {
-			return
-		}
-		summary, err := r.config.Mirror.GetDB().FindSummary(round)
-		// An overdue default task has no summaries.
-		if round+recentRoundCount < end && (err != nil || summary.Index+recentRoundCount < summaryCount) {
-			return
-		}
-		if plan, err := r.inspectRound(layout, round); err != nil || plan.getShortfall() != (shortfall{}) {
-			r.checkRequests.Broadcast()
+// assessHandover tells whether this store holds its part of the content up to the last removal of a store of its
+// depot or change of the committee. It returns nil if there was none, or only long ago.
+func (r *Repairer) assessHandover(l *layout) *httpapi.Handover {
+	// A former store may have attested any update of the round in which it was removed.
+	snapshot, stores, lastRound := r.config.Mirror.GetSnapshot(), r.listRemovedStores(l), l.placement.ChangeRound
+	var changeTime protocol.Timestamp
+	if lastRound > 0 {
+		changeTime = snapshot.Header.Time
+		if summary, err := r.config.Mirror.GetDB().FindSummary(lastRound); err == nil {
+			changeTime = summary.Time
 		}
 	}
+	if len(stores) > 0 {
+		lastRound, changeTime = max(lastRound, stores[0].LastRound), max(changeTime, stores[0].Time)
+	} else if lastRound == 0 {
+		return nil
+	}
+	isComplete, hasShortfall := r.isCompleteThrough(l, lastRound)
+	if !hasShortfall && snapshot.Header.Time > changeTime.Add(httpapi.HandoverReportDuration) {
+		return nil
+	}
+	// The model of an overdue round is not on the ledger, and the blobs and the base model suffice to compute it.
+	r.openRound.mutex.Lock()
+	defer r.openRound.mutex.Unlock()
+	isComplete = isComplete && !slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
+		model := task.State.Round.BaseModel
+		return !r.config.Models.HasModel(model) && r.isComputingModel(snapshot, model)
+	})
+	return &httpapi.Handover{Roster: l.rosterHash, IsComplete: isComplete, LostDepots: l.listLostDepots()}
+}
+
+// isCompleteThrough reports whether this process has found, under l, all content of the rounds up to lastRound and
+// the kept models in the depot, and its own part on its disk unless that is full. Lost content counts only once the
+// former stores have denied having it. hasShortfall is false if only checks or denials are outstanding.
+func (r *Repairer) isCompleteThrough(l *layout, lastRound uint64) (isComplete, hasShortfall bool) {
+	// The database lacks the removals of the blocks for which the disk has no space, and of those in a gap.
+	hasShortfall = r.config.Mirror.GetSnapshot().State.Roster != l.rosterHash
+	isComplete = l.isListed && r.config.Mirror.GetDB().GetGap() == nil
+	denyingStores := hashFormerStores(r.listRemovedStores(l))
+	r.accessQueue(func(q *queue) {
+		isComplete = isComplete && q.layout.key == l.key && q.end > lastRound &&
+			(len(q.unchecked) == 0 || q.unchecked[0].start > lastRound)
+		for _, state := range q.states {
+			if state.round <= lastRound {
+				hasShortfall = hasShortfall || state.unplacedFiles > 0 || state.isUnknown
+				isComplete = isComplete && !state.isUnchecked
+			}
+			for id, stores := range state.losses {
+				isComplete = isComplete && (stores == denyingStores || id.isBlob() && state.round > lastRound)
+			}
+		}
+	})
+	return isComplete && !hasShortfall, hasShortfall
 }

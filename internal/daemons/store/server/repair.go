@@ -8,7 +8,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -26,21 +25,12 @@ func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+repair.FormatStoredRoundPath("{task}"), flow.ClassControl, h.serveStoredRound)
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
 	mux.Handle("GET "+repair.PatternInventory, flow.ClassControl, requireSibling(h.Peers, h.serveInventory))
-	mux.Handle("GET "+repair.PathTakeovers, flow.ClassControl, h.serveTakeovers)
 }
 
 func (h *RepairHandlers) serveStoredRound(writer http.ResponseWriter, request *http.Request) error {
 	task, err := selectPathTask(h.Mirror.GetSnapshot(), request)
 	if err == nil {
 		transport.WriteValue(writer, transport.CacheNever, h.ModelSyncer.GetStoredRound(task.State.Task))
-	}
-	return err
-}
-
-func (h *RepairHandlers) serveTakeovers(writer http.ResponseWriter, request *http.Request) error {
-	report, err := httpapi.ParseHeaderValue[repair.TakeoverReport](repair.HeaderTakeovers, request.Header.Get(repair.HeaderTakeovers))
-	if err == nil {
-		transport.WriteValue(writer, transport.CacheNever, h.Repairer.RecordTakeovers(peers.GetCallerDepot(request.Context()), report))
 	}
 	return err
 }

@@ -1,0 +1,172 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// storeID identifies a store across changes of its address and key.
+type storeID struct {
+	depotIndex int
+	name       string
+}
+
+// sibling is another store of this depot.
+type sibling struct {
+	peers.Peer
+	isLive, isFull bool
+	// isCovered is true if this store fetches what the sibling lacks. One that is also down counts as empty.
+	isCovered bool
+}
+
+// layout decides which store holds a file. Unlike an upload, it ignores a short outage. It is immutable.
+type layout struct {
+	roster     *protocol.Roster
+	rosterHash protocol.Hash
+	placement  protocol.Placement
+	self       storeID
+	// isListed is true if the roster has the name of this store. Otherwise it owns no blob.
+	isListed   bool
+	siblings   []sibling
+	lostStores map[storeID]bool
+	// removalHeight is that of the last stored block that removed or renamed a store of this depot.
+	removalHeight uint64
+	// hasSpace is true if the disk takes further blobs.
+	hasSpace bool
+	// isCurrent is true if the mirror had caught up before it gave the roster.
+	isCurrent bool
+	// awaitsOpenRound is true until this process has found all blobs of an open round in the depot.
+	awaitsOpenRound bool
+	liveStoreCount  int
+	// share changes with the attested blobs that this store owns, and key with anything that voids a comparison.
+	share, key protocol.Hash
+}
+
+// getLayout returns nil while the roster lacks this store's key.
+func (r *Repairer) getLayout() *layout {
+	isCurrent := !r.config.Mirror.GetStatus().IsCatchingUp
+	snapshot := r.config.Mirror.GetLatestSnapshot() // A store without space for the ledger must still hand blobs over.
+	self, isMember := r.config.Peers.GetSelf()
+	if !isMember || snapshot.Roster[self.DepotIndex].StoreKey != self.Key {
+		return nil
+	}
+	l := &layout{
+		roster: snapshot.Roster, rosterHash: snapshot.State.Roster, placement: snapshot.GetPlacement(),
+		self: storeID{self.DepotIndex, self.Name}, lostStores: map[storeID]bool{}, isCurrent: isCurrent,
+		removalHeight: r.config.Mirror.GetDB().GetRemovalHeight(self.DepotIndex),
+		hasSpace:      r.config.Blobs.CheckSpace(mirror.GetMaxBlobSize(snapshot)) == nil,
+	}
+	r.mutex.Lock()
+	suspects := l.transferSuspects(r.progress.Suspects) // The roster may be newer than the last probe.
+	coversOutages := isCurrent && r.queue.isStarting && r.queue.resumedBelow > 0
+	l.awaitsOpenRound = r.queue.awaitsOpenRound
+	r.mutex.Unlock()
+	if coversOutages {
+		usage, _ := r.config.FS.GetDiskUsage(r.config.BlobDirectory) // Both numbers are zero after a failure.
+		coversOutages = usage.AvailBytes >= usage.TotalBytes/coverReserveRatio
+	}
+	for _, store := range l.listOtherStores() {
+		isLive := r.config.Peers.IsLive(store)
+		if isLive {
+			l.liveStoreCount++
+		}
+		if store.DepotIndex == self.DepotIndex {
+			isFull := isLive && r.config.Peers.IsDiskFull(store)
+			l.siblings = append(l.siblings, sibling{store, isLive, isFull, isFull || !isLive && coversOutages})
+		}
+	}
+	l.applyOutages(suspects)
+	return l
+}
+
+// applyOutages derives isListed, lostStores, share and key.
+func (l *layout) applyOutages(suspects []suspect) {
+	depot, lostDepots := &l.roster[l.self.depotIndex], protocol.DepotSet(0).Add(l.self.depotIndex)
+	lostNames := []any{}
+	for _, entry := range suspects {
+		if entry.IsLost && entry.DepotIndex != l.self.depotIndex {
+			l.lostStores[storeID{entry.DepotIndex, entry.StoreName}] = true
+			lostDepots, lostNames = lostDepots.Add(entry.DepotIndex), append(lostNames, entry.DepotIndex, entry.StoreName)
+		}
+	}
+	if lostDepots == l.placement.Committee.GetMembers() { // This store is the one that was cut off.
+		clear(l.lostStores)
+	}
+	var names []string
+	for _, store := range depot.Endpoints.Stores {
+		names = append(names, store.Name)
+	}
+	slices.Sort(names)
+	l.isListed, l.share = slices.Contains(names, l.self.name), protocol.HashValue([]any{l.self.depotIndex, names})
+	l.key = protocol.HashValue([]any{
+		l.share, depot.StoreKey, depot.Endpoints.Stores, l.removalHeight, l.placement.ChangeRound, lostNames,
+	})
+}
+
+// listOtherStores returns all stores of the roster except this one.
+func (l *layout) listOtherStores() []peers.Peer {
+	return slices.DeleteFunc(peers.ConvertRoster(l.roster), func(store peers.Peer) bool {
+		return storeID{store.DepotIndex, store.Name} == l.self
+	})
+}
+
+func (l *layout) getResponsibleStore(depotIndex int, key blobfiles.Key) storeID {
+	return storeID{depotIndex, l.roster.RankStores(depotIndex, key.Round, key.Unit)[0].Name}
+}
+
+// findOwner returns the sibling that holds content for the depot, or nil if this store does.
+func (l *layout) findOwner(content item) *sibling {
+	if !content.isBlob() {
+		return nil
+	}
+	name := l.getResponsibleStore(l.self.depotIndex, content.blob).name
+	if index := slices.IndexFunc(l.siblings, func(store sibling) bool { return store.Name == name }); index >= 0 {
+		return &l.siblings[index]
+	}
+	return nil
+}
+
+// isRequired reports whether this depot must hold content. A depot counts as lost for the blobs of its lost stores.
+func (l *layout) isRequired(content item) bool {
+	if !content.isBlob() || content.attesters.Contains(l.self.depotIndex) {
+		return true
+	}
+	var lostDepots protocol.DepotSet
+	for store := range l.lostStores {
+		if l.getResponsibleStore(store.depotIndex, content.blob) == store {
+			lostDepots = lostDepots.Add(store.depotIndex)
+		}
+	}
+	holders := l.placement.SelectHolders(content.blob.Round, content.blob.Unit, content.attesters, lostDepots)
+	return holders.Contains(l.self.depotIndex)
+}
+
+// listLostDepots returns the depots of which all stores are lost.
+func (l *layout) listLostDepots() protocol.DepotSet {
+	depots := l.placement.Committee.GetMembers().Remove(l.self.depotIndex)
+	for _, store := range l.listOtherStores() {
+		if !l.lostStores[storeID{store.DepotIndex, store.Name}] {
+			depots = depots.Remove(store.DepotIndex)
+		}
+	}
+	return depots
+}
+
+// mayEnableRepairs reports whether a repair that has failed under previous may succeed under l.
+func (l *layout) mayEnableRepairs(previous *layout) bool {
+	return l.hasSpace && !previous.hasSpace || l.isCurrent && !previous.isCurrent ||
+		l.liveStoreCount > previous.liveStoreCount || !slices.Equal(l.siblings, previous.siblings)
+}
+
+func (l *layout) listLiveSiblings() (stores []peers.Peer) {
+	for _, store := range l.siblings {
+		if store.isLive {
+			stores = append(stores, store.Peer)
+		}
+	}
+	return stores
+}
