@@ -43,6 +43,18 @@ groups:
         annotations:
           summary: Stops have received no release for a day, although training may be ahead
 
+      - alert: ReleaseUnapproved
+        expr: fedledger_release_unapproved == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The units' scores would have released the last candidate, but too few evaluators approved it
+
+      - alert: EvaluatorMissing
+        expr: fedledger_release_missing_evaluators > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Evaluators without a verdict on the last candidate: {{ $value }}"
+
       # An idle network commits an empty block every 5 s.
       - alert: LedgerStalled
         expr: time() - fedledger_mirror_block_timestamp_seconds > 60

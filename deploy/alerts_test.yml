@@ -251,6 +251,25 @@ tests:
           - exp_labels: {severity: warning, instance: unscored}
             exp_annotations: {summary: "Stops have received no release for a day, although training may be ahead"}
 
+  - name: one evaluator is missing, and later the others reject
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_release_missing_evaluators', values: 0 1 1}
+      - {series: 'fedledger_release_unapproved', values: 0 0 1}
+    alert_rule_test:
+      - {alertname: EvaluatorMissing, eval_time: 0m, exp_alerts: []}
+      - {alertname: ReleaseUnapproved, eval_time: 1m, exp_alerts: []}
+      - alertname: EvaluatorMissing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Evaluators without a verdict on the last candidate: 1"}
+      - alertname: ReleaseUnapproved
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The units' scores would have released the last candidate, but too few evaluators approved it"}
+
   - name: only a release restarts the day of a withheld release
     interval: 5m
     input_series:

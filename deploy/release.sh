@@ -39,7 +39,9 @@ write_completion bash bash-completion/completions/fedledger
 write_completion zsh zsh/site-functions/_fedledger
 write_completion fish fish/vendor_completions.d/fedledger.fish
 install -D --mode=644 --target-directory="$prefix/lib/systemd/system" deploy/systemd/*.service
-install -D --mode=644 --target-directory="$prefix/lib/systemd/system/fedledger@unit.service.d" deploy/systemd/*.d/*.conf
+for drop_ins in deploy/systemd/*.d; do
+  install -D --mode=644 --target-directory="$prefix/lib/systemd/system/${drop_ins##*/}" "$drop_ins"/*.conf
+done
 install -D --mode=644 deploy/systemd/sysusers.conf "$prefix/lib/sysusers.d/fedledger.conf"
 install -D --mode=644 --target-directory="$prefix/share/fedledger" LICENSE deploy/{alerts.yml,prometheus.yml,nginx.conf}
 

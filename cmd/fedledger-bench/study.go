@@ -94,6 +94,7 @@ func newAttacksCommand() *cobra.Command {
 	flags.BoolVar(&scenario.HasRevocation, "revoke-suspects", false, "revoke every suspect after 100 rounds of the attack")
 	flags.IntVar(&settings.Validation.StopCount, "validation-stops", 0, "give each of 7 depots an evaluator with `N` stops that never train")
 	flags.IntVar(&settings.Validation.HubCount, "validation-hubs", 0, "replace `N` of each depot's stops by the busiest of the network")
+	flags.BoolVar(&settings.Validation.IsInFleet, "validation-in-fleet", false, "let those stops train, except on their held-out hours")
 	flags.Float64Var(&settings.Validation.MaxLossRatio, "max-loss-ratio", settings.Validation.MaxLossRatio, "that of the evaluators; inf approves every candidate")
 	flags.IntVar(&scenario.FirstMeasuredRound, "measure-from", scenario.FirstMeasuredRound, "report the worst results from this `ROUND` on")
 	return addTrainerFlags(command, &settings)

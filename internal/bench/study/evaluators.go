@@ -21,12 +21,19 @@ type Validation struct {
 	// hub may be in the fleet, but no unit trains on the hours that the trainer holds out.
 	HubCount     int
 	MaxLossRatio float64
+	// IsInFleet lets all of these stops train. A run then equals one without evaluators until they prevent a release.
+	IsInFleet bool
 }
 
-func (v *Validation) countHeldOutStops() int { return protocol.DefaultDepotCount * v.StopCount }
+func (v *Validation) countHeldOutStops() int {
+	if v.IsInFleet {
+		return 0
+	}
+	return protocol.DefaultDepotCount * v.StopCount
+}
 
 func (v *Validation) validate(stopCount int) error {
-	if v.HubCount < 0 || v.HubCount > v.StopCount || v.countHeldOutStops() >= stopCount {
+	if v.HubCount < 0 || v.HubCount > v.StopCount || protocol.DefaultDepotCount*v.StopCount >= stopCount {
 		return fmt.Errorf("each depot validates on %d stops with %d hubs, expected under a seventh of %d stops, and no more hubs",
 			v.StopCount, v.HubCount, stopCount)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/evaluation"
@@ -16,8 +17,10 @@ import (
 type evaluateFlags struct {
 	inferenceFlags
 	// firstDate and lastDate are zero if unset.
-	firstDate, lastDate time.Time
-	isRawData           bool
+	firstDate, lastDate    time.Time
+	isRawData, isFollowing bool
+	// stops is set by the first call of compareModels, so that all rounds of --follow have the same data.
+	stops []sensorfile.StopSeries
 }
 
 func newEvaluateCommand() *cobra.Command {
@@ -37,6 +40,9 @@ squared error of log(1 + count); the other errors are in passengers. The files a
 	command.Flags().TimeVar(&flags.firstDate, "from", time.Time{}, []string{time.DateOnly}, "first local `DATE` to score, as YYYY-MM-DD; earlier readings still serve as inputs")
 	command.Flags().TimeVar(&flags.lastDate, "to", time.Time{}, []string{time.DateOnly}, "last local `DATE` to score")
 	command.Flags().BoolVar(&flags.isRawData, "raw-data", false, "pass the files to the command of --trainer unread, and print its held-out loss")
+	command.Flags().BoolVar(&flags.isFollowing, "follow", false,
+		"print a line for the model of each round as it finishes; --round selects the first")
+	command.MarkFlagsMutuallyExclusive("follow", "model")
 	command.MarkFlagsMutuallyExclusive("raw-data", "from")
 	command.MarkFlagsMutuallyExclusive("raw-data", "to")
 	return command
@@ -50,30 +56,21 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 		return newUsageError("--raw-data requires --trainer")
 	}
 	defer f.closeTrainer()
+	if f.isFollowing {
+		if err := f.prepareInference(1); err != nil {
+			return err
+		}
+		return f.followRounds(command, paths)
+	}
 	models, err := f.loadModels(command, 2)
 	if err != nil {
 		return err
 	} else if f.isRawData {
 		return f.printHeldOutLosses(command, models, paths)
 	}
-	comparison := &evaluation.Comparison{ModelNames: []string{"model"}}
-	if len(models) == 2 {
-		comparison.ModelNames = []string{models[0].name, models[1].name}
-	}
-	stops, err := f.sensor.readStops(command, paths, f.networkTimeZone)
+	result, err := f.compareModels(command, models, paths)
 	if err != nil {
 		return err
-	}
-	for _, stop := range stops {
-		if err := f.addSeries(command, comparison, models, stop.Series); errors.Is(err, trainer.ErrNoData) {
-			printLine(command.ErrOrStderr(), "warning: %s is not scored: %v", stop.Name, err)
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", stop.Name, err)
-		}
-	}
-	result, err := comparison.ComputeResult()
-	if err != nil {
-		return newUsageError("%w", err)
 	}
 	printLine(command.ErrOrStderr(), "scored %d of %s with a reading; the others lack the inputs of a predictor",
 		result.HourCount, formatCount(result.HourCount+result.UnscoredHourCount, "hour"))
@@ -89,6 +86,30 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 			fmt.Sprintf("%.2f", metrics.MeanAbsoluteError), fmt.Sprintf("%.2f", metrics.RootMeanSquaredError))
 	}
 	return table.flush()
+}
+
+func (f *evaluateFlags) compareModels(command *cobra.Command, models []namedModel, paths []string,
+) (result *evaluation.Result, err error) {
+	comparison := &evaluation.Comparison{ModelNames: []string{"model"}}
+	if len(models) == 2 {
+		comparison.ModelNames = []string{models[0].name, models[1].name}
+	}
+	if f.stops == nil {
+		if f.stops, err = f.sensor.readStops(command, paths, f.networkTimeZone); err != nil {
+			return nil, err
+		}
+	}
+	for _, stop := range f.stops {
+		if err := f.addSeries(command, comparison, models, stop.Series); errors.Is(err, trainer.ErrNoData) {
+			printLine(command.ErrOrStderr(), "warning: %s is not scored: %v", stop.Name, err)
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", stop.Name, err)
+		}
+	}
+	if result, err = comparison.ComputeResult(); err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return result, nil
 }
 
 func (f *evaluateFlags) addSeries(command *cobra.Command, comparison *evaluation.Comparison, models []namedModel, timeSeries *series.Series) (err error) {

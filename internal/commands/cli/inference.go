@@ -27,7 +27,7 @@ type inferenceFlags struct {
 	trainerCommand, trainerConfig string
 	// networkTimeZone is set by loadModels.
 	networkTimeZone string
-	// external is set by runTrainer. loadModels creates its workDirectory, which also holds the frozen bases.
+	// external is set by runTrainer. prepareInference creates its workDirectory, which also holds the frozen bases.
 	external      *trainercommand.Trainer
 	workDirectory string
 }
@@ -56,21 +56,30 @@ func (f *inferenceFlags) register(command *cobra.Command) {
 	}
 }
 
-// loadModels returns one to maxModelCount models.
-func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (models []namedModel, err error) {
+// prepareInference checks the flags, and creates workDirectory.
+func (f *inferenceFlags) prepareInference(maxModelCount int) (err error) {
 	if modelCount := len(f.modelPaths) + len(f.rounds); modelCount > maxModelCount {
-		return nil, newUsageError("--round and --model select %d models, expected at most %d", modelCount, maxModelCount)
+		return newUsageError("--round and --model select %d models, expected at most %d", modelCount, maxModelCount)
 	}
-	if _, err := f.sensor.loadDeclaration(""); err != nil {
+	if _, err := f.sensor.loadDeclaration(""); err != nil || f.trainerCommand == "" {
+		return err
+	}
+	f.workDirectory, err = os.MkdirTemp("", "fedledger-trainer-")
+	return err
+}
+
+// loadModels returns one to maxModelCount models.
+func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (models []namedModel, _ error) {
+	if err := f.prepareInference(maxModelCount); err != nil {
 		return nil, err
 	}
-	if f.trainerCommand != "" {
-		if f.workDirectory, err = os.MkdirTemp("", "fedledger-trainer-"); err != nil {
+	if len(f.modelPaths) == 0 {
+		lightClient, err := f.openTask(command)
+		if err != nil {
 			return nil, err
 		}
-	}
-	if len(f.modelPaths) == 0 {
-		return f.downloadModels(command)
+		defer lightClient.Close()
+		return f.downloadModels(command, lightClient)
 	}
 	for _, path := range f.modelPaths {
 		source, err := modelfile.ReadForInference(path)
@@ -87,12 +96,7 @@ func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (
 	return models, nil
 }
 
-func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, error) {
-	lightClient, err := f.openTask(command)
-	if err != nil {
-		return nil, err
-	}
-	defer lightClient.Close()
+func (f *inferenceFlags) downloadModels(command *cobra.Command, lightClient *client.Task) ([]namedModel, error) {
 	models := make([]namedModel, max(1, len(f.rounds)))
 	for index := range models {
 		var round *uint64

@@ -68,12 +68,19 @@ type heldOutLoss struct {
 	Loss *float64 `json:"held_out_loss"`
 }
 
-// printHeldOutLosses has the command of --trainer evaluate each model on each of paths.
-func (f *inferenceFlags) printHeldOutLosses(command *cobra.Command, models []namedModel, paths []string) error {
-	var results []heldOutLoss
+func (l heldOutLoss) formatLoss() string {
+	if l.Loss == nil {
+		return "diverged"
+	}
+	return fmt.Sprintf("%.4g", *l.Loss)
+}
+
+// computeHeldOutLosses has the command of --trainer evaluate each model on each of paths.
+func (f *inferenceFlags) computeHeldOutLosses(command *cobra.Command, models []namedModel, paths []string,
+) (results []heldOutLoss, _ error) {
 	for _, path := range paths {
 		if _, err := os.Stat(path); err != nil {
-			return newUsageError("%w", err)
+			return nil, newUsageError("%w", err)
 		}
 		for _, model := range models {
 			result := heldOutLoss{File: path, Model: model.name}
@@ -85,21 +92,24 @@ func (f *inferenceFlags) printHeldOutLosses(command *cobra.Command, models []nam
 				return err
 			})
 			if err != nil {
-				return fmt.Errorf("%s: %w", path, err)
+				return nil, fmt.Errorf("%s: %w", path, err)
 			}
 			results = append(results, result)
 		}
 	}
-	if f.isJSON {
+	return results, nil
+}
+
+func (f *inferenceFlags) printHeldOutLosses(command *cobra.Command, models []namedModel, paths []string) error {
+	results, err := f.computeHeldOutLosses(command, models, paths)
+	if err != nil {
+		return err
+	} else if f.isJSON {
 		return writeJSON(command.OutOrStdout(), results)
 	}
 	table := newTable(command.OutOrStdout(), "FILE", "MODEL", "HELD-OUT LOSS")
 	for _, result := range results {
-		loss := "diverged"
-		if result.Loss != nil {
-			loss = fmt.Sprintf("%.4g", *result.Loss)
-		}
-		table.addRow(result.File, result.Model, loss)
+		table.addRow(result.File, result.Model, result.formatLoss())
 	}
 	return table.flush()
 }

@@ -13,7 +13,9 @@ func TestManualListsEveryKey(t *testing.T) {
 	manual := string(testutil.RequireValue(os.ReadFile("../../../docs/configuration.md"))) + string(testutil.RequireValue(os.ReadFile("../../../docs/sensors.md")))
 	unit := NewUnit()
 	unit.DataFile = "sensor.csv"
-	for _, settings := range []File{NewValidator(), NewStore(), unit} {
+	evaluator := NewEvaluator()
+	evaluator.DataFiles = []string{"*.csv"}
+	for _, settings := range []File{NewValidator(), NewStore(), unit, evaluator} {
 		keys := regexp.MustCompile(`(?m)^(\w+) = `).FindAllSubmatch(testutil.RequireValue(Format(settings)), -1)
 		testutil.RequireEqual(t, "the file has keys", len(keys) > 0, true)
 		for _, key := range keys {

@@ -82,8 +82,8 @@ func checkSystemdUnit(t *testing.T, prefix string) {
 	}
 	runProgram(t, "systemd-analyze", "security", "--offline=true", "--threshold=20", unitPath)
 
-	// Only the unit role, whose trainer may generate machine code, has writable executable memory.
-	for role, isDenied := range map[string]string{"store": "true", "unit": "false"} {
+	// Only the roles with a trainer, which may generate machine code, have writable executable memory.
+	for role, isDenied := range map[string]string{"store": "true", "unit": "false", "evaluator": "false"} {
 		instancePath := prefix + "/lib/systemd/system/fedledger@" + role + ".service"
 		requireText(t, runProgram(t, "systemd-analyze", "security", "--offline=true", "--json=short", "--threshold=20", instancePath),
 			`"set":`+isDenied+`,"name":"MemoryDenyWriteExecute="`)

@@ -118,7 +118,10 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 	for _, kind := range []EventKind{EventRelease, EventReturn, EventRollback} {
 		sink.addGauge("release_event_timestamp_seconds", "Time of the last event of each kind, or 0.", float64(times[kind])/1000, prometheus.Labels{"kind": string(kind)})
 	}
-	l.collectEvaluatorMetrics(sink, &decided)
+	sink.addGauge("release_missing_evaluators", "Evaluators without a verdict on the last candidate.",
+		float64(decided.review.Missing.Len()), nil)
+	sink.addGauge("release_unapproved", "1 if only the evaluators prevented the release of the last candidate, else 0.",
+		map[bool]float64{true: 1}[decided.isUnapproved], nil)
 	score := cmp.Or(decided.Score, &CandidateScore{})
 	sink.addGauge("release_scores", "Held-out scores of the last candidate.", float64(score.ScoreCount), nil)
 	lossRatio := math.NaN()
@@ -126,17 +129,4 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 		lossRatio = score.MedianLossRatio
 	}
 	sink.addGauge("release_held_out_loss_ratio", "Median held-out loss of the last candidate over that of the model released before it; NaN without scores.", lossRatio, nil)
-}
-
-func (l *Ledger) collectEvaluatorMetrics(sink gaugeSink, decided *Event) {
-	parameters, roster := &l.snapshot.Config.Parameters, l.snapshot.Roster
-	values := map[bool]float64{true: 1}
-	for depotIndex := range parameters.GetEvaluatorKeys(roster).GetCommittee().All() {
-		sink.addGauge("release_evaluator_missing", "1 if the last decided candidate had no verdict of that depot.",
-			values[decided.review.Missing.Contains(depotIndex)], prometheus.Labels{"evaluator": roster[depotIndex].Name})
-	}
-	if len(parameters.Evaluators) > 0 {
-		sink.addGauge("release_unapproved", "1 if only the evaluators prevented the release of the last candidate.",
-			values[decided.isUnapproved], nil)
-	}
 }
