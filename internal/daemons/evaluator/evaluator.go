@@ -59,15 +59,6 @@ func (e *Evaluator) CheckReadiness() (err error) {
 	return err
 }
 
-func (e *Evaluator) recordResult(name protocol.TaskName, err error) {
-	if err == nil {
-		e.failures.Delete(name)
-		return
-	}
-	e.failures.Store(name, err)
-	e.Logger.Error("no verdict", "task", name, "error", err)
-}
-
 // Run follows the ledger until ctx is done, or until the ledger fails its verification.
 func (e *Evaluator) Run(ctx context.Context) error {
 	e.jobs = map[protocol.TaskName]*job{}
@@ -99,7 +90,10 @@ func (e *Evaluator) startJobs(ctx context.Context, networkView *client.View) err
 	}
 	for _, spec := range directory.Tasks {
 		if spec.Status == protocol.TaskRemoved {
-			e.recordResult(spec.Name, nil)
+			if last := e.jobs[spec.Name]; last != nil {
+				last.stopJob()
+			}
+			e.failures.Delete(spec.Name)
 			continue
 		}
 		view, err := e.Client.SelectTask(spec.Name).LoadView(ctx, networkView)
@@ -116,8 +110,8 @@ func (e *Evaluator) startJobs(ctx context.Context, networkView *client.View) err
 	return nil
 }
 
-// startJob ends the job of a decided candidate, and starts one if the ledger awaits a verdict of e.Key. The first job of
-// a task also runs without a candidate, so that a wrong configuration shows hours before it costs a release.
+// startJob ends the job of a decided candidate, and starts one if the ledger awaits a verdict of e.Key. Until one has
+// succeeded, jobs also run without a candidate, so that a wrong configuration shows hours before it costs a release.
 func (e *Evaluator) startJob(ctx context.Context, r *review) {
 	state := r.view.GetState()
 	previous, next := e.jobs[state.Task], &job{candidate: state.Release.Candidate.Model, done: make(chan struct{})}
@@ -133,27 +127,32 @@ func (e *Evaluator) startJob(ctx context.Context, r *review) {
 	}
 	depotIndex, isListed := r.config.Parameters.GetEvaluatorKeys(&r.view.Roster).FindDepot(e.Key.GetPublicKey())
 	isDue := isListed && state.Release.HasCandidate() && state.Release.Review.Missing.Contains(depotIndex)
-	if !isDue && (previous != nil || !isListed && r.validation == nil) {
+	if _, hasFailed := e.failures.Load(state.Task); !isListed && r.validation == nil {
+		e.failures.Delete(state.Task)
+		return
+	} else if !isDue && previous != nil && !hasFailed {
 		return
 	}
-	ctx, next.cancel = context.WithCancel(ctx)
-	e.jobs[state.Task] = next
+	jobContext, cancel := context.WithCancel(ctx)
+	next.cancel, e.jobs[state.Task] = cancel, next
 	go func() {
 		defer close(next.done)
-		defer next.cancel()
+		defer cancel()
 		var err error
-		if next.verdict == nil {
-			next.verdict, err = r.judgeCandidate(ctx, isDue)
+		if next.verdict == nil || !isDue {
+			next.verdict, err = r.judgeCandidate(jobContext, isDue)
 		}
 		if next.verdict != nil {
-			err = e.Client.SubmitEvaluation(ctx, next.verdict)
+			err = e.Client.SubmitEvaluation(jobContext, next.verdict)
 		}
-		// The stores refuse a verdict that they have committed since the view.
-		if protocol.GetErrorCode(err) == protocol.CodeDuplicateUpdate {
-			err = nil
-		} else if errors.Is(err, context.Canceled) {
-			err = fmt.Errorf("the candidate changed or the daemon stopped during the evaluation: %w", err)
+		// The stores refuse a verdict that they have already committed.
+		if err == nil || ctx.Err() != nil || protocol.GetErrorCode(err) == protocol.CodeDuplicateUpdate {
+			e.failures.Delete(state.Task)
+			return
+		} else if jobContext.Err() != nil {
+			err = fmt.Errorf("the candidate changed before the evaluation had finished: %w", err)
 		}
-		e.recordResult(state.Task, err)
+		e.failures.Store(state.Task, err)
+		e.Logger.Error("no verdict", "task", state.Task, "error", err)
 	}()
 }

@@ -61,6 +61,7 @@ func newStore(history *History, socket *socket, key *protocol.PrivateKey, stack 
 	s.mux.Handle("GET /v1/blobs/{round}/{unit}", transport.HandlerFunc(s.serveBlob))
 	s.mux.Handle("/v1/uploads/", transport.HandlerFunc(s.serveUpload))
 	s.mux.Handle("POST "+httpapi.PathProposals, transport.HandlerFunc(s.serveProposal))
+	s.mux.Handle("POST "+httpapi.PathEvaluations, transport.HandlerFunc(s.serveEvaluation))
 	s.mux.HandleFunc("PUT /v1/models/", func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
 	s.mux.HandleFunc("GET "+httpapi.PathStatus, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "{}") })
 	return s
