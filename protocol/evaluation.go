@@ -6,16 +6,17 @@ import "slices"
 // roster, because its holder runs the trainer, which is the same program at every depot.
 type Evaluator struct {
 	_ struct{} `cbor:",toarray"`
-	// Depot is a name in the roster. While the roster lacks it, the evaluator does not count.
-	Depot string    `json:"depot"`
-	Key   PublicKey `json:"key"`
+	// It counts only while a depot has both Depot as its name and OperatorKey, so it does not outlast a hostile operator.
+	Depot       string    `json:"depot"`
+	OperatorKey PublicKey `json:"operator_key"`
+	Key         PublicKey `json:"key"`
 }
 
 // GetEvaluatorKeys returns the evaluator key of each depot of roster, or zero for a depot without one.
 func (p *Parameters) GetEvaluatorKeys(roster *Roster) *DepotKeys {
 	return roster.collectKeys(func(depot *Depot) PublicKey {
 		for _, evaluator := range p.Evaluators {
-			if evaluator.Depot == depot.Name {
+			if evaluator.Depot == depot.Name && evaluator.OperatorKey == depot.OperatorKey {
 				return evaluator.Key
 			}
 		}
@@ -31,8 +32,8 @@ func (p *Parameters) CheckEvaluators(previous []Evaluator, roster *Roster) error
 	}
 	keys := p.GetEvaluatorKeys(roster)
 	for index, evaluator := range p.Evaluators {
-		depotIndex, isFound := keys.FindDepot(evaluator.Key)
-		if !isFound || roster[depotIndex].Name != evaluator.Depot || slices.Contains(p.Evaluators[:index], evaluator) {
+		hasSameKey := func(other Evaluator) bool { return other.Key == evaluator.Key }
+		if _, isFound := keys.FindDepot(evaluator.Key); !isFound || slices.ContainsFunc(p.Evaluators[:index], hasSameKey) {
 			return Errorf(CodeInvalidValue, "evaluator %.64q is no depot of the roster, or repeats a depot or key",
 				evaluator.Depot)
 		} else if err := evaluator.Key.CheckSignerStrength(); err != nil {

@@ -37,6 +37,17 @@ func (v *evaluatorsValue) Set(text string) error {
 	return nil
 }
 
+// bindEvaluators gives each evaluator of --evaluators the operator key of its depot.
+func bindEvaluators(parameters *protocol.Parameters, roster *protocol.Roster) {
+	for index, evaluator := range parameters.Evaluators {
+		for _, depot := range roster.All() {
+			if depot.Name == evaluator.Depot && evaluator.OperatorKey == (protocol.PublicKey{}) {
+				parameters.Evaluators[index].OperatorKey = depot.OperatorKey
+			}
+		}
+	}
+}
+
 // evaluatorsOutput describes the evaluators of a task. Release.Review has their verdicts.
 type evaluatorsOutput struct {
 	// Depots holds those of the roster that have an evaluator.

@@ -62,6 +62,7 @@ func newGenesisCreateCommand() *cobra.Command {
 			return err
 		}
 		model.parameters.selectCopies(config)
+		bindEvaluators(&config.Parameters, &genesis.Depots)
 		hideStopNames(genesis.Units, &config.Parameters)
 		genesis.Config, genesis.Model = *config, files.Hashes
 		genesis.Retention = retention.buildRetention(config.Parameters.RoundPeriod)

@@ -70,6 +70,10 @@ func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, l
 		config := protocol.Config{Parameters: protocol.NewParameters(base.RoundPeriod.ToDuration(), nil)}
 		base = config.WithNetworkParameters(&base).Parameters
 	}
+	evaluatorKeys := base.GetEvaluatorKeys(ledger.state.Next.Roster).ListKeys()
+	base.Evaluators = slices.DeleteFunc(slices.Clone(base.Evaluators), func(evaluator protocol.Evaluator) bool {
+		return !slices.Contains(evaluatorKeys, evaluator.Key)
+	})
 	base.SampleSize, base.MinUpdates, base.IsPretrained = sampleSize, minUpdates, true
 	if f.modelPath != "" {
 		err = f.loadModel(action, base, ledger, eligibleCount)
@@ -79,6 +83,7 @@ func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, l
 	if err == nil && action.Config.WithNetworkParameters(&ledger.state.Next.Config.Parameters) != &action.Config {
 		err = newUsageError("a flag changes a parameter that all tasks share; use `proposal create parameters` for it")
 	}
+	bindEvaluators(&action.Config.Parameters, ledger.state.Next.Roster)
 	ledger.proposalTask = name
 	return protocol.Action{AddTask: action}, err
 }

@@ -14,8 +14,10 @@ const RoleEvaluator Role = "evaluator"
 
 func (s *Settings) listEvaluators() (evaluators []protocol.Evaluator) {
 	for depotIndex := 0; s.HasEvaluators && depotIndex < s.DepotCount; depotIndex++ {
-		key := (&Plan{KeySeed: s.KeySeed}).DeriveKey(RoleEvaluator, depotIndex).GetPublicKey()
-		evaluators = append(evaluators, protocol.Evaluator{Depot: FormatDepotName(depotIndex), Key: key})
+		plan := &Plan{KeySeed: s.KeySeed}
+		evaluators = append(evaluators, protocol.Evaluator{Depot: FormatDepotName(depotIndex),
+			OperatorKey: plan.DeriveKey(RoleOperator, depotIndex).GetPublicKey(),
+			Key:         plan.DeriveKey(RoleEvaluator, depotIndex).GetPublicKey()})
 	}
 	return evaluators
 }

@@ -125,7 +125,11 @@ func TestVerdictLastsOnlyAsLongAsItsKey(t *testing.T) {
 			evaluators[0].Key = rotatedKey.GetPublicKey()
 			l.AppendNext(l.SignEvaluators(evaluators))
 		},
-		"replaced depot": func(l releaseLedger) { l.AppendNext(l.SignDepotReplacement(0, "successor")) },
+		"replaced operator": func(l releaseLedger) {
+			depot := l.DeriveDepot("successor")
+			depot.Name = l.GetView().Roster[0].Name
+			l.AppendNext(l.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}}))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ledger := newReviewLedger(t)
@@ -188,12 +192,20 @@ func TestOperatorsNeedNoApproval(t *testing.T) {
 func TestInvalidEvaluatorListsAreRefused(t *testing.T) {
 	ledger := newReleaseLedger(t, protocol.Version5)
 	valid := ledger.ListEvaluators(6)
-	for _, last := range []protocol.Evaluator{
-		valid[0], {Depot: valid[0].Depot, Key: valid[5].Key}, {Depot: valid[5].Depot, Key: valid[0].Key},
-		{Depot: "unknown", Key: valid[5].Key}, {Key: valid[5].Key}, {Depot: valid[5].Depot},
-		{Depot: valid[5].Depot, Key: protocol.PublicKey{1}},
+	for _, modify := range []func(*protocol.Evaluator){
+		func(e *protocol.Evaluator) { *e = valid[0] },
+		func(e *protocol.Evaluator) { e.Depot, e.OperatorKey = valid[0].Depot, valid[0].OperatorKey },
+		func(e *protocol.Evaluator) { e.Depot = "unknown" },
+		func(e *protocol.Evaluator) { e.OperatorKey = valid[0].OperatorKey },
+		func(e *protocol.Evaluator) { e.Key = valid[0].Key },
+		func(e *protocol.Evaluator) { e.Key = protocol.PublicKey{} },
+		func(e *protocol.Evaluator) { e.Key = protocol.PublicKey{1} },
 	} {
-		ledger.requireCode(ledger.SignEvaluators(append(slices.Clone(valid[:5]), last)), protocol.CodeInvalidValue)
+		for _, index := range []int{0, 5} {
+			evaluators, invalid := slices.Clone(valid[:5]), valid[5]
+			modify(&invalid)
+			ledger.requireCode(ledger.SignEvaluators(slices.Insert(evaluators, index, invalid)), protocol.CodeInvalidValue)
+		}
 	}
 	ledger.requireCode(ledger.SignEvaluators(valid[:4]), protocol.CodeInvalidValue)
 	config := *ledger.GetView().Config

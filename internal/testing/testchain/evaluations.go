@@ -11,7 +11,7 @@ func DeriveEvaluatorKey(depotIndex int) *protocol.PrivateKey {
 func (l *Ledger) ListEvaluators(count int) (evaluators []protocol.Evaluator) {
 	for depotIndex, depot := range l.Chain.GetSnapshot().Roster[:count] {
 		key := DeriveEvaluatorKey(depotIndex).GetPublicKey()
-		evaluators = append(evaluators, protocol.Evaluator{Depot: depot.Name, Key: key})
+		evaluators = append(evaluators, protocol.Evaluator{Depot: depot.Name, OperatorKey: depot.OperatorKey, Key: key})
 	}
 	return evaluators
 }
