@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -45,6 +46,29 @@ func TestStatusNamesVerdictsAndMissingEvaluators(t *testing.T) {
 		network.ReplaceDepot(t, 4, "successor", true)
 		finishRounds(1)
 		requireOutput(t, exitSuccess, "warning: fewer than 5 depots have an evaluator", "status")
+	})
+}
+
+func TestProposalsBindEvaluatorsToTheirDepots(t *testing.T) {
+	runWithBuiltInModel(t, func(t *testing.T, network *mockstore.Network) {
+		var evaluators evaluatorsValue
+		network.Modify(func(ledger *testchain.Ledger) { evaluators = ledger.ListEvaluators(6) })
+		testutil.RequireNoError(t, os.WriteFile("model.safetensors", crowding.NewInitialModel(2).Encode(), 0o600))
+		for index, action := range []string{"parameters", "replace-model model.safetensors --l2-bound 0.04"} {
+			requireOutput(t, exitSuccess, evaluators.String(),
+				fmt.Sprintf("proposal create %s --evaluators %s --output %d.json", action, &evaluators, index))
+		}
+		requireOutput(t, exitFailure, "number of evaluators is 4, expected 5 to 7",
+			fmt.Sprintf("proposal create parameters --evaluators %s --output few.json", new(evaluators[:4])))
+		network.Modify(func(ledger *testchain.Ledger) {
+			parameters := ledger.GetView().Config.Parameters
+			parameters.Evaluators, parameters.SampleSize = evaluators, 4
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+		})
+		network.ReplaceDepot(t, 5, "successor", true)
+		network.FinishRounds(1)
+		requireOutput(t, exitSuccess, new(evaluators[:5]).String()+"\n",
+			"proposal create add-task derived --from-task default --sample-size 2 --output task.json")
 	})
 }
 

@@ -178,6 +178,7 @@ func newParametersActionCommand() *cobra.Command {
 	command := newActionCommand("parameters", "Change the given parameters and keep the others", 0,
 		func(_ *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
 			parameters, err := flags.overrideParameters(ledger.state.Next.Config.Parameters)
+			bindEvaluators(&parameters, ledger.state.Next.Roster)
 			if err == nil && protocol.HashValue(&parameters) == protocol.HashValue(&ledger.state.Next.Config.Parameters) {
 				err = newUsageError("the proposal changes no parameter")
 			}
@@ -215,6 +216,7 @@ func newModelActionCommand() *cobra.Command {
 			if err != nil {
 				return protocol.Action{}, err
 			}
+			bindEvaluators(&config.Parameters, next.Roster)
 			return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}}, nil
 		})
 	flags.register(command.Flags())
