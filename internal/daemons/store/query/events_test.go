@@ -71,6 +71,30 @@ func TestEventsNameSignersAndDiscardedRounds(t *testing.T) {
 	testutil.RequireEqual(t, "events indexed block by block", incremental.current.events, ledger.histories.GetValue(protocol.DefaultTask).current.events)
 }
 
+func TestEventsAndMetricsNameAnUnapprovedCandidate(t *testing.T) {
+	source := newOpenRound()
+	source.AppendNext(source.SignEvaluators(source.ListEvaluators(5)))
+	for round := 1; round <= 12; round++ {
+		if round == 10 {
+			source.AppendNext(append(source.SignEvaluations(true, 0, 1), source.SignEvaluations(false, 4)...)...)
+		}
+		source.AppendScoredRound(protocol.NewScore(0.9, 1))
+	}
+	ledger := openLedger(t, source)
+	event := testutil.RequireValue(ledger.ListEvents(newestPosition, "releases")).Items[0]
+	testutil.RequireEqual(t, "event", []string{event.Description, event.Evaluators}, []string{
+		"keep the model of round 0 at the stops, because too few evaluators approved the candidate",
+		"approved by depot-0, depot-1; rejected by depot-4; no verdict from depot-2, depot-3",
+	})
+	metrics := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { ledger.collectReleaseMetrics(gaugeSink{metrics: output}) })
+	registry, actual := prometheus.NewRegistry(), map[string]float64{}
+	registry.MustRegister(metrics)
+	for _, family := range testutil.RequireValue(registry.Gather()) {
+		actual[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+	}
+	testutil.RequireEqual(t, "metrics", []float64{actual["fedledger_release_missing_evaluators"], actual["fedledger_release_unapproved"]}, []float64{2, 1})
+}
+
 func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := openLedger(t, buildGovernedLedger())
@@ -96,6 +120,7 @@ func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 			"network_health too_few_stores stalled": 1, "network_validators": 0, "network_stores": 0,
 			"task_overdue_rounds": 0, "round_sampled_units": 30, "round_saved_updates": 30, "round_participation_ratio": 1, "round_median_loss": 1,
 			"release_verdict no_worse": 0, "release_verdict clearly_better": 0, "release_verdict ungated": 0, "release_verdict not_better": 0, "release_verdict too_few_scores": 0,
+			"release_missing_evaluators": 0, "release_unapproved": 0,
 			"release_round": 8, "release_verdict clearly_worse": 1, "release_scores": 60, "release_held_out_loss_ratio": math.Exp(1),
 			"release_event_timestamp_seconds release": 1_800_000_120.001, "release_event_timestamp_seconds return": 1_800_000_200.001,
 			"release_event_timestamp_seconds rollback": 1_800_000_210.002,
