@@ -95,7 +95,7 @@ func recordRunUntil(ctx context.Context, t *testing.T, ledger *testhistory.Histo
 	for height := uint64(1); height < uint64(len(ledger.Blocks)); height++ {
 		recordClients(recorder, ledger, height)
 	}
-	url, stores := ledger.StartServer(t, filter), make([]Store, depotCount)
+	url, stores := ledger.StartServer(t, filter), make([]Store, max(depotCount, ledger.Chain.GetSnapshot().GetCommittee().Len()))
 	for index := range stores {
 		stores[index] = Store{Depot: index, Name: "store", URL: url}
 	}

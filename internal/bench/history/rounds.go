@@ -434,7 +434,11 @@ func (c *checker) checkContinuity(previous, next *roundHistory, returned *modelH
 	if previous.actions[actionReplaceModel] {
 		return
 	}
-	isChanged := next.configHash != previous.configHash &&
+	expectedConfig := *previous.config
+	if c.getMembers(next.OpenHeight) != c.getMembers(previous.OpenHeight) { // checkCommittee checks the value.
+		expectedConfig.Parameters.WriteQuorum = next.config.Parameters.WriteQuorum
+	}
+	isChanged := next.configHash != hashValue(expectedConfig) &&
 		(next.task.index == 0 || hashOwnConfig(*next.config) != hashOwnConfig(*previous.config))
 	if isChanged && !previous.actions[actionChangeParameters] && !previous.actions[actionSetEncoding] &&
 		next.version == previous.version {

@@ -188,7 +188,8 @@ func (t *timeline) checkStoppedPairs(ctx context.Context) error {
 // readAllBlobs reads and verifies the blobs of manifests with a new client, without retries
 // beyond those of the client.
 func (t *timeline) readAllBlobs(ctx context.Context, manifests []*protocol.Manifest) (blobCount int, _ error) {
-	reader, err := t.openClient(t.network, client.Options{})
+	// The stopped depots may be the last ones of the genesis.
+	reader, err := t.openClient(t.network, client.Options{InitialRoster: &t.reader.GetView().Roster})
 	if err != nil {
 		return 0, err
 	}

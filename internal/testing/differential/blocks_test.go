@@ -65,6 +65,8 @@ type blockMutator struct {
 	random *rand.Rand
 	// hasTasks makes most entries those of a random task.
 	hasTasks bool
+	// hasDepotChanges makes most entries concern the members.
+	hasDepotChanges bool
 	// script has the blocks up to scriptHeight, and the trials between them.
 	script       bytes.Buffer
 	scriptHeight uint64
@@ -121,6 +123,8 @@ func (m *blockMutator) drawEntry(time protocol.Timestamp) (entry protocol.Entry)
 	}
 	snapshot := task.GetView()
 	switch kind := m.random.IntN(12); {
+	case m.hasDepotChanges && kind > 3:
+		entry = m.DrawDepotProposal(m.random)
 	case kind < 3 && len(snapshot.Sample) > 0:
 		entry = drawElement(m.random, task.CertifyUpdates(len(snapshot.Sample)))
 	case kind == 3:
@@ -190,10 +194,11 @@ func nonNil[T any](pointer *T) any {
 	return pointer
 }
 
-// Most histories reach version 5. Each one runs a second time with tasks. The last ones have other depot counts.
+// Most histories reach version 5. Each one runs a second time with tasks. The last ones have other depot counts, and
+// the last two of those change them.
 func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 	const stepCount, trialsPerStep = 100, 12
-	depotCounts := append(slices.Repeat([]int{protocol.DefaultDepotCount}, 2*int(*mutationSeedCount)), 5, 4, 16, 9)
+	depotCounts := append(slices.Repeat([]int{protocol.DefaultDepotCount}, 2*int(*mutationSeedCount)), 5, 4, 16, 9, 4, 6)
 	for index, depotCount := range depotCounts {
 		seed, hasTasks := uint64(index/2), index%2 == 1
 		t.Run(fmt.Sprint(seed, hasTasks, depotCount), func(t *testing.T) {
@@ -209,7 +214,7 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 				options.Version, options.DepotCount = protocol.Version5, depotCount
 			}
 			m := &blockMutator{History: testhistory.New(options), hasTasks: hasTasks,
-				random: rand.New(rand.NewPCG(seed, 1))}
+				hasDepotChanges: index >= len(depotCounts)-2, random: rand.New(rand.NewPCG(seed, 1))}
 			m.AddKeys(delegateKey)
 			m.AppendRound(testhistory.Round{
 				IsEmpty: true, Proposals: []protocol.Action{{SetDelegate: &protocol.SetDelegate{Key: delegateKey.GetPublicKey(), SwapsPerDay: 2}}},
@@ -236,6 +241,9 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 				}
 			}
 			testutil.RequireEqual(t, "number of distinct verdicts", len(counts), 3)
+			if m.hasDepotChanges && m.Chain.GetSnapshot().Governance.DepotChangeRound == 0 {
+				t.Error("no change of depots took effect")
+			}
 			t.Logf("final version %d, tasks %v, verdicts %v", m.Chain.GetSnapshot().State.Version,
 				m.Chain.GetSnapshot().ListTaskNames(), counts)
 		})

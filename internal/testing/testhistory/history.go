@@ -183,7 +183,7 @@ func (h *History) appendUpdates(task *testchain.Ledger, round *Round) {
 		path := httpapi.FormatBlobPath(roundNumber, key.GetPublicKey())
 		h.content[path], h.blobTasks[path] = blob, task.Task
 		entries[position] = task.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms,
-			protocol.DepotSet(1<<(2*h.GetMaxFaultyCount()+1)-1)<<(position%(h.GetMaxFaultyCount()+1)))
+			selectHolders(snapshot.GetCommittee(), position))
 		if count := len(snapshot.Config.Parameters.Metrics); count > 0 { // They are those of testchain.NewMetricSpecs.
 			random := rand.New(rand.NewPCG(roundNumber, uint64(position)))
 			entries[position] = h.AddMetrics(entries[position], testchain.DrawMetricValues(random, count))

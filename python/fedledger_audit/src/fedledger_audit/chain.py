@@ -52,6 +52,7 @@ from fedledger_audit.signatures import (
     count_tolerated_faults,
     verify_multi_signature,
 )
+from fedledger_audit.slots import list_members
 from fedledger_audit.task_records import (
     TASK_FIELDS,
     TaskDirectory,
@@ -105,7 +106,7 @@ class Chain:
 
     @property
     def depot_count(self) -> int:
-        return len(self.governor.roster)
+        return self.governor.depot_count
 
     def apply_block(self, block: Block) -> list[RoundResult]:
         """Applies a block that Log.verify_block accepts, and returns the finished rounds."""
@@ -113,7 +114,8 @@ class Chain:
         require_equal(header.height, self.header.height + 1, "header.height")
         require_equal(header.parent, hash_header(self.header), "header.parent")
         check_range(header.time_ms, self.header.time_ms + 1, MAX_TIME_MS, "header.time_ms")
-        check_range(header.proposer, 0, self.depot_count - 1, "header.proposer")
+        is_member = header.proposer in list_members(self.governor.roster)
+        require(is_member, f"header.proposer is {header.proposer}, which is no depot")
         old = self.state.round
         effects = BlockEffects(old.phase == "open" and header.time_ms >= old.deadline_ms)
         for entry in entries:
@@ -155,16 +157,15 @@ class Chain:
         return hash_bytes(vrf.verify_proof(vrf_key, alpha, header.seed_proof))
 
     def _list_seed_order(self) -> list[int]:
-        demoted = [
-            index for index in range(self.depot_count) if self.state.demoted_depots >> index & 1
-        ]
+        members = list_members(self.governor.roster)
+        demoted = [index for index in members if self.state.demoted_depots >> index & 1]
         check_range(
             len(demoted),
             0,
             count_tolerated_faults(self.depot_count),
             "the number of demoted depots",
         )
-        others = [index for index in range(self.depot_count) if index not in demoted]
+        others = [index for index in members if index not in demoted]
         first = self.state.round.number % len(others)
         return others[first:] + others[:first] + demoted
 
@@ -270,9 +271,8 @@ class Chain:
         if signed.attestations is not None:
             keys = self._list_store_keys()
             message = build_message("staging", self.network_id, hash_value(signed.proposal))
-            verify_multi_signature(
-                keys, message, signed.attestations, compute_quorum(len(keys)), "the staged model"
-            )
+            quorum = compute_quorum(self.depot_count)
+            verify_multi_signature(keys, message, signed.attestations, quorum, "the staged model")
 
     def _certify_model(self, task: Task, certificate: ModelCertificate) -> None:
         statement, current = certificate.statement, task.state.round
@@ -286,7 +286,7 @@ class Chain:
             keys,
             message,
             certificate.attestations,
-            count_tolerated_faults(len(keys)) + 1,
+            count_tolerated_faults(self.depot_count) + 1,
             "the model certificate",
         )
         task.certified_model = statement.model
@@ -347,6 +347,12 @@ class Chain:
             self._verify_seed_proof(header) if self.state.version == 1 else self.state.revealed_seed
         )
         self._demote_silent_depot()
+        has_overdue_task = any(task.state.round.phase == "aggregating" for task in tasks)
+        if previous.advance_depot_change(old.number, has_overdue_task):
+            write_quorum = 2 * count_tolerated_faults(len(list_members(previous.next_roster))) + 1
+            parameters = replace(tasks[0].next_config.parameters, write_quorum=write_quorum)
+            tasks[0].next_config = replace(tasks[0].next_config, parameters=parameters)
+            self.state = replace(self.state, demoted_depots=0)
         self.governor = previous.build_successor()
         version = self.governor.activate_upgrade(previous.roster) or self.state.version
         if (self.state.version, version) == (1, 2):

@@ -18,15 +18,18 @@ from fedledger_audit.merkle import hash_value
 from fedledger_audit.proposal_records import (
     Action,
     Delegate,
+    DepotChange,
     EnrollUnits,
     Governance,
     PendingUpgrade,
     Proposal,
+    RemoveDepot,
     ReplaceDepot,
     RevokeUnits,
     SetDelegate,
     SetEndpoints,
     SignedProposal,
+    SupportDepotChange,
     SupportUpgrade,
     SwapUnit,
     Upgrade,
@@ -38,6 +41,7 @@ from fedledger_audit.signatures import (
     count_tolerated_faults,
     verify_signature,
 )
+from fedledger_audit.slots import VACANT, get_slot, list_members, replace_slot
 from fedledger_audit.validation import (
     MAX_UNIT_COUNT,
     check_ascending,
@@ -77,15 +81,23 @@ class Governor:
         self.depot_sequences = [*governance.depot_sequences, *[0] * MAX_DEPOT_COUNT]
         self.delegates = {delegate.key: delegate for delegate in governance.delegates}
         self.upgrade = governance.upgrade
+        self.change, self.change_round = governance.depot_change, governance.depot_change_round
         self.replaced_depots: set[int] = set()
         self.endpoint_changes: Counter[int] = Counter()
+
+    @property
+    def depot_count(self) -> int:
+        return len(list_members(self.roster))
+
+    def _get_member(self, index: int) -> Depot:
+        require(index in list_members(self.roster), f"depot_index is {index}, which is no depot")
+        return self.roster[index]
 
     def build_governance(self, next_config: bytes = ZERO, next_tasks: bytes = ZERO) -> Governance:
         sequences, delegates = trim_sequences(self.depot_sequences), tuple(self.delegates.values())
         waiting = tuple(self.waiting.values())
-        return Governance(
-            self.sequence, sequences, delegates, next_config, self.upgrade, waiting, next_tasks
-        )
+        extension = self.upgrade, waiting, next_tasks, self.change, self.change_round
+        return Governance(self.sequence, sequences, delegates, next_config, *extension)
 
     def has_unit(self, key: bytes) -> bool:
         return key in self.next_active or key in self.next_revoked or key in self.waiting
@@ -110,15 +122,36 @@ class Governor:
         units = UnitRegistry(active, revoked)
         return Governor(tuple(self.next_roster), units, governance)
 
+    def _drop_changed_validators(self, supporters: int, other: list[Depot]) -> int:
+        """Returns supporters without the slots whose validator key is another one in other."""
+        return sum(
+            supporters & 1 << index
+            for index in range(MAX_DEPOT_COUNT)
+            if get_slot(self.roster, index).validator_key == get_slot(other, index).validator_key
+        )
+
+    def advance_depot_change(self, round_number: int, has_overdue_task: bool) -> bool:
+        """Reports whether next_roster gets the pending change as round_number ends."""
+        if self.change is None:
+            return False
+        index, joining = self.change.depot_index, self.change.joining_depot
+        supporters = self._drop_changed_validators(self.change.supporters, self.next_roster)
+        self.change = replace(self.change, supporters=supporters)
+        roster = replace_slot(self.next_roster, index, joining or VACANT)
+        ready = [member for member in list_members(roster) if supporters >> member & 1]
+        has_quorum = len(ready) >= compute_quorum(len(list_members(roster)))
+        if has_overdue_task or not has_quorum or (joining and index not in ready):
+            return False
+        self.next_roster, self.change, self.change_round = roster, None, round_number
+        return True
+
     def activate_upgrade(self, previous_roster: list[Depot]) -> int | None:
         """Returns the version that takes effect with the round of this governor, if any."""
         if self.upgrade is None:
             return None
-        supporters, version = self.upgrade.supporters, self.upgrade.new_version
-        for index, depot in enumerate(self.roster):
-            if depot.validator_key != previous_roster[index].validator_key:
-                supporters &= ~(1 << index)
-        if supporters.bit_count() < compute_quorum(len(self.roster)):
+        supporters = self._drop_changed_validators(self.upgrade.supporters, previous_roster)
+        version = self.upgrade.new_version
+        if supporters.bit_count() < compute_quorum(self.depot_count):
             self.upgrade = replace(self.upgrade, supporters=supporters)
             return None
         self.upgrade = None
@@ -131,8 +164,7 @@ class Governor:
         proposal = signed.proposal
         match proposal.action:
             case SetEndpoints(depot_index=index):
-                check_range(index, 0, len(self.roster) - 1, "depot_index")
-                keys, threshold = {self.roster[index].operator_key}, 1
+                keys, threshold = {self._get_member(index).operator_key}, 1
                 last_sequence = self.depot_sequences[index]
                 self.depot_sequences[index] = proposal.sequence
             case SwapUnit(delegate=key):
@@ -141,18 +173,22 @@ class Governor:
                 last_sequence = self.delegates[key].sequence
                 self.delegates[key] = replace(self.delegates[key], sequence=proposal.sequence)
             case SupportUpgrade(index):
-                check_range(index, 0, len(self.roster) - 1, "depot_index")
                 if self.upgrade is None or self.upgrade.supporters >> index & 1:
                     raise VerificationError(f"no upgrade awaits the support of depot {index}")
-                keys, threshold = {self.roster[index].validator_key}, 1
+                keys, threshold = {self._get_member(index).validator_key}, 1
                 last_sequence = self.upgrade.sequence - 1
                 supporters = self.upgrade.supporters | 1 << index
                 self.upgrade = replace(self.upgrade, supporters=supporters)
+            case SupportDepotChange(index):
+                if self.change is None or self.change.supporters >> index & 1:
+                    raise VerificationError(f"no depot change awaits the support of depot {index}")
+                joining = self.change.joining_depot if index == self.change.depot_index else None
+                keys, threshold = {(joining or self._get_member(index)).validator_key}, 1
+                last_sequence = self.change.sequence - 1
+                self.change = replace(self.change, supporters=self.change.supporters | 1 << index)
             case _:
-                keys, threshold = (
-                    {depot.operator_key for depot in self.roster},
-                    compute_quorum(len(self.roster)),
-                )
+                keys = {depot.operator_key for depot in self.roster} - {ZERO}
+                threshold = compute_quorum(self.depot_count)
                 last_sequence, self.sequence = self.sequence, proposal.sequence
         require_equal(proposal.sequence, last_sequence + 1, "the proposal's sequence number")
         check_encoding_version(proposal.action, proposal.version)
@@ -179,7 +215,7 @@ class Governor:
                 )
                 overwritten = self.roster[index].endpoints
             case ReplaceDepot(index, depot):
-                check_range(index, 0, len(self.roster) - 1, "depot_index")
+                self._get_member(index)
                 overwritten = self.next_roster[index].endpoints
                 if overwritten == depot.endpoints:
                     return
@@ -197,6 +233,10 @@ class Governor:
                 self._revoke_units(keys, state.version > 1)
             case ReplaceDepot(index, depot):
                 self._replace_depot(index, depot)
+            case Depot():
+                self._add_depot(action)
+            case RemoveDepot():
+                self._remove_depot(action)
             case SetDelegate(key, swaps_per_day):
                 self._set_delegate(key, swaps_per_day)
             case SwapUnit():
@@ -243,16 +283,50 @@ class Governor:
             self.next_revoked[key] = self.next_active.pop(key)
 
     def _replace_depot(self, index: int, depot: Depot) -> None:
-        check_range(index, 0, len(self.roster) - 1, "depot_index")
+        self._get_member(index)
+        require(depot != VACANT, "the replacement is no depot")
         self.replaced_depots.add(index)
         check_range(
             len(self.replaced_depots),
             1,
-            count_tolerated_faults(len(self.roster)),
+            count_tolerated_faults(self.depot_count),
             "the replaced depot count",
         )
         self.next_roster[index] = depot
-        check_roster(tuple(self.next_roster))
+        if self.change and self.change.joining_depot:
+            self._check_slot(self.next_roster, self.change.depot_index, self.change.joining_depot)
+        else:
+            check_roster(tuple(self.next_roster))
+
+    @staticmethod
+    def _check_slot(roster: list[Depot], index: int, depot: Depot) -> None:
+        check_roster(tuple(replace_slot(roster, index, depot)))
+
+    def _add_depot(self, depot: Depot) -> None:
+        if self.change:
+            leaving = get_slot(self.next_roster, self.change.depot_index)
+            is_inverse = replace(leaving, endpoints=depot.endpoints) == depot
+            require(not self.change.joining_depot and is_inverse, "a depot change is pending")
+            self.change = None
+            return
+        require(depot != VACANT, "the added depot is invalid")
+        index = [*self.roster, VACANT].index(VACANT)
+        self._check_slot(self.roster, index, depot)
+        self._check_slot(self.next_roster, index, depot)
+        self.change = DepotChange(index, depot, self.sequence, 0)
+
+    def _remove_depot(self, action: RemoveDepot) -> None:
+        if self.change:
+            joining = self.change.joining_depot
+            require(joining and joining.name == action.name, "a depot change is pending")
+            self.change = None
+            return
+        indexes = {self.next_roster[index].name: index for index in list_members(self.next_roster)}
+        require(action.name in indexes, f"no depot has the name {action.name!r}")
+        self._check_slot(self.next_roster, indexes[action.name], VACANT)
+        fault_counts = {count_tolerated_faults(self.depot_count - step) for step in (0, 1)}
+        require(len(fault_counts) == 1 or action.lower_fault_tolerance, "the removal lowers f")
+        self.change = DepotChange(indexes[action.name], None, self.sequence, 0)
 
     def _set_delegate(self, key: bytes, swaps_per_day: int) -> None:
         check_range(swaps_per_day, 0, MAX_UNITS_PER_PROPOSAL, "swaps_per_day")
@@ -273,7 +347,7 @@ class Governor:
         self._enroll_units((Unit(swap.new_key, self.next_revoked[swap.old_key].name),))
         if version > 2:
             unit = self.next_active.pop(swap.new_key)
-            self.waiting[unit.key] = WaitingUnit(unit, count_tolerated_faults(len(self.roster)) + 1)
+            self.waiting[unit.key] = WaitingUnit(unit, count_tolerated_faults(self.depot_count) + 1)
             check_range(len(self.waiting), 1, MAX_UNITS_PER_PROPOSAL, "the waiting unit count")
 
     def _set_endpoints(self, index: int, endpoints: Endpoints) -> None:

@@ -24,6 +24,7 @@ from fedledger_audit.merkle import (
     hash_value,
 )
 from fedledger_audit.signatures import build_message, compute_quorum, verify_multi_signature
+from fedledger_audit.slots import count_keys
 from fedledger_audit.validation import check_range
 
 COMMIT_VOTE = 3
@@ -77,9 +78,8 @@ class Log:
         root = base64.b64encode(checkpoint.root).decode()
         body = f"fedledger/log/{self.network_id.hex()}\n{checkpoint.size}\n{root}\n".encode()
         keys = self.get_validators(checkpoint.size - 1).keys
-        verify_multi_signature(
-            keys, body, head.checkpoint.signatures, compute_quorum(len(keys)), "the checkpoint"
-        )
+        quorum = compute_quorum(count_keys(keys))
+        verify_multi_signature(keys, body, head.checkpoint.signatures, quorum, "the checkpoint")
         verify_header_proof(head.last, checkpoint, checkpoint.size - 1)
         self._check_validators(head.last.header)
 
@@ -89,7 +89,7 @@ class Log:
         message = build_message("vote", self.network_id, vote)
         keys = self.get_validators(header.height).keys
         verify_multi_signature(
-            keys, message, certificate.signatures, compute_quorum(len(keys)), subject
+            keys, message, certificate.signatures, compute_quorum(count_keys(keys)), subject
         )
         require_equal(vote.type, COMMIT_VOTE, f"the vote type of {subject}")
         require_equal(vote.height, header.height, f"the height of {subject}")

@@ -177,6 +177,17 @@ class SetTaskStatus:
     status: str
 
 
+@dataclass(frozen=True)
+class RemoveDepot:
+    name: str
+    lower_fault_tolerance: bool
+
+
+@dataclass(frozen=True)
+class SupportDepotChange:
+    depot_index: U8
+
+
 Action = Annotated[
     EnrollUnits
     | RevokeUnits
@@ -196,7 +207,10 @@ Action = Annotated[
     | RoundModel
     | SetEncoding
     | AddTask
-    | SetTaskStatus,
+    | SetTaskStatus
+    | Depot
+    | RemoveDepot
+    | SupportDepotChange,
     Kind.UNION,
 ]
 
@@ -250,6 +264,14 @@ class PendingUpgrade:
 
 
 @dataclass(frozen=True)
+class DepotChange:
+    depot_index: U8
+    joining_depot: Annotated[Depot | None, Kind.NULLABLE]
+    sequence: U64
+    supporters: DepotSet
+
+
+@dataclass(frozen=True)
 class WaitingUnit:
     unit: Unit
     remaining_rounds: U8
@@ -264,3 +286,5 @@ class Governance:
     upgrade: Annotated[PendingUpgrade | None, Extension(1)] = None
     waiting_units: Annotated[tuple[WaitingUnit, ...], Extension(2)] = ()
     next_tasks: Annotated[Hash, Extension(3)] = ZERO
+    depot_change: Annotated[DepotChange | None, Extension(4)] = None
+    depot_change_round: Annotated[U64, Extension(5)] = 0

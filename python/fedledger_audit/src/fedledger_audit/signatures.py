@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from fedledger_audit.codec import encode
 from fedledger_audit.errors import VerificationError, require, require_equal
-from fedledger_audit.genesis_records import MultiSignature
+from fedledger_audit.genesis_records import ZERO, MultiSignature
 
 
 def count_tolerated_faults(depot_count: int) -> int:
@@ -32,8 +32,9 @@ def verify_signature(key: bytes, message: bytes, signature: bytes, subject: str)
 def verify_multi_signature(
     keys: Sequence[bytes], message: bytes, multi: MultiSignature, threshold: int, subject: str
 ) -> None:
-    require(multi.signers >> len(keys) == 0, f"{subject} has a signer that is no depot")
     signer_keys = [key for index, key in enumerate(keys) if multi.signers >> index & 1]
+    is_valid = multi.signers >> len(keys) == 0 and ZERO not in signer_keys
+    require(is_valid, f"{subject} has a signer that is no depot")
     require_equal(len(multi.signatures), len(signer_keys), f"the signature count of {subject}")
     require(len(signer_keys) >= threshold, f"{subject} has fewer than {threshold} signers")
     for key, signature in zip(signer_keys, multi.signatures, strict=True):

@@ -74,7 +74,7 @@ class Sources:
     @classmethod
     def from_roster(cls, roster: Roster) -> "Sources":
         groups = [[f"https://{s.address}" for s in depot.endpoints.stores] for depot in roster]
-        return cls(groups, follows_redirects=False)
+        return cls([group for group in groups if group], follows_redirects=False)
 
     @classmethod
     def from_mirrors(cls, locations: Sequence[str], network_id: bytes = b"") -> "Sources":

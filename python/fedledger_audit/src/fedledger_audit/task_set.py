@@ -95,7 +95,7 @@ class TaskSet:
         check_range(live_count + 1, 1, MAX_TASK_COUNT, "the task count")
         check_range(len(names) + 1, 1, MAX_DIRECTORY_LENGTH, "the length of the task directory")
         config = copy_network_parameters(action.config, self.tasks[0].next_config)
-        check_config(config, len(governor.roster))
+        check_config(config, governor.depot_count)
         if action.source is not None:
             require(action.source in names, f"the network has no source task {action.source!r}")
             expected = hash_schema(self.tasks[names.index(action.source)].next_config.schema)

@@ -35,6 +35,7 @@ from fedledger_audit.merkle import hash_value
 from fedledger_audit.metrics import check_metric_specs
 from fedledger_audit.proposal_records import SetEncoding
 from fedledger_audit.signatures import build_message, count_tolerated_faults, verify_multi_signature
+from fedledger_audit.slots import VACANT
 from fedledger_audit.units import is_paged
 
 MAX_UNIT_COUNT = 1 << 20
@@ -78,14 +79,16 @@ def check_endpoints(endpoints: Endpoints) -> None:
 
 
 def check_roster(roster: Roster) -> None:
-    check_range(len(roster), MIN_DEPOT_COUNT, MAX_DEPOT_COUNT, "the depot count")
+    depots = [depot for depot in roster if depot != VACANT]
+    check_range(len(depots), MIN_DEPOT_COUNT, MAX_DEPOT_COUNT, "the depot count")
+    require(len(roster) <= MAX_DEPOT_COUNT and roster[-1] != VACANT, "the roster is too long")
     keys = [ZERO]
-    for depot in roster:
+    for depot in depots:
         check_name(depot.name)
         check_endpoints(depot.endpoints)
         keys += [depot.operator_key, depot.validator_key, depot.vrf_key, depot.store_key]
     check_distinct(keys, "the depot keys and the zero key")
-    check_distinct((depot.name for depot in roster), "the depot names")
+    check_distinct((depot.name for depot in depots), "the depot names")
 
 
 def check_unit(unit: Unit) -> None:
@@ -229,6 +232,7 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     check_encoding_version(genesis, genesis.version)
     check_name(genesis.name)
     check_roster(genesis.depots)
+    require(VACANT not in genesis.depots, "the genesis has a vacant slot")
     if genesis.version < 5:
         require_equal(len(genesis.depots), DEFAULT_DEPOT_COUNT, "the depot count before version 5")
     check_config(genesis.config, len(genesis.depots))

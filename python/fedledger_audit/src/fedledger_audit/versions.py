@@ -5,18 +5,20 @@ from typing import get_args
 
 from fedledger_audit.codec import has_extension
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.genesis_records import ZERO, Config, Parameters, Schema
+from fedledger_audit.genesis_records import ZERO, Config, Depot, Parameters, Schema
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.proposal_records import (
     Action,
     AddTask,
     EnrollUnits,
     Proposal,
+    RemoveDepot,
     ReplaceDepot,
     ReplaceModel,
     SetDelegate,
     SetEncoding,
     SetTaskStatus,
+    SupportDepotChange,
     SwapUnit,
 )
 from fedledger_audit.validation import check_encoding_version
@@ -53,6 +55,8 @@ def check_version_rules(proposal: Proposal, version: int) -> None:
     require(proposal.version > 3 or proposal.base_endpoints == ZERO, "the base needs version 4")
     has_task = proposal.task or isinstance(action, AddTask | SetTaskStatus)
     require(proposal.version > 4 or not has_task, "a task needs version 5")
+    changes_depots = isinstance(action, Depot | RemoveDepot | SupportDepotChange)
+    require(proposal.version > 4 or not changes_depots, "a change of depots needs version 5")
     if proposal.base:
         check_encoding_version(proposal.base.parameters, proposal.version)
     if proposal.version == 1:
@@ -71,7 +75,7 @@ def _list_authorized_keys(action: Action) -> list[bytes]:
             return [unit.key for unit in units]
         case SwapUnit(new_key=key):
             return [key]
-        case ReplaceDepot(depot=depot):
+        case ReplaceDepot(depot=depot) | (Depot() as depot):
             return [depot.operator_key, depot.validator_key, depot.vrf_key, depot.store_key]
         case SetDelegate(key, swaps_per_day) if swaps_per_day > 0:
             return [key]
