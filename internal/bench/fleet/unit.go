@@ -294,7 +294,12 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if notify.WaitForDuration(ctx, plan.trainingDuration) != nil {
 		return nil, ctx.Err()
 	}
-	blob, loss, err := u.produceBlob(ctx, view, newRandom("blob", config.Seed, u.index, event.Round))
+	taskConfig, err := u.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return nil, err
+	}
+	random := newRandom("blob", config.Seed, u.index, event.Round)
+	blob, loss, err := u.produceBlob(ctx, view, taskConfig, random)
 	if err != nil {
 		return nil, err
 	}
@@ -302,6 +307,7 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 		blob.exceedBound()
 	}
 	envelope := view.NewEnvelope(event.Unit, loss)
+	envelope.ExampleCount = random.Uint32N(2*taskConfig.Parameters.MaxExampleCount + 1)
 	if view.GetState().Release.IsScoring() {
 		// A unit that skips check-ins may have missed the download phase, and scores the simulator's copy.
 		// It always does so for the other tasks.

@@ -57,12 +57,9 @@ func (s *simulator) getModelCopy(ctx context.Context, file client.ModelFile, sch
 }
 
 // produceBlob returns the update of the unit for the round of view, and its loss.
-func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, random *rand.Rand) (*splitBlob, float32, error) {
+func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, config *protocol.Config, random *rand.Rand,
+) (*splitBlob, float32, error) {
 	s, round := u.simulator, view.GetRound().Number
-	config, err := u.client.GetConfig(ctx, view.GetState().Config)
-	if err != nil {
-		return nil, 0, err
-	}
 	if s.config.Workload == WorkloadRandom {
 		return s.getBlobPool(view.GetState().Config, &config.Schema).drawBlob(random), random.Float32(), nil
 	}

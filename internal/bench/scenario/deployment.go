@@ -85,6 +85,7 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 	parameters := devnet.NewShortRoundParameters(period.ToDuration(), bounds)
 	parameters.SampleSize, parameters.MinUpdates = s.Rounds.SampleSize, s.Rounds.MinUpdates
 	parameters.HasDitheredCopies = s.hasDitheredCopies()
+	parameters.ServerOptimizer.Name, parameters.MaxExampleCount = s.Model.ServerOptimizer, s.Model.MaxExampleCount
 	parameters.WriteQuorum, parameters.ReleaseInterval = s.getWriteQuorum(), s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
 	if interval := s.Rounds.MinBlockInterval; interval != nil {

@@ -105,6 +105,10 @@ type ModelSettings struct {
 	StatisticCount uint32 `toml:"statistics"`
 	// EncodingName is the encoding of the updates: one of protocol.EncodingNames.
 	EncodingName string `toml:"encoding"`
+	// ServerOptimizer is adam, yogi, or absent for sgd.
+	ServerOptimizer protocol.OptimizerName `toml:"server_optimizer"`
+	// MaxExampleCount weights the updates. The units report counts from 0 to twice that.
+	MaxExampleCount uint32 `toml:"max_example_count"`
 }
 
 // DepotSettings describes the depots.

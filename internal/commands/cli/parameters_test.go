@@ -22,3 +22,22 @@ func TestLargeSampleShortensTheDefaultReplayWindow(t *testing.T) {
 		testutil.RequireEqual(t, "replay_window after "+arguments, parameters.ReplayWindow, expected)
 	}
 }
+
+func TestAnotherOptimizerDoesNotInheritTheRates(t *testing.T) {
+	half, quarter := protocol.NewFloat32(0.5), protocol.NewFloat32(0.25)
+	for arguments, expected := range map[string]protocol.ServerOptimizer{
+		"--server-optimizer sgd":                              {},
+		"--server-optimizer adam":                             {Name: "adam", LearningRate: half, Epsilon: half},
+		"--server-learning-rate 0":                            {Name: "adam", Epsilon: half},
+		"--server-learning-rate 0.25 --server-optimizer yogi": {Name: "yogi", LearningRate: quarter},
+	} {
+		var parameterFlags parameterFlags
+		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+		parameterFlags.register(flags)
+		testutil.RequireNoError(t, flags.Parse(strings.Fields(arguments)))
+		var base protocol.Parameters
+		base.ServerOptimizer = protocol.ServerOptimizer{Name: "adam", LearningRate: half, Epsilon: half}
+		parameters := testutil.RequireValue(parameterFlags.overrideParameters(base))
+		testutil.RequireEqual(t, "optimizer after "+arguments, parameters.ServerOptimizer, expected)
+	}
+}

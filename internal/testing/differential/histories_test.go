@@ -53,6 +53,10 @@ func drawAction(history *testhistory.History, random *rand.Rand) protocol.Action
 			config.Parameters.ReleaseInterval = 1 + random.Uint32N(3)
 			config.Parameters.CoordinateLimit = protocol.NewFloat32([]float32{0, 0.5, 8192}[random.IntN(3)])
 		}
+		if height := snapshot.Header.Height; snapshot.State.Version >= protocol.Version5 {
+			config.Parameters.ServerOptimizer = testhistory.SelectOptimizer(height)
+			config.Parameters.MaxExampleCount = []uint32{0, 7, 480, math.MaxUint32, 100_000}[height%5]
+		}
 		return protocol.Action{ChangeParameters: &config.Parameters}
 	case 1:
 		schema := testutil.RequireValue(chain.LoadObject[protocol.Config](history.GetObject, target.Config)).Schema.HashWithoutEncodings()

@@ -6,6 +6,7 @@ package testhistory
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -187,6 +188,11 @@ func (h *History) appendUpdates(task *testchain.Ledger, round *Round) {
 		if count := len(snapshot.Config.Parameters.Metrics); count > 0 { // They are those of testchain.NewMetricSpecs.
 			random := rand.New(rand.NewPCG(roundNumber, uint64(position)))
 			entries[position] = h.AddMetrics(entries[position], testchain.DrawMetricValues(random, count))
+		}
+		if maxCount := snapshot.Config.Parameters.MaxExampleCount; maxCount > 0 {
+			counts := []uint32{maxCount / 3, 0, math.MaxUint32, 1, maxCount - 1}
+			entries[position].Update.Envelope.Envelope.ExampleCount = counts[(position+int(roundNumber))%len(counts)]
+			h.RenewSignatures(&entries[position])
 		}
 		if round.Score != protocol.ScoreAbsent {
 			entries[position] = h.AddScore(entries[position], round.Score)

@@ -64,6 +64,10 @@ func TestUnitDaemonsAndCompromisedUnitsFollowTasks(t *testing.T) {
 	}
 }
 
+func TestStoresAgreeOnWeightedAdamBesideFaults(t *testing.T) {
+	requireNoViolation(t, testutil.RequireValue(os.ReadFile("testdata/optimizers.toml")), hostileOptions)
+}
+
 func TestScenarioFile(t *testing.T) {
 	if *scenarioPath == "" {
 		t.Skip("-scenario is not set")
