@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
@@ -52,7 +53,7 @@ func (s *Store) announceSamples(ctx context.Context) error {
 			exchangeDelay := state.Round.GetDuration() / tokenDelayDivisor
 			// A snapshot of a later round announces another sample, and its head follows at once.
 			if snapshot := s.mirror.GetSnapshot(); snapshot.State.NextSeed == state.NextSeed {
-				s.notices.AnnounceSample(roundContext, state.NextSeed, listNextSample(snapshot), exchangeDelay)
+				s.notices.AnnounceSample(roundContext, state.NextSeed, s.listNextSample(snapshot), exchangeDelay)
 			}
 		})
 		s.mirror.WaitForRound(ctx, state.Round.Number)
@@ -63,9 +64,14 @@ func (s *Store) announceSamples(ctx context.Context) error {
 	return nil
 }
 
-func listNextSample(snapshot *chain.Snapshot) (sample []protocol.PublicKey) {
+// listNextSample returns the units of the next sample that ask this store first within its depot, or second after a
+// failure. Any other has no token here, and so holds a long poll.
+func (s *Store) listNextSample(snapshot *chain.Snapshot) (sample []protocol.PublicKey) {
+	depotIndex, isMember := snapshot.StoreKeys.FindDepot(s.config.Key.GetPublicKey())
+	isSelf := func(store protocol.Store) bool { return store.Name == s.config.Name }
 	for _, unit := range snapshot.Units.Active {
-		if _, isSampled := snapshot.FindNextSampledTask(unit.Key); isSampled {
+		if _, isSampled := snapshot.FindNextSampledTask(unit.Key); isSampled && (!isMember ||
+			slices.IndexFunc(snapshot.Roster.RankStores(depotIndex, snapshot.State.Round.Number+1, unit.Key), isSelf) <= 1) {
 			sample = append(sample, unit.Key)
 		}
 	}
