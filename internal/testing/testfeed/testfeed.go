@@ -196,9 +196,10 @@ func (n *Network) serveFeed(writer http.ResponseWriter, request *http.Request, d
 		if len(items) == 0 {
 			items = []httpapi.FeedItem{{}}
 		}
-		for _, item := range items {
+		for index, item := range items { // Every feed gets the latest checkpoint.
 			if item.Block != nil && item.Block.Block.Header.Height < fromHeight ||
-				item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size < fromHeight && !slices.Contains(transitionSizes, item.Checkpoint.Checkpoint.Size) {
+				index < len(items)-1 && item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size < fromHeight &&
+					!slices.Contains(transitionSizes, item.Checkpoint.Checkpoint.Size) {
 				continue
 			}
 			if filter != nil { // It may delay item, but not the earlier ones.

@@ -57,6 +57,7 @@ func TestExternalFaultScenarios(t *testing.T) {
 		"faults/deadline.toml", "faults/outages.toml", "faults/lost-disks.toml",
 		"faults/partition.toml", "faults/stopped-pairs.toml", "faults/power-loss.toml", "faults/clock-steps.toml",
 		"faults/stalls.toml", "faults/sliced.toml", "faults/tasks.toml", "faults/overdue-tasks.toml",
+		"faults/sibling-stores.toml",
 	} {
 		runInParallel(t, fileName, readScenario(fileName), wholesystem.Options{})
 	}

@@ -25,7 +25,7 @@ const maxFeedCount = (protocol.MaxDepotCount-1)/3 + 1
 
 var (
 	errNoCheckpoint = errors.New("feed delivered no current checkpoint within the checkpoint timeout")
-	errReassigned   = errors.New("a change of depots has assigned another validator to the feed")
+	errReassigned   = errors.New("feed is assigned to another validator or to standby")
 )
 
 // feedState is what other goroutines read about a feed.
@@ -107,8 +107,11 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 			}
 			continue
 		}
+		m.waitInStandby(ctx, client, feedIndex, target)
+		standbyTime := time.Now().Add(standbyDelay)
 		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target, func() bool {
-			return m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt).Key != target.Key
+			return m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt).Key != target.Key ||
+				time.Now().After(standbyTime) && m.canUseStandby(feedIndex)
 		})
 		wasConnected := m.feeds[feedIndex].isConnected.Swap(false)
 		if mismatch, isMismatch := errors.AsType[*transport.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !m.isCurrent() {
@@ -171,7 +174,7 @@ func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, state
 type feedConnection struct {
 	source *source
 	state  *feedState
-	// isReassigned reports whether the feed belongs to another validator by now.
+	// isReassigned reports whether the feed belongs to another validator or to standby by now.
 	isReassigned func() bool
 	// checkpointTimer ends the connection. Only a checkpoint that is new on the connection
 	// and not behind the head resets it. That takes real commits: a false one is rejected.
@@ -180,10 +183,14 @@ type feedConnection struct {
 	nextHeight      uint64
 }
 
+func newRedundancyLimiter() *rate.Limiter {
+	return rate.NewLimiter(maxRedundantBytesPerSecond, maxRedundantBytesPerSecond)
+}
+
 // readFeed limits the rate of the items that bring no progress, so that a hostile validator
 // cannot occupy the link or a core with them.
 func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body io.Reader) error {
-	limiter := rate.NewLimiter(maxRedundantBytesPerSecond, maxRedundantBytesPerSecond)
+	limiter := newRedundancyLimiter()
 	for !connection.isReassigned() {
 		item, size, err := httpapi.ReadValueFrame[httpapi.FeedItem](body, maxFeedItemSize)
 		if err != nil {

@@ -23,6 +23,11 @@ const (
 	// checkpointTimeout replaces a feed that delivers no current checkpoint. An idle
 	// network commits a block every 5 s.
 	checkpointTimeout = 8 * time.Second
+	// From minStandbyStoreCount stores in a depot, a feed returns to standby after standbyDelay. It leaves that when
+	// one of its checkpoints has been ahead of the mirror for maxStandbyLag.
+	minStandbyStoreCount = 3
+	standbyDelay         = 10 * time.Second
+	maxStandbyLag        = 250 * time.Millisecond
 	// reconnectDelay is the time between two connections of one feed.
 	reconnectDelay = 200 * time.Millisecond
 	// pollInterval is the time between two polls of other stores while the feeds fail.

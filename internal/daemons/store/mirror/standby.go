@@ -1,0 +1,58 @@
+package mirror
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// With f + 1 feeds for each of k stores, a validator would send every block (f + 1) × k times. The stores of a large
+// depot therefore take blocks only from their own validator while that keeps up. Their other feeds are in standby,
+// and carry only the checkpoints that show when it does not. See journal/scale-out.md.
+
+// canUseStandby requires a recent block, because isCurrent otherwise depends on the other feeds.
+func (m *Mirror) canUseStandby(feedIndex int) bool {
+	snapshot := m.GetSnapshot()
+	depotIndex, isMember := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
+	if feedIndex == ownFeedIndex || !isMember || len(snapshot.Roster[depotIndex].Endpoints.Stores) < minStandbyStoreCount {
+		return false
+	}
+	blockAge := computeClockError(snapshot, protocol.NewTimestamp(m.options.Now()))
+	return m.feeds[ownFeedIndex].isConnected.Load() && blockAge < min(checkpointTimeout, time.Since(m.startTime))
+}
+
+// waitInStandby returns when the blocks of target may be needed, or when its connection fails.
+func (m *Mirror) waitInStandby(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target) {
+	if !m.canUseStandby(feedIndex) {
+		return
+	}
+	// A validator sends no block before this height, but all checkpoints.
+	response, err := client.Send(ctx, target, transport.Request{Path: httpapi.FormatFeedPath(math.MaxInt64)})
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	for limiter := newRedundancyLimiter(); m.canUseStandby(feedIndex); {
+		item, size, err := httpapi.ReadValueFrame[httpapi.FeedItem](response.Body, maxRedundantBytesPerSecond)
+		if err != nil || limiter.WaitN(ctx, size) != nil ||
+			item.Checkpoint != nil && m.waitForHeadSize(ctx, item.Checkpoint.Checkpoint.Size) != nil {
+			return
+		}
+		m.feeds[feedIndex].isConnected.Store(true)
+	}
+}
+
+// waitForHeadSize fails after maxStandbyLag.
+func (m *Mirror) waitForHeadSize(ctx context.Context, size uint64) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxStandbyLag)
+	defer cancel()
+	for head := m.GetHead(); head.GetSize() < size && err == nil; head = m.GetHead() {
+		err = notify.WaitForChannel(ctx, head.replaced)
+	}
+	return err
+}
