@@ -36,7 +36,7 @@ func (p *Parameters) CheckEvaluators(previous []Evaluator, roster *Roster) error
 		if _, isFound := keys.FindDepot(evaluator.Key); !isFound || slices.ContainsFunc(p.Evaluators[:index], hasSameKey) {
 			return Errorf(CodeInvalidValue, "evaluator %.64q is no depot of the roster, or repeats a depot or key",
 				evaluator.Depot)
-		} else if err := evaluator.Key.CheckSignerStrength(); err != nil {
+		} else if err := evaluator.Key.CheckStrength(); err != nil {
 			return err
 		}
 	}

@@ -135,12 +135,12 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state, init
 		}
 		old.ReplacedRound, old.OverrideRound = history.Number, history.Number
 	}
-	expected, expectedDecision := old, decision{}
+	expected, expectedDecision, isForced := old, decision{}, false
 	if hold := decodeAction[[1]bool](history, actionHoldRelease); hold != nil {
 		expected.IsHeld = hold[0]
 	}
 	if history.hasModelProposal() {
-		expected.applyProposals(history, after)
+		isForced = expected.applyProposals(history, after)
 	} else if history.Phase != phaseIdle && old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
 		expectedDecision = expected.applyScores(history, initialModel)
 	}
@@ -155,7 +155,7 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state, init
 		expected.advanceRecovery(history, expectedDecision.Effect == "returned")
 	}
 	expected.Age, expected.DownloadRounds, expected.Candidate.DownloadRounds = actual.Age, actual.DownloadRounds, actual.Candidate.DownloadRounds
-	if actual != expected {
+	if c.checkReviewRecords(history, finished, isForced, &old, &actual); actual != expected {
 		c.reportf(RuleRelease, "the release state after round %d is %+v, expected %+v", history.Number, actual, expected)
 	}
 	if recorded := getField[decision](finished.Extension, summaryDecisionKey); recorded != expectedDecision {
@@ -170,7 +170,7 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state, init
 	return nil
 }
 
-func (r *release) applyProposals(history *roundHistory, after *state) {
+func (r *release) applyProposals(history *roundHistory, after *state) (isForced bool) {
 	r.Candidate = releaseCandidate{}
 	rollBackConfig := after.Config
 	if after.Config != history.configHash { // The checker does not track the config between proposals.
@@ -183,13 +183,16 @@ func (r *release) applyProposals(history *roundHistory, after *state) {
 		case history.version > 3 && isRollBack(action) && slices.ContainsFunc(history.releaseActions[index+1:], isRollBack):
 		case action.key == actionForceRelease:
 			r.releaseModel(*target)
+			isForced = true
 		case target.Round < r.Released.Round:
 			r.releaseModel(roundModel{Round: target.Round, Model: target.Model, Config: rollBackConfig})
+			isForced = true
 		}
 	}
 	if history.actions[actionReplaceModel] {
 		r.ReplacedRound = after.Round.Number
 	}
+	return isForced
 }
 
 func (h *roundHistory) hasModelProposal() bool {
@@ -232,7 +235,10 @@ func (r *release) applyScores(history *roundHistory, initialModel modelHashes) d
 	isInitial := r.Released.Round == 0 || history.version > 2 && r.Released.Model.Model == initialModel.Model
 	isTrained := !isInitial || getField[bool](history.config.Parameters.Extension, pretrainedKey)
 	isFirstRelease := result.Verdict == "not_better" && !isTrained
-	if !r.IsHeld && (isFirstRelease || slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict)) {
+	hasPassed := isFirstRelease || slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict)
+	if !r.IsHeld && hasPassed && history.task.isUnapproved {
+		result.Effect = "unapproved"
+	} else if !r.IsHeld && hasPassed {
 		r.releaseModel(candidate.Model)
 		result.Effect = "released"
 	} else if !r.IsHeld && result.Verdict == "clearly_worse" && isTrained && r.Released.Round >= r.ReplacedRound &&

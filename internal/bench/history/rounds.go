@@ -77,6 +77,7 @@ func (c *checker) replayBlock(parent, current *chainBlock, depots *roster) bool 
 	network := parent.state.Round
 	isCutoff := network.Phase == phaseOpen && current.Header.TimeMs >= network.DeadlineMs
 	c.replayEntries(parent, current, depots, isCutoff)
+	c.replayEvaluations(parent, current, depots)
 	if network.Phase == phaseOpen && !c.closeRounds(parent, current, summaries, isCutoff) {
 		return false
 	}

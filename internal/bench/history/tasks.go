@@ -133,6 +133,9 @@ type taskHistory struct {
 	summaries []*summary
 	// replays holds the latest closed round that committed each blob.
 	replays map[digest]uint64
+	// These are set by replayEvaluations for each block.
+	review                      review
+	hasEvaluators, isUnapproved bool
 }
 
 func (c *checker) findTask(name string) *taskHistory {

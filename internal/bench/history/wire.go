@@ -26,9 +26,10 @@ const (
 )
 
 type entry struct {
-	Update   *availabilityCertificate `cbor:"1,keyasint,omitempty"`
-	Model    *modelCertificate        `cbor:"2,keyasint,omitempty"`
-	Proposal *signedProposal          `cbor:"3,keyasint,omitempty"`
+	Update     *availabilityCertificate `cbor:"1,keyasint,omitempty"`
+	Model      *modelCertificate        `cbor:"2,keyasint,omitempty"`
+	Proposal   *signedProposal          `cbor:"3,keyasint,omitempty"`
+	Evaluation *signedEvaluation        `cbor:"4,keyasint,omitempty"`
 }
 
 type multiSignature struct {

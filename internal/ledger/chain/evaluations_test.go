@@ -200,6 +200,7 @@ func TestInvalidEvaluatorListsAreRefused(t *testing.T) {
 		func(e *protocol.Evaluator) { e.Key = valid[0].Key },
 		func(e *protocol.Evaluator) { e.Key = protocol.PublicKey{} },
 		func(e *protocol.Evaluator) { e.Key = protocol.PublicKey{1} },
+		func(e *protocol.Evaluator) { e.Key = protocol.PublicKey{2} }, // It encodes no point.
 	} {
 		for _, index := range []int{0, 5} {
 			evaluators, invalid := slices.Clone(valid[:5]), valid[5]

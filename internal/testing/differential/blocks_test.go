@@ -67,6 +67,8 @@ type blockMutator struct {
 	hasTasks bool
 	// hasDepotChanges makes most entries concern the members.
 	hasDepotChanges bool
+	// hasEvaluators makes most entries verdicts, or changes of evaluators.
+	hasEvaluators bool
 	// script has the blocks up to scriptHeight, and the trials between them.
 	script       bytes.Buffer
 	scriptHeight uint64
@@ -123,6 +125,8 @@ func (m *blockMutator) drawEntry(time protocol.Timestamp) (entry protocol.Entry)
 	}
 	snapshot := task.GetView()
 	switch kind := m.random.IntN(12); {
+	case m.hasEvaluators && kind > 3:
+		entry = m.DrawEvaluatorEntry(m.random)
 	case m.hasDepotChanges && kind > 3:
 		entry = m.DrawDepotProposal(m.random)
 	case kind < 3 && len(snapshot.Sample) > 0:
@@ -174,7 +178,7 @@ func (m *blockMutator) addRandomTrial() {
 	case 3:
 	default:
 		entries[0] = *testutil.RequireValue(protocol.Decode[protocol.Entry](protocol.Encode(&entries[0]))) // It shares slices with the chain.
-		mutateValue(m.random, cmp.Or[any](nonNil(entries[0].Update), nonNil(entries[0].Model), entries[0].Proposal), keys)
+		mutateValue(m.random, cmp.Or[any](nonNil(entries[0].Update), nonNil(entries[0].Model), nonNil(entries[0].Evaluation), entries[0].Proposal), keys)
 		if kind > 4 {
 			m.RenewSignatures(&entries[0])
 		}
@@ -192,6 +196,22 @@ func nonNil[T any](pointer *T) any {
 		return nil
 	}
 	return pointer
+}
+
+// compareVerdicts requires that Python judges each trial as Go did, and returns the count of each verdict.
+func (m *blockMutator) compareVerdicts(t *testing.T) map[string]int {
+	output, err := runPython(m.script.Bytes(), "-c", blockVerdictScript, writeGenesis(t, m.History))
+	testutil.RequireNoError(t, err)
+	lines, counts := strings.Split(strings.TrimSpace(output), "\n"), map[string]int{}
+	testutil.RequireEqual(t, "number of verdicts", len(lines), len(m.trials))
+	for index, trial := range m.trials {
+		if counts[trial.verdict]++; !strings.HasPrefix(lines[index], trial.verdict) {
+			t.Errorf("block %d has the verdict %s in Go (%v), and %s in Python; its entries are %x",
+				trial.block.Header.Height, trial.verdict, trial.err, lines[index], protocol.Encode(trial.block.Entries))
+		}
+	}
+	testutil.RequireEqual(t, "number of distinct verdicts", len(counts), 3)
+	return counts
 }
 
 // Most histories reach version 5. Each one runs a second time with tasks. The last ones have other depot counts, and
@@ -230,17 +250,7 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 				time := m.drawTime()
 				m.Append(time, m.BuildNext(time, m.drawEntry(time), m.drawEntry(time), m.drawEntry(time)).Block.Entries...)
 			}
-			output, err := runPython(m.script.Bytes(), "-c", blockVerdictScript, writeGenesis(t, m.History))
-			testutil.RequireNoError(t, err)
-			lines, counts := strings.Split(strings.TrimSpace(output), "\n"), map[string]int{}
-			testutil.RequireEqual(t, "number of verdicts", len(lines), len(m.trials))
-			for index, trial := range m.trials {
-				if counts[trial.verdict]++; !strings.HasPrefix(lines[index], trial.verdict) {
-					t.Errorf("block %d has the verdict %s in Go (%v), and %s in Python; its entries are %x",
-						trial.block.Header.Height, trial.verdict, trial.err, lines[index], protocol.Encode(trial.block.Entries))
-				}
-			}
-			testutil.RequireEqual(t, "number of distinct verdicts", len(counts), 3)
+			counts := m.compareVerdicts(t)
 			if m.hasDepotChanges && m.Chain.GetSnapshot().Governance.DepotChangeRound == 0 {
 				t.Error("no change of depots took effect")
 			}

@@ -5,6 +5,12 @@ from dataclasses import dataclass, replace
 from fedledger_audit import vrf
 from fedledger_audit.codec import has_extension
 from fedledger_audit.errors import require, require_equal
+from fedledger_audit.evaluators import (
+    add_evaluation,
+    check_evaluators,
+    find_evaluators,
+    open_review,
+)
 from fedledger_audit.genesis_records import (
     ZERO,
     GenesisFile,
@@ -21,6 +27,7 @@ from fedledger_audit.ledger_records import (
     Header,
     ModelCertificate,
     Round,
+    SignedEvaluation,
     State,
     Summary,
     TaskTable,
@@ -129,7 +136,9 @@ class Chain:
             ]
             self.state = replace(self.state, round=replace(old, phase="aggregating"))
         if self._is_opening(header):
+            evaluators = self._list_evaluators()
             results = self._open_round(header)
+            self._open_reviews(evaluators)
         elif self.state.version == 1:
             require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
         self.state = replace(self.state, closed_round=0, unit_gaps=None)
@@ -146,6 +155,18 @@ class Chain:
         expected = self.state.round.number, phase
         tasks = self.task_set.list_started()
         return [t for t in tasks if (t.state.round.number, t.state.round.phase) == expected]
+
+    def _list_evaluators(self) -> list[dict[bytes, int]]:
+        roster = self.governor.roster
+        return [find_evaluators(task.config.parameters, roster) for task in self.task_set.tasks]
+
+    def _open_reviews(self, previous: list[dict[bytes, int]]) -> None:
+        for index, bits in enumerate(self._list_evaluators()):
+            task = self.task_set.tasks[index]
+            release = task.state.release
+            if release and release.candidate.scoring_rounds and not self.task_set.has_ended(index):
+                review = open_review(release.review, previous[index], bits)
+                task.state = replace(task.state, release=replace(release, review=review))
 
     def _list_store_keys(self) -> list[bytes]:
         return [depot.store_key for depot in self.governor.roster]
@@ -205,6 +226,12 @@ class Chain:
                 self.update_count += 1
             case ModelCertificate():
                 self._certify_model(tasks[self.task_set.find_index(entry.statement.task)], entry)
+            case SignedEvaluation():
+                index = self.task_set.find_index(entry.evaluation.task)
+                require(not self.task_set.has_ended(index), "the evaluated task is removed")
+                state, bits = tasks[index].state, self._list_evaluators()[index]
+                release = add_evaluation(state.release, entry, self.network_id, bits)
+                tasks[index].state = replace(state, release=release)
             case SignedProposal():
                 self.governor.authorize_proposal(
                     entry, self.network_id, self.state.round.number, header.time_ms
@@ -223,6 +250,7 @@ class Chain:
         proposal, action, task_set = signed.proposal, signed.proposal.action, self.task_set
         if isinstance(action, AddTask):
             task_set.add_task(proposal.task, action, self.state, self.governor)
+            check_evaluators(action.config.parameters, (), self.governor.next_roster)
             return
         index = task_set.find_index(proposal.task)
         is_removed = task_set.next_specs[index].status == "removed"
@@ -231,9 +259,11 @@ class Chain:
         )
         if isinstance(action, ModelAction):
             task = task_set.tasks[index]
+            previous = task.next_config.parameters.evaluators
             task.apply_action(
                 merge_action(proposal, task.next_config), self.state, self.depot_count
             )
+            check_evaluators(task.next_config.parameters, previous, self.governor.next_roster)
         elif isinstance(action, SetTaskStatus):
             task_set.set_status(index, action.status)
         elif isinstance(action, AbandonRound):
@@ -315,7 +345,9 @@ class Chain:
                 draw = self.task_set.build_draw(index, 0)
                 keys = (unit.key for unit in self.governor.units.active)
                 unit_count = draw.spec.unit_count or len(draw.select_eligible(keys))
-                finished[index] = task.finish_round(header, self.state, unit_count)
+                finished[index] = task.finish_round(
+                    header, self.state, unit_count, self.governor.roster
+                )
         return finished
 
     def _draw_samples(self, new_seed: bytes, old_units: UnitRegistry) -> tuple[bytes, Samples]:

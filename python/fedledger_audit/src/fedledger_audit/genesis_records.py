@@ -98,6 +98,13 @@ class MetricSpec:
 
 
 @dataclass(frozen=True)
+class Evaluator:
+    depot: str
+    operator_key: Key
+    key: Key
+
+
+@dataclass(frozen=True)
 class Parameters:
     round_period_ms: I64
     min_round_duration_ms: I64
@@ -125,6 +132,7 @@ class Parameters:
     max_example_count: Annotated[U32, Extension(16)] = 0
     metrics: Annotated[tuple[MetricSpec, ...], Extension(20)] = ()
     unmasked_example_counts: Annotated[bool, Extension(21)] = False
+    evaluators: Annotated[tuple[Evaluator, ...], Extension(22)] = ()
 
 
 @dataclass(frozen=True)

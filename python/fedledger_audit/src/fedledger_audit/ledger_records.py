@@ -27,7 +27,14 @@ from fedledger_audit.genesis_records import (
     Retention,
     ValidatorSet,
 )
-from fedledger_audit.proposal_records import Decision, Release, RoundModel, SignedProposal
+from fedledger_audit.proposal_records import (
+    NO_REVIEW,
+    Decision,
+    Release,
+    Review,
+    RoundModel,
+    SignedProposal,
+)
 
 
 @dataclass(frozen=True)
@@ -70,7 +77,24 @@ class ModelCertificate:
     attestations: MultiSignature
 
 
-Entry = Annotated[AvailabilityCertificate | ModelCertificate | SignedProposal, Kind.UNION]
+@dataclass(frozen=True)
+class Evaluation:
+    task: str
+    candidate: RoundModel
+    baseline: RoundModel
+    key: Key
+    approved: bool
+
+
+@dataclass(frozen=True)
+class SignedEvaluation:
+    evaluation: Evaluation
+    signature: Signature
+
+
+Entry = Annotated[
+    AvailabilityCertificate | ModelCertificate | SignedProposal | SignedEvaluation, Kind.UNION
+]
 
 
 @dataclass(frozen=True)
@@ -267,6 +291,7 @@ class Summary:
     released: Annotated[RoundModel | None, Extension(3)] = None
     task: Annotated[str, Extension(4)] = ""
     metrics: Annotated[Hash, Extension(5)] = ZERO
+    review: Annotated[Review, Extension(8)] = NO_REVIEW
 
 
 @dataclass(frozen=True)

@@ -135,6 +135,16 @@ NO_CANDIDATE = Candidate(
 
 
 @dataclass(frozen=True)
+class Review:
+    approvals: DepotSet
+    rejections: DepotSet
+    missing: DepotSet
+
+
+NO_REVIEW = Review(0, 0, 0)
+
+
+@dataclass(frozen=True)
 class Release:
     released: RoundModel
     download_rounds: U32
@@ -146,6 +156,8 @@ class Release:
     returned_round: U64
     override_round: U64 = 0
     recovery_rounds: Annotated[U32, Extension(1)] = 0
+    review: Annotated[Review, Extension(2)] = NO_REVIEW
+    forced_round: Annotated[U64, Extension(3)] = 0
 
 
 @dataclass(frozen=True)

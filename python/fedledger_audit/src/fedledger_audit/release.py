@@ -6,6 +6,7 @@ from dataclasses import replace
 from fedledger_audit.ledger_records import Manifest, Summary
 from fedledger_audit.proposal_records import (
     NO_CANDIDATE,
+    NO_REVIEW,
     Candidate,
     Decision,
     Release,
@@ -75,12 +76,16 @@ class ReleaseRule:
         version: int,
         *,
         is_trained: bool,
+        has_evaluators: bool = False,
+        is_unapproved: bool = False,
     ) -> None:
         """is_trained refers to state.released."""
         self.state = state
         self.interval = interval
         self.version = version
         self.is_trained = is_trained
+        self.has_evaluators = has_evaluators
+        self.is_unapproved = is_unapproved
         self.phase_rounds = max(1, interval // 4)
         self.scoring_rounds = max(min(self.phase_rounds, USUAL_SCORING_ROUNDS), min_scoring_rounds)
 
@@ -100,12 +105,16 @@ class ReleaseRule:
         if manifest is not None and not has_action:
             if summary.outcome == "aggregated" or self.state.candidate.download_rounds == 0:
                 summary = replace(summary, decision=self._advance_candidate(manifest))
+            if summary.decision:
+                summary = replace(summary, review=self.state.review)
             if summary.outcome == "aggregated":
                 self._nominate_candidate(summary)
         if actions.rollback:
             self.state = replace(self.state, candidate=NO_CANDIDATE, age=0)
         if actions.forced:
             self._release_model(actions.forced)
+            if self.has_evaluators:
+                self.state = replace(self.state, forced_round=summary.round)
         released = self.state.released
         is_newly_held = self.state.held and (not was_held or released != previous)
         if is_newly_held or released.round < previous.round:
@@ -149,7 +158,10 @@ class ReleaseRule:
         is_recovering, is_trained = old.returned_round > 0 and is_recent, self.is_trained
         can_return = is_trained and old.released.round >= old.replaced_round and not is_recovering
         is_first = verdict == "not_better" and not is_trained
-        if not old.held and (is_first or verdict in ("no_worse", "clearly_better", "ungated")):
+        has_passed = is_first or verdict in ("no_worse", "clearly_better", "ungated")
+        if not old.held and has_passed and self.is_unapproved:
+            effect = "unapproved"
+        elif not old.held and has_passed:
             self._release_model(candidate.model)
             effect = "released"
         elif not old.held and verdict == "clearly_worse" and can_return:
@@ -169,4 +181,4 @@ class ReleaseRule:
             self.state = replace(self.state, returned_round=0)
         model = RoundModel(summary.round, summary.model, summary.config)
         candidate = Candidate(model, self.phase_rounds, self.scoring_rounds, NO_CANDIDATE.tally)
-        self.state = replace(self.state, candidate=candidate, age=0)
+        self.state = replace(self.state, candidate=candidate, age=0, review=NO_REVIEW)

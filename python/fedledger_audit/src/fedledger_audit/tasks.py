@@ -3,11 +3,13 @@
 from dataclasses import dataclass, replace
 
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.genesis_records import ZERO, Config, ModelHashes, Parameters, Retention
+from fedledger_audit.evaluators import lacks_approval
+from fedledger_audit.genesis_records import ZERO, Config, Depot, ModelHashes, Parameters, Retention
 from fedledger_audit.ledger_records import Header, Manifest, Round, State, Summary
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.proposal_records import (
     NO_CANDIDATE,
+    NO_REVIEW,
     Action,
     HoldRelease,
     ReplaceModel,
@@ -130,7 +132,9 @@ class Task:
         self.state = replace(self.state, round=closed)
         return self.manifest
 
-    def finish_round(self, header: Header, network: State, unit_count: int) -> Summary:
+    def finish_round(
+        self, header: Header, network: State, unit_count: int, roster: list[Depot]
+    ) -> Summary:
         """Returns the summary of the round. Without a manifest, it starts a skipped range."""
         old, manifest, reason = self.state.round, self.manifest, ""
         if manifest is None:
@@ -176,6 +180,8 @@ class Task:
             count_min_scoring_rounds(*counts),
             network.version,
             is_trained=parameters.pretrained or not is_initial,
+            has_evaluators=bool(parameters.evaluators),
+            is_unapproved=lacks_approval(self.state.release.review, parameters, roster),
         )
         summary = rule.finish_round(summary, manifest, self.changes.release_actions)
         self.state = replace(self.state, release=rule.state)
@@ -202,6 +208,7 @@ class Task:
                 previous=hash_value(finished),
                 decision=None,
                 released=None,
+                review=NO_REVIEW,
             )
         if skipped.first_round < opened_number:
             results.append(RoundResult(skipped, None, self.config))

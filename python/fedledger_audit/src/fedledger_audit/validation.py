@@ -16,6 +16,7 @@ from fedledger_audit.codec import (
 )
 from fedledger_audit.encodings import ENCODINGS, is_sliced
 from fedledger_audit.errors import UsageError, require, require_equal
+from fedledger_audit.evaluators import check_evaluators
 from fedledger_audit.genesis_records import (
     DEFAULT_OPTIMIZER,
     FROZEN_PIECE_SIZE,
@@ -165,6 +166,8 @@ def check_encoding_version(value: object, version: int) -> None:
         parameters.metrics or parameters.unmasked_example_counts
     )
     require(version > 4 or not has_metrics, "metrics need version 5")
+    has_evaluators = isinstance(parameters, Parameters) and parameters.evaluators
+    require(version > 4 or not has_evaluators, "evaluators need version 5")
     has_base = isinstance(model, ModelHashes) and model.frozen_base != ZERO
     require(version > 4 or not has_base, "a frozen base needs version 5")
     if isinstance(config, Config):
@@ -236,6 +239,7 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     if genesis.version < 5:
         require_equal(len(genesis.depots), DEFAULT_DEPOT_COUNT, "the depot count before version 5")
     check_config(genesis.config, len(genesis.depots))
+    check_evaluators(genesis.config.parameters, (), genesis.depots)
     check_range(len(genesis.units), 0, MAX_UNIT_COUNT, "the unit count")
     check_ascending((unit.key for unit in genesis.units), "the unit keys")
     for unit in genesis.units:
