@@ -71,3 +71,12 @@ func TestCutoffDoesNotFreeTheBuffersOfARunningWrite(t *testing.T) {
 	testutil.RequireEqual(t, "buffers in use during and after the write",
 		[]int{countDuringWrite, incoming.holder.frames.memoryCount}, []int{maxMemoryFrames, maxMemoryFrames - 2})
 }
+
+func TestPacerIsChargedTheBytesOfAWrite(t *testing.T) {
+	incoming, _ := receiveTestBlob(t, func(errorfs.Op) error { return nil })
+	write := pendingWrite{job: &Job{incoming: incoming}, endIndex: incoming.CountSegments()}
+	writtenSize := len(write.appendMessages(make([]byte, 0, (write.endIndex+1)*MaxMessageSize)))
+	if size := write.getSize(); size > writtenSize || size < writtenSize*99/100 {
+		t.Errorf("charged size is %d, expected within 1%% of %d", size, writtenSize)
+	}
+}

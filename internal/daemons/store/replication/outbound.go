@@ -117,7 +117,7 @@ func (s *outboundStream) writeMessages(ctx context.Context, stream io.Writer) {
 		if s.changed.WaitUntil(ctx, func() bool { return s.takeWrite(&next) }) != nil {
 			return
 		}
-		if size := (next.endIndex - next.startIndex) * MaxMessageSize; size > 0 && next.job.transfer.WaitForWrite(ctx, size) != nil {
+		if next.endIndex > next.startIndex && next.job.transfer.WaitForWrite(ctx, next.getSize()) != nil {
 			return
 		}
 		buffer := writeBuffers.Get().(*[transport.MaxStreamWriteSize]byte)
@@ -138,6 +138,11 @@ type pendingWrite struct {
 	job                  *Job
 	offerID              uint32
 	startIndex, endIndex int
+}
+
+// getSize requires segments. It counts a short one as such, or the pacer would overestimate the link by up to half.
+func (w *pendingWrite) getSize() int {
+	return len(w.messages) + protocol.SumFrameRange(w.job.incoming.round.BlobSize, w.startIndex, w.endIndex)
 }
 
 // takeWrite reports whether the stream has anything to send.
