@@ -251,3 +251,17 @@ func TestFutureViewsOccupyBoundedMemory(t *testing.T) {
 		t.Fatalf("instance holds %d views, expected at most %d", actual, MaxFutureViews+1)
 	}
 }
+
+func TestProposalRestartsTheShortTimerOnce(t *testing.T) {
+	const timeout = testViewTimeout / 10
+	v, block := newTestValidator(t), newTestBlock(1, 0)
+	v.conditions.ShortTimer = ShortTimer{StartTime: v.conditions.Now.Monotonic, Timeout: timeout}
+	v.advanceTime(0)
+	v.advanceTime(timeout - 1)
+	v.deliverProposal(newProposal(1, block, 0))
+	v.advanceTime(timeout - 1)
+	v.deliverProposal(newProposal(1, block, 0))
+	v.requireSignedVotes(newVote(protocol.VotePrepare, 1, block))
+	v.advanceTime(1)
+	v.requireSignedVotes(newVote(protocol.VotePrepare, 1, block), newTimeoutVote(1))
+}

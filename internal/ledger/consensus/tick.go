@@ -34,7 +34,7 @@ func (in *Instance) getTransferTime(conditions *Conditions) time.Duration {
 // ShortTimer ends views before their view timer while clients wait for a block. It only adds
 // timeout votes, which are always safe. The zero value disables it.
 type ShortTimer struct {
-	// StartTime is the monotonic time from which it runs.
+	// StartTime is the monotonic time from which it runs. The proposal of a view restarts it once.
 	StartTime time.Duration
 	// Timeout doubles after every f views, so one that is too short
 	// reaches the view timeout within a few views.
@@ -179,7 +179,11 @@ func (in *Instance) computeShortExpiry(timer *ShortTimer) time.Duration {
 	if timeout == 0 || timeout >= in.config.ViewTimeout || in.GetTimeout() > in.config.ViewTimeout || timer.ExemptLeaders.Contains(in.GetLeader()) {
 		return Never
 	}
-	return max(in.timers.viewStart, timer.StartTime) + timeout
+	startTime := max(in.timers.viewStart, timer.StartTime)
+	if in.timers.proposalView == in.view { // The votes cross the same queues that have delayed the proposal.
+		startTime = max(startTime, in.timers.proposalTime)
+	}
+	return startTime + timeout
 }
 
 func (in *Instance) proposeBlock(conditions *Conditions) {

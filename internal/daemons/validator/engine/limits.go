@@ -83,7 +83,8 @@ const (
 
 // Limits of the short timer. journal/short-timer.md explains them.
 const (
-	// The short timeout is latencyFactor commit latencies, and at least half a heartbeat interval.
+	// The short timeout is latencyFactor commit latencies, and at least a heartbeat interval. By default, that
+	// covers the queues that a burst adds to the links after idle blocks.
 	latencyFactor = 3
 	// entriesPerViewTimeout pending entries add one view timeout to it. At the default, that is
 	// the time to send them to six peers at 240 Mbit/s. Thinner links certify few updates per block.

@@ -57,7 +57,7 @@ type backlog struct {
 // getBaseTimeout returns the short timeout of an empty block.
 func (e *Engine) getBaseTimeout() time.Duration {
 	if latency, isKnown := e.latency.getMedian(e.getCommittee()); isKnown {
-		return max(latencyFactor*latency, e.heartbeatInterval/2)
+		return max(latencyFactor*latency, e.heartbeatInterval)
 	}
 	return e.snapshot.Config.Parameters.ViewTimeout.ToDuration()
 }
