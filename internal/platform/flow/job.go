@@ -62,6 +62,9 @@ type replica struct {
 
 func (j *Job) getSize() int { return j.SegmentCount * protocol.SegmentSize }
 
+// isSmall reports whether a unit sends the whole blob at once. Its duplicate costs a link less time than a round trip.
+func (j *Job) isSmall() bool { return j.SegmentCount <= minUploadWindow }
+
 // TakeSegments returns the range of at most maxCount segments that the caller now sends to a depot.
 func (j *Job) TakeSegments(depotIndex, maxCount int) (startIndex, endIndex int) {
 	sent := &j.replicas[depotIndex]

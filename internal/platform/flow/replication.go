@@ -243,12 +243,23 @@ func (r *Replication) Advance(now time.Time) {
 		lags[depotIndex], delays[depotIndex] = other.lag, other.delay
 	}
 	normalLag := r.getHonestBound(lags)
+	for _, job := range r.jobs { // A silent holder adds nothing to its averages.
+		for depotIndex := range r.liveDepots.All() {
+			if job.replicas[depotIndex].isSelected && job.isSmall() {
+				lags[depotIndex] = max(lags[depotIndex], job.getLag(now, depotIndex))
+			}
+		}
+	}
 	for depotIndex := range r.holders {
 		other := &r.holders[depotIndex]
-		other.isSlow = other.delay > lowestDelay+maxExtraDelay || other.lag > normalLag+maxExtraDelay
+		other.isSlow = other.delay > lowestDelay+maxExtraDelay || lags[depotIndex] > normalLag+maxExtraDelay
 	}
-	maxLag, maxDelay := minOvertakingLag+2*normalLag, r.getHonestBound(delays)
+	maxDelay := r.getHonestBound(delays)
 	for _, job := range r.jobs {
+		maxLag := minOvertakingLag + 2*normalLag
+		if job.isSmall() {
+			maxLag = maxExtraDelay + 2*normalLag
+		}
 		r.changeJob(now, job, func() { r.markOvertakenReplica(now, job, maxLag, maxDelay) })
 	}
 }

@@ -50,6 +50,8 @@ type replicationDriver struct {
 	// heldCounts holds the segments that each depot has of the next upload.
 	heldCounts     [testcommittee.DepotCount]int
 	certifiedCount int
+	// segmentCount is that of each blob.
+	segmentCount int
 }
 
 type simulatedUpload struct {
@@ -63,6 +65,7 @@ type simulatedUpload struct {
 
 func newReplicationDriver() *replicationDriver {
 	d := &replicationDriver{now: time.Unix(1, 0), events: map[int64][]func(){}, link: simulatedLink{rate: testLinkRate}}
+	d.segmentCount = testSegmentCount
 	for depotIndex := range d.depots {
 		d.depots[depotIndex] = simulatedHolder{link: simulatedLink{rate: testLinkRate}, resultDelay: 20 * time.Millisecond, outcome: OutcomeAttested}
 	}
@@ -78,7 +81,7 @@ func (d *replicationDriver) schedule(dueTime time.Time, event func()) {
 func (d *replicationDriver) addUploads(uploadCount, holderCount int) {
 	for range uploadCount {
 		upload := &simulatedUpload{heldCounts: d.heldCounts, sentCount: d.heldCounts[0]}
-		upload.Job = Job{SegmentCount: testSegmentCount, HolderCount: holderCount, IsResumed: upload.sentCount > 0, OnWork: func(depotIndex int) {
+		upload.Job = Job{SegmentCount: d.segmentCount, HolderCount: holderCount, IsResumed: upload.sentCount > 0, OnWork: func(depotIndex int) {
 			d.schedule(d.now, func() { d.sendSegments(upload, depotIndex) })
 		}}
 		d.waiting = append(d.waiting, upload)
@@ -87,7 +90,7 @@ func (d *replicationDriver) addUploads(uploadCount, holderCount int) {
 
 // continueUpload sends what the proofs allow the unit to send.
 func (d *replicationDriver) continueUpload(upload *simulatedUpload) {
-	limit := min(testSegmentCount, GetSendLimit(upload.heldCounts[0], upload.witnesses.CountProven(protocol.DefaultCommittee, 0)))
+	limit := min(d.segmentCount, GetSendLimit(upload.heldCounts[0], upload.witnesses.CountProven(protocol.DefaultCommittee, 0)))
 	if limit > upload.sentCount || upload.startTime.IsZero() {
 		upload.sentCount = limit
 		d.schedule(d.now.Add(testRoundTrip), func() {
@@ -134,7 +137,7 @@ func (d *replicationDriver) sendSegments(upload *simulatedUpload, depotIndex int
 			d.continueUpload(upload)
 		}
 	})
-	if heldCount == testSegmentCount {
+	if heldCount == d.segmentCount {
 		if other.disk.rate > 0 {
 			reportTime = other.disk.addBytes(reportTime, testBlobSize)
 		}
@@ -153,7 +156,7 @@ func (d *replicationDriver) runFor(duration time.Duration) {
 		if d.now.UnixMilli()%AdvanceInterval.Milliseconds() == 0 {
 			d.Advance(d.now)
 		}
-		for d.now.UnixMilli()%10 == 0 && len(d.waiting) > 0 && d.TryAdmit(d.now, &d.waiting[0].Job, testSegmentCount) {
+		for d.now.UnixMilli()%10 == 0 && len(d.waiting) > 0 && d.TryAdmit(d.now, &d.waiting[0].Job, d.segmentCount) {
 			d.continueUpload(d.waiting[0])
 			d.waiting = d.waiting[1:]
 		}
@@ -469,5 +472,27 @@ func TestLinkStaysBusyAfterSlowFsyncs(t *testing.T) {
 	}
 	if minCount := 0.85 * fsyncCount * fsyncInterval.Seconds() * testLinkRate / (4 * testBlobSize); float64(d.certifiedCount) < minCount {
 		t.Errorf("%d jobs are certified, expected at least %.0f", d.certifiedCount, minCount)
+	}
+}
+
+// Both successors are healthy until a burst of 300 blobs begins, which fills two thirds of the link.
+func TestSilentHoldersDelayABurstOfSmallBlobsLittle(t *testing.T) {
+	for _, name := range []string{"never answers", "never attests"} {
+		d := newReplicationDriver()
+		d.segmentCount = 2
+		d.runJobs(20)
+		holderFaults[name](&d.depots[1])
+		holderFaults[name](&d.depots[2])
+		maxPendingCount := 0
+		for index := range 100 {
+			d.addUploads(3, 4)
+			d.runFor(10 * time.Millisecond)
+			maxPendingCount = max(maxPendingCount, 20+3*(index+1)-d.certifiedCount)
+		}
+		d.runFor(time.Second)
+		if d.certifiedCount != 320 || maxPendingCount > 90 {
+			t.Errorf("%s: %d jobs were certified and up to %d pending, expected 320 and at most 90",
+				name, d.certifiedCount, maxPendingCount)
+		}
 	}
 }
