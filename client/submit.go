@@ -86,7 +86,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	}
 	// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
 	config := c.getRaceConfig(c.uplinkRates.Load(), c.downlinkRates.Load())
-	config.SufficientRate = min(config.SufficientRate, flow.SufficientUploadRate)
+	config.IsUpload, config.SufficientRate = true, min(config.SufficientRate, flow.SufficientUploadRate)
 	return s.run(c.attachTokens(ctx, view.GetNetworkRound().Seed), flow.NewRace(c.GetCommittee(), config))
 }
 
@@ -230,7 +230,12 @@ var errNoReceipt = errors.New("store served no receipt")
 // The long poll outlasts ctx.
 func (s *submission) offerToStore(ctx context.Context, store source, attempt *hedge.Attempt) error {
 	if !s.isTooLate() {
+		isRepeated := s.hasSentLastByte.Load()
 		if err := s.uploadTo(ctx, store, attempt); err != nil && !s.handleUploadError(ctx, store, err) {
+			// The race may have given this store no time to answer.
+			if isRepeated && errors.Is(err, hedge.ErrOvertaken) && s.sentBytes[store.depotIndex].Load() >= s.update.Size {
+				s.startReceiptPoll(s.ctx, store)
+			}
 			if s.hasSentLastByte.Load() && ctx.Err() == nil && !errors.Is(err, hedge.ErrNotNeeded) { // Only the acknowledgement may be lost.
 				s.startContinuousPoll(s.ctx)
 			}

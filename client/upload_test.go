@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -102,6 +103,50 @@ func reportFalseProgress(network *mockstore.Network, update *client.Update, seed
 			}
 			transport.WriteProgress(writer, progress)
 			time.Sleep(interval)
+		}
+	}
+}
+
+// Each store that stalls admits the upload at once, takes its bytes and never answers.
+func TestSecondHostileDepotAddsNoTimeoutToASmallUpload(t *testing.T) {
+	stall := func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		mockstore.NeverRespond()(writer, request, honest)
+	}
+	answerLate := func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		request.Body = io.NopCloser(bytes.NewReader(testutil.RequireValue(io.ReadAll(request.Body))))
+		time.Sleep(50 * time.Millisecond)
+		honest.ServeHTTP(writer, request)
+	}
+	measureSubmit := func(faults ...mockstore.Fault) (duration time.Duration) {
+		options := mockstore.Options{Model: mockstore.NewModel(42_000)}
+		mockstore.RunInVirtualTime(t, options, func(t *testing.T, network *mockstore.Network) {
+			c := openSyncedClient(t, network, client.Options{})
+			file := c.GetView().SelectTrainingFile(network.UnitKeys[0].GetPublicKey())
+			testutil.RequireValue(c.DownloadModel(t.Context(), file, nil)) // It shows that the link is fast.
+			for index, store := range network.Stores {
+				store.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					if time.Sleep(20 * time.Millisecond); index < len(faults) { // That is the round trip.
+						faults[index].RestrictTo("/v1/uploads/")(writer, request, honest)
+					} else {
+						honest.ServeHTTP(writer, request)
+					}
+				})
+			}
+			update, _ := newUpdate(network, network.UnitKeys[0], 1)
+			startTime := time.Now()
+			requireSaved(t, c, network.UnitKeys[0], update)
+			duration = time.Since(startTime)
+		})
+		return duration
+	}
+	limit := measureSubmit(stall) * 5 / 4
+	for name, duration := range map[string]time.Duration{
+		"first and second": measureSubmit(stall, stall), "first and third": measureSubmit(stall, answerLate, stall),
+	} {
+		if duration > limit {
+			t.Errorf("%s depot stall, and the upload took %v, expected at most %v", name, duration, limit)
 		}
 	}
 }

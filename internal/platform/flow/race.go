@@ -24,6 +24,9 @@ type RaceConfig struct {
 	// IsResumableDownload is set for a download that another source continues at the same byte. Each of its
 	// grants becomes active, so before GetTakeoverTime the caller reports one only after its first segment.
 	IsResumableDownload bool
+	// IsUpload is set if the caller sends up to minUploadWindow segments without waiting for progress, and still
+	// gets the result of a replaced source that has all of them.
+	IsUpload bool
 	LinkRates
 }
 
@@ -199,6 +202,12 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	r.active = &activePeriod{
 		sourceID: sourceID, expectedSize: remainingSize, startTime: now, burstTime: now, dueTime: now.Add(maxLead),
 		minRate: minRate, maxLead: maxLead, isRelaxed: minRate < targetRate,
+	}
+	// After one late source, the next f - 1 get no lead for a small upload. The request to a further source follows
+	// the bytes over the link, so an honest one usually answers before that is granted.
+	if r.config.IsUpload && r.totalSize <= minUploadWindow*protocol.SegmentSize && remainingSize > 0 &&
+		replaced != nil && r.completionCount == 0 && len(r.measurements) < r.faultyCount && !r.active.isRelaxed {
+		r.active.dueTime = now
 	}
 	return true
 }

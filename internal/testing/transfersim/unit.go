@@ -86,7 +86,7 @@ func (u *unit) startRace(rates flow.LinkRates) {
 	config := flow.NewRaceConfig(u.Period)
 	config.LinkRates = rates
 	if config.IsResumableDownload = u.submitTime.IsZero(); !config.IsResumableDownload {
-		config.SufficientRate = flow.SufficientUploadRate
+		config.IsUpload, config.SufficientRate = true, flow.SufficientUploadRate
 	}
 	slices.SortStableFunc(u.idleDepots, func(a, b int) int { return int(u.demotedDepots>>a&1) - int(u.demotedDepots>>b&1) })
 	u.race, u.askedDepots = flow.NewRace(protocol.DefaultCommittee, config), 0
