@@ -79,7 +79,7 @@ func (l *launcher) addTask(ctx context.Context, reader *client.Client, name prot
 	proposal := protocol.Proposal{Version: protocol.LatestVersion, ExpiryRound: math.MaxUint64, Action: protocol.Action{AddTask: action}}
 	proposal.Task = name
 	proposal.Sequence, _ = record.GetNextSequence(&proposal.Action) // It fails only for the actions of a delegate.
-	plan := &Plan{KeySeed: l.Settings.KeySeed}
+	plan := &Plan{KeySeed: l.Settings.KeySeed, Layout: &Layout{DepotCount: l.Settings.DepotCount}}
 	if err := reader.SubmitProposal(ctx, plan.SignProposal(l.network.ID, proposal)); protocol.GetErrorCode(err) != protocol.CodeProposalReplayed {
 		return false, cmp.Or(err, notify.WaitForDuration(ctx, proposalPollInterval))
 	}
