@@ -68,13 +68,15 @@ func (c *checker) replayEvaluations(parent, current *chainBlock, depots *roster)
 			}
 		}
 		task.hasEvaluators = isRequired
-		task.isUnapproved = isRequired && bits.OnesCount16(task.review.Approvals) <= countToleratedFaults(listMembers(*depots))
+		task.isUnapproved = isRequired &&
+			bits.OnesCount16(task.review.Approvals) <= countToleratedFaults(listMembers(*depots))
 		after, expected := current.views[index], task.review
 		actual := getField[release](after.Extension, stateReleaseKey)
 		if actual.Candidate.ScoringRounds > 0 && actual.Candidate.Model != old.Candidate.Model {
 			expected = review{}
 		}
-		if current.state.Round.Number != parent.state.Round.Number && actual.Candidate.ScoringRounds > 0 && !after.hasEnded() {
+		if current.state.Round.Number != parent.state.Round.Number &&
+			actual.Candidate.ScoringRounds > 0 && !after.hasEnded() {
 			nextBits, _ := c.findEvaluators(after)
 			previous := expected
 			expected = review{}

@@ -34,8 +34,8 @@ func (v *Validation) countHeldOutStops() int {
 
 func (v *Validation) validate(stopCount int) error {
 	if v.HubCount < 0 || v.HubCount > v.StopCount || protocol.DefaultDepotCount*v.StopCount >= stopCount {
-		return fmt.Errorf("each depot validates on %d stops with %d hubs, expected under a seventh of %d stops, and no more hubs",
-			v.StopCount, v.HubCount, stopCount)
+		return fmt.Errorf("each depot validates on %d stops with %d hubs, expected under a seventh of %d stops, "+
+			"and no more hubs", v.StopCount, v.HubCount, stopCount)
 	}
 	return nil
 }
@@ -56,7 +56,8 @@ func (p *population) listValidationStops(v *Validation, depotIndex int) (stops [
 
 // reviewCandidate sets IsUnapproved in the last round of a scoring phase.
 func (s *simulation) reviewCandidate(ctx context.Context, lossRatio float64) error {
-	if state := &s.Releases.State; s.validation.StopCount == 0 || !state.IsScoring() || state.Candidate.ScoringRounds > 1 {
+	state := &s.Releases.State
+	if s.validation.StopCount == 0 || !state.IsScoring() || state.Candidate.ScoringRounds > 1 {
 		return nil
 	}
 	var review protocol.Review

@@ -17,7 +17,12 @@ func (*evaluatorsValue) Type() string { return "evaluators" }
 func (v *evaluatorsValue) String() string {
 	var texts []string
 	for _, evaluator := range *v {
-		texts = append(texts, evaluator.Depot+"="+evaluator.Key.String())
+		text := evaluator.Depot + "=" + evaluator.Key.String()
+		// Signers must see a change that only revives the evaluator of a former operator.
+		if evaluator.OperatorKey != (protocol.PublicKey{}) {
+			text += fmt.Sprintf(" (operator %s)", evaluator.OperatorKey)
+		}
+		texts = append(texts, text)
 	}
 	return strings.Join(texts, ",")
 }

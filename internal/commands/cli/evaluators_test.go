@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,12 +55,19 @@ func TestProposalsBindEvaluatorsToTheirDepots(t *testing.T) {
 		var evaluators evaluatorsValue
 		network.Modify(func(ledger *testchain.Ledger) { evaluators = ledger.ListEvaluators(6) })
 		testutil.RequireNoError(t, os.WriteFile("model.safetensors", crowding.NewInitialModel(2).Encode(), 0o600))
+		unbound := slices.Clone(evaluators)
+		for index := range unbound {
+			unbound[index].OperatorKey = protocol.PublicKey{}
+		}
+		if unbound.String() == evaluators.String() {
+			t.Error("the description of evaluators lacks their operator keys")
+		}
 		for index, action := range []string{"parameters", "replace-model model.safetensors --l2-bound 0.04"} {
 			requireOutput(t, exitSuccess, evaluators.String(),
-				fmt.Sprintf("proposal create %s --evaluators %s --output %d.json", action, &evaluators, index))
+				fmt.Sprintf("proposal create %s --evaluators %s --output %d.json", action, &unbound, index))
 		}
 		requireOutput(t, exitFailure, "number of evaluators is 4, expected 5 to 7",
-			fmt.Sprintf("proposal create parameters --evaluators %s --output few.json", new(evaluators[:4])))
+			fmt.Sprintf("proposal create parameters --evaluators %s --output few.json", new(unbound[:4])))
 		network.Modify(func(ledger *testchain.Ledger) {
 			parameters := ledger.GetView().Config.Parameters
 			parameters.Evaluators, parameters.SampleSize = evaluators, 4

@@ -44,7 +44,8 @@ func (l *launcher) startEvaluators() error {
 			err = errors.Join(err, config.Write(path+".toml", settings))
 		}
 		if err == nil {
-			_, err = l.cluster.Start(ProcessSpec{Name: name, Arguments: []string{l.Executable, "evaluator", "--config", path + ".toml"}})
+			arguments := []string{l.Executable, "evaluator", "--config", path + ".toml"}
+			_, err = l.cluster.Start(ProcessSpec{Name: name, Arguments: arguments})
 		}
 		if err != nil {
 			return err

@@ -17,14 +17,16 @@ import (
 func RunEvaluator(ctx context.Context, settings *config.Evaluator, environment Environment) error {
 	newService := func(network *protocol.Network, logger *slog.Logger) (_ *service, err error) {
 		instance := &evaluator.Evaluator{
-			Directory: settings.DataDirectory, Validations: map[protocol.TaskName]*evaluator.Validation{}, Logger: logger,
+			Directory: settings.DataDirectory, Validations: map[protocol.TaskName]*evaluator.Validation{},
 			MaxLossRatio: settings.MaxLossRatio, Timeout: time.Duration(settings.TimeoutSeconds) * time.Second,
+			Logger: logger,
 		}
 		for text, task := range settings.ListValidations() {
 			name, _ := protocol.ParseTaskName(text) // Validate has parsed it.
 			instance.Validations[name] = &evaluator.Validation{
-				Patterns: task.DataFiles, IsDataRaw: task.IsDataRaw, Declaration: task.Sensor, Output: environment.LogOutput,
+				Patterns: task.DataFiles, IsDataRaw: task.IsDataRaw, Declaration: task.Sensor,
 				TrainerCommand: task.TrainerCommand, TrainerDirectory: settings.TrainerDirectory,
+				Output: environment.LogOutput,
 			}
 		}
 		if instance.Key, err = keyfile.Read(settings.KeyFile); err != nil {

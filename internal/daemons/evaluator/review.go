@@ -87,7 +87,7 @@ func (r *review) judgeCandidate(ctx context.Context, isDue bool) (*protocol.Sign
 	return protocol.SignEvaluation(r.Client.GetNetwork().ID, r.Key, state, isApproved), nil
 }
 
-// readBestRelease returns nil if the file is missing or damaged, or if operators have since chosen or replaced the model.
+// readBestRelease returns nil if the file is missing or damaged, or precedes a forced release or a replacement.
 func (r *review) readBestRelease(path string) (*modelCopy, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -101,7 +101,8 @@ func (r *review) readBestRelease(path string) (*modelCopy, error) {
 		r.Logger.Warn("the best earlier release is damaged, so the current one replaces it", "path", path)
 		return nil, nil
 	}
-	if state := &r.view.GetState().Release; best.ForcedRound != state.ForcedRound || best.Model.Round < state.ReplacedRound {
+	state := &r.view.GetState().Release
+	if best.ForcedRound != state.ForcedRound || best.Model.Round < state.ReplacedRound {
 		return nil, nil
 	}
 	return best, nil
