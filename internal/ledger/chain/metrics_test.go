@@ -112,3 +112,38 @@ func TestVersion4RefusesMetricsAndExampleCounts(t *testing.T) {
 		testchain.RequireCode(t, checkNextEntry(ledger, entry), protocol.CodeUnsupportedVersion)
 	}
 }
+
+// The certificates are unsigned, because Build trusts the signatures of its entries.
+func TestLargestRoundWithMetricsStaysWithinTheLimits(t *testing.T) {
+	const updateCount = 30_000
+	config := testchain.NewConfig(updateCount)
+	config.Parameters.Metrics = testchain.NewMetricSpecs(protocol.MaxMetricCount)
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{
+		DepotCount: protocol.MaxDepotCount, ExtraUnitCount: updateCount, Config: config,
+	}))
+	snapshot, template := ledger.AppendNext().Snapshot, protocol.AvailabilityCertificate{SquaredNorms: []uint64{1 << 32}}
+	holderCount := snapshot.Config.Parameters.WriteQuorum
+	template.Attestations = protocol.MultiSignature{Signers: 1<<holderCount - 1, Signatures: make([]protocol.Signature, holderCount)}
+	var entries []protocol.Entry
+	for index, unit := range snapshot.Sample {
+		certificate := template
+		envelope := &certificate.Envelope.Envelope
+		envelope.Round, envelope.Unit, envelope.Blob = 1, unit, protocol.HashValue(index)
+		envelope.Score, envelope.ExampleCount = protocol.LastLevelScore, math.MaxUint32
+		envelope.Metrics = encodeMetrics(slices.Repeat([]float64{math.MaxFloat32}, protocol.MaxMetricCount)...)
+		if unit.CheckSignerStrength() == nil {
+			entries = append(entries, protocol.Entry{Update: &certificate})
+		}
+	}
+	t.Logf("%d updates of %d bytes", len(entries), len(protocol.Encode(&entries[0])))
+	for batch := range slices.Chunk(entries, protocol.MaxBlockEntries) { // Full blocks still hold all their entries.
+		testutil.RequireValue(protocol.Decode[protocol.Block](protocol.Encode(ledger.AppendNext(batch...).Block)))
+	}
+	manifest := ledger.AppendCutoff().Snapshot.Manifest
+	statistics := *testutil.RequireValue(protocol.LoadObject[[]protocol.MetricStatistics](ledger.GetObject, manifest.Metrics))
+	t.Logf("block of %d, manifest of %d and statistics of %d bytes", len(protocol.Encode(ledger.Blocks[2])),
+		len(protocol.Encode(manifest)), len(protocol.Encode(statistics)))
+	last := statistics[protocol.MaxMetricCount-1]
+	testutil.RequireEqual(t, "count", last.Count, updateCount)
+	testutil.RequireEqual(t, "mean", last.Mean.ToFloat(), math.MaxFloat32)
+}

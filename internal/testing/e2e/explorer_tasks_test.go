@@ -42,6 +42,33 @@ func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
 	b.openPage(fmt.Sprintf("%s/units/%s?filter=saved", f.url, unit))
 	b.waitForText("main table", fmt.Sprintf("%d (variant-b)", round+1))
 
+	for _, task := range f.ListTasks(protocol.PhaseOpen) {
+		parameters := task.GetView().Config.Parameters
+		parameters.Metrics = []protocol.MetricSpec{{Name: "accuracy", Max: protocol.NewFloat32(1), IsUnmasked: true}}
+		f.AppendNext(task.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+	}
+	f.AppendRound(2)
+	var entries, models []protocol.Entry
+	for taskIndex, task := range f.ListTasks(protocol.PhaseOpen) {
+		for index, entry := range task.CertifyUpdates(5) {
+			value := protocol.NewFloat32(float32(index*index+taskIndex) / 20)
+			entries = append(entries, f.AddMetrics(entry, protocol.NewMetricValues([]protocol.Float32{value})))
+		}
+	}
+	round = f.AppendNext(entries...).Snapshot.State.Round.Number
+	f.AppendCutoff()
+	for _, task := range f.ListTasks(protocol.PhaseAggregating) {
+		models = append(models, task.CertifyModel(testchain.DeriveModel(round)))
+	}
+	f.AppendNext(models...)
+	f.PublishTo(f.mirror)
+	b.openPage(f.url + "/")
+	b.waitForText("main", "Median accuracy", "Quartiles 0.05 and 0.45, mean 0.3, 5 values")
+	b.showPath("/tasks")
+	b.waitForText("main", "Median accuracy", "Dotted: variant-b, 0.25 in round")
+	b.showPath(fmt.Sprint("/rounds/", round))
+	b.waitForText("main", "accuracy", "Unmasked", "0.45")
+
 	for task, message := range map[string]string{"other": "no task other", "<img src=x>": `"<img src=x>"`} {
 		b.openPage(strings.Replace(f.url, "#", "?task="+url.QueryEscape(task)+"#/", 1))
 		b.waitForText("main [role=alert]", message)
