@@ -33,7 +33,8 @@ func (c *checker) computeMetricsHash(history *roundHistory) (hash digest) {
 			switch value := math.Float32frombits(bits); {
 			case bits == math.MaxUint32:
 			case !(value >= math.Float32frombits(spec.Min) && value <= math.Float32frombits(spec.Max)):
-				c.reportf(RuleManifest, "metric %s of unit %x is out of range in round %d", spec.Name, key, history.Number)
+				c.reportf(RuleManifest, "metric %s of unit %x is out of range in round %d",
+					spec.Name, key, history.Number)
 			case !isExcluded:
 				included[index] = append(included[index], value)
 			}
@@ -53,7 +54,8 @@ func (c *checker) computeMetricsHash(history *roundHistory) (hash digest) {
 			figures[0] = math.Float32bits(float32(sum / float64(len(values))))
 			figures[quartile] = math.Float32bits(values[(len(values)-1)*quartile/4])
 		}
-		statistics = append(statistics, []any{specs[index], len(values), figures[0], figures[1], figures[2], figures[3]})
+		statistics = append(statistics,
+			[]any{specs[index], len(values), figures[0], figures[1], figures[2], figures[3]})
 	}
 	if len(specs) > 0 {
 		hash = hashValue(statistics)

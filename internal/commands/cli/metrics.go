@@ -139,7 +139,8 @@ func (f *metricsFlags) writeRound(round *client.RoundMetrics) (err error) {
 	for _, s := range round.Statistics {
 		row := metricRow{Metric: s.Spec.Name, IsMasked: new(!s.Spec.IsUnmasked), Count: s.Count}
 		if s.Count > 0 {
-			row.Mean, row.LowerQuartile, row.Median, row.UpperQuartile = &s.Mean, &s.LowerQuartile, &s.Median, &s.UpperQuartile
+			row.Mean, row.Median = &s.Mean, &s.Median
+			row.LowerQuartile, row.UpperQuartile = &s.LowerQuartile, &s.UpperQuartile
 		}
 		rows = append(rows, row)
 	}

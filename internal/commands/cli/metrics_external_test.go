@@ -5,6 +5,7 @@ package cli
 import (
 	"encoding/json"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
@@ -46,7 +47,10 @@ func TestExternalTensorBoardReadsTheMetrics(t *testing.T) {
 			}
 		}
 	}
-	output, err := exec.CommandContext(t.Context(), "python3", "-c", tensorBoardScript, directory).Output()
+	program, err := exec.LookPath("tensorboard") // It may have an environment of its own.
+	testutil.RequireNoError(t, err)
+	python := filepath.Join(filepath.Dir(testutil.RequireValue(filepath.EvalSymlinks(program))), "python3")
+	output, err := exec.CommandContext(t.Context(), python, "-c", tensorBoardScript, directory).Output()
 	testutil.RequireNoError(t, err)
 	var actual map[string][][3]float64
 	testutil.RequireNoError(t, json.Unmarshal(output, &actual))

@@ -73,10 +73,9 @@ func (r *simulationResult) writeText(writer io.Writer) error {
 	printLine(writer, "")
 	if len(r.RoundMetrics) > 0 {
 		last := r.RoundMetrics[len(r.RoundMetrics)-1]
-		table = newTable(writer, fmt.Sprint("METRIC IN ROUND ", last.Round), "MASKED", "COUNT", "MEAN", "QUARTILES")
+		table = newTable(writer, fmt.Sprint("METRIC IN ROUND ", last.Round), "MASKED", "COUNT", "MEAN", "25%", "50%", "75%")
 		for _, s := range last.Statistics {
-			table.addRow(s.Spec.Name, !s.Spec.IsUnmasked, s.Count, fmt.Sprintf("%.4g", s.Mean.ToFloat()),
-				fmt.Sprintf("%.4g, %.4g, %.4g", s.LowerQuartile.ToFloat(), s.Median.ToFloat(), s.UpperQuartile.ToFloat()))
+			table.addRow(s.Spec.Name, !s.Spec.IsUnmasked, s.Count, s.Mean, s.LowerQuartile, s.Median, s.UpperQuartile)
 		}
 		if err := table.flush(); err != nil {
 			return err

@@ -26,7 +26,8 @@ func newUnitInitCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	addRequiredFlag(command, &directory, "directory", "`DIR` for the key, configuration and state")
-	dataFile := command.Flags().String("data-file", "", "sensor CSV `FILE`, or raw data, of a new configuration (default: DIR/sensor.csv)")
+	dataFile := command.Flags().String("data-file", "",
+		"sensor CSV `FILE`, or raw data, of a new configuration (default: DIR/sensor.csv)")
 	name := command.Flags().String("name", "", "`NAME` of the stop; prints an enrollment CSV file instead of only the key")
 	trainerCommand := command.Flags().String("trainer", "",
 		"shell `COMMAND` of a new configuration, which runs in the current directory (default: the built-in trainer)")

@@ -46,7 +46,8 @@ func encodeEvent(wallTime time.Time, step uint64, field protowire.Number, conten
 	event = protowire.AppendFixed64(event, math.Float64bits(float64(wallTime.UnixMilli())/1000))
 	event = protowire.AppendVarint(protowire.AppendTag(event, eventStep, protowire.VarintType), step)
 	event = appendField(event, field, content)
-	return slices.Concat(appendChecksum(binary.LittleEndian.AppendUint64(nil, uint64(len(event)))), appendChecksum(event))
+	length := binary.LittleEndian.AppendUint64(nil, uint64(len(event)))
+	return slices.Concat(appendChecksum(length), appendChecksum(event))
 }
 
 func appendField(message []byte, field protowire.Number, content []byte) []byte {

@@ -12,6 +12,7 @@ func TestInvalidMetricsAndExampleCountsCostNoUpdate(t *testing.T) {
 	for fields, expected := range map[string]string{
 		`"example_count": 12, "metrics": {"a": 0.25, "b": -1e3}`:          "12 map[a:0.25 b:-1000]",
 		`"example_count": 12.0, "metrics": null`:                          "12 map[]",
+		`"metrics": [1]`:                                                  "0 map[(metrics is no JSON object):NaN]",
 		`"example_count": 1e30`:                                           "2147483647 map[]",
 		`"example_count": 1.5, "metrics": {"a": "1", "b": null, "c": []}`: "-1 map[a:NaN b:NaN c:NaN]",
 		`"example_count": "12", "metrics": {"a": 1e999}`:                  "-1 map[a:NaN]",

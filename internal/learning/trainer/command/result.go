@@ -21,8 +21,8 @@ type resultFile struct {
 	HasNoData      bool                    `json:"no_data"`
 	Loss           *float32                `json:"loss"`
 	// ExampleCount and Metrics accept any value, so that an invalid one does not cost the update.
-	ExampleCount json.RawMessage            `json:"example_count"`
-	Metrics      map[string]json.RawMessage `json:"metrics"`
+	ExampleCount json.RawMessage `json:"example_count"`
+	Metrics      json.RawMessage `json:"metrics"`
 	// HasDiverged replaces a held-out loss that is NaN or infinite.
 	HeldOutLoss *float64 `json:"held_out_loss"`
 	HasDiverged bool     `json:"diverged"`
@@ -43,7 +43,7 @@ func parseResult(task string, data []byte) (*resultFile, error) {
 	err := json.Unmarshal(data, &result)
 	switch {
 	case err != nil && (bytes.Contains(bytes.ToLower(data), []byte("nan")) || bytes.Contains(bytes.ToLower(data), []byte("inf"))):
-		return nil, errors.New("trainer command returned a prediction or loss that is NaN or infinite")
+		return nil, errors.New("trainer command returned a prediction, metric or loss that is NaN or infinite")
 	case err != nil || result.hasOutput(task) == result.HasNoData:
 		return nil, fmt.Errorf(`trainer command returned an invalid result, expected %s or {"no_data": true}`, expectedResults[task])
 	}
@@ -69,7 +69,11 @@ func (r *resultFile) hasOutput(task string) bool {
 // buildTrainingResult has NaN for a metric that is no number, and a negative example count for an invalid one.
 func (r *resultFile) buildTrainingResult(model *tensor.Model) *trainer.Result {
 	result := &trainer.Result{Model: model, Loss: *r.Loss, Metrics: map[string]float64{}}
-	for name, text := range r.Metrics {
+	var metrics map[string]json.RawMessage
+	if r.Metrics != nil && json.Unmarshal(r.Metrics, &metrics) != nil {
+		result.Metrics["(metrics is no JSON object)"] = math.NaN()
+	}
+	for name, text := range metrics {
 		result.Metrics[name] = parseNumber(text)
 	}
 	if count := parseNumber(r.ExampleCount); count >= 0 && count == math.Trunc(count) {

@@ -150,7 +150,7 @@ func (s *Simulation) TrainStop(ctx context.Context, base *tensor.Model, stopInde
 	trained.StopIndex = stopIndex
 	if result != nil {
 		key, envelope := masking.Key(*NewNoiseKey(s.Seed, stopIndex)), protocol.Envelope{}
-		opened := &protocol.Round{Number: s.Round, SampledCount: min(s.Config.Parameters.SampleSize, uint32(len(s.Stops)))}
+		opened := &protocol.Round{Number: s.Round, SampledCount: s.Config.Parameters.SampleSize}
 		s.Pool.warnOnce(key.AddMetrics(&envelope, &s.Config.Parameters, opened, result))
 		trained.Loss, trained.ExampleCount, trained.Metrics = result.Loss, envelope.ExampleCount, envelope.Metrics
 		trained.Delta, err = update.ComputeDelta(&s.Config.Schema, base, result.Model)
