@@ -34,7 +34,7 @@ func BenchmarkSum(b *testing.B) {
 	const blobCount = 400
 	for _, length := range []uint32{2_000_000, 64_000_000} {
 		for _, encoding := range []protocol.Encoding{protocol.EncodingSliced8, protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingInt8} {
-			b.Run(fmt.Sprint(length, "/", encoding), func(b *testing.B) {
+			runSum := func(b *testing.B, weight int) {
 				schema := aggregate.NewVectorSchema(length)
 				schema.Groups[0].Encoding = encoding
 				blobs := newBlobsAtTheBound(schema, 16)
@@ -42,12 +42,14 @@ func BenchmarkSum(b *testing.B) {
 					sum := aggregate.NewSum(schema)
 					sum.Scheduler = tiles.NewScheduler(b.Context())
 					for index := range blobCount {
-						testutil.RequireNoError(b, sum.AddBlobs(protocol.Summand{SliceIndex: index % schema.CountSlices(), Weight: 1}, blobs[index%len(blobs)]))
+						testutil.RequireNoError(b, sum.AddBlobs(protocol.Summand{SliceIndex: index % schema.CountSlices(), Weight: weight}, blobs[index%len(blobs)]))
 					}
 					testutil.RequireValue(sum.Encode())
 				}
 				b.ReportMetric(b.Elapsed().Seconds()*1000/float64(b.N*blobCount), "ms/blob")
-			})
+			}
+			b.Run(fmt.Sprint(length, "/", encoding), func(b *testing.B) { runSum(b, 1) })
+			b.Run(fmt.Sprint(length, "/", encoding, "-weighted"), func(b *testing.B) { runSum(b, 16) })
 		}
 	}
 }
@@ -74,11 +76,16 @@ func BenchmarkPublication(b *testing.B) {
 					testutil.RequireValue(total.Encode())
 				}
 			})
-			b.Run("WriteNextModel", func(b *testing.B) {
-				for b.Loop() {
-					testutil.RequireValue(aggregate.WriteNextModel(config, 1, base.GetVersion(), total, make([]protocol.CommittedUpdate, 1), aggregate.Outputs{}))
-				}
-			})
+			included := make([]protocol.CommittedUpdate, 1)
+			for _, name := range []protocol.OptimizerName{protocol.OptimizerSGD, protocol.OptimizerAdam, protocol.OptimizerYogi} {
+				b.Run("WriteNextModel"+string(name), func(b *testing.B) {
+					config.Parameters.ServerOptimizer.Name = name
+					trained := testutil.RequireValue(aggregate.ComputeNextModel(config, 1, base, total, included))
+					for b.Loop() {
+						testutil.RequireValue(aggregate.WriteNextModel(config, 2, trained.GetVersion(), total, included, aggregate.Outputs{}))
+					}
+				})
+			}
 		})
 	}
 }
