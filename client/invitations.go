@@ -161,7 +161,7 @@ func (c *Client) waitForInvitation(ctx context.Context, store source, seed proto
 	tokens := c.getTokens(seed, store.target.Key)
 	schedule.hedgeDelay = c.getRaceConfig().HedgeDelay
 	if schedule.maxSilence = 2 * schedule.hedgeDelay; c.routes.hasRecentDatagram() {
-		schedule.maxSilence = c.getFailoverTimeout()
+		schedule.maxSilence = max(schedule.maxSilence, plainTimeoutFactor*c.getFailoverTimeout())
 	}
 	// A response up to confirmedSequence is a replay, unless it is the invitation that a confirmation has promised.
 	confirmedSequence := tokens.sequence.Load()
@@ -219,7 +219,7 @@ type invitationSchedule struct {
 }
 
 // planRequest returns the kind of the request at elapsed, and the timeout of its confirmation. That is zero after
-// maxSilence. The timeouts double, but a last request precedes the end, because the store may only be paused.
+// maxSilence. The timeouts quadruple, but a last request precedes the end, because the store may only be paused.
 func (s *invitationSchedule) planRequest(elapsed time.Duration) (notice.Kind, time.Duration) {
 	if s.kind = notice.KindInvitation; elapsed >= s.connectionDelay {
 		s.kind = notice.KindEarlyInvitation
@@ -230,7 +230,7 @@ func (s *invitationSchedule) planRequest(elapsed time.Duration) (notice.Kind, ti
 		s.isUnconfirmed, s.silenceTime = true, elapsed
 	}
 	if silence := elapsed - s.silenceTime; silence < s.maxSilence {
-		return s.kind, max(s.hedgeDelay, min(silence, s.maxSilence-silence-s.hedgeDelay))
+		return s.kind, max(s.hedgeDelay, min(max(2*s.hedgeDelay, 3*silence), s.maxSilence-silence-s.hedgeDelay))
 	}
 	return s.kind, 0
 }

@@ -101,7 +101,11 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 	}
 	var earlyPollTimer <-chan time.Time
 	if c.unitKey == nil || isSampledNext {
-		earlyPollTimer = time.After(roundDelay - timeout/2 - rand.N(timeout/2+1))
+		delay := roundDelay - timeout/2 - rand.N(timeout/2+1)
+		if isSampledNext && roundDelay == 0 { // All units that found no room start at the deadline.
+			delay = rand.N(timeout/2 + 1)
+		}
+		earlyPollTimer = time.After(delay)
 	}
 	if period := protocol.NewMilliseconds(c.getRoundPeriod()); isSampledNext {
 		s.requests.Go(func() { s.checkIn(ctx, sources[0], roundDelay+drawCheckInOffset(period).ToDuration()) })

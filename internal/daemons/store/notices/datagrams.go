@@ -86,7 +86,7 @@ func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) err
 				invitation = s.invitations.addRequest(received)
 			}
 			if invitation == nil {
-				s.metrics.malformed.Inc()
+				s.metrics.dropped.Inc()
 			} else {
 				s.sendResponse(socket, received, protocol.Encode(invitation), s.metrics.invitationRequests)
 			}

@@ -47,7 +47,10 @@ type invitationQueue struct {
 	// samples holds the opened and the announced one. Either may be nil.
 	samples [2]*sample
 	queue   []*invitee
-	// takenCount entries have needed busyDuration. Both halve at each opening.
+	// isAnnouncing holds from an opening until the cached secrets have their tokens. A unit repeats a request that gets
+	// no response meanwhile, whereas notice.StatusUnknown would cost a long poll.
+	isAnnouncing bool
+	// takenCount invitations have needed busyDuration. Both halve at each opening.
 	takenCount   int
 	busyDuration time.Duration
 }
@@ -79,6 +82,9 @@ func (s *Service) AnnounceSample(ctx context.Context, seed protocol.Hash, units 
 			uncached = append(uncached, unit)
 		}
 	}
+	s.invitations.mutex.Lock()
+	s.invitations.isAnnouncing = false
+	s.invitations.mutex.Unlock()
 	_ = notify.WaitForDuration(ctx, exchangeDelay) // The loop checks ctx.
 	for index, unit := range uncached {
 		if index%keyExchangesPerAdmission == 0 && cmp.Or(ctx.Err(), s.options.AdmitKeyExchanges(ctx)) != nil {
@@ -102,13 +108,14 @@ func (q *invitationQueue) addTokens(announced *sample, tokens *notice.Tokens) {
 	}
 }
 
-// OpenRound queues the units of the announced sample. Options.GetHead must already return a head of their round.
+// OpenRound queues the units of the announced sample. Options.GetHead must already return a head of their round, and
+// AnnounceSample must follow.
 func (s *Service) OpenRound() {
 	q := &s.invitations
 	defer q.queued.Broadcast()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.takenCount, q.busyDuration = q.takenCount/2, q.busyDuration/2
+	q.takenCount, q.busyDuration, q.isAnnouncing = q.takenCount/2, q.busyDuration/2, true
 	if q.samples = [2]*sample{q.samples[1]}; q.samples[0] != nil {
 		q.samples[0].isOpened, q.queue = true, append(q.queue, q.samples[0].waiting...)
 	}
@@ -129,7 +136,7 @@ func (s *Service) RedeemToken(token notice.Nonce) bool {
 	return false
 }
 
-// addRequest returns the immediate response to request, or nil for a forged one. A replayed one changes nothing.
+// addRequest returns the immediate response to request, or nil. A forged or replayed one changes nothing.
 func (q *invitationQueue) addRequest(request receivedRequest) *notice.Invitation {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -144,6 +151,9 @@ func (q *invitationQueue) addRequest(request receivedRequest) *notice.Invitation
 			q.updateInvitee(unit, request)
 		}
 		return q.newInvitation(unit)
+	}
+	if q.isAnnouncing {
+		return nil
 	}
 	return &notice.Invitation{Nonce: request.Nonce, Status: notice.StatusUnknown}
 }
@@ -175,7 +185,11 @@ func (q *invitationQueue) hasInvitees() bool {
 
 // takeInvitees returns the next invitations. Their admission took delay. A unit waits for the opening instead of
 // connecting early, unless the store hasRoom for the connection and will serve it soon.
-func (q *invitationQueue) takeInvitees(delay time.Duration, hasRoom bool) map[*notice.Invitation]receivedRequest {
+//
+// If the opened round isOver, its units have checked in by themselves, and their invitations would only delay the
+// publication. They get their status at their next request.
+func (q *invitationQueue) takeInvitees(delay time.Duration, hasRoom, isOver bool,
+) map[*notice.Invitation]receivedRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	taken := map[*notice.Invitation]receivedRequest{}
@@ -185,9 +199,10 @@ func (q *invitationQueue) takeInvitees(delay time.Duration, hasRoom bool) map[*n
 			status, unit.sample.takenCount = notice.StatusOpened, unit.sample.takenCount+1
 		}
 		isDue := unit.sample.isOpened || hasRoom && q.estimateDelay(unit) < maxEarlyInvitationDelay
-		if q.takenCount++; isDue && unit.status == notice.StatusQueued {
-			unit.status = status
-			taken[q.newInvitation(unit)] = unit.request
+		if isDue && unit.status == notice.StatusQueued {
+			if unit.status = status; !isOver || !unit.sample.isOpened {
+				taken[q.newInvitation(unit)], q.takenCount = unit.request, q.takenCount+1
+			}
 		}
 	}
 	return taken
@@ -197,7 +212,9 @@ func (s *Service) sendInvitations(ctx context.Context, socket net.PacketConn) {
 	for s.invitations.queued.WaitUntil(ctx, s.invitations.hasInvitees) == nil && ctx.Err() == nil {
 		startTime := time.Now()
 		s.options.AdmitInvitations(ctx)
-		for invitation, request := range s.invitations.takeInvitees(time.Since(startTime), s.options.HasSpareConnections()) {
+		delay, head := time.Since(startTime), s.options.GetHead()
+		isOver := head != nil && head.Last.Header.Time >= head.Last.State.Round.Deadline
+		for invitation, request := range s.invitations.takeInvitees(delay, s.options.HasSpareConnections(), isOver) {
 			s.sendResponse(socket, request, protocol.Encode(invitation), s.metrics.invitations)
 		}
 	}

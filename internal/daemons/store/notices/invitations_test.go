@@ -103,7 +103,9 @@ func TestRequestWithoutATokenIsNeverQueued(t *testing.T) {
 		actual := f.listStatuses(f.formatRequest(2, notice.KindInvitation), withHandshakeToken.FormatDatagram())
 		requireStatuses(t, actual, notice.StatusUnknown, notice.StatusUnknown)
 		f.service.OpenRound()
-		requireStatuses(t, f.listStatuses())
+		requireStatuses(t, f.listStatuses(withHandshakeToken.FormatDatagram()))
+		f.service.AnnounceSample(t.Context(), protocol.Hash{2}, nil, 0)
+		requireStatuses(t, f.listStatuses(withHandshakeToken.FormatDatagram()), notice.StatusUnknown)
 	})
 }
 
@@ -183,5 +185,18 @@ func TestUnitBehindASlowQueueLearnsItsDelay(t *testing.T) {
 			delays = append(delays, testutil.RequireValue(protocol.Decode[notice.Invitation](response)).Delay)
 		}
 		testutil.RequireEqual(t, "milliseconds", delays, []uint16{0, 10_000})
+	})
+}
+
+func TestUnitsOfAnExpiredRoundGetTheirStatusOnlyOnRequest(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindInvitation)), notice.StatusQueued)
+		f.service.OpenRound()
+		head := *f.head.Load()
+		head.Last.Header.Time = head.Last.State.Round.Deadline
+		f.head.Store(&head)
+		close(f.admissions)
+		requireStatuses(t, f.listStatuses())
+		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindInvitation)), notice.StatusOpened)
 	})
 }

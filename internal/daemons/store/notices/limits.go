@@ -11,7 +11,7 @@ const (
 	// a quarter of a second of the slower kind, well below the time after which a unit asks another depot.
 	maxQueuedRequests = 1024
 	// datagramsPerAdmission is the number of datagrams that are read for each call of Options.Admit.
-	datagramsPerAdmission = 32
+	datagramsPerAdmission = 128
 	// invitationsPerAdmission gives 6,400 invitations a second. Most reach units that another depot has served.
 	invitationsPerAdmission = 4
 	// maxEarlyInvitationDelay limits the early connections to those that the store serves that soon after the opening.
