@@ -23,7 +23,7 @@ const (
 	maxDeferralDuration = time.Minute
 )
 
-// sampledKey marks the context of a sync after a check-in whose head samples the unit.
+// sampledKey marks the context of a unit that a check-in or an invitation has shown to be sampled.
 type sampledKey struct{}
 
 // isDeferrable reports whether the client is a unit that neither heads nor a current view sample.

@@ -71,7 +71,8 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	// The polls of a sampled unit outlast the wait.
 	pollContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	set.stop = stop
-	isSampledNext := c.isSampledNext()
+	// The view of a unit that was away does not show whether the round samples it.
+	isSampledNext := c.isSampledNext() || c.unitKey != nil && c.GetView().GetRound().Number < afterRound
 	if isSampledNext {
 		state := c.GetView().GetState()
 		set.seed.Store(&announcedSeed{state.NextSeed, state.Round.Number})
@@ -230,7 +231,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 	if c.unitKey != nil {
 		handshakeTimeout = flow.MaxAdmissionDelay
 	}
-	if c.isSampledNext() && source.depotIndex >= 0 {
+	if (c.isSampledNext() || ctx.Value(sampledKey{}) != nil) && source.depotIndex >= 0 {
 		c.signAsSampledUnit(header, afterRound+1, source)
 	}
 	for {

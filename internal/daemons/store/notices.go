@@ -22,7 +22,9 @@ func (s *Store) openNotices() error {
 		},
 		HasSpareConnections: transport.HasSpareConnections, AdmitInvitations: func(ctx context.Context) {
 			// The units of a closed round get their invitations too, and so learn of the next round.
-			_ = s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkInvitation})
+			_ = s.admission.Wait(ctx, flow.AdmissionRequest{
+				Work: flow.WorkInvitation, TryStart: func() bool { return transport.TakeRoomForUnits(notices.InvitationsPerAdmission) },
+			})
 		},
 	})
 	return nil

@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,6 +26,8 @@ type descriptorBudget struct {
 	// countUpperBound is the number of connections at the last scan of tables plus the admissions since.
 	// Below maxConnections, an admission needs no scan and so waits for no other table's mutex.
 	countUpperBound int
+	// roomTime is when TakeRoomForUnits may succeed again.
+	roomTime time.Time
 }
 
 // selectBudget returns the budget of the listener at address. Connections in memory take no descriptor.
@@ -150,4 +153,27 @@ func (b *descriptorBudget) exceedsPercent(percent int) bool {
 		totalCount += count
 	}
 	return totalCount > min(b.maxConnections, defaultMaxConnections)*percent/100
+}
+
+// TakeRoomForUnits reports whether the listeners of this process have room for unitCount more. Transfers of units must
+// hold less than half of the connections. An invited unit is invisible for a round trip, so the rate has a limit too.
+func TakeRoomForUnits(unitCount int) bool { return processBudget.takeRoomForUnits(unitCount) }
+
+func (b *descriptorBudget) takeRoomForUnits(unitCount int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	busyCount, now := 0, time.Now()
+	for table := range b.tables {
+		table.mutex.Lock()
+		busyCount += table.units.busy.Len()
+		table.mutex.Unlock()
+	}
+	if len(b.tables) == 0 {
+		return true
+	} else if busyCount > b.maxConnections/2 || b.roomTime.Sub(now) > evictionCycleDuration/4 {
+		return false
+	}
+	duration := evictionCycleDuration * time.Duration(unitCount) / time.Duration(b.maxConnections)
+	b.roomTime = now.Add(max(0, b.roomTime.Sub(now)) + duration)
+	return true
 }

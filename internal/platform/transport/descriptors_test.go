@@ -3,6 +3,8 @@ package transport
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -69,4 +71,25 @@ func TestAdmissionBelowTheBudgetLocksNoOtherTable(t *testing.T) {
 	defer otherTable.mutex.Unlock()
 	go openAndCloseConnection()
 	testutil.WaitUntil(t, "every connection is admitted without an eviction", func() bool { return admittedCount.Load() == maxConnections+2 })
+}
+
+func TestUnitsGetRoomAtTheRateAtWhichConnectionsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget descriptorBudget
+		table := newConnectionTable(200)
+		defer budget.addTable(table, 200)()
+		countUnits := func() (unitCount int) {
+			for ; budget.takeRoomForUnits(1); unitCount++ {
+			}
+			return unitCount
+		}
+		burstCount := countUnits()
+		time.Sleep(100 * time.Millisecond)
+		laterCount := countUnits()
+		for range 101 {
+			table.units.busy.PushBack(nil)
+		}
+		time.Sleep(time.Minute)
+		testutil.RequireEqual(t, "units", []int{burstCount, laterCount, countUnits()}, []int{51, 10, 0})
+	})
 }

@@ -193,7 +193,7 @@ func (q *invitationQueue) takeInvitees(delay time.Duration, hasRoom, isOver bool
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	taken := map[*notice.Invitation]receivedRequest{}
-	for q.busyDuration += delay; len(q.queue) > 0 && len(taken) < invitationsPerAdmission; q.queue = q.queue[1:] {
+	for q.busyDuration += delay; len(q.queue) > 0 && len(taken) < InvitationsPerAdmission; q.queue = q.queue[1:] {
 		unit, status := q.queue[0], notice.StatusConnect
 		if unit.sample.isOpened {
 			status, unit.sample.takenCount = notice.StatusOpened, unit.sample.takenCount+1

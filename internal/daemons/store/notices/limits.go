@@ -12,8 +12,8 @@ const (
 	maxQueuedRequests = 1024
 	// datagramsPerAdmission is the number of datagrams that are read for each call of Options.Admit.
 	datagramsPerAdmission = 128
-	// invitationsPerAdmission gives 6,400 invitations a second. Most reach units that another depot has served.
-	invitationsPerAdmission = 4
+	// InvitationsPerAdmission gives 6,400 invitations a second. Most reach units that another depot has served.
+	InvitationsPerAdmission = 4
 	// maxEarlyInvitationDelay limits the early connections to those that the store serves that soon after the opening.
 	maxEarlyInvitationDelay = time.Second
 	// Each unit in front adds resendSpacing to the delay of a repeated request, up to maxResendSpacing. A whole sample

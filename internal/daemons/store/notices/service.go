@@ -43,7 +43,7 @@ type Options struct {
 
 	// Admit blocks until datagrams may use the processor for about as long as a TLS handshake. It fails only with ctx.
 	Admit func(ctx context.Context) error
-	// AdmitInvitations blocks until the store has room for invitationsPerAdmission more units, or ctx ends.
+	// AdmitInvitations blocks until the store has room for InvitationsPerAdmission more units, or ctx ends.
 	AdmitInvitations func(ctx context.Context)
 	// AdmitKeyExchanges blocks until the processor has room for keyExchangesPerAdmission. It fails only with ctx.
 	AdmitKeyExchanges func(ctx context.Context) error
