@@ -42,6 +42,8 @@ const (
 	// plainTimeoutFactor times the failover timeout lets a returning unit ask every depot by datagram, and then
 	// gives busy stores two timeouts for their plain responses.
 	plainTimeoutFactor = 3
+	// maxPlainCatchUpDuration covers a busy round and the queue after it. A firewall may refuse plain HTTP forever.
+	maxPlainCatchUpDuration = 2 * idleConnectionTimeout
 	// maxStorePause is the silence of a proven datagram route after which a unit presumes a firewall.
 	maxStorePause = 3 * maxFailoverTimeout
 	// After an outage or a slow check-in, one in comparisonSpreadCount idle units compares depots over TLS in each

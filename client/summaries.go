@@ -86,6 +86,8 @@ type summaryStream struct {
 	summaries    []protocol.Summary
 	missingCount atomic.Int64
 	expectedHash protocol.Hash
+	// onRefusal, unless nil, reports an overloaded source.
+	onRefusal func(source)
 }
 
 // prependPlainSources spares the stores the handshakes of returning units. The hash chain authenticates every summary.
@@ -107,9 +109,9 @@ func (c *Client) fetchSummaries(ctx context.Context, sources []source, start, en
 	if plainCount == 0 || c.routes.isPaused(routePlain) {
 		return &stream.summaries, c.streamSummaries(ctx, sources, start, stream)
 	}
-	plainContext, cancel := notify.WithActiveTimeout(ctx, flow.MaxAdmissionDelay)
+	plainContext, cancel := notify.WithActiveTimeout(ctx, maxPlainCatchUpDuration)
 	defer cancel()
-	err := c.streamSummaries(plainContext, plainSources, start, stream)
+	err := c.streamPlainSummaries(plainContext, plainSources, start, stream)
 	hasPlainWorked := err == nil
 	if !hasPlainWorked && ctx.Err() == nil {
 		if plainContext.Err() != nil { // Stores that are really overloaded answer without TLS first.
@@ -122,6 +124,28 @@ func (c *Client) fetchSummaries(ctx context.Context, sources []source, start, en
 	}
 	return &stream.summaries, err
 }
+
+// streamPlainSummaries is streamSummaries that holds no connection during a pause after each refusal, and then asks the
+// next store. A fleet that returns during a round would otherwise take the descriptors of all stores.
+func (c *Client) streamPlainSummaries(ctx context.Context, sources []source, start uint64, stream *summaryStream) error {
+	backoff := flow.Backoff{Min: c.getFailoverTimeout() / 4, Max: 2 * c.getFailoverTimeout()}
+	defer func() { stream.onRefusal = nil }()
+	for refusalCount := 0; ; refusalCount++ {
+		passContext, endPass := context.WithCancelCause(ctx)
+		stream.onRefusal = func(refusing source) { endPass(&refusalError{source: refusing}) }
+		err := c.streamSummaries(passContext, sources, start, stream)
+		refusal, isRefused := errors.AsType[*refusalError](context.Cause(passContext))
+		if endPass(nil); err == nil || !isRefused || notify.WaitForDuration(ctx, backoff.DrawDelay(refusalCount)) != nil {
+			return err
+		}
+		index := slices.Index(sources, refusal.source) + 1
+		sources = slices.Concat(sources[index:], sources[:index])
+	}
+}
+
+type refusalError struct{ source source }
+
+func (*refusalError) Error() string { return "store is overloaded" }
 
 // streamSummaries completes stream, whose first summary has the index start.
 func (c *Client) streamSummaries(ctx context.Context, sources []source, start uint64, stream *summaryStream) error {
@@ -138,7 +162,7 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start ui
 			if source.isPlainStore() { // An idle connection would hold a descriptor of the store.
 				request.Header, request.ResponseTimeout = http.Header{"Connection": {"close"}}, flow.MaxAdmissionDelay
 			}
-			return c.streamResponse(withMaxBodySize(ctx, int64(count)*httpapi.MaxSummarySize), source, limits, request, func(response *http.Response, body io.Reader) error {
+			err := c.streamResponse(withMaxBodySize(ctx, int64(count)*httpapi.MaxSummarySize), source, limits, request, func(response *http.Response, body io.Reader) error {
 				// A source becomes the active one only after minSummaryPrefixSize bytes, not after a header alone.
 				buffered := bufio.NewReaderSize(body, minSummaryPrefixSize)
 				if _, err := buffered.Peek(minSummaryPrefixSize); err != nil && !errors.Is(err, io.EOF) {
@@ -150,6 +174,10 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start ui
 				}
 				return stream.readArray(io.TeeReader(buffered, attempt), count)
 			})
+			if stream.onRefusal != nil && getResponseCode(err) == protocol.CodeOverloaded {
+				stream.onRefusal(source)
+			}
+			return err
 		})
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -29,6 +30,7 @@ type pacedMux struct {
 func (m pacedMux) Handle(pattern string, class flow.Class, handler transport.HandlerFunc) {
 	m.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		paced := &pacedWriter{ResponseWriter: writer, request: request, mux: m, class: class, status: http.StatusOK}
+		paced.queueTimeout = queueTimeout
 		defer paced.closeTransfer()
 		handler.ServeHTTP(paced, request)
 		if !paced.isHijacked {
@@ -54,7 +56,7 @@ func setUnitDownload(writer http.ResponseWriter, unitSize *atomic.Int64) {
 // disableQueueTimeout lets a public response wait for the link as long as its client does.
 func disableQueueTimeout(writer http.ResponseWriter) {
 	if paced, isPaced := writer.(*pacedWriter); isPaced {
-		paced.hasNoQueueTimeout = true
+		paced.queueTimeout = 0
 	}
 }
 
@@ -70,7 +72,8 @@ type pacedWriter struct {
 	transfer                  *pacing.Transfer
 	headerErr                 error
 	hasSentHeader, isHijacked bool
-	hasNoQueueTimeout         bool
+	// queueTimeout, unless zero, limits the wait of a public read for its first byte.
+	queueTimeout time.Duration
 	// unitSize, unless nil, counts the bytes of a unit's downloads. unsentSize of them are returned at the end.
 	unitSize   *atomic.Int64
 	unsentSize int
@@ -129,9 +132,9 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 		if err := w.mux.admission.Wait(ctx, download); err != nil {
 			return err
 		}
-	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl && !w.hasNoQueueTimeout {
+	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl && w.queueTimeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, queueTimeout, errQueueTimeout)
+		ctx, cancel = context.WithTimeoutCause(ctx, w.queueTimeout, errQueueTimeout)
 		defer cancel()
 	}
 	transfer := w.mux.pacer.OpenTransfer(spec)
@@ -168,7 +171,7 @@ func (w *pacedWriter) sendHeader(bodySize int) error {
 	return w.headerErr
 }
 
-var errQueueTimeout = protocol.Errorf(protocol.CodeOverloaded, "link of the store was busy for %s; try another depot", queueTimeout)
+var errQueueTimeout = protocol.Errorf(protocol.CodeOverloaded, "link of the store is busy; try another depot")
 
 func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 	for part := range slices.Chunk(data, flow.MaxWriteSize) {

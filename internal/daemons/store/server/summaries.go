@@ -4,9 +4,11 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -16,6 +18,10 @@ const (
 	summariesPerPage = 64
 	// maxCachedSummaryPages holds about 6 MB, and 56 days of rounds of 300 s.
 	maxCachedSummaryPages = 256
+	// A larger response yields to the round. As flow.ClassControl, those of a returning fleet would delay the receipts.
+	maxControlSummariesSize = 8 << 10
+	// catchUpQueueTimeout applies to a returning unit, which then waits without a connection.
+	catchUpQueueTimeout = 500 * time.Millisecond
 )
 
 // summaryPageKey starts at a multiple of summariesPerPage. Only the last page of the ledger is shorter than that.
@@ -52,6 +58,11 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 	header := cbor.RawMessage(protocol.Encode(len(summaries)))
 	header[0] |= arrayType
 	body := slices.Concat(slices.Insert(summaries, 0, header)...)
+	if paced, isPaced := writer.(*pacedWriter); isPaced && len(body) > maxControlSummariesSize {
+		if paced.class = flow.ClassBackground; request.TLS == nil && request.Close {
+			paced.queueTimeout = catchUpQueueTimeout
+		}
+	}
 	cacheControl := selectCacheControl(request, selectLedgerCacheControl(request, h.mirror))
 	writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, cacheControl, body)
 	return nil
