@@ -18,9 +18,9 @@ import (
 // openRound lets each update of the open round be compared with the disk once.
 type openRound struct {
 	// mutex also orders the calls of refreshQueue.
-	mutex     sync.Mutex
-	round     uint64
-	layoutKey protocol.Hash
+	mutex  sync.Mutex
+	round  uint64
+	layout *layout
 	// missingItems holds what the last comparison, which covered updateCount updates, has left.
 	missingItems  []item
 	updateCount   int
@@ -39,9 +39,7 @@ func (r *Repairer) refreshQueue() *layout {
 	retention, first := r.config.Mirror.GetRetention(), r.getFirstRetainedRound()
 	var previousEnd, round uint64
 	r.updateQueue(func(q *queue) {
-		if previousEnd = q.end; q.isStarting && l.removalHeight > r.progress.RemovalHeight {
-			q.trustedBelow, q.resumedBelow = 0, 0 // The disk may be a snapshot from before the end of the handover.
-		}
+		previousEnd = q.end
 		q.followLedger(l, retention, first, max(end, 1))
 	})
 	for range recentRoundCount {
@@ -54,11 +52,7 @@ func (r *Repairer) refreshQueue() *layout {
 	}
 	_, _ = r.compareKeptModels(l) // A job logs the errors.
 	_, _ = r.compareOpenRound(l, nil)
-	r.updateQueue(func(q *queue) {
-		if q.isStarting && l.isListed && !q.awaitsOpenRound && q.countUncheckedRounds() == 0 {
-			q.isStarting = false
-		}
-	})
+	r.accessQueue((*queue).updateStart)
 	return l
 }
 
@@ -146,7 +140,7 @@ func (r *Repairer) compareOpenRound(l *layout, fetchInventories func() siblingIn
 	if round == keptModelsRound { // The ledger has only its genesis.
 		return &plan{}, nil
 	}
-	isFirst := open.round != round || open.layoutKey != l.key
+	isFirst := open.round != round || open.layout.key != l.key || !maps.Equal(open.layout.lostStores, l.lostStores)
 	if isFirst {
 		open.missingItems, open.updateCount = nil, 0
 	}
@@ -165,7 +159,7 @@ func (r *Repairer) compareOpenRound(l *layout, fetchInventories func() siblingIn
 		}
 		q.awaitsOpenRound = q.awaitsOpenRound && (!l.isListed || !l.isCurrent || result.absentBlobs > 0)
 	})
-	open.round, open.layoutKey, open.missingItems, open.updateCount = round, l.key, result.missingItems, len(view.Updates)
+	open.round, open.layout, open.missingItems, open.updateCount = round, l, result.missingItems, len(view.Updates)
 	return result, nil
 }
 

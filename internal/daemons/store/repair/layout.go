@@ -43,6 +43,7 @@ type layout struct {
 	awaitsOpenRound bool
 	liveStoreCount  int
 	// share changes with the attested blobs that this store owns, and key with anything that voids a comparison.
+	// The lost stores do not, since they only add substitute copies and a hostile depot controls them.
 	share, key protocol.Hash
 }
 
@@ -62,7 +63,7 @@ func (r *Repairer) getLayout() *layout {
 	}
 	r.mutex.Lock()
 	suspects := l.transferSuspects(r.progress.Suspects) // The roster may be newer than the last probe.
-	coversOutages := isCurrent && r.queue.isStarting && r.queue.resumedBelow > 0
+	coversOutages := isCurrent && r.queue.coversOutages()
 	l.awaitsOpenRound = r.queue.awaitsOpenRound
 	r.mutex.Unlock()
 	if coversOutages {
@@ -75,22 +76,24 @@ func (r *Repairer) getLayout() *layout {
 			l.liveStoreCount++
 		}
 		if store.DepotIndex == self.DepotIndex {
-			isFull := isLive && r.config.Peers.IsDiskFull(store)
-			l.siblings = append(l.siblings, sibling{store, isLive, isFull, isFull || !isLive && coversOutages})
+			l.addSibling(store, isLive, r.config.Peers.IsDiskFull(store), coversOutages)
 		}
 	}
 	l.applyOutages(suspects)
 	return l
 }
 
+func (l *layout) addSibling(store peers.Peer, isLive, isFull, coversOutages bool) {
+	l.siblings = append(l.siblings, sibling{store, isLive, isLive && isFull, isLive && isFull || !isLive && coversOutages})
+}
+
 // applyOutages derives isListed, lostStores, share and key.
 func (l *layout) applyOutages(suspects []suspect) {
 	depot, lostDepots := &l.roster[l.self.depotIndex], protocol.DepotSet(0).Add(l.self.depotIndex)
-	lostNames := []any{}
 	for _, entry := range suspects {
 		if entry.IsLost && entry.DepotIndex != l.self.depotIndex {
 			l.lostStores[storeID{entry.DepotIndex, entry.StoreName}] = true
-			lostDepots, lostNames = lostDepots.Add(entry.DepotIndex), append(lostNames, entry.DepotIndex, entry.StoreName)
+			lostDepots = lostDepots.Add(entry.DepotIndex)
 		}
 	}
 	if lostDepots == l.placement.Committee.GetMembers() { // This store is the one that was cut off.
@@ -102,9 +105,7 @@ func (l *layout) applyOutages(suspects []suspect) {
 	}
 	slices.Sort(names)
 	l.isListed, l.share = slices.Contains(names, l.self.name), protocol.HashValue([]any{l.self.depotIndex, names})
-	l.key = protocol.HashValue([]any{
-		l.share, depot.StoreKey, depot.Endpoints.Stores, l.removalHeight, l.placement.ChangeRound, lostNames,
-	})
+	l.key = protocol.HashValue([]any{l.share, depot.StoreKey, depot.Endpoints.Stores, l.removalHeight, l.placement.ChangeRound})
 }
 
 // listOtherStores returns all stores of the roster except this one.
@@ -128,6 +129,11 @@ func (l *layout) findOwner(content item) *sibling {
 		return &l.siblings[index]
 	}
 	return nil
+}
+
+// confirmsHandover reports whether a sibling that acts under rosterHash may leave blob to this store.
+func (l *layout) confirmsHandover(rosterHash protocol.Hash, blob item) bool {
+	return l != nil && l.rosterHash == rosterHash && l.findOwner(blob) == nil
 }
 
 // isRequired reports whether this depot must hold content. A depot counts as lost for the blobs of its lost stores.
@@ -160,13 +166,4 @@ func (l *layout) listLostDepots() protocol.DepotSet {
 func (l *layout) mayEnableRepairs(previous *layout) bool {
 	return l.hasSpace && !previous.hasSpace || l.isCurrent && !previous.isCurrent ||
 		l.liveStoreCount > previous.liveStoreCount || !slices.Equal(l.siblings, previous.siblings)
-}
-
-func (l *layout) listLiveSiblings() (stores []peers.Peer) {
-	for _, store := range l.siblings {
-		if store.isLive {
-			stores = append(stores, store.Peer)
-		}
-	}
-	return stores
 }

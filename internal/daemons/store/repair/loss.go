@@ -78,7 +78,9 @@ func (r *Repairer) searchContent(ctx context.Context, l *layout, state *roundSta
 	}
 	// A silent store may have the content, and a ledger that is behind may not show yet that it has expired.
 	if r.config.Mirror.GetStatus().IsCatchingUp || l.liveStoreCount < len(stores) {
-		r.queryPresence(ctx, l.listLiveSiblings(), id)
+		r.queryPresence(ctx, slices.DeleteFunc(stores, func(store peers.Peer) bool { // It is only a report.
+			return store.DepotIndex != l.self.depotIndex || !r.config.Peers.IsLive(store)
+		}), id)
 		return false
 	}
 	removedStores := r.listRemovedStores(l)

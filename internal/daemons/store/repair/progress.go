@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -27,7 +28,7 @@ type progress struct {
 	// IntactBelow is the round at which this store's own outage starts. After a restart, readiness awaits only the
 	// later rounds, so that it does not depend on the length of the ledger. See queue.getIntactBelow.
 	IntactBelow uint64
-	// RemovalHeight is the last layout.removalHeight whose handover was complete. A later one voids IntactBelow.
+	// RemovalHeight is that of the queue. A later removal voids IntactBelow.
 	RemovalHeight uint64
 }
 
@@ -108,14 +109,15 @@ func (r *Repairer) saveProgressPeriodically(ctx context.Context) {
 	var saved, data []byte
 	for isRunning := true; isRunning; {
 		isRunning = notify.WaitForDuration(ctx, saveInterval) == nil
-		l, isComplete := r.refreshQueue(), false
+		l, verdict := r.refreshQueue(), &httpapi.Handover{}
 		if l != nil {
-			isComplete, _ = r.isCompleteThrough(l, max(r.config.Mirror.GetSnapshot().State.Round.Number, 1)-1)
+			verdict, _ = r.assessContent(l, max(r.config.Mirror.GetSnapshot().State.Round.Number, 1)-1)
 		}
 		r.accessQueue(func(q *queue) {
-			if r.progress.IntactBelow = q.getIntactBelow(); isComplete {
-				r.progress.RemovalHeight = l.removalHeight
+			if verdict.IsComplete {
+				q.removalHeight = l.removalHeight
 			}
+			r.progress.IntactBelow, r.progress.RemovalHeight = q.getIntactBelow(), q.removalHeight
 			data = encodeProgress(&r.progress)
 		})
 		if slices.Equal(data, saved) {

@@ -77,6 +77,12 @@ type queue struct {
 	trustedBelow uint64
 	// resumedBelow is progress.IntactBelow of the previous process, or zero once there is evidence against it.
 	resumedBelow uint64
+	// removalHeight is the last layout.removalHeight whose handover was complete.
+	removalHeight uint64
+	// A change of the lost stores sets needsRecheck. Once unchecked is empty, it receives the rounds below recheckBelow
+	// again, which no verdict awaits. Frequent changes thus starve neither the old rounds nor a handover.
+	needsRecheck bool
+	recheckBelow uint64
 	// isStarting is true until all blobs of the depot have been found. A store takes the uploads of a sibling that is
 	// full or down, so the ledger does not tell which blobs it has lost. A later gap is the loss of the sibling.
 	isStarting, awaitsOpenRound bool
@@ -91,17 +97,21 @@ type queue struct {
 	retryTime  time.Time
 }
 
-func newQueue(intactBelow uint64) queue {
+func newQueue(saved *progress) queue {
 	return queue{
 		end: 1, reported: map[*roundState]bool{}, blocked: map[*roundState]bool{}, windowSize: minWindowSize,
-		trustedBelow: intactBelow - min(intactBelow, startupRoundCount), resumedBelow: intactBelow,
-		isStarting: true, awaitsOpenRound: true,
+		trustedBelow: saved.IntactBelow - min(saved.IntactBelow, startupRoundCount), resumedBelow: saved.IntactBelow,
+		removalHeight: saved.RemovalHeight, isStarting: true, awaitsOpenRound: true,
 	}
 }
 
 // followLedger queues the rounds from first to end-1 that have not been compared under l.
 func (q *queue) followLedger(l *layout, retention mirror.Retention, first, end uint64) {
 	previous := cmp.Or(q.layout, l)
+	if q.isStarting && l.removalHeight > q.removalHeight { // The disk may be a snapshot from before that handover.
+		q.trustedBelow, q.resumedBelow = 0, 0
+	}
+	q.needsRecheck = q.needsRecheck || !maps.Equal(l.lostStores, previous.lostStores)
 	if l.key != previous.key {
 		if l.share != previous.share {
 			q.trustedBelow = 0
@@ -111,7 +121,10 @@ func (q *queue) followLedger(l *layout, retention mirror.Retention, first, end u
 		if !q.isStarting {
 			q.resumedBelow = 0
 		}
-		q.unchecked = []roundRange{{1, q.end}}
+		q.unchecked, q.recheckBelow, q.needsRecheck = []roundRange{{1, q.end}}, 0, false
+	} else if q.needsRecheck && q.findOldestUnchecked(0) >= q.end && !q.isStarting {
+		q.unchecked, q.needsRecheck = []roundRange{{1, q.end}}, false
+		q.recheckBelow, q.trustedBelow, q.resumedBelow = q.end, q.end, 0
 	}
 	if last := len(q.unchecked) - 1; last >= 0 && q.unchecked[last].end == q.end {
 		q.unchecked[last].end = end
@@ -121,13 +134,29 @@ func (q *queue) followLedger(l *layout, retention mirror.Retention, first, end u
 	q.removeUnchecked(0, first)
 	if l.key != previous.key || l.mayEnableRepairs(previous) || !maps.Equal(retention, q.retention) {
 		q.retryBelow = math.MaxUint64
-		for _, state := range slices.Clone(q.states) {
+		for _, state := range slices.Backward(slices.Clone(q.states)) {
 			if state.retryTime = (time.Time{}); state.round < min(first, end) && state.round != keptModelsRound {
 				q.recordPlan(state.round, &plan{}, state.losses)
 			}
 		}
 	}
 	q.layout, q.retention, q.end = l, retention, end
+}
+
+// findOldestUnchecked returns the first round from first that awaits a comparison, or else the greater of first and end.
+func (q *queue) findOldestUnchecked(first uint64) uint64 {
+	oldest := max(q.end, first)
+	for _, rounds := range q.unchecked {
+		if rounds.end > first {
+			oldest = min(oldest, max(rounds.start, first))
+		}
+	}
+	for _, state := range q.states {
+		if state.round >= first && state.isUnchecked {
+			return min(oldest, state.round)
+		}
+	}
+	return oldest
 }
 
 // removeUnchecked removes the rounds start to end-1 from unchecked, and the empty ranges.
@@ -304,7 +333,7 @@ func (q *queue) finishJob(j *job, now time.Time) {
 	state.isRunning, state.hasFailed, state.endTime = false, j.failureCount > 0, now
 	if j.hasProgress || q.blocked[state] {
 		state.attemptCount = 0
-	} else if j.isRetry {
+	} else if j.isRetry && (state.shortfall != shortfall{} || len(state.losses) > 0) {
 		if earliest := now.Add(-minRetryInterval); q.retryTime.Before(earliest) {
 			q.retryTime = earliest
 		}
@@ -319,41 +348,4 @@ func (q *queue) finishJob(j *job, now time.Time) {
 	if state.attemptCount++; !q.reported[state] {
 		q.removeIfComplete(state)
 	}
-}
-
-// countUncheckedRounds counts the rounds whose comparison the readiness awaits.
-func (q *queue) countUncheckedRounds() (count uint64) {
-	awaitsSiblings, first := q.isStarting && len(q.layout.siblings) > 0, q.trustedBelow
-	if awaitsSiblings && !q.hasCompleteSiblings {
-		first = 0
-	}
-	for _, rounds := range q.unchecked {
-		count += max(rounds.end, first) - max(rounds.start, first)
-	}
-	for _, state := range q.states {
-		if state.isUnknown || state.isUnchecked && state.round >= first || awaitsSiblings && state.absentBlobs > 0 {
-			count++
-		}
-	}
-	return count
-}
-
-// getIntactBelow returns a round below which this store lacks nothing that it owns, or zero if it was never complete.
-func (q *queue) getIntactBelow() uint64 {
-	if q.layout == nil || !q.layout.isListed || q.isStarting && q.resumedBelow == 0 {
-		return 0
-	}
-	first, end := max(q.trustedBelow, q.resumedBelow), max(q.end, q.resumedBelow)
-	for _, rounds := range q.unchecked {
-		if rounds.end > first {
-			end = min(end, max(rounds.start, first))
-		}
-	}
-	for _, state := range q.states {
-		isIncomplete := state.heldBlobs+state.modelFiles > 0 || len(state.losses) > 0 || state.isUnknown
-		if state.round != keptModelsRound && (isIncomplete || state.isUnchecked && state.round >= first) {
-			return min(end, state.round)
-		}
-	}
-	return end
 }

@@ -102,7 +102,7 @@ func New(config Config) *Repairer {
 		damagedBlobs:    make(chan blobfiles.Key, maxQueuedReports),
 	}
 	r.loadProgress()
-	r.queue, r.metrics = newQueue(r.progress.IntactBelow), newMetrics(r)
+	r.queue, r.metrics = newQueue(&r.progress), newMetrics(r)
 	return r
 }
 

@@ -86,11 +86,7 @@ func (r *Repairer) ConfirmHandover(ctx context.Context, rosterHash protocol.Hash
 	}
 	refusal := protocol.Errorf(protocol.CodeNotYetAvailable,
 		"store does not hold the blob of unit %s in round %d under roster %s", key.Unit, key.Round, rosterHash)
-	isResponsible := func() bool {
-		l := r.getLayout()
-		return l != nil && l.rosterHash == rosterHash && l.findOwner(blob) == nil
-	}
-	if !isResponsible() {
+	if !r.getLayout().confirmsHandover(rosterHash, blob) {
 		return refusal
 	}
 	if r.verifyBlob(blob, make([]byte, blob.size)) != nil {
@@ -104,7 +100,7 @@ func (r *Repairer) ConfirmHandover(ctx context.Context, rosterHash protocol.Hash
 	}
 	r.handoverMutex.Lock()
 	defer r.handoverMutex.Unlock()
-	if !isResponsible() || !r.config.Blobs.Has(key) {
+	if !r.getLayout().confirmsHandover(rosterHash, blob) || !r.config.Blobs.Has(key) {
 		return refusal
 	}
 	return nil

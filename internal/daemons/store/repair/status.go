@@ -103,40 +103,29 @@ func (r *Repairer) assessHandover(l *layout) *httpapi.Handover {
 	} else if lastRound == 0 {
 		return nil
 	}
-	isComplete, hasShortfall := r.isCompleteThrough(l, lastRound)
+	verdict, hasShortfall := r.assessContent(l, lastRound)
 	if !hasShortfall && snapshot.Header.Time > changeTime.Add(httpapi.HandoverReportDuration) {
 		return nil
 	}
-	// The model of an overdue round is not on the ledger, and the blobs and the base model suffice to compute it.
+	// The comparison has skipped such a model. That of an overdue round derives from the blobs and the base model.
 	r.openRound.mutex.Lock()
 	defer r.openRound.mutex.Unlock()
-	isComplete = isComplete && !slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
+	verdict.IsComplete = verdict.IsComplete && !slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
 		model := task.State.Round.BaseModel
 		return !r.config.Models.HasModel(model) && r.isComputingModel(snapshot, model)
 	})
-	return &httpapi.Handover{Roster: l.rosterHash, IsComplete: isComplete, LostDepots: l.listLostDepots()}
+	return verdict
 }
 
-// isCompleteThrough reports whether this process has found, under l, all content of the rounds up to lastRound and
-// the kept models in the depot, and its own part on its disk unless that is full. Lost content counts only once the
-// former stores have denied having it. hasShortfall is false if only checks or denials are outstanding.
-func (r *Repairer) isCompleteThrough(l *layout, lastRound uint64) (isComplete, hasShortfall bool) {
+// assessContent applies queue.isCompleteThrough to the roster of l.
+func (r *Repairer) assessContent(l *layout, lastRound uint64) (_ *httpapi.Handover, hasShortfall bool) {
+	verdict, formerStores := &httpapi.Handover{Roster: l.rosterHash}, hashFormerStores(r.listRemovedStores(l))
 	// The database lacks the removals of the blocks for which the disk has no space, and of those in a gap.
-	hasShortfall = r.config.Mirror.GetSnapshot().State.Roster != l.rosterHash
-	isComplete = l.isListed && r.config.Mirror.GetDB().GetGap() == nil
-	denyingStores := hashFormerStores(r.listRemovedStores(l))
+	isStored, hasGap := r.config.Mirror.GetSnapshot().State.Roster == l.rosterHash, r.config.Mirror.GetDB().GetGap() != nil
 	r.accessQueue(func(q *queue) {
-		isComplete = isComplete && q.layout.key == l.key && q.end > lastRound &&
-			(len(q.unchecked) == 0 || q.unchecked[0].start > lastRound)
-		for _, state := range q.states {
-			if state.round <= lastRound {
-				hasShortfall = hasShortfall || state.unplacedFiles > 0 || state.isUnknown
-				isComplete = isComplete && !state.isUnchecked
-			}
-			for id, stores := range state.losses {
-				isComplete = isComplete && (stores == denyingStores || id.isBlob() && state.round > lastRound)
-			}
-		}
+		verdict.IsComplete, hasShortfall = q.isCompleteThrough(lastRound, formerStores)
+		verdict.IsComplete = verdict.IsComplete && isStored && !hasGap && q.layout.key == l.key
+		verdict.LostDepots = q.listReplacedDepots()
 	})
-	return isComplete && !hasShortfall, hasShortfall
+	return verdict, hasShortfall || !isStored
 }
