@@ -27,6 +27,9 @@ type openRound struct {
 	missingModels mirror.TaskMap[missingModel]
 }
 
+// inventorySource is nil for a comparison that sends no request.
+type inventorySource func() siblingInventory
+
 // refreshQueue brings the queue up to date with the last block, without a request. It compares the open round, the
 // kept models and the rounds that have just ended, so a healthy store is never unready. It returns the layout, or nil.
 func (r *Repairer) refreshQueue() *layout {
@@ -56,9 +59,9 @@ func (r *Repairer) refreshQueue() *layout {
 	return l
 }
 
-// compareContent plans content, and records the result. It takes the inventory of the siblings from fetchInventories,
-// which may be nil, if the plan needs that. With listsRound it lists the disk, and otherwise it looks up each item.
-func (r *Repairer) compareContent(l *layout, content *roundContent, listsRound bool, fetchInventories func() siblingInventory,
+// compareContent plans content, and records the result. With listsRound it lists the disk, and otherwise it looks up
+// each item.
+func (r *Repairer) compareContent(l *layout, content *roundContent, listsRound bool, fetchInventories inventorySource,
 ) (*plan, error) {
 	found := &inventory{local: map[contentID]bool{}}
 	if listsRound { // That also syncs what an earlier process has left in the page cache.
@@ -105,15 +108,15 @@ func (r *Repairer) recordFailure(round uint64, err error) (*plan, error) {
 	return &plan{shortfall: shortfall{isUnknown: true}}, err
 }
 
-func (r *Repairer) compareClosedRound(l *layout, round uint64, fetchInventories func() siblingInventory) (*plan, error) {
+func (r *Repairer) compareClosedRound(l *layout, round uint64, fetchInventories inventorySource) (*plan, error) {
 	deletable, _ := r.getDeletableRetention()
 	closed, err := r.loadClosedRound(round, deletable)
 	if err != nil {
 		return r.recordFailure(round, err)
 	}
 	content := r.listContent(closed, deletable)
-	// Unavailable files must not always be first.
-	rand.Shuffle(len(content.items), func(i, j int) { content.items[i], content.items[j] = content.items[j], content.items[i] })
+	items := content.items // Unavailable files must not always be first.
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 	r.recordRoundSize(l, content)
 	return r.compareContent(l, content, true, fetchInventories)
 }
@@ -134,7 +137,7 @@ func (r *Repairer) compareKeptModels(l *layout) (*plan, error) {
 }
 
 // compareOpenRound compares the new updates and the missing ones. It requires r.openRound.mutex.
-func (r *Repairer) compareOpenRound(l *layout, fetchInventories func() siblingInventory) (*plan, error) {
+func (r *Repairer) compareOpenRound(l *layout, fetchInventories inventorySource) (*plan, error) {
 	view, _ := r.config.Mirror.Watch()
 	open, round := &r.openRound, view.Snapshot.State.Round.Number
 	if round == keptModelsRound { // The ledger has only its genesis.
@@ -143,13 +146,19 @@ func (r *Repairer) compareOpenRound(l *layout, fetchInventories func() siblingIn
 	isFirst := open.round != round || open.layout.key != l.key || !maps.Equal(open.layout.lostStores, l.lostStores)
 	if isFirst {
 		open.missingItems, open.updateCount = nil, 0
+	} else if fetchInventories == nil && open.updateCount == len(view.Updates) && open.layout.isCurrent == l.isCurrent {
+		return &plan{}, nil // The jobs follow the missing ones.
 	}
 	content := &roundContent{first: round, round: round, isOpen: true, items: open.missingItems}
 	for _, update := range view.Updates[open.updateCount:] {
 		config := view.Snapshot.SelectTask(update.GetTask()).Config
 		content.items = append(content.items, newBlobItem(update.Certificate, config))
 	}
-	result, err := r.compareContent(l, content, isFirst || l.awaitsOpenRound, fetchInventories)
+	// Only a listing omits the records of an earlier process whose fsync has failed.
+	listsRound := isFirst || !l.isCurrent || slices.ContainsFunc(open.missingItems, func(missing item) bool {
+		return r.hasContent(missing.contentID)
+	})
+	result, err := r.compareContent(l, content, listsRound, fetchInventories)
 	if err != nil {
 		return result, err
 	}

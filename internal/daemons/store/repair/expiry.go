@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
@@ -35,6 +34,15 @@ func (r *Repairer) getDeletableRetention() (mirror.Retention, *mirror.UnstoredLe
 	return deletable, unstored
 }
 
+// getFirstBlobRound returns the first round of which a task retains blobs, or zero if retention is empty.
+func getFirstBlobRound(retention mirror.Retention) uint64 {
+	first := retention[protocol.DefaultTask].BlobsFrom
+	for _, retained := range retention {
+		first = min(first, retained.BlobsFrom)
+	}
+	return first
+}
+
 // deletionCursor lets each deletion visit only the rounds that have changed. The zero value visits all files.
 type deletionCursor struct {
 	// The rounds below prunedBelow hold no uncommitted blob, or get a job that deletes it.
@@ -42,11 +50,13 @@ type deletionCursor struct {
 	// The content that expires under these has been deleted.
 	blobs, models mirror.Retention
 	keptModels    []protocol.RoundModel
+	// initial is the retention at the start. The first check of a round deletes what one task has expired long before.
+	initial mirror.Retention
 }
 
 // deleteContent runs beside the jobs, so that no repair delays a deletion. It writes nothing that it needs space for.
 func (r *Repairer) deleteContent(ctx context.Context) {
-	var cursor deletionCursor
+	cursor := deletionCursor{initial: r.config.Mirror.GetRetention()}
 	for ctx.Err() == nil {
 		snapshot := r.config.Mirror.GetSnapshot()
 		current := &snapshot.State.Round
@@ -74,10 +84,12 @@ func (r *Repairer) deleteContent(ctx context.Context) {
 
 func (r *Repairer) deleteExpiredContent(ctx context.Context, cursor *deletionCursor) {
 	deletable, unstored := r.getDeletableRetention()
-	isDone := true
+	first := getFirstBlobRound(deletable)
+	isDone := r.pruneRounds(ctx, getFirstBlobRound(cursor.blobs), first, deletable)
 	for task, kept := range deletable {
-		deleted := cursor.blobs[task]
-		isDone = r.pruneRounds(ctx, deleted.BlobsFrom, kept.BlobsFrom, deletable) && isDone
+		deleted, initial := cursor.blobs[task], cursor.initial[task].BlobsFrom
+		start := max(deleted.BlobsFrom, first, initial-min(initial, maxVisitedRounds))
+		isDone = r.pruneRounds(ctx, start, kept.BlobsFrom, deletable) && isDone
 		isDone = r.pruneRounds(ctx, max(deleted.VoidBlobsFrom, kept.BlobsFrom), kept.VoidBlobsFrom, deletable) && isDone
 	}
 	if isDone {
@@ -107,7 +119,7 @@ func (r *Repairer) deleteExpiredContent(ctx context.Context, cursor *deletionCur
 func (r *Repairer) pruneRounds(ctx context.Context, start, end uint64, deletable mirror.Retention) (isDone bool) {
 	var rounds []uint64
 	var err error
-	if start = max(start, 1); start+maxVisitedRounds < end {
+	if start = max(start, 1); start+recentRoundCount < end {
 		rounds, err = r.config.Blobs.ListRounds()
 	} else {
 		for round := start; round < end; round++ {
@@ -200,9 +212,9 @@ func (r *Repairer) deleteModelFileIfExpired(hash protocol.Hash) error {
 	if err != nil || status != ModelExpired || unstored != nil && r.isKept(unstored.Snapshot, hash) {
 		return err
 	}
-	firstRound := uint64(math.MaxUint64)
+	firstRound := getFirstBlobRound(deletable)
 	for _, kept := range deletable {
-		firstRound = min(firstRound, kept.ModelsFrom, kept.BlobsFrom)
+		firstRound = min(firstRound, kept.ModelsFrom)
 	}
 	for model, lastRound := range cmp.Or(unstored, &mirror.UnstoredLedger{}).ReusedModels {
 		if containsFile(&model, hash) && lastRound >= firstRound {

@@ -21,10 +21,10 @@ func (r *Repairer) fetchContent(ctx context.Context, content item, isUrgent bool
 		if err := r.checkFetch(content); err != nil || r.hasExpired(content) {
 			return nil, err
 		}
-		if !isUrgent {
-			if err := r.waitForQuota(ctx, r.downloadLimiter, content.size); err != nil {
-				return nil, err
-			}
+		if err := waitForRate(ctx, r.downloadLimiter, content.size); err != nil {
+			return nil, err
+		} else if !isUrgent {
+			r.yieldToRound(ctx)
 		}
 		if content.isBlob() {
 			return nil, r.fetchBlob(ctx, content)

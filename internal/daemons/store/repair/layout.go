@@ -105,7 +105,7 @@ func (l *layout) applyOutages(suspects []suspect) {
 	}
 	slices.Sort(names)
 	l.isListed, l.share = slices.Contains(names, l.self.name), protocol.HashValue([]any{l.self.depotIndex, names})
-	l.key = protocol.HashValue([]any{l.share, depot.StoreKey, depot.Endpoints.Stores, l.removalHeight, l.placement.ChangeRound})
+	l.key = protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores, l.removalHeight, l.placement.ChangeRound})
 }
 
 // listOtherStores returns all stores of the roster except this one.

@@ -37,7 +37,7 @@ const (
 	startupRoundCount = 256
 	// recentRoundCount is the number of newest rounds that get half of the probes, and that the status compares.
 	recentRoundCount = 4
-	// maxVisitedRounds limits one step of scrubbing. A deletion of more rounds lists the directory instead.
+	// maxVisitedRounds limits one step of scrubbing. A deletion of more rounds lists the model files instead.
 	maxVisitedRounds = 256
 	// A store copies the blobs of a sibling that is down only while one in coverReserveRatio bytes of its disk is free.
 	coverReserveRatio = 4

@@ -138,7 +138,9 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 		r.recordFailedProbe(store, sample)
 	case ctx.Err() == nil && (sample != nil || evidence == nil):
 		r.accessQueue(func(*queue) {
-			r.progress.Suspects = slices.DeleteFunc(r.progress.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
+			if index := findSuspect(r.progress.Suspects, store); index >= 0 {
+				r.progress.Suspects = slices.Delete(r.progress.Suspects, index, index+1)
+			}
 		})
 	}
 }
@@ -173,7 +175,8 @@ func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) 
 		index := findSuspect(r.progress.Suspects, store)
 		if index < 0 {
 			index = len(r.progress.Suspects)
-			r.progress.Suspects = append(r.progress.Suspects, suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now})
+			added := suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now}
+			r.progress.Suspects = append(r.progress.Suspects, added)
 		}
 		entry := &r.progress.Suspects[index]
 		// Since is in the future if it was read from a wrong clock.

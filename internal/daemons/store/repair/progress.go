@@ -54,8 +54,8 @@ type progressFile struct {
 }
 
 func encodeProgress(state *progress) []byte {
-	content := protocol.Encode(state)
-	return protocol.Encode(&progressFile{Version: progressVersion, Checksum: protocol.HashBytes(content), Content: content})
+	content, hash := protocol.Encode(state), protocol.HashValue(state)
+	return protocol.Encode(&progressFile{Version: progressVersion, Checksum: hash, Content: content})
 }
 
 func decodeProgress(data []byte) (*progress, error) {

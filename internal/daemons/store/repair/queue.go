@@ -143,7 +143,7 @@ func (q *queue) followLedger(l *layout, retention mirror.Retention, first, end u
 	q.layout, q.retention, q.end = l, retention, end
 }
 
-// findOldestUnchecked returns the first round from first that awaits a comparison, or else the greater of first and end.
+// findOldestUnchecked returns the oldest round from first that awaits a comparison, or else max(first, end).
 func (q *queue) findOldestUnchecked(first uint64) uint64 {
 	oldest := max(q.end, first)
 	for _, rounds := range q.unchecked {

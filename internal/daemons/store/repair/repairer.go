@@ -152,22 +152,30 @@ func (r *Repairer) updateQueue(change func(*queue)) {
 	r.changes.Broadcast()
 }
 
-// waitForQuota waits until limiter admits a file of size bytes, and briefly for the end of
-// an aggregation or of a backlog of writes, which have priority on the link and the disk.
+// waitForQuota calls waitForRate and yieldToRound.
 func (r *Repairer) waitForQuota(ctx context.Context, limiter *rate.Limiter, size int) error {
-	for cost := max(size, minFileCost); cost > 0; cost -= burstSize {
-		if err := limiter.WaitN(ctx, min(cost, burstSize)); err != nil {
-			return err
-		}
+	err := waitForRate(ctx, limiter, size)
+	r.yieldToRound(ctx)
+	return cmp.Or(err, ctx.Err())
+}
+
+// waitForRate waits until limiter admits a file of size bytes.
+func waitForRate(ctx context.Context, limiter *rate.Limiter, size int) (err error) {
+	for cost := max(size, minFileCost); cost > 0 && err == nil; cost -= burstSize {
+		err = limiter.WaitN(ctx, min(cost, burstSize))
 	}
-	pauseContext, cancel := context.WithTimeout(ctx, maxPause)
+	return err
+}
+
+// yieldToRound waits for the end of an aggregation or of a backlog of writes, which have priority on the link and the
+// disk. Work continues after maxPause, which is its minimum share.
+func (r *Repairer) yieldToRound(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxPause)
 	defer cancel()
-	// Work continues after the timeout, which is its minimum share.
-	_, _ = r.config.Mirror.WaitForSnapshot(pauseContext, func(next *chain.Snapshot) bool {
+	_, _ = r.config.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
 		return next.State.Round.Phase != protocol.PhaseAggregating
 	})
-	_ = r.config.Blobs.WaitForSpareCapacity(pauseContext)
-	return ctx.Err()
+	_ = r.config.Blobs.WaitForSpareCapacity(ctx)
 }
 
 func (r *Repairer) getProbeInterval() time.Duration {

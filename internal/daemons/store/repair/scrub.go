@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -25,6 +24,9 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 			err = r.scrubItems(ctx, kept.items, verifiedFiles)
 		}
 		r.logFailure(ctx, "model in use was not verified", err)
+		r.openRound.mutex.Lock()
+		r.openRound.round = 0 // Another program may have deleted its files.
+		r.openRound.mutex.Unlock()
 		end := snapshot.State.Round.Number
 		r.accessQueue(func(*queue) { cursor = min(cmp.Or(r.progress.ScrubBelow, end), end) })
 		for count := 0; cursor > first && count < maxVisitedRounds; count++ {
@@ -86,15 +88,14 @@ func (r *Repairer) scrubItems(ctx context.Context, items []item, verifiedFiles m
 // failed, or was undone by a power loss.
 func (r *Repairer) deleteLeftoverFiles(ctx context.Context) error {
 	deletable, _ := r.getDeletableRetention()
-	end, snapshot := uint64(math.MaxUint64), r.config.Mirror.GetSnapshot()
-	for _, kept := range deletable {
-		end = min(end, kept.BlobsFrom)
-	}
-	r.pruneRounds(ctx, 1, max(end, min(r.getFirstRetainedRound(), snapshot.State.Round.Number)), deletable)
+	snapshot := r.config.Mirror.GetSnapshot()
+	end := max(getFirstBlobRound(deletable), min(r.getFirstRetainedRound(), snapshot.State.Round.Number))
+	r.pruneRounds(ctx, 1, end, deletable)
 	hashes, err := r.config.Models.ListFiles()
 	for _, hash := range hashes {
 		// A block that this store lacks, or the summary of the running aggregation, may refer to the file again.
-		if !r.config.Mirror.GetStatus().IsCatchingUp && r.config.Mirror.GetSnapshot().State.Round.Phase != protocol.PhaseAggregating {
+		isAggregating := r.config.Mirror.GetSnapshot().State.Round.Phase == protocol.PhaseAggregating
+		if !isAggregating && !r.config.Mirror.GetStatus().IsCatchingUp {
 			err = errors.Join(err, r.deleteModelFileIfExpired(hash))
 		}
 	}

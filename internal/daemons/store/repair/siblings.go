@@ -66,7 +66,8 @@ func (r *Repairer) handOverBlob(ctx context.Context, l *layout, blob item) error
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
 	path := fmt.Sprintf("%s%s/%d/%s", handoverPrefix, l.rosterHash, blob.blob.Round, blob.blob.FormatName())
-	if _, err := r.config.Peers.Fetch(ctx, l.findOwner(blob).Peer, peers.Control, transport.Request{Path: path}, 0); err != nil {
+	owner := l.findOwner(blob).Peer
+	if _, err := r.config.Peers.Fetch(ctx, owner, peers.Control, transport.Request{Path: path}, 0); err != nil {
 		return err
 	}
 	r.handoverMutex.Lock()

@@ -21,7 +21,7 @@ const (
 	simulatedDepotCount = 4
 )
 
-var simulationSeedCount = flag.Uint64("simulation.seeds", 12, "number of seeds of the simulation of the planner")
+var simulationSeedCount = flag.Uint64("simulation.seeds", 24, "number of seeds of the simulation of the planner")
 
 // simulatedDisk holds durable files.
 type simulatedDisk struct {
@@ -44,6 +44,8 @@ type simulatedStore struct {
 	job       *job
 	jobLayout *layout
 	actions   []action
+	// confirmed is a blob whose handover a sibling has confirmed, or nil.
+	confirmed *contentID
 }
 
 // simulatedRoster is a roster with the ledger's facts about its changes.
@@ -103,6 +105,7 @@ func (s *simulation) buildLayout(store *simulatedStore) *layout {
 
 func (s *simulation) startStore(store *simulatedStore) {
 	store.queue, store.job, store.rosterIndex = new(newQueue(&store.disk.saved)), nil, len(s.rosters)-1
+	store.confirmed = nil
 	store.queue.awaitsOpenRound = false // The open round has no blobs.
 }
 
@@ -165,6 +168,12 @@ func (s *simulation) stepStore(store *simulatedStore) {
 	s.refreshStore(store)
 	var deletions []contentID
 	switch {
+	case store.confirmed != nil:
+		if store.queue.layout.rosterHash == store.jobLayout.rosterHash {
+			deletions = append(deletions, *store.confirmed)
+			s.counts["handovers"]++
+		}
+		store.confirmed = nil
 	case store.job == nil:
 		if store.job = store.queue.selectJob(s.now); store.job != nil {
 			result := s.compareRound(store)
@@ -185,9 +194,8 @@ func (s *simulation) stepStore(store *simulatedStore) {
 		} else if peer := l.findOwner(next.item); peer != nil && next.kind == actionHandOver {
 			owner := s.findStore(storeID{peer.DepotIndex, peer.Name})
 			if owner.queue != nil && s.buildLayout(owner).confirmsHandover(l.rosterHash, next.item) &&
-				s.fetchBlob(owner, next.item) && store.queue.layout.rosterHash == l.rosterHash {
-				deletions = append(deletions, next.contentID)
-				s.counts["handovers"]++
+				s.fetchBlob(owner, next.item) {
+				store.confirmed = &next.contentID
 			}
 		}
 	}
@@ -331,6 +339,9 @@ func (s *simulation) injectFault(store *simulatedStore) {
 		len(slices.DeleteFunc(slices.Clone(s.restored[:]), func(other *simulatedStore) bool { return other == nil })) < 2:
 		if store.disk = store.snapshot.clone(); kind == 9 {
 			store.disk = simulatedDisk{files: map[contentID]bool{}}
+		}
+		for _, other := range s.stores { // The loss of a disk may follow any confirmation.
+			other.confirmed = nil
 		}
 		s.restored[store.depotIndex] = store
 		s.startStore(store)
