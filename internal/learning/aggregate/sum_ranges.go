@@ -34,7 +34,8 @@ func (r SumRange) Extract(schema *protocol.Schema, data []byte) ([]byte, error) 
 func (r SumRange) Add(schema *protocol.Schema, scheduler Scheduler, parts [][]byte) ([]byte, error) {
 	start, end := r.getChunkBounds(schema)
 	sum := &Sum{Scheduler: scheduler, lanes: make([][]*laneSum, 1), layout: update.Layout{
-		GroupOffsets: []int{0, (end - start) * protocol.ChunkLength}, Encodings: []protocol.Encoding{protocol.EncodingInt8},
+		GroupOffsets: []int{0, (end - start) * protocol.ChunkLength},
+		Encodings:    []protocol.Encoding{protocol.EncodingInt8},
 	}}
 	for _, part := range parts {
 		if err := sum.MergeEncoded(part); err != nil || len(parts) == 1 {

@@ -19,7 +19,8 @@ import (
 func (m *Mirror) canUseStandby(feedIndex int) bool {
 	snapshot := m.GetSnapshot()
 	depotIndex, isMember := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
-	if feedIndex == ownFeedIndex || !isMember || len(snapshot.Roster[depotIndex].Endpoints.Stores) < minStandbyStoreCount {
+	if feedIndex == ownFeedIndex || !isMember ||
+		len(snapshot.Roster[depotIndex].Endpoints.Stores) < minStandbyStoreCount {
 		return false
 	}
 	blockAge := computeClockError(snapshot, protocol.NewTimestamp(m.options.Now()))

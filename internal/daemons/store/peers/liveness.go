@@ -81,7 +81,9 @@ func (p *Pool) IsDiskFull(peer Peer) (isDiskFull bool) {
 // ConfirmLiveness is IsLive, except that it probes a store that has not been probed yet.
 func (p *Pool) ConfirmLiveness(ctx context.Context, peer Peer) bool {
 	var isLive, wasProbed bool
-	p.accessState(peer, func(state *peerState) { isLive, wasProbed = state.downTime.IsZero(), !state.probeTime.IsZero() })
+	p.accessState(peer, func(state *peerState) {
+		isLive, wasProbed = state.downTime.IsZero(), !state.probeTime.IsZero()
+	})
 	if wasProbed {
 		return isLive
 	}

@@ -168,7 +168,8 @@ func (p *Pool) RankStores(depotIndex int, round uint64, unit protocol.PublicKey)
 // that gets replicas is probed once per liveProbeInterval.
 func (p *Pool) SelectHolder(depotIndex int, round uint64, unit protocol.PublicKey) Peer {
 	stores := p.RankStores(depotIndex, round, unit)
-	holder := stores[max(slices.IndexFunc(stores, func(peer Peer) bool { return p.IsLive(peer) && !p.IsDiskFull(peer) }), 0)]
+	isUsable := func(peer Peer) bool { return p.IsLive(peer) && !p.IsDiskFull(peer) }
+	holder := stores[max(slices.IndexFunc(stores, isUsable), 0)]
 	p.triggerProbe(holder, liveProbeInterval)
 	return holder
 }

@@ -72,8 +72,8 @@ type holderSet struct {
 // newAggregation returns the aggregation of manifest, which lasts until ctx ends.
 func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapshot *chain.Snapshot, manifest *protocol.Manifest) *aggregation {
 	a := &aggregation{
-		Publisher: p, ctx: ctx, self: work.self, snapshot: snapshot, manifest: manifest, schema: &snapshot.Config.Schema,
-		accumulator: work.accumulator, writer: &work.writer,
+		Publisher: p, ctx: ctx, self: work.self, snapshot: snapshot, manifest: manifest,
+		schema: &snapshot.Config.Schema, accumulator: work.accumulator, writer: &work.writer,
 		offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
 		temporarySums: semaphore.NewWeighted(maxTemporarySums), computationEnded: make(chan struct{}),
 	}

@@ -44,7 +44,8 @@ func (a *aggregation) receiveAllAttestations(ctx context.Context, _ *chain.Snaps
 	subscribe := func(stores []peers.Peer) {
 		for _, store := range stores {
 			// The next round may have opened with new keys, which this round does not know.
-			if !isSubscribed[store] && !a.config.Peers.IsSelf(store) && store.Key == a.snapshot.StoreKeys[store.DepotIndex] {
+			if !isSubscribed[store] && !a.config.Peers.IsSelf(store) &&
+				store.Key == a.snapshot.StoreKeys[store.DepotIndex] {
 				isSubscribed[store] = true
 				streams.Go(func() { a.receiveAttestations(ctx, store) })
 			}

@@ -44,7 +44,7 @@ func newMetrics(committee protocol.Committee, registerer prometheus.Registerer, 
 		}),
 		sums: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_publication_sums_total",
-			Help: "Sums by origin: complete running sums, assembled with blobs, an earlier sum extended, or downloaded.",
+			Help: "Sums by origin: running sums alone, assembled with blobs, an earlier sum extended, or downloaded.",
 		}, []string{"origin"}),
 		misbehavior: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_publication_misbehavior_total",

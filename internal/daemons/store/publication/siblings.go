@@ -77,7 +77,8 @@ func (a *aggregation) fetchOrComputeSum(ctx context.Context, store peers.Peer, r
 }
 
 // askStores returns the results of ask, which runs for all stores at once, or its first error.
-func askStores[T any](ctx context.Context, stores []peers.Peer, ask func(context.Context, int) (T, error)) ([]T, error) {
+func askStores[T any](ctx context.Context, stores []peers.Peer, ask func(context.Context, int) (T, error),
+) ([]T, error) {
 	results := make([]T, len(stores))
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range stores {
@@ -120,7 +121,8 @@ func (a *aggregation) addRunningSums(ctx context.Context, set *holderSet, sumRan
 	counts := runningsums.NewUpdateCounts(set.updates)
 	for _, part := range parts {
 		if len(part.Members) > 0 && counts.AddMembers(part.Members) {
-			combined.Members, encodedParts = append(combined.Members, part.Members...), append(encodedParts, part.Encoded)
+			combined.Members = append(combined.Members, part.Members...)
+			encodedParts = append(encodedParts, part.Encoded)
 		}
 	}
 	combined.Encoded, err = sumRange.Add(a.schema, tiles.NewScheduler(ctx), encodedParts)
@@ -132,7 +134,8 @@ func (a *aggregation) addRunningSums(ctx context.Context, set *holderSet, sumRan
 func (a *aggregation) fetchDepotSum(ctx context.Context, set *holderSet, stores []peers.Peer) (runningsums.Sum, error) {
 	parts, err := askStores(ctx, stores, func(ctx context.Context, index int) (runningsums.Sum, error) {
 		sumRange := aggregate.SumRange{Index: index, Count: len(stores)}
-		return a.fetchRunningSum(ctx, stores[index], SumRequest{resourceDepotSum, []protocol.DepotSet{set.holders}, sumRange})
+		request := SumRequest{resourceDepotSum, []protocol.DepotSet{set.holders}, sumRange}
+		return a.fetchRunningSum(ctx, stores[index], request)
 	})
 	var ranges [][]byte
 	for _, part := range parts {

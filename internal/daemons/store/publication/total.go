@@ -18,7 +18,8 @@ import (
 
 // rankStores returns the stores of a depot, starting with the one that is responsible for the sum of holders.
 func (a *aggregation) rankStores(depotIndex int, holders protocol.DepotSet) []peers.Peer {
-	return a.config.Peers.RankStores(depotIndex, a.manifest.Round, protocol.PublicKey{byte(holders), byte(holders >> 8)})
+	key := protocol.PublicKey{byte(holders), byte(holders >> 8)}
+	return a.config.Peers.RankStores(depotIndex, a.manifest.Round, key)
 }
 
 // assignHolderSets divides the holder sets among the live stores of this depot.
@@ -54,7 +55,8 @@ func (a *aggregation) computeTotalRange(ctx context.Context, sumRange aggregate.
 		setsByStore := a.assignHolderSets()
 		stores := slices.Collect(maps.Keys(setsByStore))
 		subtotals, err := askStores(ctx, stores, func(ctx context.Context, index int) ([]byte, error) {
-			return a.fetchOrComputeSum(ctx, stores[index], SumRequest{resourceSubtotal, setsByStore[stores[index]], sumRange})
+			store := stores[index]
+			return a.fetchOrComputeSum(ctx, store, SumRequest{resourceSubtotal, setsByStore[store], sumRange})
 		})
 		if err != nil {
 			return nil, err

@@ -56,7 +56,8 @@ func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request
 // parseSumPath returns at least one holder set.
 func (h *SumHandlers) parseSumPath(request *http.Request) (hash protocol.Hash, name publication.SumRequest, err error) {
 	if hash, err = transport.ParsePathHash(request, "manifest"); err == nil {
-		name, err = publication.ParseSumRequest(h.Peers.GetCommittee(), request.PathValue("resource"), request.PathValue("name"))
+		resource := request.PathValue("resource")
+		name, err = publication.ParseSumRequest(h.Peers.GetCommittee(), resource, request.PathValue("name"))
 	}
 	return hash, name, err
 }
