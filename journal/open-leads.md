@@ -104,7 +104,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | At 16 depots, hostile entry stores choose among 4,368 holder sets. The memory of running sums and the publication time are unknown at full size, with `worst_holders` and `int8`. | `store/runningsums/` | Unmeasured |
-| A subtotal's path with more than about 2,600 holder sets exceeds the header limit of 16 KiB; the store should then repeat its sibling's work. No run had several stores per depot at a count other than seven. | `store/publication/` | Untested |
+| A subtotal's path with more than about 2,600 holder sets exceeds the header limit of 16 KiB; the store should then repeat its sibling's work. | `store/publication/` | Untested |
 | `viewsPerDoubling` is 7 and `proposedViewWeight` 3 at every count. From 10 depots, three consecutive hostile leaders can double the view timer, contrary to the comment. That costs only time, and max(7, n) would restore the bound. | `internal/ledger/consensus/limits.go` | Read |
 | A notice needs two datagrams at 16 depots (1.5 to 1.7 KB), and sometimes from 10. | `internal/ledger/notice/` | Measured |
 | `downloadFraction` and `unitDownloadFraction` are tuned for f = 2. | `flow/limits.go` | Untested at other counts |
@@ -115,7 +115,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| Running sums hash each blob again with SHA-256: about 10 core-seconds of Reference, three times the addition. A CRC from the upload would suffice. | `ReadBlob` in `store/blobfiles/read.go` | Calculated |
 | The scrub of model files takes 9% of the stores' CPU time in a reduced Large. `checkContent` takes 6% in Default at half its size, mostly for the scrub. | `store/repair/`, `store/modelfiles/modelfiles.go` | Profiled |
 
 ## Tests and the harness
