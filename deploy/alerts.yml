@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: 'Rounds go on without task {{ or $labels.task "default" }}, which has no model'
 
+      - alert: DepotChangePending
+        expr: fedledger_network_depot_change_pending == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A committed addition or removal of a depot has not taken effect
+
       - alert: RoundVoid
         expr: time() - fedledger_mirror_void_round_timestamp_seconds < 900
         labels: {severity: warning}

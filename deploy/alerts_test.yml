@@ -84,6 +84,18 @@ tests:
           - exp_labels: {severity: warning, task: delays}
             exp_annotations: {summary: "Rounds go on without task delays, which has no model"}
 
+  - name: one change of depots takes effect, and the next stays pending
+    interval: 10m
+    input_series:
+      - {series: fedledger_network_depot_change_pending, values: 1+0x4 0 1+0x8}
+    alert_rule_test:
+      - {alertname: DepotChangePending, eval_time: 50m, exp_alerts: []}
+      - alertname: DepotChangePending
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A committed addition or removal of a depot has not taken effect}
+
   - name: the validator falls behind, then the store, then the validator abstains
     interval: 1m
     input_series:

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -85,6 +86,26 @@ func TestRemovedDepotIsReleasedOnceItsContentIsAttested(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The other depots have long stopped reporting the handover of the change.
+func TestHandoverOfOneDepotDoesNotReviveAnOldChange(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.RemoveDepot("depot-0")
+		network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendRound(3)
+			ledger.Append(ledger.Chain.GetSnapshot().Header.Time.Add(httpapi.HandoverReportDuration))
+			ledger.AppendRound(3)
+		})
+		time.Sleep(time.Until(network.GetHead().Last.Header.Time.ToTime()))
+		handover := &httpapi.Handover{Roster: network.GetHead().Last.State.Roster, IsComplete: true}
+		serveStatuses(t, network, func(depotIndex int, status *httpapi.Status) {
+			if depotIndex == 3 {
+				status.Handover = handover
+			}
+		})
+		requireCommandOutput(t, exitSuccess, "handover at depot 3 depot-3 is complete", "status --wait 1s")
+	})
 }
 
 func TestHigherToleranceHoldsAfterRotationAndRepair(t *testing.T) {

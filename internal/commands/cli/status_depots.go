@@ -72,9 +72,7 @@ func collectCommittee(ctx context.Context, lightClient *client.Client, view *cli
 			}
 		}
 	}
-	if output.hasRecentChange || record.DepotChangeRound > 0 && slices.ContainsFunc(stores, func(store storeOutput) bool {
-		return store.Status != nil && store.Status.Handover != nil
-	}) {
+	if output.hasRecentChange { // After that, only a depot with an incomplete handover reports it.
 		output.Awaited = listDepotNames(&view.Roster, diagnosis.ListAwaitedDepots(&view.Roster, listStoreReports(stores)))
 	}
 	return output, nil

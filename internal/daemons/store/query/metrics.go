@@ -44,6 +44,11 @@ func (m Metrics) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("network_validators", "Depots that report a running validator.", float64(health.ValidatorCount), nil)
 	sink.addGauge("network_stores", "Depots with a store that takes uploads.", float64(health.StoreCount), nil)
 	view, _ := m.Service.mirror.Watch()
+	var pendingCount float64
+	if view.Snapshot.Governance.DepotChange != nil {
+		pendingCount = 1
+	}
+	sink.addGauge("network_depot_change_pending", "1 while a committed change of depots waits.", pendingCount, nil)
 	for _, ledger := range m.Service.listLedgers(view) {
 		if sink.task = ledger.task; ledger.snapshot.GetTaskSpec().Status == protocol.TaskActive {
 			overdueCount := ledger.getNetworkRound() - ledger.snapshot.State.Round.Number
