@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -41,7 +42,11 @@ func (m *guideMachine) runScript(ctx context.Context, t *testing.T, script strin
 	command.Dir, command.Env, command.SysProcAttr = m.directory, m.variables, &syscall.SysProcAttr{Setpgid: true}
 	output, err := command.CombinedOutput()
 	if strings.Contains(script, "nohup") && command.Process != nil {
-		t.Cleanup(func() { testutil.RequireNoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGKILL)) })
+		t.Cleanup(func() {
+			if err := syscall.Kill(-command.Process.Pid, syscall.SIGKILL); !errors.Is(err, syscall.ESRCH) { // The guide stops one depot.
+				testutil.RequireNoError(t, err)
+			}
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w\n%s\n%s", m.roles[0], err, script, output)
@@ -67,8 +72,8 @@ func runProgram(t *testing.T, name string, arguments ...string) string {
 }
 
 func listGuideMachines(t *testing.T) (machines []*guideMachine) {
-	const portsPerDepot, firstUnitCount, newUnitCount = 4, 3, 2
-	ports, err := devnet.ReservePorts(portsPerDepot * testcommittee.DepotCount)
+	const portsPerDepot, firstUnitCount, newUnitCount, leavingDepot = 4, 3, 2, 3
+	ports, err := devnet.ReservePorts(portsPerDepot * (testcommittee.DepotCount + 1))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	release, exchange := buildRelease(t, runtime.GOARCH), t.TempDir()
@@ -79,15 +84,22 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 			"PATH="+directory+"/prefix/bin:"+os.Getenv("PATH"), "DIRECTORY="+directory+"/state", privacy.DeviceDirectoryVariable+"="+directory+"/noise")})
 		return machines[len(machines)-1]
 	}
-	for depotIndex := range testcommittee.DepotCount {
+	for depotIndex := range testcommittee.DepotCount + 1 {
 		depot, port := "DEPOT="+devnet.FormatDepotName(depotIndex), ports.First+portsPerDepot*depotIndex
-		server := addMachine([]string{"server", "server without systemd"},
+		serverRoles, operatorRole := []string{"server", "server without systemd"}, "operator"
+		if depotIndex == testcommittee.DepotCount {
+			serverRoles, operatorRole = []string{"new-server", "new-server without systemd"}, "new-operator"
+		} else if depotIndex == leavingDepot {
+			serverRoles = append(serverRoles, "leaving-server without systemd")
+		}
+		server := addMachine(serverRoles,
 			depot, "HOST=localhost", fmt.Sprint("PORT=", port), fmt.Sprint("MONITORING_PORT=", port+2))
-		addMachine([]string{"operator"}, depot, "DESCRIPTOR="+server.directory+"/state/depot.json")
+		addMachine([]string{operatorRole}, depot, "DESCRIPTOR="+server.directory+"/state/depot.json")
 	}
 	coordinator := machines[1]
 	coordinator.roles = append(coordinator.roles, "coordinator")
-	coordinator.variables = append(coordinator.variables, "NETWORK=test", "ROUND_PERIOD=5s", "SAMPLE_SIZE=10", "MIN_UPDATES=2")
+	coordinator.variables = append(coordinator.variables, "NETWORK=test", "ROUND_PERIOD=5s", "SAMPLE_SIZE=10", "MIN_UPDATES=2",
+		"NEW_DEPOT="+devnet.FormatDepotName(testcommittee.DepotCount), "LEAVING_DEPOT="+devnet.FormatDepotName(leavingDepot))
 	for unitIndex := range firstUnitCount + newUnitCount {
 		roles, sensorPath := []string{"unit", "unit without systemd"}, filepath.Join(t.TempDir(), "counts.csv")
 		if unitIndex >= firstUnitCount {

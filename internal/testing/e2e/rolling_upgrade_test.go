@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -44,10 +45,35 @@ func TestExternalRollingUpgrade(t *testing.T) {
 	u.runCommand("proposal show old-proposal.json")
 	u.activateWithOutdatedUnit()
 	u.addTasks()
+	u.exchangeDepot()
 	u.checkOldFiles()
 	u.requireBothAudits(1, u.finishRound())
 	if lines := u.searchLogs(`level=ERROR.*role=(store|validator)|misbehaved|panic|damage`); len(lines) > 0 {
 		t.Errorf("honest daemons with intact disks logged %q", lines)
+	}
+}
+
+// exchangeDepot adds a depot, and removes one whose files the old release has written. No round is void meanwhile.
+func (u *upgradeTest) exchangeDepot() {
+	const leavingDepot = 6
+	ports := testutil.RequireValue(devnet.ReservePorts(4))
+	u.t.Cleanup(ports.Release)
+	u.runCommand("depot init --name added --host localhost --port %d --monitoring-port %d --operator-key %s --directory added",
+		ports.First, ports.First+2, u.runCommand("key generate added.key"))
+	runProgram(u.t, "cp", devnet.GenesisFileName, "added")
+	u.startDaemon("validator", "added/validator")
+	u.startDaemon("store", "added/store")
+	firstRound := u.finishRound() + 1
+	u.applyProposal("add-depot added/depot.json")
+	requireText(u.t, u.runCommand("status --wait 2m"), "all 8 depots are up")
+	u.applyProposal("remove-depot "+devnet.FormatDepotName(leavingDepot), append(u.operatorKeys, "added.key")...)
+	requireText(u.t, u.runCommand("status --wait 2m"), "removed depot depot-6 is released")
+	for _, node := range u.listNodes([]int{leavingDepot}) {
+		u.cluster.FindProcess(node.String()).Stop()
+	}
+	u.waitForLog(lateUnit, `msg="update saved"`)
+	for round, lastRound := firstRound, u.finishRound(); round <= lastRound; round++ {
+		checkAggregation(u.t, testutil.RequireValue(u.client.GetSummary(u.ctx, round)))
 	}
 }
 

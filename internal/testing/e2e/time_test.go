@@ -5,6 +5,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,8 +44,8 @@ func (n *operatedNetwork) restartWithTimeOffset(offset time.Duration) {
 // waitForStores waits until every store serves the view of n.client. The Python auditor reads one
 // head, and refuses a round that is unfinished there.
 func (n *operatedNetwork) waitForStores() {
-	height := n.client.GetView().GetHeight()
-	for _, node := range devnet.FilterNodes(n.listNodes(allDepots), devnet.RoleStore) {
+	height, members := n.client.GetView().GetHeight(), slices.Collect(n.client.GetCommittee().All())
+	for _, node := range devnet.FilterNodes(n.listNodes(members), devnet.RoleStore) {
 		n.waitForGauge(node, "fedledger_mirror_checkpoint_size", func(size uint64) bool { return size > height })
 	}
 }
