@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -112,7 +113,9 @@ func TestHandoverCompletesWhileATaskIsOverdue(t *testing.T) {
 		f.CommitEntries(f.SignProposal(protocol.Action{
 			SetEndpoints: &protocol.SetEndpoints{Endpoints: teststores.NewEndpoints(0, 0)},
 		}))
-		f.runHealthyRounds(3)
+		f.runHealthyRounds(1)
+		leftoverPath := teststores.GetModelPath(f.healthy.Model.Hashes.Model)
+		f.runHealthyRounds(4)
 		f.waitForOverdueBlobs(t, f.blobs[1:])
 		testutil.WaitUntil(t, "the handover is complete", func() bool {
 			time.Sleep(100 * time.Millisecond)
@@ -122,6 +125,13 @@ func TestHandoverCompletesWhileATaskIsOverdue(t *testing.T) {
 			testutil.RequireEqual(t, "presence of a blob", f.Nodes[0].HasBlob(blob), blob.Holders.Contains(0))
 		}
 		testutil.RequireEqual(t, "files of the base model", f.Nodes[0].CountModelFiles(baseModel), 3)
+		// Scrubbing deletes an expired file that a power loss has brought back.
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(f.Nodes[0].FS, leftoverPath, nil))
+		isDeleted := testutil.PollUntil(time.Second, func() bool {
+			_, err := f.Nodes[0].FS.Stat(leftoverPath)
+			return err != nil
+		})
+		testutil.RequireEqual(t, "deletion of the leftover model file", isDeleted, true)
 		f.Nodes[1].Stop()
 		f.recoverOverdueTask(t)
 	})

@@ -185,7 +185,7 @@ var mutations = []mutation{
 	{
 		name: "repair_fetches_nothing",
 		replacements: []replacement{
-			{"internal/daemons/store/repair/check.go", "return nil, r.downloadBlob(ctx, key, holders, size)", "return nil, nil"},
+			{"internal/daemons/store/repair/fetch.go", "return nil, r.fetchBlob(ctx, content)", "return nil, nil"},
 		},
 		scenario:  "damaged-stores.toml",
 		violation: "no recovery from wipe",

@@ -1,0 +1,85 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+var queueTestTime = time.Unix(1e9, 0)
+
+// newStartedQueue returns a queue whose rounds below end are unchecked.
+func newStartedQueue(end uint64) *queue {
+	q := newQueue(&progress{})
+	q.followLedger(&layout{isListed: true}, nil, 1, end)
+	q.isStarting = false
+	return &q
+}
+
+// runJobs finishes at most maxCount jobs with result, and returns their rounds.
+func runJobs(q *queue, now time.Time, maxCount int, result shortfall) (rounds []uint64) {
+	for len(rounds) < maxCount {
+		next := q.selectJob(now)
+		if next == nil {
+			break
+		}
+		rounds = append(rounds, next.state.round)
+		q.recordPlan(next.state.round, &plan{shortfall: result}, nil)
+		q.finishJob(next, now)
+	}
+	return rounds
+}
+
+func TestQueueOrdersTheOpenRoundThenReportsThenHistoryNewestFirst(t *testing.T) {
+	q := newStartedQueue(6)
+	testutil.RequireEqual(t, "first rounds", runJobs(q, queueTestTime, 2, shortfall{}), []uint64{5, 4})
+	q.reportDamage(5)
+	q.reportDamage(6)
+	testutil.RequireEqual(t, "later rounds", runJobs(q, queueTestTime, 9, shortfall{}), []uint64{6, 5, 3, 2, 1})
+	testutil.RequireEqual(t, "number of states", len(q.states), 0)
+}
+
+func TestActionsOfHistoryYieldToTheOpenRoundAndNeverBlockIt(t *testing.T) {
+	q := newStartedQueue(6)
+	history := q.selectJob(queueTestTime)
+	for q.admitAction(history, 1) {
+	}
+	testutil.RequireEqual(t, "running actions", history.actionCount, minWindowSize)
+	q.reportDamage(6)
+	open := q.selectJob(queueTestTime)
+	open.isAdmitting = true
+	testutil.RequireEqual(t, "admission beside a full window", q.admitAction(open, 1), true)
+	history.actionCount = 0
+	testutil.RequireEqual(t, "admission of history", q.admitAction(history, 1), false)
+}
+
+func TestRetriesShareOneBudgetAndReachEveryIncompleteRound(t *testing.T) {
+	const roundCount = 6000
+	q, missing, retried := newStartedQueue(roundCount+1), shortfall{heldBlobs: 1}, map[uint64]bool{}
+	testutil.RequireEqual(t, "first checks", len(runJobs(q, queueTestTime, 2*roundCount, missing)), roundCount)
+	for elapsed := time.Second; len(retried) < roundCount; elapsed += minRetryInterval {
+		rounds := runJobs(q, queueTestTime.Add(elapsed), roundCount, missing)
+		for _, round := range rounds {
+			retried[round] = true
+		}
+		if len(rounds) > 4 || elapsed > 2*roundCount*retryCost {
+			t.Fatalf("%d retries start after %s, when %d rounds have had one", len(rounds), elapsed, len(retried))
+		}
+	}
+	testutil.RequireEqual(t, "unchecked rounds", q.countUncheckedRounds(), 0)
+}
+
+func TestChangingLostStoresStarvesNeitherOldRoundsNorAHandover(t *testing.T) {
+	q, visitCounts := newStartedQueue(10), map[uint64]int{}
+	for step := range 40 {
+		q.followLedger(&layout{isListed: true, lostStores: map[storeID]bool{{1, "store"}: step%2 == 0}}, nil, 1, 10)
+		for _, round := range runJobs(q, queueTestTime, 1, shortfall{}) {
+			visitCounts[round]++
+		}
+		isComplete, _ := q.isCompleteThrough(9, protocol.Hash{})
+		testutil.RequireEqual(t, "completion", isComplete, step >= 8)
+	}
+	testutil.RequireEqual(t, "visits of round 1", visitCounts[1], 4)
+}
