@@ -6,7 +6,7 @@ import "slices"
 // roster, because its holder runs the trainer, which is the same program at every depot.
 type Evaluator struct {
 	_ struct{} `cbor:",toarray"`
-	// It counts only while a depot has both Depot as its name and OperatorKey, so it does not outlast a hostile operator.
+	// It counts only while a depot has the name Depot and OperatorKey, so it never outlasts a hostile operator.
 	Depot       string    `json:"depot"`
 	OperatorKey PublicKey `json:"operator_key"`
 	Key         PublicKey `json:"key"`
@@ -33,7 +33,8 @@ func (p *Parameters) CheckEvaluators(previous []Evaluator, roster *Roster) error
 	keys := p.GetEvaluatorKeys(roster)
 	for index, evaluator := range p.Evaluators {
 		hasSameKey := func(other Evaluator) bool { return other.Key == evaluator.Key }
-		if _, isFound := keys.FindDepot(evaluator.Key); !isFound || slices.ContainsFunc(p.Evaluators[:index], hasSameKey) {
+		_, isFound := keys.FindDepot(evaluator.Key)
+		if !isFound || slices.ContainsFunc(p.Evaluators[:index], hasSameKey) {
 			return Errorf(CodeInvalidValue, "evaluator %.64q is no depot of the roster, or repeats a depot or key",
 				evaluator.Depot)
 		} else if err := evaluator.Key.CheckStrength(); err != nil {

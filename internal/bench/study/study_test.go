@@ -30,6 +30,22 @@ func formatStopsFile(hourCount int) string {
 	return file
 }
 
+func TestEvaluatorsWithholdCandidatesThatScoresRelease(t *testing.T) {
+	runWithRatio := func(maxLossRatio float64) *AttackRun {
+		settings, scenario := NewSettings(), Scenario{OfflinePercent: dropoutPercent, FirstMeasuredRound: 40}
+		settings.Seeds, settings.StopCount, settings.SampleSize, settings.RoundCount = []uint{1}, 34, 20, 40
+		settings.Validation = Validation{StopCount: 2, HubCount: 1, MaxLossRatio: maxLossRatio}
+		return &testutil.RequireValue(MeasureAttacks(t.Context(), settings, scenario)).Cases[0].Runs[0]
+	}
+	lenient, strict := runWithRatio(1.02), runWithRatio(0.01)
+	if ratio := lenient.findWorstRelease(); !(ratio > 0 && ratio < 1.02) || lenient.countEffects(protocol.EffectUnapproved) > 0 {
+		t.Errorf("decisions are %+v, expected only approved releases that lower the loss", lenient.Decisions)
+	}
+	if strict.countEffects(protocol.EffectReleased) > 0 || strict.countEffects(protocol.EffectUnapproved) == 0 {
+		t.Errorf("decisions are %+v, expected only unapproved candidates", strict.Decisions)
+	}
+}
+
 func TestFinalWeekOfFileIsHeldOut(t *testing.T) {
 	allSeries, err := ParseStops([]byte(formatStopsFile(600)), time.Date(2020, time.October, 1, 0, 0, 0, 0, time.UTC))
 	testutil.RequireNoError(t, err)

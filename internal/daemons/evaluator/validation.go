@@ -61,7 +61,8 @@ func (v *Validation) readStops(timeZone string) (stops []stop, _ error) {
 			read.Series.RemoveStuckPeriods()
 			read.Series.RemoveFinalStuckPeriod()
 			// As at a stop, a trainer command receives noisy counts. The key makes its results repeat.
-			stops = append(stops, stop{read.Name, privacy.NewStaticSource(read.Series, sha256.Sum256(read.Series.FormatCSV()))})
+			source := privacy.NewStaticSource(read.Series, sha256.Sum256(read.Series.FormatCSV()))
+			stops = append(stops, stop{read.Name, source})
 		}
 	}
 	return stops, nil
@@ -86,7 +87,9 @@ func (r *review) computeLosses(ctx context.Context, copies []*modelCopy) (losses
 		}
 		// It deletes the work directory, and whatever a killed daemon has left.
 		defer func() { external.Close(); _ = command.RemoveOrphans(r.getDirectory()) }()
-		selectTrainer = func(data stop) (trainer.Evaluator, error) { return external, external.SetData(data.source, data.name) }
+		selectTrainer = func(data stop) (trainer.Evaluator, error) {
+			return external, external.SetData(data.source, data.name)
+		}
 	}
 	requests := make([]*trainer.Request, len(copies))
 	for index := range copies {
@@ -118,7 +121,7 @@ func (r *review) computeLosses(ctx context.Context, copies []*modelCopy) (losses
 		}
 	}
 	if stopCount == 0 {
-		return nil, 0, fmt.Errorf("%w: none of the %d stops of data_files has held-out data", trainer.ErrNoData, len(stops))
+		return nil, 0, fmt.Errorf("none of the %d stops of data_files has enough held-out data", len(stops))
 	}
 	for index := range losses {
 		losses[index] /= float64(stopCount)

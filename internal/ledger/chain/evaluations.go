@@ -56,7 +56,8 @@ func (b *blockBuilder) openReviews() {
 		if !state.HasCandidate() || b.next.hasEnded(index) {
 			continue
 		}
-		review, keys, previousKeys := state.Review, b.next.getEvaluatorKeys(index), b.chain.snapshot.getEvaluatorKeys(index)
+		review := state.Review
+		keys, previousKeys := b.next.getEvaluatorKeys(index), b.chain.snapshot.getEvaluatorKeys(index)
 		for slot := range keys {
 			if keys[slot] != previousKeys[slot] {
 				review.Approvals, review.Rejections = review.Approvals.Remove(slot), review.Rejections.Remove(slot)

@@ -57,7 +57,8 @@ func (h *LedgerHandlers) acceptEvaluation(writer http.ResponseWriter, request *h
 		return err
 	}
 	snapshot := h.mirror.GetLatestSnapshot()
-	if err := cmp.Or(snapshot.CheckEvaluation(&signed.Evaluation), signed.VerifySignature(snapshot.NetworkID)); err != nil {
+	err = cmp.Or(snapshot.CheckEvaluation(&signed.Evaluation), signed.VerifySignature(snapshot.NetworkID))
+	if err != nil {
 		return err
 	}
 	if err := h.submitter.Submit(protocol.Entry{Evaluation: signed}); err != nil {
