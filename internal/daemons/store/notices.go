@@ -71,9 +71,10 @@ func (s *Store) announceSamples(ctx context.Context) error {
 func (s *Store) listNextSample(snapshot *chain.Snapshot) (sample []protocol.PublicKey) {
 	depotIndex, isMember := snapshot.StoreKeys.FindDepot(s.config.Key.GetPublicKey())
 	isSelf := func(store protocol.Store) bool { return store.Name == s.config.Name }
+	round := snapshot.State.Round.Number + 1
 	for _, unit := range snapshot.Units.Active {
-		if _, isSampled := snapshot.FindNextSampledTask(unit.Key); isSampled && (!isMember ||
-			slices.IndexFunc(snapshot.Roster.RankStores(depotIndex, snapshot.State.Round.Number+1, unit.Key), isSelf) <= 1) {
+		if _, isSampled := snapshot.FindNextSampledTask(unit.Key); isSampled &&
+			(!isMember || slices.IndexFunc(snapshot.Roster.RankStores(depotIndex, round, unit.Key), isSelf) <= 1) {
 			sample = append(sample, unit.Key)
 		}
 	}
