@@ -498,3 +498,24 @@ func TestOutageCostsFewBytesOfDatagrams(t *testing.T) {
 		}
 	})
 }
+
+func TestReturningUnitPausesAfterEachRefusalOfItsSummaries(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		u := newReturningUnit(t, network)
+		network.FinishRounds(3)
+		var requestCount atomic.Int64
+		endTime := time.Now().Add(30 * time.Second)
+		setFaults(network.Stores[:], mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if requestCount.Add(1); time.Now().Before(endTime) {
+				mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+			} else {
+				honest.ServeHTTP(writer, request)
+			}
+		}).RestrictTo("/v1/summaries/"))
+		testutil.RequireValue(u.Sync(t.Context()))
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
+		if count, delay := requestCount.Load(), time.Since(endTime); count > 10 || delay > 10*time.Second {
+			t.Errorf("unit sent %d requests and finished %v after the overload, expected at most 10 and 10 s", count, delay)
+		}
+	})
+}

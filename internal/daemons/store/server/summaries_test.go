@@ -2,10 +2,15 @@ package server
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -30,5 +35,28 @@ func TestRangesOfCachedSummariesMatchTheDatabase(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestSummariesOfAReturningUnitYieldToTheRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		for range 50 {
+			f.AppendRound(3)
+		}
+		f.PublishTo(f.mirror)
+		mux := pacedMux{pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)}
+		serveSummaries := func(end uint64) []any {
+			request := httptest.NewRequest(http.MethodGet, "/", nil)
+			request.SetPathValue("start", "0")
+			request.SetPathValue("end", strconv.FormatUint(end, 10))
+			request.Close = true
+			writer := &pacedWriter{ResponseWriter: httptest.NewRecorder(), request: request, mux: mux, class: flow.ClassControl, status: http.StatusOK}
+			defer writer.closeTransfer()
+			testutil.RequireNoError(t, NewLedgerHandlers(f.mirror, nil, &Openings{}).serveSummaries(writer, request))
+			return []any{writer.class, writer.queueTimeout}
+		}
+		testutil.RequireEqual(t, "2 summaries", serveSummaries(2), []any{flow.ClassControl, time.Duration(0)})
+		testutil.RequireEqual(t, "50 summaries", serveSummaries(50), []any{flow.ClassBackground, catchUpQueueTimeout})
 	})
 }
