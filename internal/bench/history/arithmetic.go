@@ -111,7 +111,8 @@ func (l schemaLayout) computeSquaredNorms(vector []int64) []uint64 {
 type modelFiles struct{ model, quantized, optimizer []byte }
 
 // computeNextModel applies the optimizer. The schema is unchanged, so the model keeps its header.
-func computeNextModel(config *config, boundScale int64, base modelFiles, sum []int64, divisor float64) (modelFiles, error) {
+func computeNextModel(config *config, boundScale int64, base modelFiles, sum []int64, divisor float64,
+) (modelFiles, error) {
 	layout, model, optimizer := computeLayout(config.Schema), base.model, base.optimizer
 	dataStart := len(model) - layout.modelSize
 	rule, hadMoments := config.Parameters.getOptimizer(), bytes.HasPrefix(optimizer, []byte(momentsPrefix))

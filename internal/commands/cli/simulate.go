@@ -52,9 +52,11 @@ No network is needed, and the files are not sent anywhere.`,
 	parameters.Lookup("min-updates").Usage += " (default: a quarter of the sample)"
 	parameters.Lookup("l2-bound").Usage = "L2 bound of each tensor group, separated by commas (default: the recommended one)"
 	parameters.Lookup("pretrained").Usage = "keep the model of --model at the stops until a candidate scores no worse"
-	for _, name := range []string{"sample-size", "min-updates", "l2-bound", "min-bound-ratio", "coordinate-limit", "momentum",
-		"server-optimizer", "server-learning-rate", "server-epsilon", "max-example-count", "unmasked-example-counts",
-		"metrics", "release-interval", "pretrained", "dithered-copies"} {
+	for _, name := range []string{
+		"sample-size", "min-updates", "l2-bound", "min-bound-ratio", "coordinate-limit", "momentum",
+		"server-optimizer", "server-learning-rate", "server-epsilon", "max-example-count",
+		"unmasked-example-counts", "metrics", "release-interval", "pretrained", "dithered-copies",
+	} {
 		flags.AddFlag(parameters.Lookup(name))
 	}
 	flags.Float64Var(&f.dropoutFraction, "dropout", 0.3, "`FRACTION` of the sampled stops that do not report")

@@ -133,8 +133,8 @@ func (s *Sum) addToTile(tile sumTile, sliceIndex int, blobs []weightedBlob) {
 	encoding, groupStart := s.layout.Encodings[tile.groupIndex], s.layout.GroupOffsets[tile.groupIndex]
 	lanes, chunkLength := s.lanes[tile.groupIndex][sliceIndex%encoding.GetSliceCount()], encoding.GetChunkLength()
 	for _, blob := range blobs {
-		lanes.addChunks(blob.data[s.groupBlobOffsets[tile.groupIndex]:], blob.weight, (tile.start-groupStart)/chunkLength,
-			(tile.end-groupStart)/chunkLength, func(chunkIndex int) []int32 {
+		lanes.addChunks(blob.data[s.groupBlobOffsets[tile.groupIndex]:], blob.weight,
+			(tile.start-groupStart)/chunkLength, (tile.end-groupStart)/chunkLength, func(chunkIndex int) []int32 {
 				return getSlice(s.getTotals()[groupStart:], encoding, chunkIndex, sliceIndex)
 			})
 	}
