@@ -85,11 +85,11 @@ tests:
             exp_annotations: {summary: "Rounds go on without task delays, which has no model"}
 
   - name: one change of depots takes effect, and the next stays pending
-    interval: 10m
+    interval: 1m
     input_series:
-      - {series: fedledger_network_depot_change_pending, values: 1+0x4 0 1+0x8}
+      - {series: fedledger_network_depot_change_pending, values: 1+0x50 0 1+0x80}
     alert_rule_test:
-      - {alertname: DepotChangePending, eval_time: 50m, exp_alerts: []}
+      - {alertname: DepotChangePending, eval_time: 100m, exp_alerts: []}
       - alertname: DepotChangePending
         eval_time: 130m
         exp_alerts:

@@ -49,6 +49,7 @@ func buildFixedAbstention(abstainThrough string) []replacement {
 // smallQuorum misleads the checker too, which would otherwise end each run at its first certificate, before a fork.
 var smallQuorum = []replacement{
 	{"protocol/committee.go", "max(1, c.Len()-c.GetMaxFaultyCount())", "c.GetWriteQuorum()"},
+	{"internal/testing/simulation/checker.go", "committee.Len() - (committee.Len()-1)/3", "committee.GetWriteQuorum()"},
 	{"internal/testing/testchain/fixture.go", "f.CountDepots() - f.GetMaxFaultyCount()", "2*f.GetMaxFaultyCount() + 1"},
 }
 

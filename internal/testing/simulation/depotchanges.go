@@ -50,8 +50,8 @@ func (w *world) getMaxFaultyCount() int {
 	return (depotCount - 1) / 3
 }
 
-// advanceDepotChanges ends the round if that activates a change, or else proposes the next one. Every committee has at
-// most its own f faulty depots, and a joining depot is one of them whenever that bound permits it.
+// advanceDepotChanges ends the round if that activates a change, sometimes cancels an addition, or else proposes the
+// next change. Every committee has at most its own f faulty depots, and a joining one is among them whenever possible.
 func (w *world) advanceDepotChanges() {
 	snapshot := w.checker.getSnapshot()
 	if change := snapshot.Governance.DepotChange; w.operators.pending != nil || len(w.operators.queue) > 0 {
@@ -59,6 +59,14 @@ func (w *world) advanceDepotChanges() {
 	} else if change != nil {
 		if change.HasSupport(snapshot.Roster) {
 			w.proposeAction(abandonRound)
+		} else if change.JoiningDepot != nil && w.drawChance(0.1) {
+			cancellation := protocol.Action{RemoveDepot: &protocol.RemoveDepot{Name: change.JoiningDepot.Name}}
+			w.proposeAction(func(latest *chain.Snapshot) protocol.Action {
+				if latest.Governance.DepotChange == nil {
+					return abandonRound(latest)
+				}
+				return cancellation
+			})
 		}
 		return
 	}
@@ -73,7 +81,8 @@ func (w *world) advanceDepotChanges() {
 	}
 }
 
-// addDepot starts a validator, which may lack a signing record, and proposes its depot.
+// addDepot proposes a depot. Its validator may never start, or may lack a signing record that no repair brings back.
+// Neither uses a fault, so the change must wait.
 func (w *world) addDepot(snapshot *chain.Snapshot, isByzantine bool) {
 	name := fmt.Sprint("added-", len(w.nodes))
 	operatorKey, key := testchain.DeriveKey(name, 0), testchain.DeriveKey(name, 1)
@@ -85,8 +94,10 @@ func (w *world) addDepot(snapshot *chain.Snapshot, isByzantine bool) {
 	if isByzantine {
 		joining.role = roleTwin
 		w.addTwin(joining)
-	} else if w.drawChance(0.3) {
-		w.loseDisk(joining, newEmptyDisk(w.fixture.Network))
+	} else if w.drawChance(0.15) {
+		joining.role = roleDecommissioned
+	} else if w.drawChance(0.4) {
+		joining.disk = newEmptyDisk(w.fixture.Network)
 	}
 	w.scheduleEvent(w.drawDuration(2*viewTimeout), joining.startProcess)
 }

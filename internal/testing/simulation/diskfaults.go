@@ -72,7 +72,7 @@ func (w *world) repairDisks() {
 	}
 	for _, n := range w.listNodes(roleHonest) {
 		switch withDepot := faultyDepots.Add(n.depotIndex); {
-		case w.isRecovered(n):
+		case w.isRecovered(n), n.lostDisk == nil:
 		case withDepot.Len() <= w.getMaxFaultyCount():
 			faultyDepots = withDepot
 		default:
