@@ -62,6 +62,17 @@ The masks first were methods of the noise key in `privacy`. The public package `
 
 `fedledger metrics` exported 474 rounds of 16 metrics in 0.3 s from a devnet, and 470 in 1.8 s through a proxy with a round trip of 50 ms, on 32 connections. The explorer's series of 135 such rounds has 437 KB, and takes 23 ms.
 
+A task without metrics has the same encoded bytes as before. `go test ./internal/ledger/chain -run - -bench Tenfold/round -benchtime 20x` has 14,000 such updates per round. The commits ran alternately on an idle machine, four times each:
+
+| Without metrics, ms | Before | After |
+| --- | --- | --- |
+| The blocks with updates | 60 to 71 | 58 to 65 |
+| The cutoff | 25 to 28 | 27 to 30 |
+| The opening | 33 | 32 to 33 |
+| A whole iteration, which also builds the envelopes | 162 to 174 | 168 to 179 |
+
+The median iteration takes 1.7% longer, with as many allocations. The likely cause is that an envelope has two more fields to test and copy.
+
 ## TensorBoard
 
 An event file is 60 lines on `protowire`, which Prometheus already links. A second export into one directory would draw each step twice. Overwriting one file breaks a running TensorBoard, which keeps its offset, so each export writes a new file with `SessionLog.START`, TensorBoard's own mark of a restart. A test reads the files with its Python reader. Its server, version 2.20, also followed a live export beside two earlier files, with each step once.
