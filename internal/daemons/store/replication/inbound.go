@@ -29,8 +29,8 @@ type inboundStream struct {
 type inboundOffer struct {
 	incoming *IncomingBlob
 	cancel   context.CancelCauseFunc
-	// provenCount is that of the latest proof.
-	provenCount int
+	// provenCount is that of the latest proof, and reportedCount that of the latest report.
+	provenCount, reportedCount int
 }
 
 // ServeStream stores and attests what the depot with depotIndex and key offers, until stream fails or
@@ -89,7 +89,9 @@ func (s *inboundStream) handleMessage(ctx context.Context, message Message) erro
 		}
 		return err
 	case MessageQuery:
-		s.sendReport(offer.buildReport(message.OfferID))
+		if offer.reportedCount < offer.incoming.round.SegmentCount { // The last segment has its own report.
+			s.sendReport(offer.buildReport(message.OfferID))
+		}
 	default:
 		s.closeOffer(message.OfferID, offer)
 	}
@@ -157,7 +159,7 @@ func (s *inboundStream) closeOffer(offerID uint32, offer *inboundOffer) {
 func (o *inboundOffer) buildReport(offerID uint32) *Report {
 	i, segmentCount := o.incoming, o.incoming.CountSegments()
 	report := &Report{OfferID: offerID, SegmentCount: uint32(segmentCount)}
-	if segmentCount > o.provenCount && segmentCount < i.round.SegmentCount {
+	if o.reportedCount = segmentCount; segmentCount > o.provenCount && segmentCount < i.round.SegmentCount {
 		proof := protocol.SignProgress(i.round.snapshot.NetworkID, i.holder.options.Key, i.round.depotIndex, &i.envelope, segmentCount)
 		report.Proof, o.provenCount = &proof.Signature, segmentCount
 	}
