@@ -70,7 +70,9 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 		c.queueCount = 0
 	}
 	switch {
-	case traffic.duration > idleInterval || wasDraining:
+	case traffic.duration > idleInterval:
+		c.spareCount = 0 // The first intervals of a burst show no queue yet, at any rate.
+	case wasDraining:
 	case delay > minQueueDelay:
 		c.spareCount = 0
 		if isLimited || c.queueCount >= minQueueCount {

@@ -72,3 +72,14 @@ func TestDelayOfABusyProcessorDoesNotEndTheSearchForTheCapacity(t *testing.T) {
 		t.Errorf("utilization is %.2f two seconds after the delay, expected at least 0.95", utilization)
 	}
 }
+
+// Readers that are too slow to fill the link are limited by the rate for a moment, before the opening of a round.
+func TestBurstAfterAPauseDoesNotInflateTheCapacity(t *testing.T) {
+	const capacity = 122e6
+	link := fluidLink{controller: controller{capacity: capacity, sampleCount: maxSampleCount, spareCount: maxSpareCount}}
+	link.controller.recordInterval(interval{duration: 10 * time.Second, isSpare: true}, 0)
+	link.runFor(4*controlInterval, capacity, func() time.Duration { return 0 })
+	if ratio := link.controller.capacity / capacity; ratio > 1.05 {
+		t.Errorf("capacity is %.2f times that of the link, expected at most 1.05", ratio)
+	}
+}
