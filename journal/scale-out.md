@@ -82,6 +82,11 @@ Four stores carry four times the units in a steady round, but finish a fixed sma
 units repeat transfers, and stores receive about 1.7 times the necessary bytes. The long first round was not traced. With a period of 16 s and the former repair, the
 pause of a second store cost 4 to 15% of the updates in three rounds; uploads then gathered at the depot whose store had just returned.
 
+`scenarios/faults/sibling-stores.toml` kills and pauses single stores without a spare depot. It saves every update at 4 depots, and also at 10.
+
+As real processes, 112 stores aggregated all four rounds of 300 updates and 500,000 parameters, and passed their audits. They shared six cores at a load average of up
+to 400, so rounds took 12 to 60 s, and the last saved only 244 updates. A quiet run is missing.
+
 ## National on 28 machines
 
 One run of f1c457dc, with links of 107 MB/s and up to 64% of stolen CPU time on the depots' machines. It saved every update and passed its audits.
@@ -100,4 +105,5 @@ progress while the stores filled the links that it shares, and then needed about
 loss and stolen time were not told apart. A proposal that names its entries by hash would shrink a full block from 1 MB to 64 KB.
 
 In the publication of 4.6 s, the one store whose log was kept had attested within 0.3 s, and the next round opened on time. The reader's download was not traced.
+It ended with that round's downloads, so its handshakes or pieces probably waited behind them. Replicas did not queue: the certificates followed the last bytes within about a second.
 A store's profile of 38 core-seconds per period has no dominant cause: the scheduler takes 19%, patches 13%, and datagrams 6%.
