@@ -12,9 +12,4 @@ The price is that a vacant slot holds the zero key, whose signatures anyone can 
 `FindDepot`, `ListKeys` and the merging of checkpoints therefore exclude it, and loops use `Roster.All`. Holder sets in peer
 paths are varints, which equal the former bytes up to seven depots.
 
-[depot-counts.md](depot-counts.md) has the other counts. A committee that changes while the network runs still needs the following:
-
-- `Roster.Validate`, the Python auditor and the history checker assume that the depots occupy the first slots, and a
-  restored snapshot must have the committee of the genesis.
-- A store fixes its number of feeds at its start.
-- `Client.GetConfig` checks the `write_quorum` of a past config against the current committee.
+[depot-counts.md](depot-counts.md) has the other counts, and [depot-changes.md](depot-changes.md) a committee that changes.

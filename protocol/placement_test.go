@@ -9,9 +9,15 @@ import (
 
 func TestSelectHolders(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	drawSet := func() protocol.DepotSet { return protocol.DepotSet(random.Uint32()) }
+	drawSet := func(sparsity int) protocol.DepotSet {
+		set := ^protocol.DepotSet(0)
+		for range sparsity {
+			set &= protocol.DepotSet(random.Uint32())
+		}
+		return set
+	}
 	for index := range 20000 {
-		members, attesters, lost := drawSet()|0b1111, drawSet()&drawSet(), drawSet()&drawSet()&drawSet()
+		members, attesters, lost := drawSet(1)|0b1111, drawSet(2), drawSet(3)
 		placement := protocol.Placement{Committee: protocol.Committee(members), ChangeRound: 10}
 		round, unit := 10+random.Uint64N(2), protocol.PublicKey(protocol.HashValue(index))
 		holders := placement.SelectHolders(round, unit, attesters, lost)

@@ -81,7 +81,8 @@ func (c *checker) checkCommittee(before *state, current *chainBlock, depots rost
 		c.reportf(RuleQuorum, "the validators after block %d do not occupy the slots of its roster", height)
 	}
 	for index := range min(len(depots), len(*next)) {
-		if key := depots[index].ValidatorKey; change != nil && key != (publicKey{}) && key != (*next)[index].ValidatorKey {
+		key := depots[index].ValidatorKey
+		if change != nil && key != (publicKey{}) && key != (*next)[index].ValidatorKey {
 			change.supporters &^= 1 << index
 		}
 	}
@@ -98,7 +99,8 @@ func (c *checker) checkCommittee(before *state, current *chainBlock, depots rost
 	case bits.OnesCount16(change.supporters&members) < computeQuorum(members) ||
 		change.joining != nil && (change.supporters>>change.index&1 == 0 ||
 			hashValue((*next)[change.index]) != hashValue(change.joining)):
-		c.reportf(RuleAuthority, "block %d changes depot %d without the support of the new committee", height, change.index)
+		c.reportf(RuleAuthority, "block %d changes depot %d without the support of the new committee", height,
+			change.index)
 	case config != nil && int(config.Parameters.WriteQuorum) != 2*countToleratedFaults(members)+1:
 		c.reportf(RuleAvailability, "block %d changes the depots, but does not set write_quorum to 2f + 1", height)
 	}

@@ -73,7 +73,8 @@ func (p *proposer) changeCommittee(ctx context.Context) error {
 		}
 	}
 	err := p.updateFaults(func() { p.committee = p.client.GetCommittee() })
-	if err = errors.Join(err, retryUntilSuccess(ctx, func() error { return p.checkRelease(ctx) })); err != nil || isAddition {
+	err = errors.Join(err, retryUntilSuccess(ctx, func() error { return p.checkRelease(ctx) }))
+	if err != nil || isAddition {
 		return err
 	}
 	for _, node := range p.fault.nodes {
@@ -91,7 +92,8 @@ func (p *proposer) checkRelease(ctx context.Context) error {
 	var reports []diagnosis.StoreReport
 	for _, response := range p.client.GetStatuses(ctx) {
 		health, status := diagnosis.AssessStatus(response.Body, p.network.ID, 0)
-		reports = append(reports, diagnosis.StoreReport{DepotIndex: response.DepotIndex, Health: health, Status: status})
+		reports = append(reports, diagnosis.StoreReport{DepotIndex: response.DepotIndex, Health: health,
+			Status: status})
 	}
 	if awaited := diagnosis.ListAwaitedDepots(&result.View.Roster, reports); awaited != 0 {
 		return fmt.Errorf("depots %v report no complete handover", slices.Collect(awaited.All()))

@@ -32,8 +32,8 @@ const (
 	// ActionReplaceStore removes the last of several stores, erases its disk once the handover is
 	// complete, and adds it again.
 	ActionReplaceStore Action = "replace_store"
-	// ActionAddDepot adds the depot whose index is the lowest vacant slot. ActionRemoveDepot removes any, and then stops
-	// it. Each ends once the handover is complete.
+	// ActionAddDepot adds the depot whose index is the lowest vacant slot. ActionRemoveDepot removes any, and then
+	// stops it. Each ends once the handover is complete.
 	ActionAddDepot    Action = "add_depot"
 	ActionRemoveDepot Action = "remove_depot"
 	// ActionRollBack restores the model of the last finished round.

@@ -34,7 +34,7 @@ func newProposalCreateCommand() *cobra.Command {
 		newActionCommand("enroll UNITS.csv", "Enroll the units of a CSV file with the columns key and name", 1, buildEnrollment),
 		newActionCommand("revoke UNITS.csv", "Revoke the units of a CSV file with the column key", 1, buildRevocation),
 		newActionCommand("replace-depot DEPOT DESCRIPTOR.json", "Replace a depot, or rotate its keys", 2, buildDepotReplacement),
-		newActionCommand("add-depot DESCRIPTOR.json", "Add a depot, or cancel its pending removal", 1, buildDepotAddition),
+		newActionCommand("add-depot DESCRIPTOR.json", "Add a depot, or cancel its removal", 1, buildDepotAddition),
 		newDepotRemovalCommand(),
 		newActionCommand("delegate KEY SWAPS_PER_DAY", "Let a key swap units; 0 swaps withdraws it", 2, buildDelegation),
 		newActionCommand("swap DELEGATE_KEY OLD_KEY NEW_KEY", "Replace a stop's unit; the delegate alone signs", 3, buildSwap),

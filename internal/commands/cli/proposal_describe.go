@@ -48,7 +48,8 @@ func printProposal(writer io.Writer, file *proposalFile) {
 		printLine(writer, "at the first round after it has caught up: add this depot")
 		printDepot(writer, action.AddDepot)
 	case action.RemoveDepot != nil:
-		printLine(writer, "at the first round with a quorum of the remaining depots: remove depot %q", action.RemoveDepot.Name)
+		printLine(writer, "at the first round with a quorum of the remaining depots: remove depot %q",
+			action.RemoveDepot.Name)
 		if action.RemoveDepot.MayLowerFaultTolerance {
 			printLine(writer, "  also if they tolerate fewer faulty depots")
 		}

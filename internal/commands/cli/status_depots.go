@@ -73,7 +73,8 @@ func collectCommittee(ctx context.Context, lightClient *client.Client, view *cli
 		}
 	}
 	if output.hasRecentChange { // After that, only a depot with an incomplete handover reports it.
-		output.Awaited = listDepotNames(&view.Roster, diagnosis.ListAwaitedDepots(&view.Roster, listStoreReports(stores)))
+		awaited := diagnosis.ListAwaitedDepots(&view.Roster, listStoreReports(stores))
+		output.Awaited = listDepotNames(&view.Roster, awaited)
 	}
 	return output, nil
 }

@@ -16,8 +16,8 @@ const statusTimeout = 4 * time.Second
 
 func listStoreReports(stores []storeOutput) (reports []diagnosis.StoreReport) {
 	for _, store := range stores {
-		reports = append(reports, diagnosis.StoreReport{DepotIndex: store.DepotIndex, Health: store.Health, Status: store.Status,
-			IsBehind: store.isBehind})
+		reports = append(reports, diagnosis.StoreReport{DepotIndex: store.DepotIndex, Health: store.Health,
+			Status: store.Status, IsBehind: store.isBehind})
 	}
 	return reports
 }

@@ -115,7 +115,8 @@ func Restore(network *protocol.Network, header *protocol.Header, source ObjectSo
 	if committee := roster.GetCommittee(); committee != validators.Keys.GetCommittee() ||
 		state.Version < protocol.Version5 && committee != protocol.DefaultCommittee {
 		return nil, protocol.Errorf(protocol.CodeInvalidValue,
-			"roster has the slots %016b, which the validator set or protocol version %d lacks", committee, state.Version)
+			"roster has the slots %016b, which the validator set or protocol version %d lacks",
+			committee, state.Version)
 	}
 	governed, views, err := governance.LoadState(state, roster, units, source)
 	if err != nil {

@@ -87,9 +87,10 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 	for depotIndex := range testcommittee.DepotCount + 1 {
 		depot, port := "DEPOT="+devnet.FormatDepotName(depotIndex), ports.First+portsPerDepot*depotIndex
 		serverRoles, operatorRole := []string{"server", "server without systemd"}, "operator"
-		if depotIndex == testcommittee.DepotCount {
+		switch depotIndex {
+		case testcommittee.DepotCount:
 			serverRoles, operatorRole = []string{"new-server", "new-server without systemd"}, "new-operator"
-		} else if depotIndex == leavingDepot {
+		case leavingDepot:
 			serverRoles = append(serverRoles, "leaving-server without systemd")
 		}
 		server := addMachine(serverRoles,

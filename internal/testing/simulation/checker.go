@@ -193,7 +193,8 @@ func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
 	if vote.Type == protocol.VoteCommit {
 		c.commitVoters[vote] = c.commitVoters[vote].Add(n.depotIndex)
 		parent := c.results[min(int(vote.Height), len(c.results))-1].Snapshot
-		if signers := c.commitVoters[vote] | w.listByzantineMembers(parent); signers.Len() >= computeQuorum(parent.GetCommittee()) {
+		signers := c.commitVoters[vote] | w.listByzantineMembers(parent)
+		if signers.Len() >= computeQuorum(parent.GetCommittee()) {
 			c.checkDecision(vote.Height, vote.Block)
 		}
 	}

@@ -1,0 +1,78 @@
+# Adding and removing depots
+
+The number of depots was that of the genesis. `replace-depot` could change who runs a slot, but not the quorum.
+
+## When a change takes effect
+
+A replacement starts at the next opening, and counts as a fault until it runs. That does not work for an addition. From
+4 to 5 depots the quorum rises from 3 to 4 and f stays 1, so one hostile depot and a newcomer that is not voting stop the
+chain. If the newcomer also lacks its signing record, the stall is permanent, because a recovery needs a commit.
+
+| Option | Assessment |
+| --- | --- |
+| Activate at the next opening, and let `proposal submit` check the newcomer | Validators refuse a key outside the roster, so the newcomer cannot have caught up. The check would also be stale by the opening. |
+| A second proposal by which operators promote a non-voting member | Two rounds of signatures, and people judge what a validator knows exactly. |
+| Only the newcomer confirms | Enough for an addition. But from 7 to 6 the quorum stays 5, so a removal can stall the chain too. |
+| **A quorum of the resulting committee supports the change, including the newcomer** | One rule for both, and the mechanism of upgrades. It adds up to n entries per change to `proposal list`. |
+
+A validator gives its support once it would vote, and a store of its depot follows its feed. The store connects there only
+after it has seen the proposal, so that also shows a current ledger. The newcomer runs the restart rule as an observer: its
+proof concerns the heights at which the key can have voted, and does not need membership.
+
+A change also waits for an opening without an overdue task. Such a task keeps its config, and `default` holds the
+`write_quorum` of all others, so 5 could have stayed in force at 4 depots. Its holder sets also name the old committee.
+
+The ledger, and not only the command, requires `--lower-fault-tolerance`. The committee can change between the
+signatures and the commit. For the same reason a removal names its depot, and not a slot.
+
+## Content
+
+| Option for the blobs of a leaving depot | Assessment |
+| --- | --- |
+| Every remaining depot fetches them, so any 2f + 1 reports release it | Up to n / (2f + 1) times the disk, permanently. |
+| Signed attestations per blob on the ledger | As many entries as the retained history has. |
+| **Rendezvous order fills each blob up to 2f + 1 holders, and every depot reports its whole share** | No ledger data but the round of the last change. |
+
+Reports of n - f depots would prove only f + 1 holders, of which f can be liars. So a release needs the report of every
+depot, except those whose share all reporters have taken over after `repair_delay`. The price is that a hostile depot
+that answers probes and never reports blocks the release until operators replace or remove it.
+
+A new depot in a reused slot inherits its attestations, so the function needs no history of slots. Stores keep surplus
+copies until they expire, which makes any order of changes safe to interrupt.
+
+## Returning units
+
+A unit needs the heads of f + 1 depots that it knows, because retired keys may have leaked. After enough removals it never
+synced again. Trusting the newest verified roster at once would let five leaked keys and one hostile depot mislead it in
+any short outage. It now does so after 12 periods in which each attempt had some heads, but too few. The number is a
+judgment and not a measurement. An attacker on the unit's path could already do the same, by presenting another store key.
+
+## Bugs found on the way
+
+| Bug | Found by |
+| --- | --- |
+| A decoded vacant slot has an empty slice of stores, and the zero value a nil one. Trimming by `reflect.Value.IsZero` would have given a restored validator another roster hash. | Reading |
+| Code that takes the first store of a holder panicked for a removed one. Publication and replication can outlast their round. | The first run of the scenario, for repair; reading for the others |
+| A full store forwarded to a random store of its own slot, which is empty after a removal. | Reading |
+| A client refused `preferred_depots` outside the genesis. | Reading |
+| A replaced store made `status --wait` await a change of 30 days ago, which the other depots no longer reported. | Reading, then a test |
+
+## Tests
+
+In `TestDepotChanges`, each committee has up to its own f faulty depots. Its first version passed with both seeded bugs
+below, because the end of the faults gave a joining validator its lost disk back, and every one of them started.
+
+| Rule | Seeds | Failed |
+| --- | --- | --- |
+| As built: 962 changes, 165 of them of f, and 1,470 lost disks | 500 | 0 |
+| A change needs no support | 200 | 16, without progress |
+| A validator supports before it has passed the restart rule | 200 | 4, without progress |
+
+`scenarios/faults/depot-changes.toml` goes from 4 to 7, 10, 7 and 4 depots in 18 rounds of virtual time, with 1, 2 and 3
+hostile depots and one wiped. No round was void, and every update was saved. The 760 blobs were then read with each of the
+four depots stopped, beside the hostile one. It takes 2 minutes on four busy cores, so CI runs one short generated scenario
+instead. Eight seeds of `TestRandomDepotChanges`, with crashes at the openings and reused slots, had no violation.
+
+On a devnet with a period of 5 s and 13 rounds of history, `status --wait` ended 6.4 s after the new store had started,
+and 3.1 s after the commit of a removal, most of it the wait for the opening. A handover at full size is unmeasured.
+The exhaustive models keep a fixed committee.
