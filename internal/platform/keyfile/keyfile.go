@@ -23,8 +23,9 @@ const (
 	pemBlockType = "PRIVATE KEY"
 	// maxFileSize limits a key file, which has 119 bytes.
 	maxFileSize = 4 << 10
-	// groupAndOtherPermissions must be clear in the mode of a key file.
-	groupAndOtherPermissions = 0o077
+	// forbiddenPermissions must be clear in the mode of a key file. Its group may read it, because
+	// orchestrators mount a secret as root, with the group of the service.
+	forbiddenPermissions = 0o037
 )
 
 // Write durably creates the key file at path with mode 0600. If path exists, it fails
@@ -62,8 +63,8 @@ func createFile(path string, key *protocol.PrivateKey) error {
 	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(durable.OS, directory))
 }
 
-// Read returns the key in the file at path. It refuses a file that the group or other
-// users can access.
+// Read returns the key in the file at path. It refuses a file that its group can change, or that
+// other users can access.
 func Read(path string) (*protocol.PrivateKey, error) {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -77,8 +78,8 @@ func Read(path string) (*protocol.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
-	if mode := info.Mode().Perm(); mode&groupAndOtherPermissions != 0 {
-		return nil, fmt.Errorf("key file %s has mode %04o, which gives other users access; run chmod 600 on it", path, mode)
+	if mode := info.Mode().Perm(); mode&forbiddenPermissions != 0 {
+		return nil, fmt.Errorf("key file %s has mode %04o, expected at most 0640; run chmod 600 on it", path, mode)
 	}
 	return key, nil
 }

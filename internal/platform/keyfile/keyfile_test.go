@@ -27,7 +27,13 @@ func TestWriteCreatesOwnerOnlyFileAndNeverReplacesIt(t *testing.T) {
 	if files, _ := os.ReadDir(filepath.Dir(path)); len(files) != 1 {
 		t.Fatalf("directory holds %v, expected only the key file", files)
 	}
-	for _, mode := range []os.FileMode{0o640, 0o604, 0o620} {
+	for _, mode := range []os.FileMode{0o400, 0o440, 0o640} {
+		testutil.RequireNoError(t, os.Chmod(path, mode))
+		if _, err := Read(path); err != nil {
+			t.Errorf("mode %04o: %v", mode, err)
+		}
+	}
+	for _, mode := range []os.FileMode{0o644, 0o604, 0o602, 0o620, 0o660} {
 		testutil.RequireNoError(t, os.Chmod(path, mode))
 		if _, err := ReadOrGenerate(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
 			t.Errorf("mode %o has error %v, expected a refusal", mode, err)
