@@ -71,6 +71,14 @@ const (
 	verificationCacheLength = protocol.MaxSampleSize + 1
 )
 
+// Limits of a compact proposal.
+const (
+	// A block of fewer than minCompactEntries crosses a link about as soon as a request for missing entries returns.
+	minCompactEntries = 512
+	// The newestEntryCount entries of a block are always included, because they may not have reached the peer.
+	newestEntryCount = 64
+)
+
 // maxStatusAge is the time without a step after which a validator is not ready. Heartbeats cause a step every second.
 // A validator whose disk has released no step for that long also stops stepping, so its peers find it stale.
 const maxStatusAge = 5 * time.Second

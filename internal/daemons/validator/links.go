@@ -19,6 +19,9 @@ const pathMessages = "/v1/messages"
 // queryFragments makes a peer of release 0.4.0 send fragments, as later releases always do.
 const queryFragments = "fragments"
 
+// queryCompact tells that the requester accepts compact proposals.
+const queryCompact = "compact"
+
 // link holds both directions of the connection to one peer.
 type link struct {
 	peer engine.Peer
@@ -89,6 +92,7 @@ func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Requ
 	defer cancel()
 	defer context.AfterFunc(peerLink.ctx, cancel)()
 	queue := newSendQueue(cancel)
+	queue.acceptsCompact = request.URL.Query().Has(queryCompact)
 	if previous := peerLink.outgoing.Swap(queue); previous != nil {
 		previous.cancel()
 	}

@@ -155,10 +155,20 @@ func (v *Validator) transmitSends(sends []engine.Send) {
 }
 
 func (v *Validator) enqueueMessage(message *engine.Message, recipients ...protocol.PublicKey) {
-	outgoing := newOutgoingMessage(message)
+	var whole *outgoingMessage
+	hashed := v.hashProposal(message)
 	for _, recipient := range recipients {
+		var queue *sendQueue
 		if peerLink := v.findLink(recipient); peerLink != nil {
-			if queue := peerLink.outgoing.Load(); queue != nil && !queue.enqueueMessage(outgoing) {
+			queue = peerLink.outgoing.Load()
+		}
+		if queue != nil && queue.acceptsCompact && hashed != nil {
+			queue.enqueueMessage(hashed.first) // Only small messages fill a queue.
+		} else if queue != nil {
+			if whole == nil {
+				whole = newOutgoingMessage(message)
+			}
+			if !queue.enqueueMessage(whole) {
 				v.metrics.droppedMessages.Inc()
 			}
 		}

@@ -48,7 +48,8 @@ func (v *Validator) readMessages(client *transport.Client, peerLink *link, addre
 	group.Go(func() error {
 		defer close(largeMessages)
 		target := transport.NewPinnedTarget(address, peerLink.peer.Key)
-		response, err := client.Send(ctx, target, transport.Request{Path: pathMessages + "?" + queryFragments})
+		path := pathMessages + "?" + queryFragments + "&" + queryCompact
+		response, err := client.Send(ctx, target, transport.Request{Path: path})
 		if err != nil {
 			return err
 		}
@@ -110,9 +111,11 @@ func (v *Validator) refuseMessage(peerLink *link, err error) error {
 
 // acceptMessage does the costly work on a message, and queues it for the engine.
 func (v *Validator) acceptMessage(peerLink *link, data []byte) error {
-	message, err := engine.DecodeMessage(data)
+	message, err := v.decodeMessage(peerLink, data)
 	if err != nil {
 		return v.refuseMessage(peerLink, err)
+	} else if message == nil {
+		return nil
 	}
 	if len(message.Blocks) > 0 {
 		if err := message.DecodeBlocks(v.view.Load().snapshot.Header.Height); err != nil {

@@ -22,11 +22,17 @@ type outgoingMessage struct {
 	lastHeight uint64
 	// vote is that of a proposal or certificate.
 	vote protocol.Vote
+	// proposal is set if the recipient may ask for entries that data omits.
+	proposal *hashedProposal
+}
+
+func newOutgoingData(kind engine.Kind, data []byte) *outgoingMessage {
+	return &outgoingMessage{data: data, digest: maphash.Bytes(digestSeed, data), kind: kind}
 }
 
 func newOutgoingMessage(message *engine.Message) *outgoingMessage {
-	data := protocol.Encode(message)
-	outgoing := &outgoingMessage{data: data, digest: maphash.Bytes(digestSeed, data), kind: message.GetKind(), lastHeight: message.GetLastHeight()}
+	outgoing := newOutgoingData(message.GetKind(), protocol.Encode(message))
+	outgoing.lastHeight = message.GetLastHeight()
 	switch outgoing.kind {
 	case engine.KindProposal:
 		outgoing.vote = message.Consensus.Proposal.Signed.Vote
@@ -53,6 +59,8 @@ type sendQueue struct {
 	cancel context.CancelFunc
 	// wakeup tells the writer that the queue may not be empty.
 	wakeup chan struct{}
+	// acceptsCompact is false for a peer of release 0.4.0.
+	acceptsCompact bool
 
 	mutex sync.Mutex
 	// smallFrames holds the frames of the small messages, and smallDigests their digests.
@@ -61,6 +69,8 @@ type sendQueue struct {
 	slots        [engine.BulkKindCount]bulkSlot
 	// lastTimeout is the vote of the latest timeout certificate.
 	lastTimeout protocol.Vote
+	// sentProposal is that of the latest large proposal, if it was compact and the peer has not asked for entries.
+	sentProposal *hashedProposal
 }
 
 func newSendQueue(cancel context.CancelFunc) *sendQueue {
@@ -73,6 +83,9 @@ func (q *sendQueue) enqueueMessage(message *outgoingMessage) bool {
 	defer q.mutex.Unlock()
 	if len(message.data) > engine.MaxSmallMessageSize && message.kind < engine.BulkKindCount {
 		q.slots[message.kind].offerMessage(message)
+		if q.slots[engine.KindProposal].message == message {
+			q.sentProposal = message.proposal
+		}
 		return true
 	}
 	if message.vote.Type == protocol.VoteTimeout {

@@ -102,6 +102,8 @@ type Validator struct {
 	statusTime atomic.Int64
 	// ownFeedCount is the number of feeds that the stores of this depot follow.
 	ownFeedCount atomic.Int64
+	// hashedProposal is the latest result of hashProposal, which an Interceptor calls once per recipient.
+	hashedProposal atomic.Pointer[hashedProposal]
 }
 
 // New opens the data directory. The caller must then call Run, which releases it.

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +41,8 @@ type updateKey struct {
 type verification struct {
 	once sync.Once
 	err  error
+	// update is that of the entry, for as long as the pool or a block holds it.
+	update weak.Pointer[protocol.AvailabilityCertificate]
 }
 
 func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
@@ -57,7 +60,7 @@ func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol
 	if verifiedKeys, isCached := v.verifiedValues.Peek(*entry); isCached && verifiedKeys == storeKeys {
 		return nil
 	}
-	err := v.verifyOnce(verificationKey{hash: protocol.HashValue(entry), storeKeys: storeKeys}, func() error {
+	err := v.verifyOnce(verificationKey{hash: protocol.HashValue(entry), storeKeys: storeKeys}, entry, func() error {
 		v.verifiedCount.Inc()
 		return chain.VerifyEntrySignatures(networkID, storeKeys, entry)
 	})
@@ -68,8 +71,8 @@ func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol
 }
 
 // verifyOnce calls verify, unless a call with the same key is running or has succeeded.
-func (v *entryVerifier) verifyOnce(key verificationKey, verify func() error) error {
-	result := &verification{}
+func (v *entryVerifier) verifyOnce(key verificationKey, entry *protocol.Entry, verify func() error) error {
+	result := &verification{update: weak.Make(entry.Update)}
 	if cached, isCached, _ := v.verifications.PeekOrAdd(key, result); isCached {
 		result = cached
 	}
@@ -82,14 +85,22 @@ func (v *entryVerifier) verifyOnce(key verificationKey, verify func() error) err
 	return result.err
 }
 
+// findUpdate returns the update whose entry has hash, or nil. Its verification may not have ended.
+func (v *entryVerifier) findUpdate(storeKeys *protocol.DepotKeys, hash protocol.Hash,
+) *protocol.AvailabilityCertificate {
+	if cached, isCached := v.verifications.Peek(verificationKey{hash: hash, storeKeys: storeKeys}); isCached {
+		return cached.update.Value()
+	}
+	return nil
+}
+
 // checkEntry applies the checks that need only snapshot, the cheap ones first.
 func (v *entryVerifier) checkEntry(snapshot *chain.Snapshot, entry *protocol.Entry, now protocol.Timestamp) error {
 	if entry.Proposal != nil {
 		// CheckProposal may copy the unit list, and each peer and store sends a pending
 		// proposal. The key omits now, which the engine checks again.
-		return v.verifyOnce(verificationKey{hash: protocol.HashValue([]any{snapshot.BlockHash, entry})}, func() error {
-			return snapshot.CheckProposal(entry.Proposal, now)
-		})
+		key := verificationKey{hash: protocol.HashValue([]any{snapshot.BlockHash, entry})}
+		return v.verifyOnce(key, entry, func() error { return snapshot.CheckProposal(entry.Proposal, now) })
 	}
 	if entry.Update != nil {
 		if err := snapshot.CheckEnvelope(&entry.Update.Envelope.Envelope); err != nil {

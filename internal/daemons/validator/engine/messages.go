@@ -148,7 +148,7 @@ func DecodeMessage(data []byte) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := message.validate(); err != nil {
+	if err := message.Validate(); err != nil {
 		return nil, err
 	}
 	return message, nil
@@ -165,7 +165,8 @@ func getMaxSize(data []byte) int {
 	return maxControlMessageSize
 }
 
-func (m *Message) validate() error {
+// Validate is the check of DecodeMessage.
+func (m *Message) Validate() error {
 	if err := protocol.CheckUnion("peer message", m.Consensus != nil, m.Heartbeat != nil, len(m.Entries) > 0,
 		m.SyncRequest > 0, len(m.Blocks) > 0, m.CheckpointRequest > 0, m.Checkpoint != nil,
 		m.RestartRequest != nil, m.RestartResponse != nil); err != nil {
