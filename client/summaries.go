@@ -127,7 +127,8 @@ func (c *Client) fetchSummaries(ctx context.Context, sources []source, start, en
 
 // streamPlainSummaries is streamSummaries that holds no connection during a pause after each refusal, and then asks the
 // next store. A fleet that returns during a round would otherwise take the descriptors of all stores.
-func (c *Client) streamPlainSummaries(ctx context.Context, sources []source, start uint64, stream *summaryStream) error {
+func (c *Client) streamPlainSummaries(ctx context.Context, sources []source, start uint64, stream *summaryStream,
+) error {
 	backoff := flow.Backoff{Min: c.getFailoverTimeout() / 4, Max: 2 * c.getFailoverTimeout()}
 	defer func() { stream.onRefusal = nil }()
 	for refusalCount := 0; ; refusalCount++ {
@@ -135,7 +136,8 @@ func (c *Client) streamPlainSummaries(ctx context.Context, sources []source, sta
 		stream.onRefusal = func(refusing source) { endPass(&refusalError{source: refusing}) }
 		err := c.streamSummaries(passContext, sources, start, stream)
 		refusal, isRefused := errors.AsType[*refusalError](context.Cause(passContext))
-		if endPass(nil); err == nil || !isRefused || notify.WaitForDuration(ctx, backoff.DrawDelay(refusalCount)) != nil {
+		endPass(nil)
+		if err == nil || !isRefused || notify.WaitForDuration(ctx, backoff.DrawDelay(refusalCount)) != nil {
 			return err
 		}
 		index := slices.Index(sources, refusal.source) + 1

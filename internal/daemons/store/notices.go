@@ -14,6 +14,7 @@ import (
 
 func (s *Store) openNotices() error {
 	c := &s.config
+	takeRoom := func() bool { return transport.TakeRoomForUnits(notices.InvitationsPerAdmission) }
 	s.notices = notices.NewService(notices.Options{
 		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.mirror.GetDB(), GetHead: s.getNoticeHead,
 		Admit: s.admission.WaitForNotices, Logger: c.Logger, Registerer: c.Registerer,
@@ -22,9 +23,7 @@ func (s *Store) openNotices() error {
 		},
 		HasSpareConnections: transport.HasSpareConnections, AdmitInvitations: func(ctx context.Context) {
 			// The units of a closed round get their invitations too, and so learn of the next round.
-			_ = s.admission.Wait(ctx, flow.AdmissionRequest{
-				Work: flow.WorkInvitation, TryStart: func() bool { return transport.TakeRoomForUnits(notices.InvitationsPerAdmission) },
-			})
+			_ = s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkInvitation, TryStart: takeRoom})
 		},
 	})
 	return nil

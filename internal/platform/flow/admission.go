@@ -302,8 +302,10 @@ func (a *Admission) takeResources(now time.Time, next *AdmissionRequest) bool {
 	if oldest := a.queues[WorkUpload].getFirst(nil); oldest != nil {
 		uploadArrivalTime = oldest.arrivalTime
 	}
+	// A whole copy takes so long that the uploads would run out before its unit is ready.
+	startsUnit := next.Work >= WorkOpening || next.Work == WorkDownload && next.Spec.IsPatch
 	switch {
-	case next.Work >= WorkOpening && !uploadArrivalTime.IsZero() && now.Sub(uploadArrivalTime) > uploadBacklogDelay:
+	case startsUnit && !uploadArrivalTime.IsZero() && now.Sub(uploadArrivalTime) > uploadBacklogDelay:
 		return false
 	case next.Link != nil:
 		isStarted := next.Link.TryAdmitDownload(now, next.Spec, next.Work == workExcessDownload, uploadArrivalTime)

@@ -119,13 +119,16 @@ func (s *Service) sendResponse(socket net.PacketConn, request receivedRequest, r
 }
 
 func (s *Service) answerUncached(ctx context.Context, socket net.PacketConn, requests <-chan receivedRequest) {
-	for s.options.Admit(ctx) == nil {
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case request := <-requests:
-			var part []byte
-			if head := s.options.GetHead(); head != nil {
-				part, _ = s.buildPart(request.Request, head, request.size) // The request over HTTP reports the error.
+			// Most requests have waited for the same few notices. Only a build needs an admission.
+			part := s.findCachedPart(request.Request, s.options.GetHead(), request.size)
+			if part == nil && s.options.Admit(ctx) == nil {
+				if head := s.options.GetHead(); head != nil {
+					part, _ = s.buildPart(request.Request, head, request.size) // The request over HTTP reports the error.
+				}
 			}
 			s.sendResponse(socket, request, part, s.metrics.notices)
 		}

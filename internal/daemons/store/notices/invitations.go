@@ -62,7 +62,8 @@ func (q *invitationQueue) estimateDelay(unit *invitee) time.Duration {
 
 func (q *invitationQueue) newInvitation(unit *invitee) *notice.Invitation {
 	delay := max(q.estimateDelay(unit), min(time.Duration(unit.getPosition())*resendSpacing, maxResendSpacing))
-	return unit.tokens.NewInvitation(unit.status, unit.request.Sequence, uint16(min(delay.Milliseconds(), math.MaxUint16)))
+	milliseconds := uint16(min(delay.Milliseconds(), math.MaxUint16))
+	return unit.tokens.NewInvitation(unit.status, unit.request.Sequence, milliseconds)
 }
 
 // AnnounceSample computes the tokens of units for the round that opens next. A unit whose secret is not cached needs
@@ -161,7 +162,8 @@ func (q *invitationQueue) addRequest(request receivedRequest) *notice.Invitation
 func (q *invitationQueue) updateInvitee(unit *invitee, request receivedRequest) {
 	known, isEarly := unit.sample, request.Kind == notice.KindEarlyInvitation
 	needsEntry := unit.request.Request == nil
-	if request.Kind == notice.KindRenewedInvitation && unit.status != notice.StatusQueued && unit.renewalCount < maxRenewals {
+	isRenewal := request.Kind == notice.KindRenewedInvitation && unit.status != notice.StatusQueued
+	if isRenewal && unit.renewalCount < maxRenewals {
 		needsEntry, unit.status, unit.renewalCount = true, notice.StatusQueued, unit.renewalCount+1
 	}
 	if needsEntry {

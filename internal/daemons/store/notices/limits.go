@@ -21,8 +21,9 @@ const (
 	resendSpacing, maxResendSpacing = 2 * time.Millisecond, 3 * time.Second
 	// After maxRenewals in a round, a unit keeps its invitation, so compromised units cannot keep the queue busy.
 	maxRenewals = 8
-	// keyExchangesPerAdmission cost about as much as a TLS handshake. maxCachedSecrets take about 200 bytes each.
-	keyExchangesPerAdmission = 8
+	// keyExchangesPerAdmission cost about four TLS handshakes. With a quarter of them, a saturated store never
+	// completed a sample of 5,000. maxCachedSecrets take about 200 bytes each.
+	keyExchangesPerAdmission = 32
 	maxCachedSecrets         = 32768
 	// coalescingDelay is the time for which a busy socket collects datagrams; see journal/notices.md. At 10,000 a
 	// second they fit the default buffer of the kernel. A read that took over maxQueuedReadDuration found none queued.
