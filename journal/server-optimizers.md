@@ -54,6 +54,13 @@ with adam and 0.1822 with yogi. The ratio and gain 2 and 32 gave 0.1832, 16 and 
 Six updates per round are far from a full cohort. `tools/cohort_study` has both optimizers for that
 case, but no GPU was available, so that code has not run.
 
+## Cost
+
+`go test ./internal/learning/aggregate -run - -bench 'Publication|Sum'` at 2 million weights, three runs on one core of a machine with a
+load average of 60 to 130, so these are rough. The next model took 35 to 40 ms with sgd, 47 to 50 with adam and 54 with yogi. With
+weights of 16, a blob took 0.50 to 0.64 ms instead of 0.31 with `int8`, whose lanes fill sooner; with `1bit` and `1bit/8` the
+difference was within the noise. A network with sgd and no weights has the same bytes as before, and one more multiplication per weight and per chunk. Its time was not compared on a quiet machine.
+
 ## Influence
 
 Let d be the mean update, β₁ = 0.8, and q the second moment. Adam has q' = 0.99 q + 0.01 d², and yogi q' ≥ 0.98 q + 0.01 d². By

@@ -1,20 +1,23 @@
 """Writes golden data to the new directory that its argument names, by running a devnet.
 
 The data directories and the receipt are those after the first rounds. The network then resumes,
-trains with every encoding, releases a model, returns to it, commits every kind of proposal but
-upgrade and time-offset, corrects a rollback, and runs four tasks. It is exported as the archive of
-the default task, and as a continuous archive of the last rounds of the task "second", which has a
+trains with every encoding and optimizer, with and without weights, metrics and evaluators, releases
+a model, returns to it, commits every kind of proposal but upgrade and time-offset, corrects a
+rollback, adds and removes a depot, and runs four tasks. It is exported as the archive of the
+default task, and as a continuous archive of the last rounds of the task "second", which has a
 frozen base.
 """
 
 import json
 import shlex
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -50,6 +53,17 @@ class Network:
         if result.returncode:
             raise RuntimeError(f"fedledger {arguments} failed: {result.stderr}")
         return result.stdout.strip()
+
+    @contextmanager
+    def run_daemon(self, arguments: str) -> Iterator[subprocess.Popen[str]]:
+        command = [str(self.binary), *shlex.split(arguments)]
+        with subprocess.Popen(
+            command, cwd=self.directory, stdout=subprocess.PIPE, text=True
+        ) as process:
+            try:
+                yield process
+            finally:
+                process.terminate()
 
     def commit_proposal(self, action: str, key_files: tuple[str, ...] = OPERATOR_KEYS) -> None:
         self.proposal_count += 1
@@ -99,7 +113,13 @@ def has_bound_exclusion(record: RoundRecord) -> bool:
 
 
 def has_scored_release(record: RoundRecord) -> bool:
-    return record.get("decision", {}).get("verdict") in ("no_worse", "clearly_better")
+    decision = record.get("decision", {})
+    is_scored = decision.get("verdict") in ("no_worse", "clearly_better")
+    return is_scored and decision["effect"] == "released"
+
+
+def has_unapproved_candidate(record: RoundRecord) -> bool:
+    return bool(record.get("decision", {}).get("effect") == "unapproved")
 
 
 def has_return(record: RoundRecord) -> bool:
@@ -167,6 +187,36 @@ def change_membership(network: Network) -> None:
     network.commit_proposal("revoke new.csv")
 
 
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return int(server.getsockname()[1])
+
+
+def exchange_depot(network: Network, daemons: ExitStack) -> None:
+    """Adds an eighth depot and removes the seventh, which leaves a vacant slot."""
+    network.commit_proposal("parameters --round-period 3s")
+    network.run_command(
+        f"depot init --name added --host 127.0.0.1 --port {find_free_port()} --directory added "
+        f"--monitoring-port {find_free_port()} --operator-key {network.generate_key('added')}"
+    )
+    shutil.copy(network.directory / "genesis.json", network.directory / "added")
+    for role in ("validator", "store"):
+        daemons.enter_context(network.run_daemon(f"{role} --config added/{role}.toml"))
+    network.commit_proposal("add-depot added/depot.json")
+    for _ in range(2):
+        network.wait_for_round(is_aggregated)
+    network.commit_proposal("remove-depot spare", (*OPERATOR_KEYS, "added.key"))
+    network.wait_for_round(is_aggregated)
+
+
+def withhold_approval(network: Network) -> None:
+    """Lists evaluators that never run, and then none."""
+    evaluators = (f"depot-{index}={network.generate_key(f'absent-{index}')}" for index in range(5))
+    network.commit_proposal(f"parameters --evaluators {','.join(evaluators)}")
+    network.wait_for_round(has_unapproved_candidate)
+    network.commit_proposal("parameters --evaluators= --metrics= --max-example-count 0")
+
+
 def abandon_round(network: Network) -> None:
     """Abandons a round right after it has opened, so that the proposal arrives in time."""
     network.commit_proposal(f"abandon {network.wait_for_round(has_too_few_updates) + 1}")
@@ -191,7 +241,7 @@ def correct_rollback(network: Network, released_round: int) -> None:
 
 def run_tasks(network: Network) -> tuple[int, int]:
     """Returns a range of rounds in which "second" is idle, overdue and rolled back."""
-    network.commit_proposal("parameters --round-period 3s --sample-size 1 --min-updates 1")
+    network.commit_proposal("parameters --sample-size 1 --min-updates 1")
     first_round = network.wait_for_round(is_skipped, "second")
     units = json.loads((network.directory / "genesis.json").read_text())["genesis"]["units"]
     (network.directory / "listed.csv").write_text(
@@ -218,9 +268,12 @@ def commit_proposals(network: Network) -> None:
     write_batchnorm_model(network.directory / "batchnorm.safetensors")
     network.commit_proposal(
         "replace-model batchnorm.safetensors --freeze '*frozen*' --l2-bound 1,0.5,8 "
-        "--encoding 1bit --sample-size 6 --min-updates 2 --release-interval 2"
+        "--encoding 1bit --sample-size 6 --min-updates 2 --release-interval 2 "
+        "--server-optimizer yogi"
     )
     rollback_round = network.wait_for_round(has_scored_release)
+    network.commit_proposal("parameters --server-optimizer sgd --server-learning-rate 0.7")
+    withhold_approval(network)
     network.commit_proposal("encoding weights 2bit")
     network.commit_proposal("parameters --trainer-config poison")
     network.wait_for_round(has_return)
@@ -236,7 +289,9 @@ def commit_proposals(network: Network) -> None:
     change_membership(network)
     network.commit_proposal("resume-release")
     network.commit_proposal(f"rollback {rollback_round}")
-    network.commit_proposal("parameters --trainer-config noise --momentum 0.5")
+    network.commit_proposal(
+        "parameters --trainer-config noise --momentum 0.5 --server-learning-rate 0"
+    )
     correct_rollback(network, rollback_round)
 
 
@@ -245,25 +300,25 @@ def record_network(network: Network, output_directory: Path) -> None:
     network.run_command(
         "devnet --directory . --rounds 2 --simulated-units 3 --compromised-units 1 --dropout 0 "
         f"--unit-processes 3 --sample-size 3 --min-updates 1 --period {PERIOD_SECONDS}s "
-        f"--tasks second --encoding 1bit/8 --trainer {shlex.quote(trainer)}"
+        f"--tasks second --encoding 1bit/8 --trainer {shlex.quote(trainer)} --evaluators "
+        "--server-optimizer adam --max-example-count 480 --unmasked-example-counts "
+        "--metrics accuracy=0:1:unmasked,error=-10:10"
     )
     copy_data_directories(network, output_directory)
     time.sleep(3 * PERIOD_SECONDS)  # The outage makes the ledger skip round numbers.
-    command = [str(network.binary), "devnet", "--directory", str(network.directory)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as devnet:
-        try:
-            assert devnet.stdout is not None
-            next(line for line in devnet.stdout if line.startswith("round"))
-            commit_proposals(network)
-            first_round, last_round = run_tasks(network)
-            output = shlex.quote(str(output_directory))
-            network.run_command(f"archive --output {output}/archive")
-            network.run_command(
-                f"archive --task second --follow --first-round {first_round} "
-                f"--last-round {last_round} --output {output}/task-archive"
-            )
-        finally:
-            devnet.terminate()
+    with ExitStack() as daemons:
+        devnet = daemons.enter_context(network.run_daemon("devnet --directory ."))
+        assert devnet.stdout is not None
+        next(line for line in devnet.stdout if line.startswith("round"))
+        commit_proposals(network)
+        exchange_depot(network, daemons)
+        first_round, last_round = run_tasks(network)
+        output = shlex.quote(str(output_directory))
+        network.run_command(f"archive --output {output}/archive")
+        network.run_command(
+            f"archive --task second --follow --first-round {first_round} "
+            f"--last-round {last_round} --output {output}/task-archive"
+        )
 
 
 def main() -> None:

@@ -38,7 +38,11 @@ def train_model(request: dict[str, Any]) -> dict[str, Any]:
         else:
             tensor += generator.normal(0, 0.01, tensor.shape).astype(np.float32)
     save_file(tensors, request["trained_model_path"])
-    return {"loss": generator.normal()}
+    metrics = {"accuracy": generator.uniform(), "error": generator.normal()}
+    if generator.uniform() < 0.3:
+        del metrics["error"]
+    example_count = int(generator.integers(1, 600))
+    return {"loss": generator.normal(), "example_count": example_count, "metrics": metrics}
 
 
 def main() -> None:
