@@ -1,6 +1,6 @@
 # W2: compromised units can have a worse model released
 
-**Found by** model developers of the tuned attacks. **Open.**
+**Found by** model developers of the tuned attacks. **Open** for a task without [evaluators](evaluators.md), which need validation data at the depots.
 
 **Trigger.** A tenth to a fifth of the units send updates within the bounds and false scores. The released loss rose to 3.3 times its earlier value. Stops decline such a release or guard it, so their forecasts lost at most 11%.
 
