@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -104,13 +105,16 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, erro
 
 // checkIn gives a unit that is still queued after delay the notice of its round, as an unsampled one gets it. A missed
 // round would cost the overloaded stores a comparison and a connection for the summaries. The polls continue.
-func (s *pollSet) checkIn(ctx context.Context, store source, delay time.Duration) {
-	if notify.WaitForDuration(ctx, delay) != nil || s.isDecided() {
-		return
-	}
-	poll := &longPoll{source: store}
-	if poll.head, poll.err = s.fetchOpeningNotice(ctx, poll); poll.err == nil && poll.head.getRound() > s.afterRound {
-		s.reportResult(ctx, poll)
+//
+// It repeats at doubling intervals, so it also releases a unit whose long polls wait in the queues for handshakes.
+func (s *pollSet) checkIn(ctx context.Context, stores []source, delay time.Duration) {
+	for count := 0; notify.WaitForDuration(ctx, delay) == nil && !s.isDecided(); count++ {
+		poll := &longPoll{source: stores[count%len(stores)]}
+		poll.head, poll.err = s.fetchOpeningNotice(ctx, poll)
+		if poll.err == nil && poll.head.getRound() > s.afterRound {
+			s.reportResult(ctx, poll)
+		}
+		delay = flow.Backoff{Min: s.client.getRoundPeriod() / 4, Max: 24 * time.Hour}.DrawDelay(count)
 	}
 }
 

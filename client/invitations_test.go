@@ -284,3 +284,13 @@ func TestUploadMovesOnlyToADepotThatHasRoomNow(t *testing.T) {
 			[]int64{waitingCount.Load(), u.countHandshakes(1), u.handshakeCounts[2].Load()}, []int64{0, 1, 1})
 	})
 }
+
+func TestCheckInOfAQueuedUnitMovesOnFromASilentDepot(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setBusy(u.network.Stores[:], true)
+		setFaults(u.network.Stores[:1], mockstore.NeverRespond())
+		if delay := u.waitForOpening(t, u.GetTimeLeft()); delay > period*11/10 {
+			t.Errorf("delay is %v, expected at most 1.1 periods", delay)
+		}
+	})
+}

@@ -109,7 +109,7 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 		earlyPollTimer = time.After(delay)
 	}
 	if period := protocol.NewMilliseconds(c.getRoundPeriod()); isSampledNext {
-		s.requests.Go(func() { s.checkIn(ctx, sources[0], roundDelay+drawCheckInOffset(period).ToDuration()) })
+		s.requests.Go(func() { s.checkIn(ctx, sources, roundDelay+drawCheckInOffset(period).ToDuration()) })
 	}
 	overdueTimer := time.After(roundDelay + 2*timeout)
 	for minPollCount, hedgeTimer := 1, time.After(hedgeDelay); len(s.polls) > 0 || len(s.idleSources) > 0; {
