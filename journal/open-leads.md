@@ -13,7 +13,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Depots on thin links beside two throttling depots save 22% of the updates without prefetch and 32% with it, at 14 to 23 connections per unit. The warm-up round without faults took 100 s for about 100 MB. | Not isolated | Reproduced in virtual time, before invitations existed: 6,000 units, 600 sampled, 1M parameters, a period of 60 s, 8 Mbit/s per depot. |
 | In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. Their check-ins probably fall back to TLS. | `client/checkin.go`, not traced | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
 | In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
-| The pacer is charged whole messages, so a blob of 42 KB counts as 64 KB. The capacity estimate of a link of 4.1 MB/s swings between 4 and 9 MB/s. | `store/replication/outbound.go` | Reproduced in virtual time at 33 Mbit/s. |
 | Storm publishes its model of 8 MB slowly. The pacer already prioritizes it; the suspect is the reader's six new connections per depot in the `WorkHandshake` queue. | `flow/admission.go` | Seen at full size, not reproduced at a smaller one. |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
 
@@ -30,7 +29,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Two hostile depots claim segments of an upload whose only honest witness is down or has lost them. The unit declines all other depots for a third of the time left, 100 of 300 s, and then saves its update. A unit that needs the other two thirds would lose the round. The claims resemble those of two busy honest witnesses, so only a shorter timeout helps. | `wouldWasteSegments` in `client/upload.go` | Reproduced; see [below](#reproductions). |
 | Three slow depots in a first transfer of 1 MiB or more, or in two large transfers in a row, establish a low rate. A hostile depot just above it then keeps the unit, until the rate has doubled. It also keeps any transfer below 1 MiB: 262 KB take 8.7 s at 30 KB/s. | `flow/race.go` | Reproduced; see [stragglers.md](stragglers.md#a-tentative-rate). |
 | A link that slows tenfold costs at most 4 s and three changes of source, once. With downloads of 58 KB at 0.5 Mbit/s the old rate stays, and each download changes its source once. | `flow/race.go` | Reproduced; see [below](#reproductions). |
-| A small upload at a throttling entry depot is repeated after a hedge delay of 250 to 500 ms, not after a few measured round trips. | `flow/race.go` | Known |
+| A small upload at a throttling entry depot is repeated after 250 to 770 ms, not after a few measured round trips. The delay also covers a slow uplink, which small uploads never measure. | `flow/race.go` | Known |
 | The health query has its own fan-out instead of `hedge.AskAll`. | `store/query/health.go` | Read |
 
 ## Frozen bases
@@ -93,8 +92,11 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | In one of those runs, about one block in six committed above view 1 in every round. One leader probably stayed marked as late. | `validator/engine/lateleaders.go` | Seen once, not isolated |
 | If a third leader misses a view with the same count as two late ones, nobody is skipped until the hostile ones fail again. | `validator/engine/lateleaders.go` | Known |
 | A leader that proposes just inside the short timer is never marked as late, and adds 20 to 70 ms to the median. | `validator/engine/lateleaders.go` | Reproduced in virtual time |
-| In a warm-up round without a fault, receipts paused from 1.15 to 1.55 s after the first completed upload, probably from false leader timeouts or CPU steal. The observer would have to record the view and the proposer of each block. | `bench/scenario/` | Seen once on separate machines |
 | A slow validator signed its checkpoint 1.5 s instead of 0.5 s after the commit. Its ledger write had extra fsyncs, probably from Pebble's log rotation. | `internal/ledger/ledgerdb/` | One of five rounds, not isolated |
+| A store that starts with an estimate of 200 MB/s for a link of 122 needs about five bursts to correct it, and overfills the queue meanwhile. | `flow/controller.go` | Seen at one of seven stores; reproduced in a fluid model |
+| Views 1 and 2 allow a proposal no transfer time, and the timers never learn it. Large governance proposals, and blocks for peers of release 0.4.0, still fail twice on a full link. | `validator/engine/shorttimer.go` | Read |
+| A store decodes a block again for the first receipt from it, about 70 ms for a full one. | `getEntryTree` in `internal/ledger/ledgerdb/` | Estimated from a profile |
+| `attest_barely` is tuned to the lag of large blobs. Small ones now overtake it, and no behavior stays just within their lag. | `bench/byzantine/limits.go` | Read |
 | A restarted validator counts the surplus of updates from 0 until the next round. As leader it then waits for a forwarded update. | `validator/engine/` | Read |
 
 ## Other depot counts
