@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -230,17 +231,14 @@ func (b *blobAuditor) addAllBlobs(ctx context.Context) (err error) {
 	sum := aggregate.NewSum(&b.round.config.Schema)
 	sum.Scheduler = tiles.NewScheduler(ctx)
 	var sumMutex sync.Mutex
-	group, groupCtx := errgroup.WithContext(ctx)
-	for range b.workerCount {
-		group.Go(func() error {
-			return b.runWorker(groupCtx, func(summand protocol.Summand, blob []byte) error {
-				sumMutex.Lock()
-				defer sumMutex.Unlock()
-				return sum.AddBlobs(summand, blob)
-			})
+	err = parallel.ForEach(ctx, b.workerCount, b.workerCount, func(ctx context.Context, _ int) error {
+		return b.runWorker(ctx, func(summand protocol.Summand, blob []byte) error {
+			sumMutex.Lock()
+			defer sumMutex.Unlock()
+			return sum.AddBlobs(summand, blob)
 		})
-	}
-	if err = group.Wait(); err == nil && b.round.summary.Outcome == protocol.OutcomeAggregated {
+	})
+	if err == nil && b.round.summary.Outcome == protocol.OutcomeAggregated {
 		b.encodedSum, err = sum.Encode()
 	}
 	return err

@@ -7,13 +7,12 @@ import (
 	"io"
 	"os"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -81,17 +80,14 @@ func computeNextModel(round *replayedStep, base *modelVersion, sum *aggregate.Su
 func (s *source) fetchModel(
 	ctx context.Context, at location, hashes protocol.ModelHashes, template client.ModelFile, isKept bool,
 ) (*modelVersion, error) {
-	version := &modelVersion{hashes: hashes}
-	group, ctx := errgroup.WithContext(ctx)
-	for index, hash := range listModelHashes(hashes) {
-		group.Go(func() (err error) {
-			file := template
-			file.Hash = hash
-			version.files[index], err = s.fetchModelFile(ctx, file, isKept)
-			return at.wrapFetchError(fmt.Sprint(modelFileNames[index], " ", hash), err)
-		})
-	}
-	if err := group.Wait(); err != nil {
+	version, fileHashes := &modelVersion{hashes: hashes}, listModelHashes(hashes)
+	err := parallel.ForEach(ctx, len(fileHashes), len(fileHashes), func(ctx context.Context, index int) (err error) {
+		file := template
+		file.Hash = fileHashes[index]
+		version.files[index], err = s.fetchModelFile(ctx, file, isKept)
+		return at.wrapFetchError(fmt.Sprint(modelFileNames[index], " ", file.Hash), err)
+	})
+	if err != nil {
 		version.closeFiles()
 		return nil, err
 	}

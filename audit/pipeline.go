@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -43,9 +43,7 @@ func (a *auditor) runSteps(ctx context.Context, steps []step) error {
 			}
 		})
 	}
-	if a.options.OnProgress != nil {
-		stages.Go(func() { a.reportProgress(ctx) })
-	}
+	stages.Go(func() { a.reportProgress(ctx) })
 
 	checkedSteps := make(chan *replayedStep, 1)
 	stages.Go(func() { a.auditBlobs(ctx, replayedSteps, checkedSteps) })
@@ -195,16 +193,9 @@ func (a *auditor) countBlob(size int) {
 }
 
 func (a *auditor) reportProgress(ctx context.Context) {
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			a.mutex.Lock()
-			a.options.OnProgress(a.report.Counts)
-			a.mutex.Unlock()
-		case <-ctx.Done():
-			return
-		}
+	for a.options.OnProgress != nil && notify.WaitForDuration(ctx, progressInterval) == nil {
+		a.mutex.Lock()
+		a.options.OnProgress(a.report.Counts)
+		a.mutex.Unlock()
 	}
 }

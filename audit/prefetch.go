@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -21,16 +21,8 @@ var errOutdatedHead = fmt.Errorf("%w: rounds expire faster than the export downl
 // prefetchContent writes the retained blobs and models of selected to an export. The export must hold all
 // that its head retains, and the oldest round would expire during the replay of the earlier blocks.
 func (a *auditor) prefetchContent(ctx context.Context, selected []*protocol.Summary) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var progress sync.WaitGroup
-	if a.options.OnProgress != nil {
-		progress.Go(func() { a.reportProgress(ctx) })
-	}
-	defer func() {
-		cancel()
-		progress.Wait()
-		a.report.Counts = Counts{} // The audit counts the blobs again.
-	}()
+	defer func() { a.report.Counts = Counts{} }() // The audit counts the blobs again.
+	defer parallel.StartTask(ctx, a.reportProgress)()
 	view := a.source.view
 	for _, summary := range a.sortByExpiry(selected) {
 		err := a.prefetchRound(ctx, summary)

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -52,17 +52,9 @@ func (l *summaryLog) getSummary(ctx context.Context, index uint64) (*protocol.Su
 
 // listSummaries returns the summaries with the ascending indexes.
 func (l *summaryLog) listSummaries(ctx context.Context, indexes []uint64) ([]*protocol.Summary, error) {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentPages)
-	for position, index := range indexes {
-		if position == 0 || indexes[position-1]/summariesPerPage != index/summariesPerPage {
-			group.Go(func() error {
-				_, err := l.getSummary(groupCtx, index)
-				return err
-			})
-		}
-	}
-	err := group.Wait()
+	isInSamePage := func(a, b uint64) bool { return a/summariesPerPage == b/summariesPerPage }
+	firstIndexes := slices.CompactFunc(slices.Clone(indexes), isInSamePage)
+	_, err := parallel.Map(ctx, firstIndexes, maxConcurrentPages, l.getSummary)
 	summaries := make([]*protocol.Summary, len(indexes))
 	for position := 0; err == nil && position < len(indexes); position++ {
 		summaries[position], err = l.getSummary(ctx, indexes[position])

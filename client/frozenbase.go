@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -36,12 +37,9 @@ func (t *Task) GetFrozenPiece(
 // CopyFrozenBase writes base, which belongs to the model after round, to writer. Only a success verifies the bytes.
 func (t *Task) CopyFrozenBase(ctx context.Context, base *protocol.FrozenBase, round uint64, writer io.Writer) error {
 	reader, pipe := io.Pipe()
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	sendBase := func(ctx context.Context) { pipe.CloseWithError(t.streamFrozenBase(ctx, base, round, pipe)) }
+	defer parallel.StartTask(ctx, sendBase)()
 	defer reader.Close()
-	sender.Go(func() { pipe.CloseWithError(t.streamFrozenBase(ctx, base, round, pipe)) })
 	err := base.CheckContent(io.TeeReader(reader, writer))
 	if protocol.GetErrorCode(err) == protocol.CodeHashMismatch {
 		return markInvalid(err)

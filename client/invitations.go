@@ -63,7 +63,7 @@ func (c *Client) attachTokens(ctx context.Context, seed protocol.Hash) context.C
 	})
 }
 
-func (s *pollSet) isDecided() bool { return isClosed(s.decided) }
+func (s *pollSet) isDecided() bool { return notify.IsClosed(s.decided) }
 
 // runPoll returns the result of poll. Anyone on the path can drop a datagram, so every failure without
 // TLS leads to a long poll, which alone can count against the store. Release 0.4.0 answers no datagram.

@@ -4,8 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -61,20 +60,15 @@ func (t *Task) VisitMetrics(ctx context.Context, view *View, firstRound uint64, 
 }
 
 func (t *Task) fetchStatistics(ctx context.Context, rounds []RoundMetrics) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for index, round := range rounds {
-		if round.hash == (protocol.Hash{}) {
-			continue
-		}
-		group.Go(func() error {
-			statistics, err := fetchObject[[]protocol.MetricStatistics](ctx, t.Client, t.sources.listForRead(),
-				round.hash, maxMetricsSize)
-			if err != nil {
-				return err
-			}
-			rounds[index].Statistics = *statistics
+	return parallel.ForEach(ctx, len(rounds), len(rounds), func(ctx context.Context, index int) error {
+		hash, sources := rounds[index].hash, t.sources.listForRead()
+		if hash == (protocol.Hash{}) {
 			return nil
-		})
-	}
-	return group.Wait()
+		}
+		statistics, err := fetchObject[[]protocol.MetricStatistics](ctx, t.Client, sources, hash, maxMetricsSize)
+		if err == nil {
+			rounds[index].Statistics = *statistics
+		}
+		return err
+	})
 }

@@ -37,16 +37,7 @@ func (c *Client) hasOpened(store source) bool {
 		!slices.ContainsFunc(set.polls, func(other *longPoll) bool { return !c.sources.hasPenalty(other.source) }))
 }
 
-func (p *longPoll) hasEnded() bool { return isClosed(p.ended) }
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
+func (p *longPoll) hasEnded() bool { return notify.IsClosed(p.ended) }
 
 // waitForRoom precedes a download from store in the open round, so that a busy store gets no connection.
 func (c *Client) waitForRoom(ctx context.Context, store source) error {

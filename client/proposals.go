@@ -6,10 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -33,14 +32,15 @@ type ProposalRecord = governance.ProposalRecord
 // number of blocks.
 func (c *Client) ListProposals(ctx context.Context, start, end uint64) ([]ProposalRecord, error) {
 	search := &proposalSearch{client: c}
-	if markers, err := mapHeights(ctx, []uint64{start, end}, search.fetchMarker); err != nil || markers[0] == markers[1] {
+	markers, err := parallel.Map(ctx, []uint64{start, end}, maxConcurrentProofs, search.fetchMarker)
+	if err != nil || markers[0] == markers[1] {
 		return []ProposalRecord{}, err
 	}
 	heights, err := search.findHeights(ctx, start, end, c.fetchProposalHints(ctx, start, end))
 	if err != nil {
 		return nil, err
 	}
-	records, err := mapHeights(ctx, heights, search.fetchRecords)
+	records, err := parallel.Map(ctx, heights, maxConcurrentProofs, search.fetchRecords)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,9 @@ type proposalSearch struct {
 
 // findHeights drops all hints after the first wrong batch, so that a hostile source wastes few requests.
 func (s *proposalSearch) findHeights(ctx context.Context, start, end uint64, hints []uint64) (heights []uint64, _ error) {
-	loadMarkers := func(heights []uint64) ([]governance.Marker, error) { return mapHeights(ctx, heights, s.fetchMarker) }
+	loadMarkers := func(heights []uint64) ([]governance.Marker, error) {
+		return parallel.Map(ctx, heights, maxConcurrentProofs, s.fetchMarker)
+	}
 	for start < end {
 		batch, batchEnd := hints, end
 		if len(hints) > hintBatchLength {
@@ -137,18 +139,4 @@ func loadOnce[T any](cache *sync.Map, key any, load func() (T, error)) (T, error
 	}
 	<-loaded.isDone
 	return loaded.value, loaded.err
-}
-
-// mapHeights calls fetch for all heights in parallel.
-func mapHeights[T any](ctx context.Context, heights []uint64, fetch func(context.Context, uint64) (T, error)) ([]T, error) {
-	results := make([]T, len(heights))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentProofs)
-	for index, height := range heights {
-		group.Go(func() (err error) {
-			results[index], err = fetch(ctx, height)
-			return err
-		})
-	}
-	return results, group.Wait()
 }

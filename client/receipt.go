@@ -60,9 +60,7 @@ func (s *submission) startReceiptPoll(ctx context.Context, store source) <-chan 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ended, isStarted := s.polls[store]; isStarted {
-		select {
-		case <-ended:
-		default:
+		if !notify.IsClosed(ended) {
 			return ended
 		}
 	}

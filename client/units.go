@@ -3,8 +3,7 @@ package client
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -18,15 +17,11 @@ func (c *Client) GetUnits(ctx context.Context, hash protocol.Hash) (*protocol.Un
 		return units, err
 	}
 	var pages [protocol.UnitPageCount]*protocol.UnitRegistry
-	downloads, ctx := errgroup.WithContext(ctx)
-	downloads.SetLimit(maxParallelUnitPages)
-	for pageIndex, pageHash := range index.Pages {
-		downloads.Go(func() (err error) {
-			pages[pageIndex], err = GetTypedObject[protocol.UnitRegistry](ctx, c, pageHash)
-			return err
-		})
-	}
-	if err := downloads.Wait(); err != nil {
+	err = parallel.ForEach(ctx, len(pages), maxParallelUnitPages, func(ctx context.Context, pageIndex int) (err error) {
+		pages[pageIndex], err = GetTypedObject[protocol.UnitRegistry](ctx, c, index.Pages[pageIndex])
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return protocol.JoinUnitPages(&pages), nil

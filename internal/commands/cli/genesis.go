@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -10,9 +11,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -161,7 +162,7 @@ func newGenesisMergeCommand() *cobra.Command {
 	}
 	addRequiredFlag(command, &outputPath, "output", "genesis `FILE` to create")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		networks, err := readSignedCopies(paths)
+		networks, err := readSignedCopies(command.Context(), paths)
 		if err != nil {
 			return err
 		}
@@ -207,23 +208,15 @@ func writeUnitGenesis(writer io.Writer, genesisPath string, network protocol.Net
 
 // readSignedCopies verifies the genesis files at paths in parallel, and returns the error of the
 // first invalid one. Only the first network keeps its unit list.
-func readSignedCopies(paths []string) ([]*protocol.Network, error) {
+func readSignedCopies(ctx context.Context, paths []string) ([]*protocol.Network, error) {
 	networks, errs := make([]*protocol.Network, len(paths)), make([]error, len(paths))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, path := range paths {
-		group.Go(func() error {
-			networks[index], errs[index] = readDraftNetwork(path)
-			if errs[index] == nil && index > 0 {
-				networks[index].Genesis.Units = nil
-			}
-			return errs[index]
-		})
-	}
-	if group.Wait() != nil {
-		return nil, cmp.Or(errs...)
-	}
-	return networks, nil
+	_ = parallel.ForEach(ctx, len(paths), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
+		if networks[index], errs[index] = readDraftNetwork(paths[index]); errs[index] == nil && index > 0 {
+			networks[index].Genesis.Units = nil
+		}
+		return errs[index]
+	})
+	return networks, cmp.Or(errs...)
 }
 
 // readDraftNetwork requires the unit list, which an operator must see before signing.

@@ -6,10 +6,10 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 )
 
 // showProgress draws a bar for getFraction until the caller calls the result. A terminal gets one
@@ -34,16 +34,13 @@ func showProgress(writer io.Writer, getFraction func() float64) (stop func(isCom
 			_, _ = fmt.Fprintf(writer, "%s[%-*s] %3d%%  %s%s", prefix, barWidth, strings.Repeat("#", int(fraction*barWidth)), int(100*fraction), timing, suffix)
 		}
 	}
-	var drawing sync.WaitGroup
-	ctx, stopDrawing := context.WithCancel(context.Background())
-	drawing.Go(func() {
+	stopDrawing := parallel.StartTask(context.Background(), func(ctx context.Context) {
 		for notify.WaitForDuration(ctx, redrawInterval) == nil {
 			drawBar(getFraction())
 		}
 	})
 	return func(isComplete bool) {
 		stopDrawing()
-		drawing.Wait()
 		if isComplete {
 			drawBar(1)
 		}

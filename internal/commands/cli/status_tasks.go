@@ -7,9 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -53,18 +52,14 @@ func collectTasks(ctx context.Context, lightClient *client.Client, view *client.
 	specs := slices.DeleteFunc(directory.Tasks, func(spec protocol.TaskSpec) bool {
 		return spec.Status == protocol.TaskRemoved && spec.Name != selected
 	})
-	outputs := make([]taskOutput, len(specs))
-	group, ctx := errgroup.WithContext(ctx)
-	for index, spec := range specs {
-		group.Go(func() error {
-			outputs[index] = taskOutput{
-				Name: spec.Name, Status: spec.Status, Source: spec.Source, ListedUnitCount: spec.UnitCount,
-				Fraction: float64(spec.BucketCount) / protocol.BucketCount, bucketCount: spec.BucketCount,
-			}
-			return outputs[index].loadRounds(ctx, lightClient.SelectTask(spec.Name), view)
-		})
-	}
-	return outputs, group.Wait()
+	return parallel.Map(ctx, specs, len(specs), func(ctx context.Context, spec protocol.TaskSpec) (taskOutput, error) {
+		output := taskOutput{
+			Name: spec.Name, Status: spec.Status, Source: spec.Source, ListedUnitCount: spec.UnitCount,
+			Fraction: float64(spec.BucketCount) / protocol.BucketCount, bucketCount: spec.BucketCount,
+		}
+		err := output.loadRounds(ctx, lightClient.SelectTask(spec.Name), view)
+		return output, err
+	})
 }
 
 func (o *taskOutput) loadRounds(ctx context.Context, task *client.Task, view *client.View) error {

@@ -2,19 +2,20 @@ package devnet
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/validator"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -62,16 +63,11 @@ func DeriveUnitKey(seed uint64, unitIndex int) *protocol.PrivateKey {
 
 // DeriveUnitPublicKeys returns the public keys of the first count units, by index.
 func DeriveUnitPublicKeys(seed uint64, count int) []protocol.PublicKey {
-	keys, workerCount := make([]protocol.PublicKey, count), runtime.GOMAXPROCS(0)
-	var workers sync.WaitGroup
-	for workerIndex := range workerCount {
-		workers.Go(func() {
-			for unitIndex := workerIndex; unitIndex < count; unitIndex += workerCount {
-				keys[unitIndex] = DeriveUnitKey(seed, unitIndex).GetPublicKey()
-			}
-		})
-	}
-	workers.Wait()
+	keys := make([]protocol.PublicKey, count)
+	_ = parallel.ForEach(context.Background(), count, runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
+		keys[index] = DeriveUnitKey(seed, index).GetPublicKey()
+		return nil
+	})
 	return keys
 }
 

@@ -201,14 +201,7 @@ func (p *Process) Stop() {
 }
 
 // HasExited reports whether the process has exited.
-func (p *Process) HasExited() bool {
-	select {
-	case <-p.exited:
-		return true
-	default:
-		return false
-	}
-}
+func (p *Process) HasExited() bool { return notify.IsClosed(p.exited) }
 
 // Wait waits for the exit, and returns an error unless the exit code is 0.
 func (p *Process) Wait(ctx context.Context) error {

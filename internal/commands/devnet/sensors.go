@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/sensorfile"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -50,18 +50,12 @@ func (l *launcher) writeSensorFile(processIndex int) (err error) {
 
 // startSensors keeps the generated sensor files from becoming stale, until stopSensors is called.
 func (l *launcher) startSensors(ctx context.Context) (stopSensors func()) {
-	ctx, cancel := context.WithCancel(ctx)
 	l.renewSensorFiles()
-	var group sync.WaitGroup
-	group.Go(func() {
+	return parallel.StartTask(ctx, func(ctx context.Context) {
 		for notify.WaitForDuration(ctx, time.Hour) == nil {
 			l.renewSensorFiles()
 		}
 	})
-	return func() {
-		cancel()
-		group.Wait()
-	}
 }
 
 func (l *launcher) renewSensorFiles() {

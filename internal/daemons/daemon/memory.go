@@ -5,9 +5,9 @@ import (
 	"math"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 )
 
 // LimitGarbage keeps the memory of a command near its live memory once that exceeds softLimit bytes, until
@@ -17,12 +17,9 @@ func LimitGarbage(softLimit int64) (stop func()) {
 		return func() {}
 	}
 	debug.SetMemoryLimit(softLimit)
-	ctx, cancel := context.WithCancel(context.Background())
-	var task sync.WaitGroup
-	task.Go(func() { maintainHeadroom(ctx, softLimit) })
+	stopTask := parallel.StartTask(context.Background(), func(ctx context.Context) { maintainHeadroom(ctx, softLimit) })
 	return func() {
-		cancel()
-		task.Wait()
+		stopTask()
 		debug.SetMemoryLimit(math.MaxInt64)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -108,10 +109,7 @@ func (t *task) writeForecasts(ctx context.Context, couldPredict bool) {
 
 func (d *Daemon) requestForecasts() {
 	for _, t := range d.configuredTasks {
-		select {
-		case t.forecastRequests <- struct{}{}:
-		default:
-		}
+		notify.Wake(t.forecastRequests)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -158,10 +159,7 @@ func (q *quota) enforceLimit() {
 		q.cancelStep(errMonthlyLimit)
 	}
 	if q.savedBytes < q.limit && q.usage.Bytes+minUsageMargin/2 > q.savedBytes {
-		select {
-		case q.saveRequests <- struct{}{}:
-		default:
-		}
+		notify.Wake(q.saveRequests)
 	}
 }
 

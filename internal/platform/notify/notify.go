@@ -66,3 +66,21 @@ func WaitForDuration(ctx context.Context, duration time.Duration) error {
 	}
 	return WaitForChannel(ctx, time.After(duration))
 }
+
+// IsClosed reports whether channel, to which nothing is sent, is closed.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// Wake sends to channel unless its buffer is full, so that wakeups coalesce.
+func Wake(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

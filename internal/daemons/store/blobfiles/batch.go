@@ -86,7 +86,7 @@ func (q *writeQueue) addRequest(request *writeRequest) (shouldStartWriter bool) 
 	defer q.mutex.Unlock()
 	q.requests = append(q.requests, request)
 	if len(q.requests)*request.size >= fullBatchSize {
-		q.wakeWriter()
+		notify.Wake(q.wakeups)
 	}
 	shouldStartWriter, q.isRunning = !q.isRunning, true
 	return shouldStartWriter
@@ -100,14 +100,7 @@ func (q *writeQueue) cancelRequest(request *writeRequest) {
 		request.result <- request.ctx.Err()
 	}
 	if len(q.requests) == 0 {
-		q.wakeWriter()
-	}
-}
-
-func (q *writeQueue) wakeWriter() {
-	select {
-	case q.wakeups <- struct{}{}:
-	default:
+		notify.Wake(q.wakeups)
 	}
 }
 

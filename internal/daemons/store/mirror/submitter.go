@@ -147,7 +147,7 @@ func (s *Submitter) enqueueEntry(pending *pendingEntry) {
 	}
 	for depotIndex := range recipients.All() {
 		s.queues[depotIndex] = append(s.queues[depotIndex], pending)
-		s.wakeSender(depotIndex)
+		notify.Wake(s.wakeups[depotIndex])
 	}
 	pending.queuedFor |= recipients
 }
@@ -158,13 +158,6 @@ func (s *Submitter) forgetDeliveries(depotIndex int) {
 	defer s.mutex.Unlock()
 	for _, pending := range s.pending {
 		pending.deliveredTo = pending.deliveredTo.Remove(depotIndex)
-	}
-}
-
-func (s *Submitter) wakeSender(depotIndex int) {
-	select {
-	case s.wakeups[depotIndex] <- struct{}{}:
-	default:
 	}
 }
 
@@ -213,7 +206,7 @@ func (s *Submitter) listDueEntries() (due []*pendingEntry) {
 		// The copies of a large entry are far apart. An open request shows a restart of the validator meanwhile.
 		if len(pending.encoded) > engine.MaxSmallMessageSize {
 			for depotIndex := range pending.deliveredTo.All() {
-				s.wakeSender(depotIndex)
+				notify.Wake(s.wakeups[depotIndex])
 			}
 		}
 	}
@@ -254,7 +247,7 @@ func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, dep
 		requestContext, cancel := context.WithTimeout(ctx, submitTimeout)
 		bodyContext, endBody := context.WithTimeout(requestContext, submissionDuration)
 		body := &submissionBody{submitter: s, depotIndex: depotIndex, ctx: bodyContext}
-		s.wakeSender(depotIndex)
+		notify.Wake(s.wakeups[depotIndex])
 		request := transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: body}
 		_, err := client.Fetch(requestContext, getValidatorTarget(&s.mirror.GetLatestSnapshot().Roster[depotIndex]), request, httpapi.MaxProofSize)
 		if err != nil || bodyContext.Err() == nil {
@@ -305,7 +298,7 @@ func (s *Submitter) takeBatch(depotIndex int) (batch []byte) {
 	}
 	s.queues[depotIndex] = queue
 	if len(queue) > 0 {
-		s.wakeSender(depotIndex)
+		notify.Wake(s.wakeups[depotIndex])
 	}
 	return batch
 }

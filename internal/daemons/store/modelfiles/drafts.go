@@ -1,6 +1,7 @@
 package modelfiles
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -187,14 +189,8 @@ func (m *ModelDraft) OpenFile(hash protocol.Hash) (*vfs.Reader, error) {
 // OpenModel opens the three files of model, whose hashes it checks in parallel.
 func (s *Store) OpenModel(model protocol.ModelHashes) (_ *aggregate.Version, closeFiles func(), _ error) {
 	hashes := listHashes(&model)
-	files := make([]*vfs.Reader, len(hashes))
-	var group errgroup.Group
-	for index, hash := range hashes {
-		group.Go(func() (err error) {
-			files[index], err = s.OpenFile(hash)
-			return err
-		})
-	}
+	files, err := parallel.Map(context.Background(), hashes, len(hashes),
+		func(_ context.Context, hash protocol.Hash) (*vfs.Reader, error) { return s.OpenFile(hash) })
 	closeFiles = func() {
 		for _, file := range files {
 			if file != nil {
@@ -202,7 +198,7 @@ func (s *Store) OpenModel(model protocol.ModelHashes) (_ *aggregate.Version, clo
 			}
 		}
 	}
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		closeFiles()
 		return nil, nil, err
 	}

@@ -4,8 +4,10 @@
 package modelsync
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -99,14 +102,11 @@ func (s *Syncer) FetchModelFile(ctx context.Context, file ModelFile, preferredDe
 	if s.config.Models.HasFile(file.Hash) {
 		return nil
 	}
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watcher.Go(func() {
+	defer parallel.StartTask(ctx, func(ctx context.Context) {
 		_ = s.config.Models.WaitForPresence(ctx, file.Hash, true) // Fails only with ctx.
 		cancel()
-	})
+	})()
 	err := s.downloadModelFile(ctx, file, preferredDepots)
 	if s.config.Models.HasFile(file.Hash) {
 		return nil
@@ -142,12 +142,12 @@ func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 	cancelWait()
 	signers := s.findModelSigners(round)
 	for ctx.Err() == nil {
-		var recomputation sync.WaitGroup
-		recomputationContext, cancel := context.WithCancel(ctx)
+		stopRecomputation := func() {}
 		startRecomputation := sync.OnceFunc(func() {
-			recomputation.Go(func() {
-				_ = hedge.RetryUntilSuccess(recomputationContext, s.config.Logger, "recompute model", func() error { // Fails only with its context.
-					return s.recomputeModel(recomputationContext, task, snapshot.State.SummaryCount, round.BaseModel)
+			stopRecomputation = parallel.StartTask(ctx, func(ctx context.Context) {
+				// It fails only with ctx.
+				_ = hedge.RetryUntilSuccess(ctx, s.config.Logger, "recompute model", func() error {
+					return s.recomputeModel(ctx, task, snapshot.State.SummaryCount, round.BaseModel)
 				})
 			})
 		})
@@ -164,8 +164,7 @@ func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 			}
 			return err
 		})
-		cancel()
-		recomputation.Wait()
+		stopRecomputation()
 		if err == nil {
 			s.recordStoredModel(task, &storedModel{round: max(round.Number, 1) - 1, summaryCount: snapshot.State.SummaryCount, model: round.BaseModel})
 		}
@@ -220,16 +219,10 @@ func (s *Syncer) fetchModelFiles(ctx context.Context, files []ModelFile, preferr
 
 // waitForLostFile returns when one of files is missing, or when ctx ends.
 func (s *Syncer) waitForLostFile(ctx context.Context, files []ModelFile) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var watchers sync.WaitGroup
-	for _, file := range files {
-		watchers.Go(func() {
-			_ = s.config.Models.WaitForPresence(ctx, file.Hash, false) // Fails only with ctx.
-			cancel()
-		})
-	}
-	watchers.Wait()
+	_ = parallel.ForEach(ctx, len(files), len(files), func(ctx context.Context, index int) error {
+		// The error ends the other waits.
+		return cmp.Or(s.config.Models.WaitForPresence(ctx, files[index].Hash, false), fs.ErrNotExist)
+	})
 }
 
 // findModelSigners returns the depots that attested the base model in the block that opened round. They

@@ -34,12 +34,7 @@ type peerState struct {
 	delay                  delayEstimator
 }
 
-func (s *peerState) triggerProbe() {
-	select {
-	case s.probeTrigger <- struct{}{}:
-	default:
-	}
-}
+func (s *peerState) triggerProbe() { notify.Wake(s.probeTrigger) }
 
 // accessState calls access with the mutex held.
 func (p *Pool) accessState(peer Peer, access func(*peerState)) {

@@ -4,13 +4,12 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -80,14 +79,10 @@ func (a *aggregation) fetchOrComputeSum(ctx context.Context, store peers.Peer, r
 func askStores[T any](ctx context.Context, stores []peers.Peer, ask func(context.Context, int) (T, error),
 ) ([]T, error) {
 	results := make([]T, len(stores))
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range stores {
-		group.Go(func() (err error) {
-			results[index], err = ask(ctx, index)
-			return err
-		})
-	}
-	return results, group.Wait()
+	return results, parallel.ForEach(ctx, len(stores), len(stores), func(ctx context.Context, index int) (err error) {
+		results[index], err = ask(ctx, index)
+		return err
+	})
 }
 
 func (a *aggregation) fetchRunningSum(ctx context.Context, store peers.Peer, request SumRequest) (

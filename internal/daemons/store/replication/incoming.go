@@ -12,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -90,7 +91,7 @@ func (i *IncomingBlob) CountSegments() int { return int(i.segmentCount.Load()) }
 // IsComplete reports whether all segments have arrived.
 func (i *IncomingBlob) IsComplete() bool { return i.CountSegments() == i.round.SegmentCount }
 
-func (i *IncomingBlob) isDone() bool { return isClosed(i.done) }
+func (i *IncomingBlob) isDone() bool { return notify.IsClosed(i.done) }
 
 func (i *IncomingBlob) hasFailed() bool { return i.isDone() && i.result.err != nil }
 
@@ -238,13 +239,4 @@ func (i *IncomingBlob) readFrame(buffer *frameBuffer, segmentIndex int) error {
 	defer content.Close()
 	_, err = i.chain.BuildFrame(buffer, content, segmentIndex)
 	return err
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

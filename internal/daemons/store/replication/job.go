@@ -4,13 +4,13 @@ import (
 	"context"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -70,11 +70,7 @@ type Job struct {
 // body at any time. ctx ends with the round.
 func (r *Replicator) ReceiveUpload(ctx context.Context, upload *Upload) error {
 	job, incoming, admitted := r.newJob(upload), upload.Incoming, make(chan struct{})
-	var reporter sync.WaitGroup
-	defer reporter.Wait()
-	reportContext, stopReports := context.WithCancel(ctx)
-	defer stopReports()
-	reporter.Go(func() {
+	stopReports := parallel.StartTask(ctx, func(reportContext context.Context) {
 		tryStart := func() bool { return r.tryAdmit(job, upload.IsRepeated) }
 		request := flow.AdmissionRequest{Work: flow.WorkUpload, TryStart: tryStart}
 		if r.options.Admission.Wait(reportContext, request) == nil {
@@ -83,6 +79,7 @@ func (r *Replicator) ReceiveUpload(ctx context.Context, upload *Upload) error {
 			job.relayProofs(reportContext, upload.Sender)
 		}
 	})
+	defer stopReports()
 	defer job.abortIfIncomplete()
 	defer context.AfterFunc(ctx, upload.Sender.Interrupt)()
 	err := transport.ReadSegments(upload.Sender, incoming.round.BlobSize, func(segmentIndex int, frame []byte) error {

@@ -12,12 +12,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
+	"github.com/ciderlane/fedledger/internal/platform/parallel"
 )
 
 // Pool runs the trainers of any number of stops and simulations, a limited number at a time.
@@ -156,17 +156,10 @@ func (p *Pool) runTrainer(ctx context.Context, stop *Stop, source privacy.Source
 // RunParallel returns the results of runJob for the indexes below jobCount, of which limit run at a time.
 func RunParallel[T any](ctx context.Context, jobCount, limit int, runJob func(ctx context.Context, index int) (T, error)) ([]T, error) {
 	results := make([]T, jobCount)
-	group, groupContext := errgroup.WithContext(ctx)
-	var nextIndex atomic.Int64
-	for range min(limit, jobCount) {
-		group.Go(func() (err error) {
-			for index := int(nextIndex.Add(1) - 1); index < jobCount && err == nil; index = int(nextIndex.Add(1) - 1) {
-				if err = groupContext.Err(); err == nil {
-					results[index], err = runJob(groupContext, index)
-				}
-			}
-			return err
-		})
-	}
-	return results, group.Wait()
+	return results, parallel.ForEach(ctx, jobCount, limit, func(ctx context.Context, index int) (err error) {
+		if err = ctx.Err(); err == nil {
+			results[index], err = runJob(ctx, index)
+		}
+		return err
+	})
 }
