@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"io"
 	"math"
 	"strconv"
 	"strings"
@@ -18,6 +19,15 @@ type Hash [sha256.Size]byte
 
 // HashBytes returns the SHA-256 digest of data.
 func HashBytes(data []byte) Hash { return sha256.Sum256(data) }
+
+// HashReader returns the SHA-256 digest of the rest of reader, or zero with an error.
+func HashReader(reader io.Reader) (Hash, error) {
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, reader); err != nil {
+		return Hash{}, err
+	}
+	return Hash(hasher.Sum(nil)), nil
+}
 
 // HashValue returns the SHA-256 digest of the canonical encoding of value.
 func HashValue(value any) Hash { return HashBytes(Encode(value)) }

@@ -2,7 +2,6 @@ package training
 
 import (
 	"context"
-	"crypto/sha256"
 	"io"
 	"io/fs"
 	"strings"
@@ -129,14 +128,11 @@ func (c *CopyCache) getStorage() CopyStorage {
 }
 
 // hashCopy returns zero if content is unreadable or exceeds the size of any copy.
-func hashCopy(content *io.SectionReader) protocol.Hash {
-	hasher := sha256.New()
-	if content.Size() > protocol.MaxModelFileSize {
-		return protocol.Hash{}
-	} else if _, err := io.Copy(hasher, io.NewSectionReader(content, 0, content.Size())); err != nil {
-		return protocol.Hash{}
+func hashCopy(content *io.SectionReader) (hash protocol.Hash) {
+	if content.Size() <= protocol.MaxModelFileSize {
+		hash, _ = protocol.HashReader(io.NewSectionReader(content, 0, content.Size()))
 	}
-	return protocol.Hash(hasher.Sum(nil))
+	return hash
 }
 
 // memoryCopy implements CopyStorage.

@@ -115,7 +115,7 @@ func (s *Scenario) listDownloadSizes() []int {
 			base, _ := patch.NewBase(s.buildSchema(), protocol.Hash{}, content)
 			base, _ = base.ConvertToVariant(variant)
 			records, _ := base.EncodeRecords(target, chain)
-			*size = patch.SumRecordSizes(records)
+			*size = len(slices.Concat(records...))
 			return nil
 		})
 	}

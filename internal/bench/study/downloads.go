@@ -44,7 +44,8 @@ func (h *copyHistory) computeMeanPatchSize(schema *protocol.Schema, target []byt
 		if err != nil {
 			return 0, err
 		}
-		meanSize, weight = meanSize+weight*(float64(patch.SumRecordSizes(records))-meanSize), referenceSampleFraction
+		size := len(slices.Concat(records...))
+		meanSize, weight = meanSize+weight*(float64(size)-meanSize), referenceSampleFraction
 	}
 	return int(meanSize), nil
 }

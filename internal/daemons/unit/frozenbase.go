@@ -3,7 +3,6 @@ package unit
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -133,10 +132,9 @@ func (t *task) hasPiece(path string, base *protocol.FrozenBase, pieceIndex int) 
 		return false
 	}
 	defer file.Close()
-	hasher := sha256.New()
 	offset, size := base.LocatePiece(pieceIndex)
-	_, err = io.Copy(hasher, io.NewSectionReader(file, offset, size))
-	return err == nil && protocol.Hash(hasher.Sum(nil)) == base.Pieces[pieceIndex]
+	hash, err := protocol.HashReader(io.NewSectionReader(file, offset, size))
+	return err == nil && hash == base.Pieces[pieceIndex]
 }
 
 // fetchFrozenBaseInBackground is fetchFrozenBase until the next sampled round.

@@ -2,7 +2,6 @@ package unit
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"io/fs"
@@ -26,11 +25,8 @@ func (d *Daemon) hashFile(path string) protocol.Hash {
 		return protocol.Hash{}
 	}
 	defer file.Close()
-	hasher := sha256.New()
-	if _, err := io.Copy(hasher, io.LimitReader(file, protocol.MaxModelFileSize+1)); err != nil {
-		return protocol.Hash{}
-	}
-	return protocol.Hash(hasher.Sum(nil))
+	hash, _ := protocol.HashReader(io.LimitReader(file, protocol.MaxModelFileSize+1)) // An error gives zero.
+	return hash
 }
 
 // scrubNextReceipt verifies one receipt, and fetches it again if it is damaged. Successive calls

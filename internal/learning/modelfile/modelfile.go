@@ -3,7 +3,6 @@ package modelfile
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -106,10 +105,8 @@ func Open(path string) (_ *tensor.Checkpoint, err error) {
 		basePath := filepath.Join(filepath.Dir(path), tensor.FormatFrozenBaseName(checkpoint.FrozenBase))
 		err := addFile(basePath, func(file tensor.Content) error {
 			// A damaged file would otherwise become a valid base with another hash.
-			hasher := sha256.New()
-			_, err := io.Copy(hasher, io.NewSectionReader(file, 0, file.Size()))
-			return cmp.Or(err, protocol.CheckHash("file", protocol.Hash(hasher.Sum(nil)), checkpoint.FrozenBase),
-				checkpoint.AddFrozenBase(file))
+			hash, err := protocol.HashReader(io.NewSectionReader(file, 0, file.Size()))
+			return cmp.Or(err, protocol.CheckHash("file", hash, checkpoint.FrozenBase), checkpoint.AddFrozenBase(file))
 		})
 		if err != nil {
 			return nil, fmt.Errorf("frozen base of %s: %w", path, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
@@ -185,7 +186,7 @@ func BenchmarkDitheredFile(b *testing.B) {
 				base, _ := testutil.RequireValue(OpenBase(schema, protocol.Hash{}, bytes.NewReader(content))).ConvertToVariant(1)
 				records = testutil.RequireValue(base.EncodeFile(target, chain))
 			}
-			b.ReportMetric(float64(SumRecordSizes(records)), "bytes")
+			b.ReportMetric(float64(len(slices.Concat(records...))), "bytes")
 		})
 		base, _ := newTestBase(schema, content).ConvertToVariant(1)
 		b.Run(fmt.Sprint("deviation=", deviation, "/apply"), func(b *testing.B) {

@@ -51,14 +51,6 @@ func (b *Base) EncodeRecords(target []byte, chain protocol.SegmentChain) ([][]by
 	return b.EncodeFile(bytes.NewReader(target), chain)
 }
 
-// SumRecordSizes returns the size of a body that holds records.
-func SumRecordSizes(records [][]byte) (size int) {
-	for _, record := range records {
-		size += len(record)
-	}
-	return size
-}
-
 // Body is the sequence of the records of a patch, which leads to a copy of ContentSize bytes.
 type Body struct {
 	ContentSize int

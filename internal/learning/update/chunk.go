@@ -20,18 +20,6 @@ func NewChunk(encoding protocol.Encoding, data []byte) Chunk {
 	return Chunk{data: data[:encoding.GetChunkSize()], codeWidth: encoding.GetCodeWidth()}
 }
 
-// SplitChunks yields the first chunkCount chunks of data.
-func SplitChunks(encoding protocol.Encoding, data []byte, chunkCount int) iter.Seq[Chunk] {
-	chunkSize, codeWidth := encoding.GetChunkSize(), encoding.GetCodeWidth()
-	return func(yield func(Chunk) bool) {
-		for index := range chunkCount {
-			if !yield(Chunk{data: data[index*chunkSize:][:chunkSize], codeWidth: codeWidth}) {
-				return
-			}
-		}
-	}
-}
-
 // SplitBlob yields each chunk of blob, which has the size of the schema, with the index of its
 // first element in the vector.
 func (l Layout) SplitBlob(blob []byte) iter.Seq2[int, Chunk] {

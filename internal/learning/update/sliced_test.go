@@ -24,7 +24,7 @@ func TestSlicedBlobIsAPartOfTheUnslicedBlob(t *testing.T) {
 			unit := protocol.PublicKey{unitIndex}
 			whole, sliced := testutil.RequireValue(EncodeDelta(wholeConfig, delta, round, unit)), testutil.RequireValue(EncodeDelta(config, delta, round, unit))
 			var expected []byte
-			for chunk := range SplitChunks(protocol.EncodingRotated1Bit, whole, 3) {
+			for _, chunk := range splitChunks(protocol.EncodingRotated1Bit, whole, 3) {
 				codes := chunk.GetCodes()[config.Schema.SelectSlice(round.Number, round.BaseModel.Model, unit)*codesSize:]
 				expected = append(append(expected, chunk.data[:2]...), codes[:codesSize]...)
 			}
@@ -62,4 +62,12 @@ func TestCraftedSliceGainsNoInfluenceOnAFixedDirection(t *testing.T) {
 			}
 		}
 	}
+}
+
+// splitChunks returns the first chunkCount chunks of data.
+func splitChunks(encoding protocol.Encoding, data []byte, chunkCount int) (chunks []Chunk) {
+	for index := range chunkCount {
+		chunks = append(chunks, NewChunk(encoding, data[index*encoding.GetChunkSize():]))
+	}
+	return chunks
 }

@@ -10,7 +10,6 @@ package csvtable
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -179,11 +178,6 @@ func (t *Table) ReadRow() (Row, error) {
 		}
 	}
 	return Row{}, io.EOF
-}
-
-// HasUnendedRow reports whether ReadRow has held back text with a digit at the end of a growing file.
-func (t *Table) HasUnendedRow() bool {
-	return bytes.ContainsAny(t.lines.decoded[t.lines.position:], "0123456789")
 }
 
 // PeekUnendedRow returns the record that ReadRow has held back at the end of a growing file, as far as it is

@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -54,7 +55,7 @@ func computePatchSize(schema *protocol.Schema, baseRound, round int, variant pro
 	}
 	base, target := requireValue(patch.NewBase(schema, protocol.Hash{}, readCopy(baseRound))), readCopy(round)
 	chain := requireValue(protocol.ComputeSegmentChain(bytes.NewReader(target), len(target)))
-	return patch.SumRecordSizes(requireValue(base.EncodeRecords(target, chain)))
+	return len(slices.Concat(requireValue(base.EncodeRecords(target, chain))...))
 }
 
 func readFile(name string) []byte { return requireValue(os.ReadFile(filepath.Join(os.Args[1], name))) }

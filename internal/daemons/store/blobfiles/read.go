@@ -2,7 +2,7 @@ package blobfiles
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -91,10 +91,8 @@ func (s *Store) OpenSizedBlob(key Key, size int) (_ *Blob, err error) {
 		_, err = io.Copy(checksum, io.NewSectionReader(blob, 0, blob.Size()))
 	}
 	if err == nil && (found.pack == nil || found.checksum != checksum.Sum32()) {
-		hasher := sha256.New()
-		if _, err = io.Copy(hasher, io.NewSectionReader(blob, 0, blob.Size())); err == nil {
-			err = key.CheckHash(protocol.Hash(hasher.Sum(nil)))
-		}
+		hash, readErr := protocol.HashReader(io.NewSectionReader(blob, 0, blob.Size()))
+		err = cmp.Or(readErr, key.CheckHash(hash))
 	}
 	if err != nil {
 		return nil, errors.Join(err, blob.Close())
