@@ -18,6 +18,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,9 +133,7 @@ func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context)
 	} else if errors.Is(err, client.ErrUnavailable) && !a.options.IsArchive {
 		err = a.source.explainContinuousMirror(ctx, err)
 	}
-	if saveErr := a.progress.save(); err == nil {
-		err = saveErr
-	}
+	err = cmp.Or(err, a.progress.save())
 	if a.tracker != nil && a.replayer.chain != nil {
 		a.report.Suspects = listSuspects(a.tracker, a.replayer.chain.GetSnapshot().Units)
 	}

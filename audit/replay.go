@@ -55,9 +55,7 @@ func (s *replayedStep) recordCheck(err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.checkErr == nil {
-		s.checkErr = err
-	}
+	s.checkErr = cmp.Or(s.checkErr, err)
 }
 
 func (s *replayedStep) waitForChecks() error {

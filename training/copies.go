@@ -1,6 +1,7 @@
 package training
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -109,9 +110,7 @@ func (c *CopyCache) GetCopy(ctx context.Context, file client.ModelFile, schema *
 			file.Base = base
 		}
 	}
-	if file.Partial == nil {
-		file.Partial = &c.Partial
-	}
+	file.Partial = cmp.Or(file.Partial, &c.Partial)
 	data, err := c.Task.GetModel(ctx, file)
 	if prefetched, isDue := c.Task.SelectPrefetchFile(); err == nil && (!isDue || prefetched.Hash != hash) {
 		c.written = client.ModelFile{Hash: file.Hash, Round: file.Round, Config: file.Config}

@@ -57,8 +57,5 @@ func newDaemonCommand[Settings config.File](role, short string, settings Setting
 
 // loadConfigFile loads the file that the --config flag of command names.
 func loadConfigFile(command *cobra.Command, settings config.File) error {
-	if err := config.Load(command.Flag(configFlagName).Value.String(), settings); err != nil {
-		return newUsageError("%w", err)
-	}
-	return nil
+	return markUsageError(config.Load(command.Flag(configFlagName).Value.String(), settings))
 }

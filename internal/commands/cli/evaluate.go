@@ -106,10 +106,8 @@ func (f *evaluateFlags) compareModels(command *cobra.Command, models []namedMode
 			return nil, fmt.Errorf("%s: %w", stop.Name, err)
 		}
 	}
-	if result, err = comparison.ComputeResult(); err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return result, nil
+	result, err = comparison.ComputeResult()
+	return result, markUsageError(err)
 }
 
 func (f *evaluateFlags) addSeries(command *cobra.Command, comparison *evaluation.Comparison, models []namedModel, timeSeries *series.Series) (err error) {

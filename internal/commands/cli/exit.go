@@ -30,6 +30,14 @@ func newUsageError(format string, arguments ...any) error {
 	return &usageError{fmt.Errorf(format, arguments...)}
 }
 
+// markUsageError makes err, which may be nil, result in exitUsage.
+func markUsageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &usageError{err}
+}
+
 // getExitCode returns the exit code of a command that failed with err. The classes of the
 // client come before protocol codes, because a hostile source chooses the codes that it sends.
 func getExitCode(err error) int {

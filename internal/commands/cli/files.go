@@ -15,10 +15,7 @@ import (
 // unreadable or larger than maxSize is a usage error.
 func readLimitedFile(path string, maxSize int64) ([]byte, error) {
 	data, err := durable.ReadFile(durable.OS, path, maxSize)
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return data, nil
+	return data, markUsageError(err)
 }
 
 // readJSONFile decodes the file at path and refuses unknown fields.

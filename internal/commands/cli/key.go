@@ -38,8 +38,5 @@ func newKeyCommand() *cobra.Command {
 
 func readKeyFile(path string) (*protocol.PrivateKey, error) {
 	key, err := keyfile.Read(path)
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return key, nil
+	return key, markUsageError(err)
 }

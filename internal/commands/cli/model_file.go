@@ -24,10 +24,7 @@ func readSource(path string, options tensor.SchemaOptions, version uint64) (sour
 		options.Version = version
 		source, err = modelfile.ReadSource(path, options)
 	}
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return source, nil
+	return source, markUsageError(err)
 }
 
 // readInstalledFiles returns the model file and the frozen base, or nil, that action installs from the

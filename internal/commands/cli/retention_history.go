@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -86,17 +87,13 @@ func (l *governedLedger) loadOlderSummaries(ctx context.Context) error {
 	}
 	count := min(end, httpapi.MaxSummariesPerRequest)
 	path := httpapi.FormatTaskPath(state.Task, httpapi.FormatSummariesPath(end-count, end))
-	body, err := l.client.Fetch(ctx, path, int64(count+1)*httpapi.MaxSummarySize, func(body []byte) error {
-		page, err := protocol.Decode[[]protocol.Summary](body)
-		if err != nil {
+	var page *[]protocol.Summary
+	_, err := l.client.Fetch(ctx, path, int64(count+1)*httpapi.MaxSummarySize, func(body []byte) (err error) {
+		if page, err = protocol.Decode[[]protocol.Summary](body); err != nil {
 			return err
 		}
 		return checkpoint.VerifySummaryChain(*page, int(count), lastHash)
 	})
-	if err != nil {
-		return err
-	}
-	page, err := protocol.Decode[[]protocol.Summary](body)
 	if err == nil {
 		slices.Reverse(*page)
 		l.newestSummaries = append(l.newestSummaries, *page...)
@@ -169,9 +166,7 @@ func (l *governedLedger) computeRetentionEffects(ctx context.Context, retention 
 				return true
 			}
 			effect.duration = min(effect.duration, max(1, round.age))
-			if effect.lastDeleted == nil {
-				effect.lastDeleted = round.summary
-			}
+			effect.lastDeleted = cmp.Or(effect.lastDeleted, round.summary)
 			return round.summary.Outcome != protocol.OutcomeAggregated // Older aggregated rounds may outlast a void one.
 		})
 		if err != nil {

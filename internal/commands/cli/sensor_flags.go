@@ -61,10 +61,7 @@ func (f *sensorFlags) loadDeclaration(networkTimeZone string) (declaration senso
 	}
 	declaration, _ = declaration.Override(f.declaration)
 	declaration.TimeZone = cmp.Or(declaration.TimeZone, networkTimeZone)
-	if err := declaration.Validate(); err != nil {
-		return declaration, newUsageError("%w", err)
-	}
-	return declaration, nil
+	return declaration, markUsageError(declaration.Validate())
 }
 
 // readSeries reads the one stop of the file at path, and tells on standard error how it was read.

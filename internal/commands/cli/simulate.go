@@ -112,11 +112,7 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 		return err
 	}
 	result.Summary = result.formatSummary()
-	if f.isJSON {
-		err = writeJSON(command.OutOrStdout(), result)
-	} else {
-		err = result.writeText(command.OutOrStdout())
-	}
+	err = printResult(command, result, printSimulation)
 	if f.plotPath != "" {
 		err = errors.Join(err, result.writePlot(f.plotPath))
 	}

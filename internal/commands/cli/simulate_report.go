@@ -57,7 +57,7 @@ func (r *simulationResult) formatSummary() string {
 		verb, formatPercent(math.Abs(r.FederationGain)), baseline, r.GainingStopCount, formatCount(r.ScoredStopCount, "stop"), costs)
 }
 
-func (r *simulationResult) writeText(writer io.Writer) error {
+func printSimulation(writer io.Writer, r *simulationResult) error {
 	headings := []any{"PREDICTOR", "LOSS", "MEAN ABSOLUTE ERROR", "ROOT MEAN SQUARED ERROR"}
 	if r.UsesTrainerLoss {
 		headings = []any{"PREDICTOR", "HELD-OUT LOSS OF THE TRAINER"}

@@ -1,6 +1,7 @@
 package ledgerdb
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,9 +31,7 @@ func (db *DB) NewBatch() *Batch {
 }
 
 func (b *Batch) recordError(err error) {
-	if b.err == nil {
-		b.err = err
-	}
+	b.err = cmp.Or(b.err, err)
 }
 
 func (b *Batch) setBytes(key, value []byte) { b.recordError(b.writes.Set(key, value, nil)) }

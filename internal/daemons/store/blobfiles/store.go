@@ -19,6 +19,7 @@
 package blobfiles
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,9 +86,7 @@ func Open(options Options) (*Store, error) {
 	if err := vfs.MakeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create blob directory: %w", err)
 	}
-	if options.ReserveBytes == 0 {
-		options.ReserveBytes = DefaultReserveBytes
-	}
+	options.ReserveBytes = cmp.Or(options.ReserveBytes, DefaultReserveBytes)
 	if options.GetModelBytes == nil {
 		options.GetModelBytes = func() uint64 { return 0 }
 	}

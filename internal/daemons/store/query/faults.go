@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -273,11 +274,7 @@ func (l *Ledger) ListFaultyUnits(minMissedCount, offset uint64) (*FaultyUnits, e
 	units, err := l.listFaultyUnits(minMissedCount)
 	result := &FaultyUnits{Counts: map[string]int{}, Units: buildPage(units, offset, func(unit UnitHealth) UnitHealth { return unit })}
 	for index := range units {
-		if cause := units[index].Cause; cause != "" {
-			result.Counts[cause]++
-		} else {
-			result.Counts[string(ConditionSilent)]++
-		}
+		result.Counts[cmp.Or(units[index].Cause, string(ConditionSilent))]++
 	}
 	return result, err
 }

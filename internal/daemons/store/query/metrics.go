@@ -37,6 +37,8 @@ func (s gaugeSink) addGauge(name, help string, value float64, labels prometheus.
 	s.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("fedledger_"+name, help, nil, labels), prometheus.GaugeValue, value)
 }
 
+func toFlag(isSet bool) float64 { return map[bool]float64{true: 1}[isSet] }
+
 // Collect implements prometheus.Collector.
 func (m Metrics) Collect(metrics chan<- prometheus.Metric) {
 	sink, health := gaugeSink{metrics: metrics}, m.Health.GetReport().NetworkHealth
@@ -44,11 +46,8 @@ func (m Metrics) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("network_validators", "Depots that report a running validator.", float64(health.ValidatorCount), nil)
 	sink.addGauge("network_stores", "Depots with a store that takes uploads.", float64(health.StoreCount), nil)
 	view, _ := m.Service.mirror.Watch()
-	var pendingCount float64
-	if view.Snapshot.Governance.DepotChange != nil {
-		pendingCount = 1
-	}
-	sink.addGauge("network_depot_change_pending", "1 while a committed change of depots waits.", pendingCount, nil)
+	isPending := view.Snapshot.Governance.DepotChange != nil
+	sink.addGauge("network_depot_change_pending", "1 while a committed change of depots waits.", toFlag(isPending), nil)
 	for _, ledger := range m.Service.listLedgers(view) {
 		if sink.task = ledger.task; ledger.snapshot.GetTaskSpec().Status == protocol.TaskActive {
 			overdueCount := ledger.getNetworkRound() - ledger.snapshot.State.Round.Number
@@ -102,10 +101,7 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 	for _, verdict := range []protocol.Verdict{
 		protocol.VerdictNoWorse, protocol.VerdictClearlyBetter, protocol.VerdictUngated, protocol.VerdictNotBetter, protocol.VerdictClearlyWorse, protocol.VerdictTooFewScores,
 	} {
-		var value float64
-		if verdict == l.snapshot.State.Release.LastVerdict {
-			value = 1
-		}
+		value := toFlag(verdict == l.snapshot.State.Release.LastVerdict)
 		sink.addGauge("release_verdict", "1 for the verdict on the last candidate, else 0.", value, prometheus.Labels{"verdict": string(verdict)})
 	}
 	indexed, err := l.getHistory()
@@ -126,7 +122,7 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 	sink.addGauge("release_missing_evaluators", "Evaluators without a verdict on the last candidate.",
 		float64(decided.review.Missing.Len()), nil)
 	sink.addGauge("release_unapproved", "1 if only the evaluators prevented the release of the last candidate, else 0.",
-		map[bool]float64{true: 1}[decided.isUnapproved], nil)
+		toFlag(decided.isUnapproved), nil)
 	score := cmp.Or(decided.Score, &CandidateScore{})
 	sink.addGauge("release_scores", "Held-out scores of the last candidate.", float64(score.ScoreCount), nil)
 	lossRatio := math.NaN()

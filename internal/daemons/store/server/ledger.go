@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"sync"
 
@@ -90,17 +91,23 @@ func convertNotFound(err error) error {
 // parseLedgerRange parses the path wildcards startName and endName, whose difference must
 // be minLength to maxLength.
 func parseLedgerRange(request *http.Request, startName, endName string, minLength, maxLength uint64) (start, end uint64, err error) {
-	if start, err = transport.ParsePathUint(request, startName); err != nil {
-		return 0, 0, err
-	}
-	if end, err = transport.ParsePathUint(request, endName); err != nil {
-		return 0, 0, err
+	parameters := parameterParser{request: request}
+	if start, end = parameters.parsePathUint(startName), parameters.parsePathUint(endName); parameters.err != nil {
+		return 0, 0, parameters.err
 	}
 	if end < start || end-start < minLength || end-start > maxLength {
 		return 0, 0, protocol.Errorf(protocol.CodeInvalidValue, "%s is %d and %s is %d, expected a difference of %d to %d",
 			startName, start, endName, end, minLength, maxLength)
 	}
 	return start, end, nil
+}
+
+// parseCoveredRange is parseLedgerRange for a range that must end within the signed checkpoint.
+func (h *LedgerHandlers) parseCoveredRange(request *http.Request, startName, endName string,
+	minLength, maxLength uint64,
+) (start, end uint64, err error) {
+	start, end, err = parseLedgerRange(request, startName, endName, minLength, maxLength)
+	return start, end, cmp.Or(err, checkCovered(h.mirror.GetHead(), end))
 }
 
 func (h *LedgerHandlers) serveCheckpoint(writer http.ResponseWriter, _ *http.Request) error {
@@ -138,11 +145,8 @@ func (h *LedgerHandlers) serveGenesis(writer http.ResponseWriter, request *http.
 }
 
 func (h *LedgerHandlers) serveHeaderProof(writer http.ResponseWriter, request *http.Request) error {
-	height, size, err := parseLedgerRange(request, "height", "size", 1, protocol.MaxLogSize)
+	height, size, err := h.parseCoveredRange(request, "height", "size", 1, protocol.MaxLogSize)
 	if err != nil {
-		return err
-	}
-	if err := checkCovered(h.mirror.GetHead(), size); err != nil {
 		return err
 	}
 	proof, err := h.db.BuildHeaderProof(height, size)
@@ -150,11 +154,8 @@ func (h *LedgerHandlers) serveHeaderProof(writer http.ResponseWriter, request *h
 }
 
 func (h *LedgerHandlers) serveConsistencyProof(writer http.ResponseWriter, request *http.Request) error {
-	oldSize, newSize, err := parseLedgerRange(request, "old_size", "new_size", 0, protocol.MaxLogSize)
+	oldSize, newSize, err := h.parseCoveredRange(request, "old_size", "new_size", 0, protocol.MaxLogSize)
 	if err != nil {
-		return err
-	}
-	if err := checkCovered(h.mirror.GetHead(), newSize); err != nil {
 		return err
 	}
 	proof, err := checkpoint.ProveConsistency(oldSize, newSize, h.db)
@@ -213,11 +214,8 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 }
 
 func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.Request) error {
-	start, end, err := parseLedgerRange(request, "start", "end", 0, httpapi.MaxBlocksPerRequest)
+	start, end, err := h.parseCoveredRange(request, "start", "end", 0, httpapi.MaxBlocksPerRequest)
 	if err != nil {
-		return err
-	}
-	if err := checkCovered(h.mirror.GetHead(), end); err != nil {
 		return err
 	}
 	return h.writeBlocks(writer, request, selectLedgerCacheControl(request, h.mirror), start, end)
