@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"consensus"},
 	{"validator/engine"},
 	{"httpapi", "flow", "diagnosis", "checksums", "tensorboard"},
-	{"durable", "vfs", "keyfile", "transport", "admission", "hedge", "csvtable", "notify"},
+	{"durable", "vfs", "keyfile", "transport", "admission", "hedge", "csvtable", "notify", "parallel"},
 	{"archive", "ledgerdb", "store/blobfiles"},
 	{"ledgersync"},
 	{"client", "audit"},
