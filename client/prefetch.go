@@ -68,6 +68,7 @@ func drawPrefetchOffset(period time.Duration) time.Duration {
 func (c *Client) isLikelySampledAfterNext(state *protocol.State) bool {
 	expected := *state
 	expected.NextSeed = state.RevealedSeed
+	expected.NextWindow = state.NextWindow.Advance(state.RevealedSeed, protocol.MaxTenure)
 	return c.mayBeSampled(&expected, (*protocol.State).FindNextSampledTask)
 }
 

@@ -73,6 +73,10 @@ type ParametersExtension struct {
 	// because attackers claim the cap. Set it if units differ much in their amount of data. journal/weighting.md has
 	// the gain and the cost.
 	MaxExampleCount uint32 `cbor:"16,keyasint,omitempty,omitzero" json:"max_example_count,omitzero" version:"5"`
+	// Tenure is the number of rounds for which a sampled unit stays. Zero stands for 1, which is the default. A longer
+	// tenure shrinks downloads, but samples are known for longer and a unit's traffic comes in bursts. Set it for a
+	// large model or a small share of sampled units. journal/tenure.md has the gain and the cost.
+	Tenure uint32 `cbor:"17,keyasint,omitempty,omitzero" json:"tenure,omitzero" version:"5"`
 	// Metrics declares the values that an envelope may hold.
 	Metrics []MetricSpec `cbor:"20,keyasint,omitempty,omitzero" json:"metrics,omitzero" version:"5"`
 	// HasUnmaskedExampleCounts is MetricSpec.IsUnmasked for Envelope.ExampleCount.
@@ -140,6 +144,7 @@ func (c *Config) Validate(committee Committee) error {
 		checkRange("max_clock_skew_ms", p.MaxClockSkew, 1, p.RoundPeriod/20),
 		checkRange("repair_delay_ms", p.RepairDelay, 100, 30*day),
 		checkRange("round_interval", p.RoundInterval, 0, MaxRoundInterval),
+		checkRange("tenure", p.Tenure, 0, MaxTenure),
 		checkRange("aggregation_timeout_ms", p.AggregationTimeout, 0, 7*day),
 		checkRange("size of time_zone", len(p.TimeZone), 0, MaxNameSize),
 		checkRange("size of trainer_config", len(p.TrainerConfig), 0, MaxTrainerConfigSize),

@@ -49,7 +49,7 @@ func ComputeSampleScore(seed Hash, unit PublicKey) Hash {
 }
 
 // IsSampled reports whether unit is in the sample, provided that it is active and, from version 2,
-// was active in the previous round. With State.HasTasks, only State.FindSampledTask tells that.
+// was active in the previous round. With State.HasTasks or HasTenure, only State.FindSampledTask tells that.
 func (r *Round) IsSampled(unit PublicKey) bool {
 	return r.SampledCount > 0 && ComputeSampleScore(r.Seed, unit).Compare(r.SampleThreshold) <= 0
 }
@@ -132,6 +132,11 @@ type StateExtension struct {
 	PendingChanges Hash `cbor:"20,keyasint,omitempty,omitzero" json:"pending_changes,omitzero" version:"5"`
 	// IdleRounds counts the rounds that open before round_interval permits the next sample.
 	IdleRounds uint32 `cbor:"21,keyasint,omitempty,omitzero" json:"idle_rounds,omitzero" version:"5"`
+	// Window belongs to Round.Seed, and NextWindow to NextSeed.
+	Window     SeedWindow `cbor:"22,keyasint,omitempty,omitzero" json:"window,omitzero" version:"5"`
+	NextWindow SeedWindow `cbor:"23,keyasint,omitempty,omitzero" json:"next_window,omitzero" version:"5"`
+	// WindowResets counts the openings that will announce a NextWindow of one seed.
+	WindowResets uint8 `cbor:"24,keyasint,omitempty,omitzero" json:"window_resets,omitzero" version:"5"`
 }
 
 // HasExpiredBlobs reports whether the blobs of the round of summary have expired.
@@ -146,7 +151,8 @@ func (s *State) HasNextSample() bool { return s.NextSeed != Hash{} }
 // a revocation, or a proposal that changes which tasks draw how many units, makes
 // the sample of the next round differ from it.
 func (s *State) IsSampledNext(unit PublicKey) bool {
-	return s.HasNextSample() && ComputeSampleScore(s.NextSeed, unit).Compare(s.NextSampleThreshold) <= 0
+	return s.HasNextSample() &&
+		s.NextWindow.isInDefaultSample(&s.Tasks.NextSample, s.NextSeed, s.NextSampleThreshold, unit)
 }
 
 // GetLatestSeed returns the last seed that is final. It is the input of the seed proofs of the round.

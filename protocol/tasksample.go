@@ -23,10 +23,15 @@ func ComputeTaskScore(scorePrefix uint64, taskIndex uint16) uint32 {
 }
 
 // FindTask returns the index of the task that samples unit under seed, or 0 if only DefaultTask can.
-func (t *TaskSample) FindTask(seed Hash, unit PublicKey, isEligible func(taskIndex int) (bool, error)) (int, error) {
+func (t *TaskSample) FindTask(seed Hash, window *SeedWindow, unit PublicKey,
+	isEligible func(taskIndex int) (bool, error)) (int, error) {
 	score := ComputeSampleScore(seed, unit)
 	for position, index := range t.Indexes[:min(len(t.Indexes), len(t.Limits))] {
-		if ComputeTaskScore(binary.BigEndian.Uint64(score[:]), index) < t.Limits[position] {
+		taskScore := ComputeTaskScore(binary.BigEndian.Uint64(score[:]), index)
+		if seeds := window.getSeeds(position); len(seeds) > 0 {
+			taskScore = ComputeTenureScore(seeds, &unit, index)
+		}
+		if taskScore < t.Limits[position] {
 			if isSampled, err := isEligible(int(index)); isSampled || err != nil {
 				return int(index), err
 			}
@@ -77,22 +82,24 @@ func HashUnitList(keys []PublicKey, hashObject func(any) Hash) (units, unitPages
 // FindSampledTask returns the task that samples unit in the current round, under the conditions of Round.IsSampled.
 // s is the state that a header commits to. source is asked only for the directory and for pages of lists.
 func (s *State) FindSampledTask(unit PublicKey, source ObjectSource) (name TaskName, isSampled bool, err error) {
-	index, name, err := s.findTask(&s.Tasks.Sample, s.Round.Seed, unit, source)
+	index, name, err := s.findTask(&s.Tasks.Sample, s.Round.Seed, &s.Window, unit, source)
 	if index == 0 {
-		return name, err == nil && s.Round.IsSampled(unit), err
+		return name, err == nil && s.Round.SampledCount > 0 &&
+			s.Window.isInDefaultSample(&s.Tasks.Sample, s.Round.Seed, s.Round.SampleThreshold, unit), err
 	}
 	return name, !slices.Contains(s.Tasks.Overdue, uint16(index)), err
 }
 
 // FindNextSampledTask is FindSampledTask for the announced sample.
 func (s *State) FindNextSampledTask(unit PublicKey, source ObjectSource) (name TaskName, isSampled bool, err error) {
-	index, name, err := s.findTask(&s.Tasks.NextSample, s.NextSeed, unit, source)
+	index, name, err := s.findTask(&s.Tasks.NextSample, s.NextSeed, &s.NextWindow, unit, source)
 	return name, err == nil && (index > 0 || s.IsSampledNext(unit)), err
 }
 
-func (s *State) findTask(sample *TaskSample, seed Hash, unit PublicKey, source ObjectSource) (int, TaskName, error) {
+func (s *State) findTask(sample *TaskSample, seed Hash, window *SeedWindow, unit PublicKey, source ObjectSource,
+) (int, TaskName, error) {
 	var directory *TaskDirectory
-	index, err := sample.FindTask(seed, unit, func(index int) (_ bool, err error) {
+	index, err := sample.FindTask(seed, window, unit, func(index int) (_ bool, err error) {
 		if directory == nil {
 			if directory, err = s.LoadTaskDirectory(source); err != nil {
 				return false, err

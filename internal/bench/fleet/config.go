@@ -50,9 +50,11 @@ type Config struct {
 	// KeepsCopies makes a unit download a patch from its last 8-bit copy, as a real unit does.
 	KeepsCopies bool
 	// PastCopies, unless empty, replaces KeepsCopies. It holds a copy for each age from one round up,
-	// and each download starts from that of a unit that was sampled with probability SampleFraction.
+	// and each download starts from that of a unit that was sampled with probability SampleFraction,
+	// for Tenure rounds at a time.
 	PastCopies     []PastCopy
 	SampleFraction float64
+	Tenure         uint32
 
 	// ArrivalSeconds delays the download after a unit has learned of a round, and
 	// TrainingSeconds delays the upload after the download.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"math"
 	"sync"
 	"unique"
 
@@ -169,7 +170,14 @@ func (u *simulatedUnit) downloadTrainingCopy(ctx context.Context, view *client.V
 
 // DrawPastCopyIndex returns which of copyCount past copies a unit holds in round.
 func (c *Config) DrawPastCopyIndex(unitIndex int, round uint64, copyCount int) (index int) {
-	for random := newRandom("copy age", c.Seed, unitIndex, round); index < copyCount-1 && random.Float64() >= c.SampleFraction; {
+	// One seed selects a unit with drawRate. stayRate is the share of a sample that the previous one holds too.
+	drawRate, stayRate := c.SampleFraction, c.SampleFraction
+	if c.Tenure > 1 && c.SampleFraction < 1 {
+		drawRate = 1 - math.Pow(1-c.SampleFraction, 1/float64(c.Tenure))
+		stayRate = 1 - drawRate*(1-c.SampleFraction)/c.SampleFraction
+	}
+	random := newRandom("copy age", c.Seed, unitIndex, round)
+	for rate := stayRate; index < copyCount-1 && random.Float64() >= rate; rate = drawRate {
 		index++
 	}
 	return index

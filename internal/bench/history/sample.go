@@ -23,7 +23,9 @@ func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey
 	if after.Version > 1 {
 		hasDefault := current.views[0].spec.Status == "active" && getField[uint32](after.Extension, keyIdleRounds) == 0
 		nextSeed := getField[digest](after.Extension, keyNextSeed)
-		_, expected := c.drawSamples(units.Active, nextSeed, set.NextSample, current.views, hasDefault)
+		c.checkSeedWindows(parent, current)
+		nextWindow := getField[seedWindow](after.Extension, keyNextWindow)
+		_, expected := c.drawSamples(units.Active, nextSeed, nextWindow, set.NextSample, current.views, hasDefault)
 		if actual := getField[digest](after.Extension, keyNextSampleThreshold); actual != expected {
 			c.reportf(RuleManifest, "round %d announces the sample threshold %x, expected %x", after.Round.Number, actual, expected)
 		}
@@ -34,7 +36,8 @@ func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey
 	} else if drawnUnits = c.decodeActiveUnits(before.Units); drawnUnits == nil {
 		return nil
 	}
-	samples, _ := c.drawSamples(drawnUnits.Active, seed, set.Sample, current.views, true)
+	window := getField[seedWindow](after.Extension, keyWindow)
+	samples, _ := c.drawSamples(drawnUnits.Active, seed, window, set.Sample, current.views, true)
 	for index, sample := range samples {
 		samples[index] = slices.DeleteFunc(sample, func(key publicKey) bool {
 			_, isActive := slices.BinarySearchFunc(units.Active, key, func(active unit, key publicKey) int {

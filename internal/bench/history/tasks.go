@@ -162,11 +162,11 @@ func (c *checker) listRounds(number uint64) (rounds []*roundHistory) {
 
 // drawSamples returns by index the keys of each task in served, and of the default task if it draws, and the threshold
 // of the latter. It checks the limits of served.
-func (c *checker) drawSamples(units []unit, seed digest, served taskSample, views []*taskView, hasDefault bool,
-) (samples map[int][]publicKey, threshold digest) {
+func (c *checker) drawSamples(units []unit, seed digest, window seedWindow, served taskSample, views []*taskView,
+	hasDefault bool) (samples map[int][]publicKey, threshold digest) {
 	samples = map[int][]publicKey{}
 	indexes := served.Indexes
-	if hasDefault && len(indexes) == 0 {
+	if hasDefault && len(indexes) == 0 && c.getTenure(views[0]) <= 1 {
 		samples[0], threshold = drawSample(units, seed, int(c.decodeConfig(views[0].Config).Parameters.SampleSize))
 		return samples, threshold
 	} else if hasDefault {
@@ -178,13 +178,15 @@ func (c *checker) drawSamples(units []unit, seed digest, served taskSample, view
 		scores[position] = binary.BigEndian.Uint64(score[:])
 	}
 	var limits []uint32
-	for _, index := range indexes {
+	for drawIndex, index := range indexes {
 		if index < 0 || index >= len(views) || c.decodeConfig(views[index].Config) == nil {
 			break
 		}
-		taskScores := map[int]uint32{}
+		taskScores, seeds := map[int]uint32{}, c.selectSeeds(window, drawIndex, views[index])
 		for _, position := range c.listEligible(units, &views[index].spec) {
-			if score := scores[position]; !isTaken[position] {
+			if score := scores[position]; !isTaken[position] && len(seeds) > 0 {
+				taskScores[position] = computeTenureScore(seeds, units[position].Key, index)
+			} else if !isTaken[position] {
 				taskScores[position] = (uint32(score>>32) + uint32(index)*uint32(score)) / 2
 			}
 		}

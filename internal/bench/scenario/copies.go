@@ -45,7 +45,8 @@ const (
 )
 
 func (s *Scenario) countPastCopies() int {
-	return min(max(minPastCopyCount, pastCopyAgeFactor*s.Fleet.UnitCount/int(max(1, s.Rounds.SampleSize))), maxPastCopyCount)
+	coveredAge := pastCopyAgeFactor * int(max(1, s.Rounds.Tenure)) * s.Fleet.UnitCount / int(max(1, s.Rounds.SampleSize))
+	return min(max(minPastCopyCount, coveredAge), maxPastCopyCount)
 }
 
 func (s *Scenario) validateCopies() error {

@@ -84,7 +84,7 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 	bounds := slices.Repeat([]protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}, len(s.buildSchema().Groups))
 	parameters := devnet.NewShortRoundParameters(period.ToDuration(), bounds)
 	parameters.SampleSize, parameters.MinUpdates = s.Rounds.SampleSize, s.Rounds.MinUpdates
-	parameters.HasDitheredCopies = s.hasDitheredCopies()
+	parameters.HasDitheredCopies, parameters.Tenure = s.hasDitheredCopies(), s.Rounds.Tenure
 	parameters.ServerOptimizer.Name, parameters.MaxExampleCount = s.Model.ServerOptimizer, s.Model.MaxExampleCount
 	parameters.WriteQuorum, parameters.ReleaseInterval = s.getWriteQuorum(), s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
@@ -138,6 +138,7 @@ func (s *Scenario) buildFleetConfig() fleet.Config {
 		UnitCount:                    s.Fleet.UnitCount,
 		Workload:                     workload,
 		KeepsCopies:                  s.Fleet.Copies == copiesKept || s.Fleet.Copies == "" && workload == fleet.WorkloadTrain,
+		Tenure:                       s.Rounds.Tenure,
 		SampleFraction:               float64(s.Rounds.SampleSize) / float64(s.Fleet.UnitCount),
 		ArrivalSeconds:               s.Fleet.ArrivalSeconds,
 		TrainingSeconds:              s.Fleet.TrainingSeconds,

@@ -44,7 +44,10 @@ func (o *observer) runMissedRound(ctx context.Context, view *client.View) error 
 	if o.unitKeys == nil {
 		o.unitKeys = devnet.DeriveUnitPublicKeys(o.Seed, o.Fleet.UnitCount+o.Compromised.UnitCount)
 	}
-	key := devnet.DeriveUnitKey(o.Seed, slices.IndexFunc(o.unitKeys, round.IsSampled))
+	key := devnet.DeriveUnitKey(o.Seed, slices.IndexFunc(o.unitKeys, func(key protocol.PublicKey) bool {
+		_, isSampled, _ := view.GetState().FindSampledTask(key, nil) // These rounds have no further tasks.
+		return isSampled
+	}))
 	delta := make([]float32, update.ComputeLayout(&config.Schema).GetLength())
 	for index := range min(len(delta), protocol.ChunkLength) {
 		delta[index] = rand.Float32()

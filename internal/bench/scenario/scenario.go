@@ -87,8 +87,9 @@ type RoundSettings struct {
 	MinBlockInterval *Seconds `toml:"min_block_interval_seconds"`
 	RepairDelay      *Seconds `toml:"repair_delay_seconds"`
 	ViewTimeout      Seconds  `toml:"view_timeout_seconds"`
-	// ReleaseInterval is the ledger parameter.
+	// ReleaseInterval and Tenure are the ledger parameters.
 	ReleaseInterval uint32 `toml:"release_interval"`
+	Tenure          uint32 `toml:"tenure"`
 	// Retention is the number of aggregated rounds whose blobs are kept, or 0 for all.
 	Retention uint64 `toml:"retention"`
 	// AuditDelayFraction is the part of a period that passes between the end of a round and

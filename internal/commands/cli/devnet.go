@@ -100,6 +100,7 @@ func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags.Uint32Var(&settings.SampleSize, "sample-size", 0, "`N` units sampled per round and task (default: 85% of the units; all of at most 200)")
 	flags.Uint32Var(&settings.MinUpdates, "min-updates", 0, "`N` updates below which a round is void (default: half of the units, at most 500)")
 	flags.DurationVar(&settings.RoundPeriod, "period", 0, "round period (default: chosen from the number of cores and the trainer)")
+	addTenureFlag(flags, &settings.Tenure)
 	addEncodingFlag(flags, &settings.EncodingName)
 	addOptimizerFlags(flags, &settings.ServerOptimizer, &settings.MaxExampleCount)
 	addMetricFlags(flags, &settings.Metrics, &settings.HasUnmaskedExampleCounts)

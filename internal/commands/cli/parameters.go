@@ -24,6 +24,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Uint32Var(&p.SampleSize, "sample-size", p.SampleSize, "units sampled per round")
 	flags.Uint32Var(&p.MinUpdates, "min-updates", p.MinUpdates, "committed updates below which a round is void")
 	flags.Uint32Var(&p.RoundInterval, "round-interval", p.RoundInterval, "sample units for the task only in every `K`-th round; 0 stands for 1")
+	addTenureFlag(flags, &p.Tenure)
 	flags.Var((*boundsValue)(&p.L2Bounds), "l2-bound", "L2 bound of each tensor group, separated by commas (see calibrate)")
 	flags.Var((*float32Value)(&p.MinBoundRatio), "min-bound-ratio", "fraction of --l2-bound to which the bound of weights follows smaller updates; 0 fixes it (new networks: 0.25)")
 	flags.Var((*float32Value)(&p.CoordinateLimit), "coordinate-limit", "limit of a weight's mean update, in bounds spread evenly over its tensor; 0 sets none (new networks: 0.5)")
@@ -45,6 +46,11 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Lookup("stop-names").DefValue = ""
 	flags.StringVar(&p.TrainerConfig, "trainer-config", p.TrainerConfig, "`TEXT` that units pass to their trainer")
 	return flags
+}
+
+func addTenureFlag(flags *pflag.FlagSet, tenure *uint32) {
+	flags.Uint32Var(tenure, "tenure", *tenure,
+		"keep a sampled unit for `K` rounds, at most 16, which shrinks its downloads; 0 stands for 1")
 }
 
 func addOptimizerFlags(flags *pflag.FlagSet, optimizer *protocol.ServerOptimizer, maxExampleCount *uint32) {

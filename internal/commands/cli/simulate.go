@@ -55,7 +55,7 @@ No network is needed, and the files are not sent anywhere.`,
 	for _, name := range []string{
 		"sample-size", "min-updates", "l2-bound", "min-bound-ratio", "coordinate-limit", "momentum",
 		"server-optimizer", "server-learning-rate", "server-epsilon", "max-example-count",
-		"unmasked-example-counts", "metrics", "release-interval", "pretrained", "dithered-copies",
+		"unmasked-example-counts", "metrics", "release-interval", "pretrained", "dithered-copies", "tenure",
 	} {
 		flags.AddFlag(parameters.Lookup(name))
 	}

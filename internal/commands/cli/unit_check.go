@@ -154,7 +154,8 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 			return "", err
 		}
 		if waiting, isWaiting := record.FindWaitingUnit(c.key); isWaiting {
-			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, 1+c.client.GetCommittee().GetSwapWaitingRounds()), nil
+			roundCount := 1 + c.client.GetCommittee().GetSwapWaitingRounds() + view.GetState().GetExtraSwapRounds()
+			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, roundCount), nil
 		}
 	}
 	name, isSampled, sampleErr := view.GetState().FindSampledTask(c.key, c.client.NewObjectSource(ctx))

@@ -60,6 +60,7 @@ type Settings struct {
 
 	ServerOptimizer protocol.ServerOptimizer `json:"server_optimizer,omitzero"`
 	MaxExampleCount uint32                   `json:"max_example_count,omitempty"`
+	Tenure          uint32                   `json:"tenure,omitempty"`
 
 	Metrics                  []protocol.MetricSpec `json:"metrics,omitempty"`
 	HasUnmaskedExampleCounts bool                  `json:"unmasked_example_counts,omitempty"`
@@ -185,7 +186,7 @@ func (s *Settings) buildConfig() (*protocol.Config, *modelfile.Source, error) {
 	committee := protocol.NewCommittee(s.DepotCount)
 	ledgerConfig.Parameters.TimeZone, ledgerConfig.Parameters.WriteQuorum = s.TimeZone, uint8(committee.GetWriteQuorum())
 	ledgerConfig.Parameters.ServerOptimizer = s.ServerOptimizer
-	ledgerConfig.Parameters.MaxExampleCount = s.MaxExampleCount
+	ledgerConfig.Parameters.MaxExampleCount, ledgerConfig.Parameters.Tenure = s.MaxExampleCount, s.Tenure
 	ledgerConfig.Parameters.Metrics = s.Metrics
 	ledgerConfig.Parameters.HasUnmaskedExampleCounts = s.HasUnmaskedExampleCounts
 	ledgerConfig.Parameters.TrainerConfig, ledgerConfig.Parameters.Evaluators = s.TrainerConfig, s.listEvaluators()

@@ -182,6 +182,9 @@ func (b *blockBuilder) addProposal(signed *protocol.SignedProposal) error {
 	}
 	b.next.setGovernance(governed)
 	b.hasTaskProposal = b.hasTaskProposal || action.IsPerTask()
+	if action.EnrollUnits != nil && b.next.State.HasTenure() {
+		b.next.State.WindowResets = b.next.countResetOpenings()
+	}
 	if action.SetTimeOffset != nil {
 		b.next.State.TimeOffset = action.SetTimeOffset.Offset
 	} else if action.AddTask == nil {

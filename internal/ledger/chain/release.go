@@ -64,6 +64,7 @@ func (b *blockBuilder) advanceRelease(index int, summary *protocol.Summary) {
 			IsAggregated: summary.Outcome == protocol.OutcomeAggregated,
 			ActiveCount:  next.countEligibleUnits(index),
 			SampledCount: summary.SampledCount,
+			Tenure:       governed.Config.Parameters.Tenure,
 			Scores:       make([]protocol.Score, len(task.manifest.Updates)),
 			IsPretrained: governed.Config.Parameters.IsPretrained,
 			InitialModel: cmp.Or(next.governed.Current.Tasks.Tasks[index].Initial.Model.Model, next.initialModel),

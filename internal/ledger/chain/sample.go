@@ -21,7 +21,7 @@ type drawnSample struct {
 // task determines its eligible units.
 func (d *drawnSample) redraw(seed protocol.Hash, units *protocol.UnitRegistry, draws []round.Draw) *drawnSample {
 	if d != nil && d.seed == seed && d.units == units && slices.EqualFunc(d.draws, draws, func(a, b round.Draw) bool {
-		return a.TaskIndex == b.TaskIndex && a.SampleSize == b.SampleSize
+		return a.TaskIndex == b.TaskIndex && a.SampleSize == b.SampleSize && slices.Equal(a.Seeds, b.Seeds)
 	}) {
 		return d
 	}
@@ -32,8 +32,7 @@ func (d *drawnSample) redraw(seed protocol.Hash, units *protocol.UnitRegistry, d
 
 // planDraws returns the draws of the round that opens next and of the one after it, and the State.IdleRounds of each
 // task between them. An overdue task has a draw too, so that its delay changes no announced sample.
-func (s *Snapshot) planDraws(getConfig func(*governance.Task) *protocol.Config,
-) (current, announced []round.Draw, idleRounds []uint32) {
+func (s *Snapshot) planDraws(getConfig configSelector) (current, announced []round.Draw, idleRounds []uint32) {
 	idleRounds = make([]uint32, len(s.governed.Next.Tasks.Tasks))
 	current = s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
 		parameters, remaining := &getConfig(task).Parameters, uint32(0)
@@ -70,7 +69,11 @@ func (b *blockBuilder) drawSamples(revealedSeed protocol.Hash) *round.Samples {
 	} else if state.Version > protocol.Version1 {
 		state.NextSeed = protocol.HashBytes(revealedSeed[:])
 	}
-	draws, nextDraws, idleRounds := next.planDraws(func(task *governance.Task) *protocol.Config { return task.Config })
+	draws, nextDraws, idleRounds := next.planDraws(getCurrentConfig)
+	state.Window, state.NextWindow, state.WindowResets = next.planWindows(state.Round.Seed, state.NextSeed,
+		getCurrentConfig)
+	next.assignSeeds(draws, &state.Window, getCurrentConfig)
+	next.assignSeeds(nextDraws, &state.NextWindow, getCurrentConfig)
 	for index, count := range idleRounds {
 		b.editTask(index).state.IdleRounds = count
 	}
@@ -89,7 +92,11 @@ func (b *blockBuilder) drawSamples(revealedSeed protocol.Hash) *round.Samples {
 
 // deferSamples records the inputs of the draws of the next opening, and returns Result.PrepareSample.
 func (s *Snapshot) deferSamples() func() {
-	draws, nextDraws, _ := s.planDraws(func(task *governance.Task) *protocol.Config { return task.NextConfig })
+	getConfig := func(task *governance.Task) *protocol.Config { return task.NextConfig }
+	draws, nextDraws, _ := s.planDraws(getConfig)
+	window, nextWindow, _ := s.planWindows(s.State.NextSeed, s.State.RevealedSeed, getConfig)
+	s.assignSeeds(draws, &window, getConfig)
+	s.assignSeeds(nextDraws, &nextWindow, getConfig)
 	s.announcedSample = s.announcedSample.redraw(s.State.NextSeed, s.Units, draws)
 	s.revealedSample = s.revealedSample.redraw(s.State.RevealedSeed, s.governed.Next.Units, nextDraws)
 	announced, revealed := s.announcedSample, s.revealedSample
@@ -116,6 +123,7 @@ func (s *Snapshot) restoreSamples(source ObjectSource) (err error) {
 		}
 		return 0
 	})
+	s.assignSeeds(draws, &protocol.SeedWindow{Seeds: s.State.Window.Seeds}, getCurrentConfig)
 	samples := round.DrawSamples(s.State.Round.Seed, sampleUnits.Active, draws)
 	for index, task := range s.tasks {
 		if current := &task.state.Round; current.Phase == protocol.PhaseOpen {
@@ -161,7 +169,8 @@ func (s *Snapshot) FindSampledTask(unit protocol.PublicKey) (name protocol.TaskN
 // FindNextSampledTask returns the task whose announced sample holds unit, provided that unit is active.
 func (s *Snapshot) FindNextSampledTask(unit protocol.PublicKey) (name protocol.TaskName, isSampled bool) {
 	// FindTask returns only the errors of its callback.
-	index, _ := s.State.Tasks.NextSample.FindTask(s.State.NextSeed, unit, func(index int) (bool, error) {
+	state := &s.State
+	index, _ := state.Tasks.NextSample.FindTask(state.NextSeed, &state.NextWindow, unit, func(index int) (bool, error) {
 		specs := s.governed.Current.Tasks.Tasks
 		return index < len(specs) && specs[index].ContainsUnit(unit, s.governed.GetTask(index).Keys), nil
 	})

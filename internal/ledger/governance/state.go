@@ -89,6 +89,8 @@ type Context struct {
 	Time        protocol.Timestamp
 	RoundNumber uint64
 	TimeOffset  protocol.Milliseconds
+	// ExtraSwapRounds is the result of State.GetExtraSwapRounds.
+	ExtraSwapRounds int
 	// The other fields belong to the task of the proposal.
 	TaskRoundNumber    uint64
 	ModelsRetainedFrom uint64
@@ -99,7 +101,7 @@ type Context struct {
 func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Timestamp) Context {
 	return Context{
 		NetworkID: networkID, Version: state.Version, Time: time, RoundNumber: state.Round.Number,
-		TimeOffset: state.TimeOffset,
+		TimeOffset: state.TimeOffset, ExtraSwapRounds: state.GetExtraSwapRounds(),
 	}.WithTask(state)
 }
 

@@ -84,7 +84,8 @@ func (s *State) swapUnit(context Context, delegate *protocol.Delegate, action *p
 	if len(s.Record.WaitingUnits) >= protocol.MaxUnitsPerProposal {
 		return protocol.Errorf(protocol.CodeRateLimited, "%d swapped units are already waiting to become active", len(s.Record.WaitingUnits))
 	}
-	waiting := protocol.WaitingUnit{Unit: newUnit, RemainingRounds: uint8(s.GetCommittee().GetSwapWaitingRounds())}
+	roundCount := s.GetCommittee().GetSwapWaitingRounds() + context.ExtraSwapRounds
+	waiting := protocol.WaitingUnit{Unit: newUnit, RemainingRounds: uint8(roundCount)}
 	s.Record.WaitingUnits = append(s.Record.WaitingUnits, waiting)
 	return s.checkUnitLimits(context.Version)
 }

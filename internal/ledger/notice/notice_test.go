@@ -336,3 +336,26 @@ func TestNoticeOfSixteenDepotsNeedsAtMostTwoDatagrams(t *testing.T) {
 		t.Logf("%+v: %d to %d bytes", test, slices.Min(sizes), slices.Max(sizes))
 	}
 }
+
+func TestNoticeWithATenureFitsOneDatagram(t *testing.T) {
+	t.Parallel()
+	config := testchain.NewConfig(3)
+	config.Parameters.Tenure = protocol.MaxTenure
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 200, Config: config}))
+	ledger.AppendNext()
+	var sizes []int
+	var overflowCount int
+	for baseSize := appendDitheredRound(ledger); len(sizes) < 200; {
+		headSize := appendDitheredRound(ledger)
+		built, dictionary := buildNotice(ledger, baseSize, headSize)
+		compressed := built.Compress(dictionary)
+		datagram := notice.FormatPart(notice.Nonce{}, headSize, compressed, 0, notice.MaxDatagramSize)
+		if len(testutil.RequireValue(protocol.Decode[notice.Part](datagram)).Data) < len(compressed) {
+			overflowCount++
+		}
+		baseSize, sizes = headSize, append(sizes, len(compressed))
+	}
+	slices.Sort(sizes)
+	t.Logf("median %d bytes, at most %d", sizes[100], sizes[199])
+	testutil.RequireEqual(t, "notices that need a second datagram", overflowCount, 0)
+}

@@ -23,14 +23,15 @@ func ComputeInterval(configured uint32, activeCount int, sampledCount uint32) ui
 func countPhaseRounds(interval uint32) uint32 { return max(1, interval/phaseDivisor) }
 
 // countScoringRounds returns the length of the scoring phase. A small sample needs more rounds, or
-// chance could give the compromised units a quorum.
+// chance could give the compromised units a quorum. With a tenure of k, k rounds count as one sample.
 func countScoringRounds(interval uint32, round *Round) uint32 {
 	roundCount, activeCount, sampledCount := min(countPhaseRounds(interval), usualScoringRounds), uint64(max(1, round.ActiveCount)), uint64(max(1, round.SampledCount))
 	if activeCount/falseScoreDivisor <= sampledCount/quorumDivisor {
 		return roundCount
 	}
 	divisor := activeCount * sampledCount
-	return max(roundCount, uint32((minTallySize*(activeCount-sampledCount)+divisor-1)/divisor))
+	dividend := minTallySize * uint64(max(1, round.Tenure)) * (activeCount - sampledCount)
+	return max(roundCount, uint32((dividend+divisor-1)/divisor))
 }
 
 // Round is the input of the rule from one finished round.
@@ -41,6 +42,8 @@ type Round struct {
 	// SampledCount of ActiveCount units were sampled.
 	ActiveCount  int
 	SampledCount uint32
+	// Tenure is the parameter of the task.
+	Tenure uint32
 	// Scores holds the valid score of each committed update. It is read only if state.IsScoring().
 	Scores []protocol.Score
 	// IsPretrained is the parameter of that name in the round's configuration.

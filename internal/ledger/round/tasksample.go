@@ -18,6 +18,8 @@ type Draw struct {
 	// Keys is the list that Spec.Units names.
 	Keys       []protocol.PublicKey
 	SampleSize uint32
+	// Seeds is the task's part of the SeedWindow. It is empty for independent samples.
+	Seeds []uint32
 }
 
 // SortDraws puts draws in drawing order: lists, fractions and then the tasks with all units, each from the smallest,
@@ -78,12 +80,13 @@ type Samples struct {
 // DrawSamples returns disjoint samples for draws, which SortDraws has ordered. It hashes each unit once.
 func DrawSamples(seed protocol.Hash, activeUnits []protocol.Unit, draws []Draw) *Samples {
 	samples := &Samples{Keys: map[uint16][]protocol.PublicKey{}}
-	if len(draws) == 1 && draws[0].TaskIndex == 0 {
+	if len(draws) == 1 && draws[0].TaskIndex == 0 && len(draws[0].Seeds) == 0 {
 		samples.Keys[0], samples.Threshold = SelectSample(seed, activeUnits, draws[0].SampleSize)
 		return samples
 	}
 	prefixes, isTaken := make([]uint64, len(activeUnits)), make([]bool, len(activeUnits))
-	for index := range activeUnits {
+	needsPrefixes := slices.ContainsFunc(draws, func(draw Draw) bool { return len(draw.Seeds) == 0 })
+	for index := 0; needsPrefixes && index < len(activeUnits); index++ {
 		score := protocol.ComputeSampleScore(seed, activeUnits[index].Key)
 		prefixes[index] = binary.BigEndian.Uint64(score[:])
 	}
@@ -93,8 +96,11 @@ func DrawSamples(seed protocol.Hash, activeUnits []protocol.Unit, draws []Draw) 
 		candidates, scores = candidates[:0], scores[:0]
 		for index := range draw.listEligible(activeUnits) {
 			if !isTaken[index] {
-				candidates = append(candidates, int32(index))
-				scores = append(scores, protocol.ComputeTaskScore(prefixes[index], draw.TaskIndex))
+				score := protocol.ComputeTaskScore(prefixes[index], draw.TaskIndex)
+				if len(draw.Seeds) > 0 {
+					score = protocol.ComputeTenureScore(draw.Seeds, &activeUnits[index].Key, draw.TaskIndex)
+				}
+				candidates, scores = append(candidates, int32(index)), append(scores, score)
 			}
 		}
 		limit := selectScore(scores, int(draw.SampleSize))

@@ -55,6 +55,7 @@ func drawAction(history *testhistory.History, random *rand.Rand) protocol.Action
 		}
 		if height := snapshot.Header.Height; snapshot.State.Version >= protocol.Version5 {
 			config.Parameters.ServerOptimizer = testhistory.SelectOptimizer(height)
+			config.Parameters.Tenure = []uint32{16, 0, 2, 4}[height%4]
 			config.Parameters.MaxExampleCount = []uint32{0, 7, 480, math.MaxUint32, 100_000}[height%5]
 		}
 		return protocol.Action{ChangeParameters: &config.Parameters}

@@ -79,6 +79,7 @@ func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Con
 	case 4, 5:
 		parameters.SampleSize, parameters.RoundInterval = 2+random.Uint32N(6), random.Uint32N(4)
 		parameters.ReleaseInterval, parameters.ReplayWindow = random.Uint32N(3), random.Uint32N(6)
+		parameters.Tenure = uint32(root.Header.Height % 5)
 		if random.IntN(3) == 0 {
 			parameters.RoundPeriod = protocol.Milliseconds(10_000 * (1 + random.IntN(2)))
 			parameters.AggregationTimeout = protocol.Milliseconds(random.IntN(3) * 1000)

@@ -74,7 +74,7 @@ func (l *Ledger) describeUnitRound(key protocol.PublicKey, summary *ListedSummar
 		return item, nil
 	}
 	_, opened, err := l.db.GetHeaderAndState(summary.OpenHeight)
-	if err != nil || !opened.HasTasks() && !opened.Round.IsSampled(key) {
+	if err != nil || !opened.HasTasks() && !opened.HasTenure() && !opened.Round.IsSampled(key) {
 		return item, err
 	}
 	_, manifest, err := l.loadRound(summary.Round)

@@ -126,6 +126,7 @@ func (s *Simulation) applyReleaseRule(manifest *protocol.Manifest, isAggregated 
 		IsAggregated: isAggregated,
 		ActiveCount:  len(s.ActiveUnits),
 		SampledCount: min(parameters.SampleSize, uint32(len(s.ActiveUnits))),
+		Tenure:       parameters.Tenure,
 		IsUnapproved: s.IsUnapproved,
 		IsPretrained: parameters.IsPretrained,
 		InitialModel: releases.history[0].version.Files.Hashes.Model,

@@ -50,6 +50,7 @@ type Simulation struct {
 	// IsUnapproved is that of release.Round, for a study that runs evaluators.
 	IsUnapproved bool
 	replays      *round.ReplayIndex
+	window       protocol.SeedWindow
 	// statistics belongs to the last finished round.
 	statistics []protocol.MetricStatistics
 	// hasNoEncoding is set by removeEncoding.
@@ -125,8 +126,12 @@ func (s *Simulation) RunRound(ctx context.Context) (*protocol.Manifest, protocol
 // StartRound opens the next round, and returns the indexes of its sampled stops.
 func (s *Simulation) StartRound() (stopIndexes []int) {
 	s.Round++
-	sample, _ := round.SelectSample(protocol.HashValue([]uint64{s.Seed, s.Round}), s.ActiveUnits, s.Config.Parameters.SampleSize)
-	for _, unit := range sample {
+	seed, parameters := protocol.HashValue([]uint64{s.Seed, s.Round}), &s.Config.Parameters
+	if parameters.Tenure > 1 {
+		s.window = s.window.Advance(seed, int(parameters.Tenure))
+	}
+	draw := round.Draw{Spec: &protocol.TaskSpec{}, SampleSize: parameters.SampleSize, Seeds: s.window.Seeds}
+	for _, unit := range round.DrawSamples(seed, s.ActiveUnits, []round.Draw{draw}).Keys[0] {
 		stopIndexes = append(stopIndexes, ParseStopIndex(unit))
 	}
 	return stopIndexes

@@ -36,6 +36,7 @@ from fedledger_audit.merkle import compute_root, hash_bytes, hash_header, hash_v
 from fedledger_audit.proposal_records import (
     AbandonRound,
     AddTask,
+    EnrollUnits,
     Governance,
     HoldRelease,
     ReplaceModel,
@@ -278,6 +279,8 @@ class Chain:
                 self.state = replace(self.state, time_offset_ms=action.offset_ms)
             else:
                 self.governor.apply_action(action, self.state, time_ms)
+                if isinstance(action, EnrollUnits) and self.state.window:
+                    self._reset_windows()
 
     def _abandon_round(self, task: Task, action: AbandonRound, effects: BlockEffects) -> None:
         require(action.round == task.state.round.number != 0, "the abandoned round is not current")
@@ -350,16 +353,36 @@ class Chain:
                 )
         return finished
 
+    def _reset_windows(self) -> None:
+        depot_count = len(list_members(self.governor.roster))
+        self.state = replace(self.state, window_resets=count_tolerated_faults(depot_count) + 2)
+
+    def _advance_windows(
+        self, seed: bytes, next_seed: bytes, tenure: int
+    ) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Returns the seeds of both windows for the longest tenure, and updates window_resets."""
+        if tenure <= 1:
+            self.state = replace(self.state, window_resets=0)
+            return (), ()
+        announced = self.state.next_window
+        seeds = announced.seeds if announced else (int.from_bytes(seed[:4]),)
+        if not announced and self.state.round.phase != "genesis":
+            self._reset_windows()
+        length = 1 if self.state.window_resets else tenure
+        self.state = replace(self.state, window_resets=max(0, self.state.window_resets - 1))
+        return seeds, (int.from_bytes(next_seed[:4]), *seeds)[:length]
+
     def _draw_samples(self, new_seed: bytes, old_units: UnitRegistry) -> tuple[bytes, Samples]:
         """Returns the seed and the samples of the opening round, and announces the next ones."""
-        units, (draws, next_draws) = self.governor.units, self.task_set.advance_intervals()
+        units, (draws, next_draws, tenure) = self.governor.units, self.task_set.advance_intervals()
         if self.state.version == 1:
             return new_seed, draw_samples(new_seed, units, draws)
         seed, next_seed, sample_units = self.state.next_seed, new_seed, old_units
         if seed == ZERO:
             seed, next_seed, sample_units = new_seed, hash_bytes(new_seed), units
-        samples = draw_samples(seed, sample_units, draws)
-        announced, table = draw_samples(next_seed, units, next_draws), None
+        seeds, next_seeds = self._advance_windows(seed, next_seed, tenure)
+        samples = draw_samples(seed, sample_units, draws, seeds)
+        announced, table = draw_samples(next_seed, units, next_draws, next_seeds), None
         if self.task_set.is_recorded:
             directory = self.task_set.hash_next_directory()
             table = TaskTable(directory, ZERO, samples.tasks, announced.tasks, (), ())
@@ -369,6 +392,8 @@ class Chain:
             next_sample_threshold=announced.threshold,
             sample_units=ZERO if sample_units == units else self.state.units,
             tasks=table,
+            window=samples.window,
+            next_window=announced.window,
         )
         return seed, samples
 

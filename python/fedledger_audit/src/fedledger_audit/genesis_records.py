@@ -130,6 +130,7 @@ class Parameters:
     aggregation_timeout_ms: Annotated[I64, Extension(14)] = 0
     server_optimizer: Annotated[ServerOptimizer, Extension(15)] = DEFAULT_OPTIMIZER
     max_example_count: Annotated[U32, Extension(16)] = 0
+    tenure: Annotated[U32, Extension(17)] = 0
     metrics: Annotated[tuple[MetricSpec, ...], Extension(20)] = ()
     unmasked_example_counts: Annotated[bool, Extension(21)] = False
     evaluators: Annotated[tuple[Evaluator, ...], Extension(22)] = ()

@@ -240,7 +240,7 @@ class Governor:
             case SetDelegate(key, swaps_per_day):
                 self._set_delegate(key, swaps_per_day)
             case SwapUnit():
-                self._swap_unit(action, time_ms // DAY_MS, state.version)
+                self._swap_unit(action, time_ms // DAY_MS, state)
                 self._check_unit_limits(state.version)
             case SetEndpoints(index, endpoints):
                 self._set_endpoints(index, endpoints)
@@ -336,7 +336,7 @@ class Governor:
             self.delegates[key] = Delegate(key, 0, 0, 0, 0, 0)
         self.delegates[key] = replace(self.delegates[key], next_swaps_per_day=swaps_per_day)
 
-    def _swap_unit(self, swap: SwapUnit, day: int, version: int) -> None:
+    def _swap_unit(self, swap: SwapUnit, day: int, state: State) -> None:
         delegate = self.delegates[swap.delegate]
         swap_count = delegate.swap_count + 1 if day == delegate.day else 1
         check_range(swap_count, 0, delegate.swaps_per_day, "the delegate's swap_count")
@@ -345,9 +345,10 @@ class Governor:
         require(swap.new_key not in self.next_revoked, f"unit {swap.new_key.hex()} is revoked")
         require(swap.new_key not in self.waiting, f"unit {swap.new_key.hex()} is waiting")
         self._enroll_units((Unit(swap.new_key, self.next_revoked[swap.old_key].name),))
-        if version > 2:
+        if state.version > 2:
             unit = self.next_active.pop(swap.new_key)
-            self.waiting[unit.key] = WaitingUnit(unit, count_tolerated_faults(self.depot_count) + 1)
+            round_count = count_tolerated_faults(self.depot_count) + (16 if state.window else 1)
+            self.waiting[unit.key] = WaitingUnit(unit, round_count)
             check_range(len(self.waiting), 1, MAX_UNITS_PER_PROPOSAL, "the waiting unit count")
 
     def _set_endpoints(self, index: int, endpoints: Endpoints) -> None:

@@ -179,6 +179,12 @@ class TaskTable:
 
 
 @dataclass(frozen=True)
+class SeedWindow:
+    seeds: tuple[U32, ...]
+    lengths: tuple[U16, ...]
+
+
+@dataclass(frozen=True)
 class State:
     version: U64
     round: Round
@@ -210,6 +216,9 @@ class State:
     next_config: Annotated[Hash, Extension(19)] = ZERO
     pending_changes: Annotated[Hash, Extension(20)] = ZERO
     idle_rounds: Annotated[U32, Extension(21)] = 0
+    window: Annotated[SeedWindow | None, Extension(22)] = None
+    next_window: Annotated[SeedWindow | None, Extension(23)] = None
+    window_resets: Annotated[U8, Extension(24)] = 0
 
 
 @dataclass(frozen=True)

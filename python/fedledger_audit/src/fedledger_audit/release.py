@@ -40,11 +40,12 @@ def compute_interval(configured: int, active_count: int, sampled_count: int) -> 
     return configured or -(-72 * max(1, active_count) // (10 * max(1, sampled_count)))
 
 
-def count_min_scoring_rounds(active_count: int, sampled_count: int) -> int:
+def count_min_scoring_rounds(active_count: int, sampled_count: int, tenure: int = 1) -> int:
     active_count, sampled_count = max(1, active_count), max(1, sampled_count)
     if active_count // 5 <= sampled_count // 3:
         return 1
-    return -(-MIN_TALLY_SIZE * (active_count - sampled_count) // (active_count * sampled_count))
+    tally_size = MIN_TALLY_SIZE * max(1, tenure)
+    return -(-tally_size * (active_count - sampled_count) // (active_count * sampled_count))
 
 
 def compute_verdict(tally: Tally) -> str:

@@ -49,11 +49,14 @@ def restore_chain(reader: Reader, file: GenesisFile, proof: HeaderProof) -> Chai
         units = load_units(reader.fetch_encoded_object, state.sample_units)
     drawn_indexes = state.tasks.sample.indexes if state.tasks else ()
     draws = [
-        task_set.build_draw(index, task.config.parameters.sample_size)
+        task_set.build_draw(
+            index, task.config.parameters.sample_size, task.config.parameters.tenure
+        )
         for index, task in enumerate(task_set.tasks)
         if index in drawn_indexes or task.state.round.phase == "open"
     ]
-    for index, keys in draw_samples(state.round.seed, units, draws).keys.items():
+    window_seeds = state.window.seeds if state.window else ()
+    for index, keys in draw_samples(state.round.seed, units, draws, window_seeds).keys.items():
         task = task_set.tasks[index]
         task.update_set = UpdateSet(
             task.state.round, keys & governor.next_active.keys(), task.config

@@ -50,8 +50,8 @@ class TaskSet:
     def hash_next_directory(self) -> bytes:
         return hash_value(TaskDirectory(tuple(self.next_specs))) if self.is_recorded else ZERO
 
-    def build_draw(self, index: int, size: int) -> Draw:
-        return Draw(index, self.next_specs[index], self.tasks[index].keys, size)
+    def build_draw(self, index: int, size: int, tenure: int = 0) -> Draw:
+        return Draw(index, self.next_specs[index], self.tasks[index].keys, size, tenure)
 
     def list_requested_draws(self) -> list[Draw]:
         """Returns the draws of a next round in which every active task has a sample."""
@@ -61,16 +61,19 @@ class TaskSet:
             if self.next_specs[index].status == "active"
         ]
 
-    def advance_intervals(self) -> tuple[list[Draw], list[Draw]]:
-        """Returns the draws of the round that opens, and those of the next one."""
-        draws, next_draws = [], []
+    def advance_intervals(self) -> tuple[list[Draw], list[Draw], int]:
+        """Returns the draws of the round that opens and of the next one, and the longest tenure."""
+        draws, next_draws, max_tenure = [], [], 0
         for index, task in enumerate(self.tasks):
             # The config of a task that keeps its round stays in force.
             config = task.config if task.state.round.phase == "aggregating" else task.next_config
             idle_count = 0
             if self.next_specs[index].status == "active":
                 idle_count = max(1, config.parameters.round_interval) - 1
-                draw = self.build_draw(index, config.parameters.sample_size)
+                draw = self.build_draw(
+                    index, config.parameters.sample_size, config.parameters.tenure
+                )
+                max_tenure = max(max_tenure, draw.tenure)
                 if remaining_count := min(task.state.idle_rounds, idle_count):
                     idle_count = remaining_count - 1
                 else:
@@ -78,7 +81,7 @@ class TaskSet:
                 if idle_count == 0:
                     next_draws.append(draw)
             task.state = replace(task.state, idle_rounds=idle_count)
-        return draws, next_draws
+        return draws, next_draws, max_tenure
 
     def set_status(self, index: int, status: str) -> None:
         allowed = {"active", "paused", *(["removed"] if index else [])}

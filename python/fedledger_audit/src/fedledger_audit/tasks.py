@@ -177,7 +177,7 @@ class Task:
         rule = ReleaseRule(
             self.state.release,
             compute_interval(parameters.release_interval, *counts),
-            count_min_scoring_rounds(*counts),
+            count_min_scoring_rounds(*counts, parameters.tenure),
             network.version,
             is_trained=parameters.pretrained or not is_initial,
             has_evaluators=bool(parameters.evaluators),

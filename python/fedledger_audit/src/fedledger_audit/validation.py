@@ -166,6 +166,8 @@ def check_encoding_version(value: object, version: int) -> None:
         parameters.metrics or parameters.unmasked_example_counts
     )
     require(version > 4 or not has_metrics, "metrics need version 5")
+    has_tenure = isinstance(parameters, Parameters) and parameters.tenure
+    require(version > 4 or not has_tenure, "a tenure needs version 5")
     has_evaluators = isinstance(parameters, Parameters) and parameters.evaluators
     require(version > 4 or not has_evaluators, "evaluators need version 5")
     has_base = isinstance(model, ModelHashes) and model.frozen_base != ZERO
@@ -212,6 +214,7 @@ def check_config(config: Config, depot_count: int) -> None:
         ("max_clock_skew_ms", 1, period // 20),
         ("repair_delay_ms", 100, 2_592_000_000),
         ("round_interval", 0, 100_000),
+        ("tenure", 0, 16),
         ("aggregation_timeout_ms", 0, 604_800_000),
     ):
         check_range(getattr(parameters, name), minimum, maximum, name)
