@@ -136,8 +136,6 @@ type Client struct {
 	view atomic.Pointer[View]
 	// catchUp is the progress of an interrupted sync, under viewLock.
 	catchUp summaryRange
-	// shortageStart is the time since which comparisons have had too few heads, or zero. It changes under viewLock.
-	shortageStart time.Time
 	// backlog is nil unless the summaries of view are verified only up to it. It changes under viewLock.
 	backlog atomic.Pointer[summaryPosition]
 	// headMirrors is the result of ListHeadMirrors, or nil before the first sync.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -13,29 +12,14 @@ import (
 // The roster that a client knows may be outdated, and the only depots that still match it may be
 // stale or hostile. The functions here find the others.
 
-// formerRosterPeriods is the number of round periods for which every comparison of a returning client must have had
-// some heads, but too few, before it trusts the roster of the largest one. An outage of depots is normally shorter.
-const formerRosterPeriods = 12
-
-// recordComparison maintains c.shortageStart after a comparison that has headCount heads and failed with err.
-func (c *Client) recordComparison(headCount int, err error) {
-	if err == nil || headCount == 0 {
-		c.shortageStart = time.Time{}
-	} else if c.shortageStart.IsZero() {
-		c.shortageStart = time.Now()
-	}
-}
-
 // listUnaskedSources returns the sources that may have the heads which m lacks, and that m has not asked. It
 // lowers quorum if they are the stores of a smaller committee.
 func (m *comparison) listUnaskedSources(ctx context.Context, quorum *int) []source {
 	sources := m.listUnpinnedSources()
-	// Retired validator keys can sign any roster, so its stores need not make a returning client's comparison include
-	// an honest depot. That client asks them only once the depots that it knows seem to be switched off for good.
+	// Retired validator keys can sign any roster, so its stores would not make a returning client's
+	// comparison include an honest depot, however long the others have been unreachable.
 	c := m.client
-	isOverdue := !c.shortageStart.IsZero() && time.Since(c.shortageStart) >= formerRosterPeriods*c.getRoundPeriod()
-	isNew := m.base == nil && !c.hasLostView
-	if len(sources) == 0 && (isNew || isOverdue) && len(m.heads) > 0 && len(c.sources.mirrors) == 0 {
+	if len(sources) == 0 && m.base == nil && !c.hasLostView && len(m.heads) > 0 && len(c.sources.mirrors) == 0 {
 		if roster, err := c.fetchRoster(ctx, c.listSourcesForHeads(m.heads), nil, m.heads[0].head.Last.State.Roster); err == nil {
 			sources, *quorum = c.sources.listForRoster(roster), min(*quorum, roster.GetCommittee().GetWeakQuorum())
 		}

@@ -36,8 +36,7 @@ type SyncResult struct {
 // A client that was restarted, was offline for a round or missed one needs answers from three
 // depots, or from all mirrors if there are fewer, because retired validator keys may have leaked.
 // A new client needs three depots or one mirror, because two depots may be stale. Otherwise one
-// answer is enough. If too few of the known depots have answered for 12 round periods, the depots of the
-// largest head's roster take their position.
+// answer is enough.
 //
 // A client with Options.UnitKey and a view gets those answers without a handshake where it can: three
 // store keys attest their logs, and its new head extends them all.
@@ -86,7 +85,6 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 	}
 	if len(m.heads) < targetCount {
 		if err := c.compareSources(ctx, m, targetCount); err != nil {
-			c.recordComparison(len(m.heads), err)
 			if ctx.Err() == nil && !isFatal(err) && c.switchSources(m.askedSources[0]) {
 				return nil, outageError{err} // The next attempt asks the depots.
 			}
@@ -98,7 +96,6 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 			}
 		}
 	}
-	c.recordComparison(len(m.heads), nil)
 	if targetCount == allSourcesCount {
 		if err := c.compareAddedSources(ctx, m); err != nil {
 			return nil, err
@@ -166,7 +163,8 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			return c.summarizeMissingHeads(fmt.Sprintf("sync has %d of %d heads, which may be stale; to read from one store regardless, name it as a mirror or with --store",
 				len(m.heads), quorum), m.failures)
 		case len(m.heads) > 0:
-			return c.summarizeMissingHeads(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads; if the other depots have moved, name mirrors or --store",
+			return c.summarizeMissingHeads(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads; "+
+				"if the other depots have moved or left, name stores of current depots in mirror_urls or with --store",
 				len(m.heads), quorum), m.failures)
 		default:
 			return c.summarizeSyncFailures(m.failures)

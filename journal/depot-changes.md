@@ -42,10 +42,17 @@ copies until they expire, which makes any order of changes safe to interrupt.
 
 ## Returning units
 
-A unit needs the heads of f + 1 depots that it knows, because retired keys may have leaked. After enough removals it never
-synced again. Trusting the newest verified roster at once would let five leaked keys and one hostile depot mislead it in
-any short outage. It now does so after 12 periods in which each attempt had some heads, but too few. The number is a
-judgment and not a measurement. An attacker on the unit's path could already do the same, by presenting another store key.
+A unit needs the heads of f + 1 depots that it knows, because retired keys may have leaked. After enough removals it has
+too few. It cannot tell that from an outage in which only hostile depots answer: they serve the same kind of proof.
+
+| Option | Assessment |
+| --- | --- |
+| Trust the newest verified roster after 12 periods with too few heads | Built, and withdrawn. In `TestReturningUnitRefusesRosterOfRetiredKeysDuringALongOutage` the unit then stored a chain of five leaked keys. No delay is safe, because an outage can outlast it. |
+| Replay the proposals since the unit's roster, with consecutive sequence numbers and the operators' signatures | Not built. It needs no validator key, but trusts retired operator keys, and a signed proposal need not have been committed. |
+| **Refuse, and name `mirror_urls`** | The promise for leaked keys is unchanged. A unit that has never synced follows the newest roster, as before. |
+
+The manual first advised to point a leaving depot's DNS name at any remaining store. A unit counts names, so one hostile
+depot would then have supplied several of its f + 1 heads.
 
 ## Bugs found on the way
 

@@ -86,19 +86,28 @@ func (l *governedLedger) printDepotChangeEffects(writer io.Writer, proposal *pro
 	printLine(writer, "changes the depots from %d to %d, the quorum from %d to %d, and the tolerated faulty depots "+
 		"from %d to %d; sets write_quorum to %d", before.Len(), after.Len(), before.GetQuorum(), after.GetQuorum(),
 		before.GetMaxFaultyCount(), after.GetMaxFaultyCount(), after.GetWriteQuorum())
-	for depotIndex := range l.network.Genesis.Depots.All() {
-		for _, store := range l.network.Genesis.Depots[depotIndex].Endpoints.Stores {
-			if slices.ContainsFunc(roster[:], func(depot protocol.Depot) bool {
-				return slices.ContainsFunc(depot.Endpoints.Stores, func(listed protocol.Store) bool {
-					return listed.Address == store.Address
-				})
-			}) {
-				return
-			}
+	genesis := &l.network.Genesis.Depots
+	keptCount, quorum := countKeptDepots(genesis, roster), genesis.GetCommittee().GetWeakQuorum()
+	if keptCount < quorum {
+		printLine(writer, "warning: the number of genesis depots that keep a store address is %d, and a unit that "+
+			"returns with the genesis roster needs %d; it then needs mirror_urls", keptCount, quorum)
+	}
+}
+
+// countKeptDepots returns the number of depots of previous with a store address that current lists.
+func countKeptDepots(previous, current *protocol.Roster) (count int) {
+	isListed := map[string]bool{}
+	for _, depot := range current.All() {
+		for _, store := range depot.Endpoints.Stores {
+			isListed[store.Address] = true
 		}
 	}
-	printLine(writer, "warning: no store address of the genesis remains; a unit that knows no later one needs "+
-		"mirror_urls, unless one of those addresses leads to a current store")
+	for _, depot := range previous.All() {
+		if slices.ContainsFunc(depot.Endpoints.Stores, func(s protocol.Store) bool { return isListed[s.Address] }) {
+			count++
+		}
+	}
+	return count
 }
 
 func listDepotNames(roster *protocol.Roster, depots protocol.DepotSet) []string {

@@ -133,3 +133,22 @@ func TestHigherToleranceHoldsAfterRotationAndRepair(t *testing.T) {
 		requireStatus(true, ", if the old keys are destroyed")
 	})
 }
+
+func TestRemovalWarnsOnceReturningUnitsWouldKnowTooFewDepots(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		for index := range 5 {
+			// serveStatuses covers the array, and the quorum of the remaining depots does not need the leaving one.
+			network.Stores[index] = network.AddDepot(t, fmt.Sprint("added-", index))
+			network.Modify(func(ledger *testchain.Ledger) { ledger.AppendRound(3) })
+			serveStatuses(t, network, func(int, *httpapi.Status) {})
+			name := fmt.Sprint("depot-", index)
+			result := runCommand(t, "proposal", "create", "remove-depot", name, "--output", "removal.json")
+			hasWarning := strings.Contains(result.stdout+result.stderr, "it then needs mirror_urls")
+			if result.exitCode != exitSuccess || hasWarning != (index == 4) {
+				t.Errorf("removal of %s has the result %+v", name, result)
+			}
+			network.RemoveDepot(name)
+			network.Modify(func(ledger *testchain.Ledger) { ledger.AppendRound(3) })
+		}
+	})
+}
