@@ -307,3 +307,56 @@ The questions, for none of which one machine has the cores or the links:
 4. What breaks first at 205 million parameters with a full sample?
 
 Each needs one machine with 8 cores per store, and four to ten load machines.
+
+### Steal decides Default
+
+These are single runs at a period of 20 s. The first column of each pair is the build that the section before measured. Its healthy rounds took 1.8 to 1.9 s there, and 1.4 to 1.6 s here.
+
+| Workload and build | Rounds, s | Median receipt, s | Highest steal of an honest depot, % |
+| --- | --- | --- | --- |
+| Healthy, 9d4e64b9 | 1.53, 1.39, 1.36 | 0.40 to 0.51 | 31 |
+| The same with trace points | 1.61, 1.50 | 0.45 to 0.54 | 40 |
+| Healthy, with the changes of 862ea592 and trace points | 1.47, 1.47 | 0.42 to 0.45 | 55 |
+| Two hostile, 9d4e64b9 | 2.80, 2.67, 2.33 | 0.44 to 0.84 | 64 |
+| The same with trace points | 2.82, 2.68 | 0.91 to 1.12 | 59 |
+| Two hostile, with the changes of 862ea592 and trace points | 1.84, 1.87 | 0.46 to 0.56 | 19 |
+| Two hostile, 31c2f241, which has those changes | 2.63, 2.96, 2.83 | 0.45 to 0.81 | 64 |
+| `default-barely.toml`, 9d4e64b9 | 2.41, 2.32, 2.05 | 0.31 to 0.55 | 30 |
+
+With two hostile depots, every quorum needs all five honest ones, so the machine with the most steal sets the pace. These runs therefore cannot separate a change from its machines; the alternating runs below do.
+
+### Depot counts
+
+Default with f hostile depots, which two thirds of the units prefer, at 31c2f241. Each count ran once, on different machines. All saved every update, and passed their audits and the promise check.
+
+| Depots / hostile | 4 / 1 | 7 / 2 | 10 / 3 | 16 / 5 |
+| --- | --- | --- | --- | --- |
+| Rounds, s | 2.51, 3.03, 2.99 | 2.63, 2.96, 2.83 | 3.91, 2.57, 2.37 | 3.85, 2.48, 2.43 |
+| Limit, s | 1.21 | 1.03 | 1.14 | 1.04 |
+| Worst round / limit | 2.5 | 2.9 | 3.4 | 3.7 |
+| The same without the first hostile round | 2.5 | 2.9 | 2.3 | 2.4 |
+| Core-seconds per depot and period | 8.4 to 9.5 | 8.1 to 9.3 | 8.5 to 12.5 | 8.1 to 11.8 |
+| Disk of an honest depot after the run, with the harness's past copies, MB | 388 | 394 | 395 | 397 |
+| MB per period | 939 to 957 | 1,106 to 1,185 | 1,308 to 1,578 | 1,672 to 2,089 |
+| Highest steal of an honest depot, % | 34 | 64 | 63 | 62 |
+
+A depot's CPU time and disk hardly depend on the count, because each honest depot holds every update when f are hostile. Ten and sixteen depots miss the ratio of seven in the round in which the depots turn hostile: the median receipt then takes 2.6 and 1.8 s. The hostile depots have consecutive slots, so the likely cause is one timeout for each until they count as late.
+
+### 205 million parameters
+
+One measured round of c0b9cd77, with 2,000 sampled and the fault of Large, at a period of 240 s. The disks of 32 GB could not hold the harness's 60 past copies, so this build kept 18, for a fleet of 6,000. That shrinks the prefetch, but not the round.
+
+| | |
+| --- | --- |
+| **Round time** = transfer + publication, s | 64.2 = 59.3 + 4.8 |
+| **Limit**, s; downloads + replicas, GB | 59.4; 11.8 + 20.2 |
+| Saved; audit of the round, s | 1,401 of 1,401; 41 |
+| Hold the model: 50% / 90% / last, s | 24.7 / 37.2 / 41.3 |
+| Hold a receipt | 35.5 / 54.8 / 59.3 |
+| Honest depots: computing / sending / idle, % | 5 / 86 / 9 |
+| Whole period: GB / depot core-seconds | 70.9 / 1,244 |
+| Warm-up round without prefetch, s | 100 |
+| Peak memory of a store, GB | 3.6 to 4.4, and 4.7 to 5.0 if partitioned |
+| Disk of an honest depot after two rounds, GB | 8.6 of updates, and 5.9 of model files |
+
+Nothing failed, and the links bind. The last units had waited 22 s for an upload, against 6 s for the others, and three quarters of them preferred a partitioned depot. Memory misses its goal of 3 GB. The disk would break first: every retained round adds 5 GB of updates to each honest depot.
