@@ -58,6 +58,10 @@ speculation extend its sums with their blobs, so a late update causes no exchang
 | Only the own validator, and the comparison of heads every 2 s | k | Not built: a slow validator would delay every receipt of its depot |
 | **The other feeds carry only checkpoints, until one is ahead for 250 ms** | k | Chosen. A feed from a height beyond the ledger already does that, so validators are unchanged. |
 
+Standby first had no checkpoint timeout, and each return to it selected the next validator. With the own validator cut off, a feed thus
+reached a hostile validator that sent only heartbeats, and stayed there: the store followed the ledger only by its comparison of heads.
+A feed now keeps a working validator, and replaces one in standby after the usual 8 s. The test fails without either change.
+
 ## What is not divided
 
 - **The next model.** It takes 25 ns per parameter on one core, and its files have 9 bytes per parameter, which take 72 ns at 1,000 Mbit/s. Each

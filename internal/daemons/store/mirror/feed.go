@@ -107,7 +107,10 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 			}
 			continue
 		}
-		m.waitInStandby(ctx, client, feedIndex, target)
+		if m.waitInStandby(ctx, client, feedIndex, target) {
+			m.feeds[feedIndex].isConnected.Store(false)
+			continue
+		}
 		standbyTime := time.Now().Add(standbyDelay)
 		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target, func() bool {
 			return m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt).Key != target.Key ||
@@ -119,6 +122,9 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 		}
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errReassigned) {
+			attempt-- // The validator has not failed, so the feed keeps it in standby.
 		}
 		isReachable := errors.Is(err, errNoCheckpoint) || errors.Is(err, errReassigned)
 		if wasConnected && feedIndex == ownFeedIndex && !isReachable {
@@ -225,12 +231,17 @@ func (c *feedConnection) advancePosition(item *httpapi.FeedItem, headSize uint64
 		c.nextHeight++
 		isProgress = true
 	}
-	if signed := item.Checkpoint; signed != nil && signed.Checkpoint.Size > c.checkpointSize {
-		c.checkpointSize = signed.Checkpoint.Size
-		if c.checkpointSize >= headSize && !c.state.isTemporary {
-			c.checkpointTimer.Reset(checkpointTimeout)
-			isProgress = true
-		}
+	return c.recordCheckpoint(item.Checkpoint, headSize) || isProgress, nil
+}
+
+// recordCheckpoint resets checkpointTimer if signed, which may be nil, is current.
+func (c *feedConnection) recordCheckpoint(signed *protocol.SignedCheckpoint, headSize uint64) (isCurrent bool) {
+	if signed == nil || signed.Checkpoint.Size <= c.checkpointSize {
+		return false
 	}
-	return isProgress, nil
+	c.checkpointSize = signed.Checkpoint.Size
+	if isCurrent = c.checkpointSize >= headSize && !c.state.isTemporary; isCurrent {
+		c.checkpointTimer.Reset(checkpointTimeout)
+	}
+	return isCurrent
 }

@@ -27,11 +27,18 @@ func (m *Mirror) canUseStandby(feedIndex int) bool {
 	return m.feeds[ownFeedIndex].isConnected.Load() && blockAge < min(checkpointTimeout, time.Since(m.startTime))
 }
 
-// waitInStandby returns when the blocks of target may be needed, or when its connection fails.
-func (m *Mirror) waitInStandby(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target) {
+// waitInStandby returns when the blocks of target may be needed, or when its connection fails. isSilent means that
+// target has delivered no current checkpoint for checkpointTimeout, so it cannot show a lag of the own validator.
+func (m *Mirror) waitInStandby(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target,
+) (isSilent bool) {
 	if !m.canUseStandby(feedIndex) {
-		return
+		return false
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(checkpointTimeout, cancel)
+	defer func() { isSilent = !timer.Stop() }()
+	connection := &feedConnection{state: &m.feeds[feedIndex], checkpointTimer: timer}
 	// A validator sends no block before this height, but all checkpoints.
 	response, err := client.Send(ctx, target, transport.Request{Path: httpapi.FormatFeedPath(math.MaxInt64)})
 	if err != nil {
@@ -44,8 +51,10 @@ func (m *Mirror) waitInStandby(ctx context.Context, client *transport.Client, fe
 			item.Checkpoint != nil && m.waitForHeadSize(ctx, item.Checkpoint.Checkpoint.Size) != nil {
 			return
 		}
-		m.feeds[feedIndex].isConnected.Store(true)
+		connection.recordCheckpoint(item.Checkpoint, m.GetHead().GetSize())
+		connection.state.isConnected.Store(true)
 	}
+	return
 }
 
 // waitForHeadSize fails after maxStandbyLag.

@@ -58,3 +58,36 @@ func TestOtherValidatorsSendBlocksToALargeDepotOnlyWhileItsOwnIsBehind(t *testin
 		})
 	}
 }
+
+// The own validator is cut off from its peers, and the first validators of the other two feeds are hostile.
+func TestFeedInStandbyReplacesAValidatorWithoutCheckpoints(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, startTime := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 3}), time.Now()
+		cluster.StartDepots(testcommittee.AllDepots)
+		commitBlock := func() (size uint64) {
+			time.Sleep(time.Second / 2)
+			cluster.Append(testchain.StartTime.Add(protocol.NewMilliseconds(time.Since(startTime))))
+			size = cluster.Publish()
+			time.Sleep(time.Second / 2)
+			return size
+		}
+		for range 12 {
+			commitBlock()
+		}
+		cluster.SetFilter(0b001, func(item *httpapi.FeedItem) { *item = httpapi.FeedItem{} })
+		cluster.SetFilter(0b110, func(item *httpapi.FeedItem) {
+			time.Sleep(37 * time.Millisecond) // A heartbeat during a reconnection of the own feed would end standby.
+			*item = httpapi.FeedItem{}
+		})
+		for range 20 {
+			commitBlock()
+		}
+		for range 30 {
+			size := commitBlock()
+			for _, node := range cluster.ListNodes(1) {
+				testutil.RequireEqual(t, "checkpoint size", node.Daemon.GetStatus().CheckpointSize, size)
+			}
+		}
+	})
+}
