@@ -47,7 +47,9 @@ func (r SumRange) Add(schema *protocol.Schema, scheduler Scheduler, parts [][]by
 
 // JoinSumRanges returns the encoded sum whose ranges, in order, have the encodings parts.
 func JoinSumRanges(parts [][]byte) ([]byte, error) {
-	if len(parts) == 1 {
+	if len(parts) == 0 {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "sum has 0 ranges, expected at least 1")
+	} else if len(parts) == 1 {
 		return parts[0], nil
 	}
 	records := [][]byte{sumFormat.newPrefix()}

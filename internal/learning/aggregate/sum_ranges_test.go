@@ -43,3 +43,10 @@ func TestWholeSumIsNoPartOfARange(t *testing.T) {
 		t.Error("error is nil, expected one about the chunks after the range")
 	}
 }
+
+// A removed depot has no stores, so one that is still aggregating divides its total into no ranges.
+func TestJoinOfNoRangesFails(t *testing.T) {
+	if data, err := JoinSumRanges(nil); err == nil {
+		t.Errorf("result is %q, expected an error", data)
+	}
+}
