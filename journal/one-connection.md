@@ -96,7 +96,8 @@ build. The later builds also have other changes, such as the batching of blocks.
 
 At first, the key exchanges for a sample of 5,000 took 32% of the stores' processor. They now wait for idle time like
 a prefetch, and a store keeps 32,768 secrets. The rest of the loss was not isolated. The first suspect is that seven
-stores share one core here, and each computes its tokens whenever its own queue is empty.
+stores share one core here, and each computes its tokens whenever its own queue is empty. That was
+[wrong](room-for-work.md).
 
 ## Built and not kept, or not built
 

@@ -9,9 +9,10 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| **Regression.** With seven stores on one core, a load of 5,000 saves 458 to 772 updates at 6f75858c, against 646 to 1,181 at a11a8293. The next round of 250 saves 198 to 246, against 233 to 250. The cause is not isolated; the first suspect is the computation of tokens. `make slow` was not run with these builds. | `store/notices/invitations.go` | Reproduced with a shortened `scenarios/overload/cpu-sweep.toml`; see [one-connection.md](one-connection.md#overload-got-worse). |
+| With seven stores on one core, rounds of 5,000 save 20 to 75% of the peak, and no more than before. With much stolen CPU time, the next light round, `outage.toml` and `descriptors.toml` also lose updates. | `client/invitations.go`, `flow/admission.go` | Reproduced; see [room-for-work.md](room-for-work.md#results). |
+| On a slow disk, a store admits about 70 uploads at the opening. Those under way at the deadline are lost, and delay the publication by 1.7 s. | `initialCredit` in `flow/limits.go` | The loss is reproduced with `scenarios/overload/disk.toml`; the cause is read. |
 | Depots on thin links beside two throttling depots save 22% of the updates without prefetch and 32% with it, at 14 to 23 connections per unit. The warm-up round without faults took 100 s for about 100 MB. | Not isolated | Reproduced in virtual time, before invitations existed: 6,000 units, 600 sampled, 1M parameters, a period of 60 s, 8 Mbit/s per depot. |
-| In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. Their check-ins probably fall back to TLS. | `client/checkin.go`, not traced | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
+| In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. They repeat padded datagrams at three depots, and open connections once the recovery outlasts 15 s. | `client/notices.go`, `client/routes.go` | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
 | In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
 | Storm publishes its model of 8 MB slowly. The pacer already prioritizes it; the suspect is the reader's six new connections per depot in the `WorkHandshake` queue. | `flow/admission.go` | Seen at full size, not reproduced at a smaller one. |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
@@ -20,7 +21,9 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| The request kinds 3 and 4 and the ALPN prefix are cleartext, and samples are public. An observer of an address identifies its unit by intersecting about five samples, with 20,000 units and a tenth sampled. Transfer sizes allowed that in 0.4.0 too. | `client/invitations.go` | Read |
+| An on-path party that answers a request before the store does can send `StatusUnknown`, which has no tag. The unit then opens a long poll. | `client/invitations.go` | Known |
+| A store whose UDP port drops datagrams costs a download or an upload three failover timeouts before it is asked over TLS, while other stores answer datagrams. | `renewInvitation` in `client/openings.go` | Read |
+| The request kinds 3 to 5 and the ALPN prefix are cleartext, and samples are public. An observer of an address identifies its unit by intersecting about five samples, with 20,000 units and a tenth sampled. Transfer sizes allowed that in 0.4.0 too. | `client/invitations.go` | Read |
 
 ## Hostile and slow sources
 
