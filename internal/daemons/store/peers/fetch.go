@@ -31,9 +31,16 @@ func FormatBlobPath(key blobfiles.Key) string {
 // moving on when one fails or is late. If none has the blob, the error has code
 // protocol.CodeNotYetAvailable.
 func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
+	return p.FetchBlobWithin(ctx, key, holders, buffer, fetchTargetDuration)
+}
+
+// FetchBlobWithin is FetchBlob, and keeps a source that sends the blob within targetDuration.
+func (p *Pool) FetchBlobWithin(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte,
+	targetDuration time.Duration,
+) error {
 	sources, lastErr := p.rankSources(key, holders), errors.New("the roster has no other store")
 	err := hedge.Run(ctx, hedge.Plan[Peer]{
-		Race:    flow.NewRace(p.GetCommittee(), flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
+		Race:    flow.NewRace(p.GetCommittee(), flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: targetDuration}),
 		Sources: sources, GetGroup: func(peer Peer) int { return peer.DepotIndex },
 		Try: func(ctx context.Context, peer Peer, attempt *hedge.Attempt) error {
 			return p.balancer.RunRequest(peer, func() error { return p.downloadBlob(ctx, peer, key, buffer, attempt) })

@@ -267,7 +267,7 @@ func (r *Repairer) runActions(ctx context.Context, l *layout, j *job, actions []
 	for _, next := range actions {
 		size, isAdmitted := next.size, false
 		if next.kind != actionFetch || !next.isBlob() { // It takes control connections, or several bulk ones.
-			size = maxWindowBytes / minWindowSize
+			size = maxWindowBytes / minActionCount
 		}
 		_ = r.changes.WaitUntil(ctx, func() (hasEnded bool) { // Fails only with ctx.
 			r.accessQueue(func(q *queue) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -80,8 +81,12 @@ func (r *Repairer) fetchBlob(ctx context.Context, blob item) error {
 
 func (r *Repairer) downloadBlob(ctx context.Context, blob item, holders protocol.DepotSet, buffer []byte) error {
 	return r.runUntilExpiry(ctx, blob, func(ctx context.Context) error {
-		return r.config.Peers.FetchBlob(ctx, blob.blob, holders, buffer)
+		return r.config.Peers.FetchBlobWithin(ctx, blob.blob, holders, buffer, getTransferTimeout(blob.size))
 	})
+}
+
+func getTransferTimeout(size int) time.Duration {
+	return probeTimeout + time.Duration(size/minProbeBytesPerSecond)*time.Second
 }
 
 // runUntilExpiry cancels download once content has expired. The honest stores then lack it, and the silent

@@ -21,11 +21,15 @@ const (
 
 // Limits on concurrency and memory. See journal/repair-planner.md.
 const (
-	// The running actions number minWindowSize to maxWindowSize. Beyond the minimum, they hold at most maxWindowBytes.
-	minWindowSize  = 12
+	// The running actions number minWindowSize to maxWindowSize. Beyond minActionCount, they hold at most
+	// maxWindowBytes. A busy source delays each request, so a slow fetch need not mean that the own link is full.
+	minActionCount = 12
+	minWindowSize  = 24
 	maxWindowSize  = 128
 	maxWindowBytes = 64 << 20
-	// targetFetchDuration is half of the time after which peers.Pool.FetchBlob asks a second store.
+	// bytesPerWindowSlot lowers maxWindowBytes for a small window.
+	bytesPerWindowSlot = 1 << 20
+	// targetFetchDuration covers several round trips and an fsync.
 	targetFetchDuration = 500 * time.Millisecond
 	// maxPlannedRounds limits the rounds of a class whose actions wait for the window.
 	maxPlannedRounds = 4
@@ -74,7 +78,8 @@ const (
 	maxProbeInterval     = time.Minute
 	// peerQueryTimeout limits a request without a blob.
 	peerQueryTimeout = 3 * time.Second
-	// probeTimeout plus the transfer time at minProbeBytesPerSecond limits a probe.
+	// probeTimeout plus the transfer time at minProbeBytesPerSecond limits a probe, and is the time after which a fetch
+	// tries another source. Fetches share the link, so a target of a second discarded half of their bytes.
 	probeTimeout           = 10 * time.Second
 	minProbeBytesPerSecond = 128 << 10
 	// unreferencedModelLifetime is the time for which a staged model waits for its proposal

@@ -113,7 +113,7 @@ func planRound(l *layout, content *roundContent, found *inventory) *plan {
 				handovers = append(handovers, action{actionHandOver, next})
 			}
 		}
-		if isIntact || !l.isRequired(next) && !(isLocal && owner == nil) {
+		if isIntact || !l.isRequired(next) && (!isLocal || owner != nil) { // A corrupt substitute copy is replaced.
 			continue
 		}
 		isAbsent := !next.isBlob() || len(found.siblings.hashes) == 0 || !found.siblings.hashes[hashKey(next.blob)]

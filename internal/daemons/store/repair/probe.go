@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -153,7 +152,7 @@ func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfil
 	if err != nil || r.waitForQuota(ctx, r.scrubLimiter, size) != nil {
 		return false
 	}
-	probeContext, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(size/minProbeBytesPerSecond)*time.Second)
+	probeContext, cancel := context.WithTimeout(ctx, getTransferTimeout(size))
 	defer cancel()
 	siblings := slices.DeleteFunc(r.config.Peers.RankStores(store.DepotIndex, key.Round, key.Unit), func(sibling peers.Peer) bool {
 		return sibling == store || !r.config.Peers.IsDiskFull(store) || !r.config.Peers.IsLive(sibling)

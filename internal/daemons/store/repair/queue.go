@@ -313,7 +313,8 @@ func (q *queue) admitAction(j *job, size int) bool {
 			actionCount, byteCount = actionCount+other.actionCount, byteCount+other.byteCount
 		}
 	}
-	if actionCount >= q.windowSize || actionCount >= minWindowSize && byteCount > maxWindowBytes {
+	maxBytes := min(q.windowSize*bytesPerWindowSlot, maxWindowBytes)
+	if actionCount >= q.windowSize || actionCount >= minActionCount && byteCount > maxBytes {
 		return false
 	}
 	j.actionCount, j.byteCount = j.actionCount+1, j.byteCount+size

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -82,4 +83,24 @@ func TestChangingLostStoresStarvesNeitherOldRoundsNorAHandover(t *testing.T) {
 		testutil.RequireEqual(t, "completion", isComplete, step >= 8)
 	}
 	testutil.RequireEqual(t, "visits of round 1", visitCounts[1], 4)
+}
+
+func TestRestartTrustsItsOldRoundsOnlyBesideCompleteSiblings(t *testing.T) {
+	q := newQueue(&progress{IntactBelow: 1000})
+	q.followLedger(&layout{isListed: true, siblings: []sibling{{}}}, nil, 1, 1000)
+	testutil.RequireEqual(t, "awaited rounds", q.countUncheckedRounds(), 999)
+	q.hasCompleteSiblings = true
+	testutil.RequireEqual(t, "awaited rounds beside complete siblings", q.countUncheckedRounds(), startupRoundCount)
+}
+
+func TestOnlyTheOwnerUnderTheSameRosterConfirmsAHandover(t *testing.T) {
+	var roster protocol.Roster
+	roster[0].Endpoints.Stores = []protocol.Store{{Name: "a"}, {Name: "b"}}
+	ranked, rosterHash := roster.RankStores(0, 0, protocol.PublicKey{}), protocol.Hash{1}
+	for rank, store := range ranked {
+		l := &layout{roster: &roster, rosterHash: rosterHash, self: storeID{0, store.Name}}
+		l.addSibling(peers.Peer{Name: ranked[1-rank].Name}, true, false, false)
+		testutil.RequireEqual(t, "confirmation", l.confirmsHandover(rosterHash, item{}), rank == 0)
+		testutil.RequireEqual(t, "confirmation under another roster", l.confirmsHandover(protocol.Hash{2}, item{}), false)
+	}
 }
