@@ -30,3 +30,5 @@ Two hostile depots can neither hide a count nor invent one. Awaiting all rounds 
 The count needs three answers, so it covers two hostile depots and one more that is down, restored or on 0.3.0. With fewer, the store is ready until they return. Deleting `repair-progress` after a restore needs no witness, so the manual keeps that step.
 
 **Cost.** After a restart during a handover, readiness awaits all retained rounds and needs the other stores of the depot. The same holds if a sibling was removed or moved while the store was down. Neither can be told from a restored snapshot. The flag also stays while content is lost and a former store does not answer for it. So does a kill within 5 s of a takeover. A silent peer delays the readiness of a starting store with siblings by up to 6 s.
+
+[The repair planner](repair-planner.md#a-restart-or-a-snapshot) replaced the takeover count and its tests.

@@ -14,3 +14,5 @@
 **Limit.** The second case remains if the store restarts again before it reaches three depots. That needs four other depots to be unreachable or hostile, and an operator who skips the manual's step after a restore.
 
 **Cost.** An old server that restarts within seconds of its successor's first start can be taken for a snapshot once, and then awaits all rounds.
+
+[The repair planner](repair-planner.md#a-restart-or-a-snapshot) replaced the takeover count and its tests.

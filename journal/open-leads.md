@@ -53,7 +53,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| While a task is overdue, the handover of a removed store does not complete, because that store may hold the only attested model. `status` does not give the reason. Leftover and unreferenced model files stay too. | `store/repair/handover.go`, `cli/status_handover.go` | Reproduced: `TestHandoverCompletesOnceTheOverdueRoundIsAbandoned` |
 | While `default` is overdue, changes of the network's parameters (the period, `write_quorum`, `aggregation_timeout`) wait with it. | `internal/ledger/chain/tasks.go` | Read |
 | A task that is overdue for very many rounds, or 16 samples of the maximum size, can exceed the 256 MB of a continuous archive's segment. | `internal/platform/archive/` | Known, untested |
 | A round after a task's removal is permanently "not finished", with the retryable exit status 3, also in the Python auditor. `status` shows the task's last idle round and deadline as current. | `cli/`, `audit/`, `python/fedledger_audit` | Reproduce with `model get` or `audit` and `--task REMOVED --round N`. |
@@ -62,7 +61,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | The first round of an added task is void or nearly empty, without a log line at its units. They were in no announced sample, and check in too late. | `client/checkin.go` | Reproduced with docs/tasks.md: 0 of 3 updates, then 3 of 3 |
 | `fedledger metrics` cannot read an archive, which has the blocks but not the objects with the statistics. It needs one request per round: 470 rounds took 1.8 s at 50 ms. | `client/metrics.go`, `audit/replay.go` | Known |
 | The explorer's series repeats each metric's declaration in each point: 3.2 KB per point with 16 long names. | `store/query/summaries.go` | Measured |
-| A paused task never advances its retention, so scrubs and rechecks iterate over every later round. | `store/repair/` | Read, unmeasured |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |
 | The readiness of `add-task` counts the whole fleet: "3 of 190 ready (1%)" for a list of three ready units. With `--units`, its warning assumes that the ready units are the listed ones. | `cli/proposal_tasks.go` | Reproduced |
 | A report has the union of all tasks' architectures, at most six, and one last failure without a task. `replace-model` can thus count a unit whose other trainer declares the architecture. | `unit/report.go` | Known |
@@ -115,6 +113,14 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `downloadFraction` and `unitDownloadFraction` are tuned for f = 2. | `flow/limits.go` | Untested at other counts |
 | A proposal reserves 1,024 bytes for signatures, and 11 to 16 need about 1,100 to 1,600. The largest enrollments and task lists have about 850 KB, and so do not reach the limit. | `internal/ledger/governance/authorization.go` | Calculated |
 | Many comments and pages give the thresholds of seven depots in words. `genesis create` with three descriptors prints only "accepts between 4 and 16 arg(s), received 3". | `cli/genesis.go` | Known |
+
+## Repair
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| A store that restarts beside a stopped sibling copies that sibling's whole share, and is unready until it has or the sibling returns. | `coversOutages` in `store/repair/verdicts.go` | Known; see [repair-planner.md](repair-planner.md#a-restart-or-a-snapshot). |
+| An unmarked snapshot can be ready without old blobs that it had fetched for a full sibling, if that sibling has space again, restarts at the same time and has not yet found them missing. The sibling is unready meanwhile. | `store/repair/siblings.go` | Read |
+| A wipe with `depots.link_mbits` stops the virtual clock in `net/http.(*Server).trackConn`. | `internal/testing/wholesystem/`, `bench/shaping/` | Reproduced with a scaled `scenarios/links/rebuild.toml` |
 
 ## Processor time of stores
 

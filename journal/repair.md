@@ -1,5 +1,7 @@
 # Retention and repair
 
+[repair-planner.md](repair-planner.md) has since replaced the cursors and the rate of repair.
+
 A store gains 2 GB every five minutes and may keep it forever, so no restart and no round may scan what
 it holds. Each task has a cursor in one small file. All work is idempotent, so that file is saved only
 every 5 s, and a failed save on a full disk stops nothing. It lies in the blob directory: replacing
