@@ -98,6 +98,11 @@ const (
 	OldContent Behavior = "old_content"
 	// TwoUpdates uploads different blobs to different depots at once.
 	TwoUpdates Behavior = "two_updates"
+	// TwoEnvelopes uploads one blob to different depots at once, with opposite extremes of the loss, the metrics and
+	// the example count.
+	TwoEnvelopes Behavior = "two_envelopes"
+	// InvalidMetrics uploads surplus, non-finite and out-of-range metrics. They must not commit.
+	InvalidMetrics Behavior = "invalid_metrics"
 	// FalseHistory uploads on an unknown base model. It must not commit.
 	FalseHistory Behavior = "false_history"
 	// OtherTask uploads an update and a score for a task that has not sampled the unit. They must not commit.
@@ -128,7 +133,8 @@ var (
 	// TunedBehaviors would only weaken a mix of DepotBehaviors, with which they take turns, so a fault must name them.
 	TunedBehaviors = []Behavior{AttestBarely, ThrottleBarely, StallLast}
 	UnitBehaviors  = []Behavior{
-		CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, OtherTask, ConnectionFlood, RequestFlood, PrefetchFlood,
+		CraftedValues, OldEnvelope, OldContent, TwoUpdates, TwoEnvelopes, InvalidMetrics, FalseHistory, OtherTask,
+		ConnectionFlood, RequestFlood, PrefetchFlood,
 	}
 )
 

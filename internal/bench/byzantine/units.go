@@ -128,7 +128,8 @@ func (a *attacker) attackRound(ctx context.Context, view *client.View) []attempt
 	var group sync.WaitGroup
 	for index, key := range keys {
 		a.attackCount++
-		behavior := selectBehavior(a.Behaviors, a.attackCount, CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, OtherTask)
+		behavior := selectBehavior(a.Behaviors, a.attackCount, CraftedValues, OldEnvelope, OldContent, TwoUpdates,
+			FalseHistory, OtherTask, TwoEnvelopes, InvalidMetrics)
 		attempts[index] = attempt{behavior: behavior, unit: key.GetPublicKey()}
 		taskView := a.findView(ctx, key, (*protocol.State).FindSampledTask)
 		group.Go(func() { a.submitUpdate(ctx, key, taskView, &attempts[index]) })
@@ -166,7 +167,21 @@ func (a *attacker) buildBlob(key *protocol.PrivateKey, view *client.View, varian
 func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, view *client.View, result *attempt) {
 	blobs, name := [][]byte{a.buildBlob(key, view, 0)}, view.GetState().Task
 	envelopes := []protocol.Envelope{view.NewEnvelope(key.GetPublicKey(), math.MaxFloat32)}
+	parameters := &a.Configs[name].Parameters
+	var minima, maxima []protocol.Float32
+	for _, spec := range parameters.Metrics {
+		minima, maxima = append(minima, spec.Min), append(maxima, spec.Max)
+	}
+	if envelopes[0].Metrics = protocol.NewMetricValues(maxima); parameters.MaxExampleCount > 0 {
+		envelopes[0].ExampleCount = math.MaxUint32
+	}
 	switch result.behavior {
+	case TwoEnvelopes:
+		other := view.NewEnvelope(key.GetPublicKey(), 0)
+		other.Metrics, other.ExampleCount = protocol.NewMetricValues(minima), min(1, parameters.MaxExampleCount)
+		envelopes = append(envelopes, other)
+	case InvalidMetrics:
+		envelopes, result.isInvalid = listInvalidMetrics(envelopes[0], parameters.Metrics), true
 	case CraftedValues: // The largest magnitude in every element, which overflows a naive sum.
 		for elementIndex, chunk := range update.ComputeLayout(&a.Configs[name].Schema).SplitBlob(blobs[0]) {
 			// The first chunk makes the blob unique. Zero is the lowest code of a rotated chunk.
@@ -209,6 +224,22 @@ func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, v
 		})
 	}
 	uploads.Wait()
+}
+
+// listInvalidMetrics returns variants of valid, which has a value for each of specs.
+func listInvalidMetrics(valid protocol.Envelope, specs []protocol.MetricSpec) (envelopes []protocol.Envelope) {
+	variants := []protocol.MetricValues{valid.Metrics + "\x00\x00\x00\x00", valid.Metrics + "\x00"}
+	if len(specs) > 0 {
+		beyondMax := math.Nextafter32(specs[0].Max.ToFloat(), float32(math.Inf(1)))
+		for _, value := range []float32{float32(math.NaN()), float32(math.Inf(-1)), beyondMax} {
+			first := binary.BigEndian.AppendUint32(nil, math.Float32bits(value))
+			variants = append(variants, protocol.MetricValues(first)+valid.Metrics[len(first):])
+		}
+	}
+	for _, valid.Metrics = range variants {
+		envelopes = append(envelopes, valid)
+	}
+	return envelopes
 }
 
 // fetchOldBlob fills buffer with an update that the previous round included.

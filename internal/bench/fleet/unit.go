@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -308,6 +309,7 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	}
 	envelope := view.NewEnvelope(event.Unit, loss)
 	envelope.ExampleCount = random.Uint32N(2*taskConfig.Parameters.MaxExampleCount + 1)
+	envelope.Metrics = drawMetrics(taskConfig.Parameters.Metrics, random)
 	if view.GetState().Release.IsScoring() {
 		// A unit that skips check-ins may have missed the download phase, and scores the simulator's copy.
 		// It always does so for the other tasks.
@@ -317,4 +319,16 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 		envelope.Score = u.scorer.GetScore(view)
 	}
 	return client.SignUpdate(config.Network.ID, u.key, envelope, blob, blob.getSize())
+}
+
+// drawMetrics returns a uniform value in the range of each of specs, and omits an eighth of them.
+func drawMetrics(specs []protocol.MetricSpec, random *rand.Rand) protocol.MetricValues {
+	values := make([]protocol.Float32, len(specs))
+	for index, spec := range specs {
+		low, high := float64(spec.Min.ToFloat()), float64(spec.Max.ToFloat())
+		if values[index] = protocol.NewFloat32(float32(low + (high-low)*random.Float64())); random.IntN(8) == 0 {
+			values[index] = protocol.AbsentMetricValue
+		}
+	}
+	return protocol.NewMetricValues(values)
 }

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"encoding/binary"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -86,6 +88,12 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 	parameters.SampleSize, parameters.MinUpdates = s.Rounds.SampleSize, s.Rounds.MinUpdates
 	parameters.HasDitheredCopies, parameters.Tenure = s.hasDitheredCopies(), s.Rounds.Tenure
 	parameters.ServerOptimizer.Name, parameters.MaxExampleCount = s.Model.ServerOptimizer, s.Model.MaxExampleCount
+	for index := range min(s.Model.MetricCount, protocol.MaxMetricCount) {
+		limit := []float32{math.MaxFloat32, 1}[index%2]
+		parameters.Metrics = append(parameters.Metrics, protocol.MetricSpec{
+			Name: fmt.Sprint("metric_", index), Min: protocol.NewFloat32(-limit), Max: protocol.NewFloat32(limit),
+		})
+	}
 	parameters.WriteQuorum, parameters.ReleaseInterval = s.getWriteQuorum(), s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
 	if interval := s.Rounds.MinBlockInterval; interval != nil {

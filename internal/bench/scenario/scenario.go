@@ -110,6 +110,8 @@ type ModelSettings struct {
 	ServerOptimizer protocol.OptimizerName `toml:"server_optimizer"`
 	// MaxExampleCount weights the updates. The units report counts from 0 to twice that.
 	MaxExampleCount uint32 `toml:"max_example_count"`
+	// MetricCount metrics are declared. The units report random values, and omit some.
+	MetricCount int `toml:"metrics"`
 }
 
 // DepotSettings describes the depots.
@@ -285,6 +287,7 @@ func (s *Scenario) validate() error {
 		checkRange("rounds.period_seconds", s.Rounds.Period, 0.1, maxSeconds),
 		checkRange("rounds.audit_delay_fraction", s.Rounds.AuditDelayFraction, 0, 0.9),
 		checkRange("model.parameters", s.Model.ParameterCount, 0, protocol.MaxParameterCount),
+		checkRange("model.metrics", s.Model.MetricCount, 0, protocol.MaxMetricCount),
 		checkRange("model.statistics", s.Model.StatisticCount, 0, s.Model.ParameterCount),
 		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),
 		checkRange("depots.round_trip_seconds", s.Depots.RoundTrip, 0, 10),

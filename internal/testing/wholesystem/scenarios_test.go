@@ -74,6 +74,11 @@ func TestExternalFaultScenarios(t *testing.T) {
 	})
 }
 
+func TestExternalMetricsAndWeightsBesideFaults(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, testutil.RequireValue(os.ReadFile("testdata/metrics.toml")), hostileOptions)
+}
+
 // Networks of release 0.4.0 stay in version 4 until they upgrade, and no scenario file names that version.
 func TestExternalOutagesAndPowerLossInVersion4(t *testing.T) {
 	t.Parallel()
