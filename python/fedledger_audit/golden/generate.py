@@ -3,9 +3,9 @@
 The data directories and the receipt are those after the first rounds. The network then resumes,
 trains with every encoding and optimizer, with and without weights, metrics and evaluators, releases
 a model, returns to it, commits every kind of proposal but upgrade and time-offset, corrects a
-rollback, adds and removes a depot, and runs four tasks. It is exported as the archive of the
-default task, and as a continuous archive of the last rounds of the task "second", which has a
-frozen base.
+rollback, adds and removes a depot, and runs four tasks, two of them with a tenure. It is exported
+as the archive of the default task, and as a continuous archive of the last rounds of the task
+"second", which has a frozen base.
 """
 
 import json
@@ -241,7 +241,7 @@ def correct_rollback(network: Network, released_round: int) -> None:
 
 def run_tasks(network: Network) -> tuple[int, int]:
     """Returns a range of rounds in which "second" is idle, overdue and rolled back."""
-    network.commit_proposal("parameters --sample-size 1 --min-updates 1")
+    network.commit_proposal("parameters --sample-size 1 --min-updates 1 --tenure 3")
     first_round = network.wait_for_round(is_skipped, "second")
     units = json.loads((network.directory / "genesis.json").read_text())["genesis"]["units"]
     (network.directory / "listed.csv").write_text(
@@ -251,7 +251,7 @@ def run_tasks(network: Network) -> tuple[int, int]:
     small_sample = f"--from-task second --round {source_round} --sample-size 1 --min-updates 1"
     network.commit_proposal("resume-task second")
     network.commit_proposal(f"add-task listed {small_sample} --units listed.csv --round-interval 2")
-    network.commit_proposal(f"add-task fraction {small_sample} --fraction 0.9")
+    network.commit_proposal(f"add-task fraction {small_sample} --fraction 0.9 --tenure 2")
     rollback_round = network.wait_for_round(is_aggregated, "second")
     network.commit_proposal("parameters --aggregation-timeout 1ms")
     network.commit_proposal(f"rollback {rollback_round} --task second")

@@ -25,6 +25,7 @@ def test_archive_has_optimizers_weights_metrics_verdicts_and_another_committee(
     assert any(optimizer.learning_rate for optimizer in optimizers)
     pairs = zip(manifests, optimizers, strict=True)
     assert len({(m.base_model.second_moments, bool(o.name)) for m, o in pairs}) == 4
+    assert any(p.tenure > 1 for p in parameters)
     updates = [update for manifest in manifests for update in manifest.updates]
     assert any(0 < update.example_count < 480 for update in updates)
     assert {manifest.metrics == ZERO for manifest in manifests} == {False, True}
