@@ -192,3 +192,14 @@ func TestRandomDepotChangesAreRestorable(t *testing.T) {
 		requireRestorable(t, ledger)
 	}
 }
+
+func TestTenureThatStartsWithAChangeOfDepotsResetsWindowsForTheNewCommittee(t *testing.T) {
+	ledger := newLedgerWithDepots(6)
+	ledger.AppendRound(2)
+	setTenure(ledger, 4)
+	ledger.AppendDepotChange(ledger.SignDepotAddition("added"))
+	ledger.AppendRound(2)
+	requireCommittee(t, ledger, protocol.DefaultCommittee)
+	// It starts at f + 2, and the opening itself takes one.
+	testutil.RequireEqual(t, "window_resets", ledger.Chain.GetSnapshot().State.WindowResets, 3)
+}

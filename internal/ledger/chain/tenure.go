@@ -14,7 +14,8 @@ func getCurrentConfig(task *governance.Task) *protocol.Config { return task.Conf
 // countResetOpenings returns State.WindowResets for keys that may have been chosen now. It covers the seeds that are
 // public and those that f faulty depots can compute, so each of them counts for one round, as without a tenure.
 func (s *Snapshot) countResetOpenings() uint8 {
-	return uint8(1 + s.GetCommittee().GetSwapWaitingRounds())
+	// During an opening, only Roster is already that of the new round.
+	return uint8(1 + s.Roster.GetCommittee().GetSwapWaitingRounds())
 }
 
 // planWindows returns the windows, without lengths, of the round that opens next with seed and of the one after it with
