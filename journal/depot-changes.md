@@ -63,6 +63,8 @@ depot would then have supplied several of its f + 1 heads.
 | A full store forwarded to a random store of its own slot, which is empty after a removal. | Reading |
 | A client refused `preferred_depots` outside the genesis. | Reading |
 | A replaced store made `status --wait` await a change of 30 days ago, which the other depots no longer reported. | Reading, then a test |
+| A tenure that started at an opening which changed f got the `window_resets` of the old committee, so the Python auditor refused the chain. The earlier comparison drew no task proposal beside a change of depots. | A model tester's mixed histories, in 2 of 10 seeds; none of 70 after the fix |
+| A validator sent its support before its recovered signing record was durable. After a power loss, it would have recovered again in a committee that needs its vote. | Reading, then a test |
 
 ## Tests
 

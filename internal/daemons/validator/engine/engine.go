@@ -113,7 +113,7 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		durableHeight: snapshot.Header.Height,
 		storedHeight:  snapshot.Header.Height,
 		pool:          newPool(),
-		restart:       restartState{record: config.SigningRecord},
+		restart:       restartState{record: config.SigningRecord, hasDurableRecord: config.SigningRecord.IsComplete},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
 	}
 	if previous := config.Predecessor; previous != nil {
@@ -228,6 +228,9 @@ func (e *Engine) MarkStored(commits []Commit) {
 // MarkDurable tells the engine that a WriteQueue has released ready, whose blocks it then serves.
 func (e *Engine) MarkDurable(ready *Ready) {
 	e.durableHeight = ready.Status.Height
+	if ready.SigningRecord != nil {
+		e.restart.hasDurableRecord = ready.SigningRecord.IsComplete
+	}
 	if ready.hasVote {
 		e.unreleasedVoteHeights = e.unreleasedVoteHeights[1:]
 	}

@@ -9,6 +9,8 @@ import (
 
 type restartState struct {
 	record SigningRecord
+	// hasDurableRecord is true if a restart would find a complete record.
+	hasDurableRecord bool
 	// freshHeight, unless 0, is a committed height that had no commit certificate when the
 	// recovery or this start began. It awaits the second round of responses.
 	freshHeight uint64

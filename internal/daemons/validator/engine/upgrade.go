@@ -19,10 +19,11 @@ func (e *Engine) supportUpgrade(now consensus.Instant) {
 }
 
 // supportDepotChange repeats this validator's support for a pending change of the committee, while it could vote and
-// a store of its depot follows it. A joining validator proposes no block, so all peers get the entry.
+// a store of its depot follows it. A joining validator proposes no block, so all peers get the entry. Entries wait for
+// no write, hence hasDurableRecord: a power loss must not restart the recovery of a validator that the quorum needs.
 func (e *Engine) supportDepotChange(now consensus.Instant) {
 	change := e.snapshot.Governance.DepotChange
-	if change == nil || e.peerIndex < 0 || change.Supporters.Contains(e.peerIndex) ||
+	if change == nil || e.peerIndex < 0 || change.Supporters.Contains(e.peerIndex) || !e.restart.hasDurableRecord ||
 		e.getRestartMode() != ModeVoting || !e.config.HasOwnStore() || !e.hasElapsed(e.supportTime) {
 		return
 	}

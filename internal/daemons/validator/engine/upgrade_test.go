@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -22,4 +23,25 @@ func TestNoBlockOfAnUnsupportedVersionIsProposed(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "version before the deadline", builder.BuildBlock(deadline-1, 6).Header.Version, protocol.LatestVersion)
 	testutil.RequireEqual(t, "activating block", builder.BuildBlock(deadline, 6), nil)
+}
+
+// Entries do not wait for writes. After a power loss, the validator would recover again in a committee that needs it.
+func TestSupportOfADepotChangeWaitsForTheDurableSigningRecord(t *testing.T) {
+	hasSupport := func(ready *Ready) bool {
+		return slices.ContainsFunc(ready.Sends, func(send Send) bool { return len(send.Message.Entries) > 0 })
+	}
+	e := newTestEngine(t, SigningRecord{})
+	e.config.HasOwnStore = func() bool { return true }
+	e.ledger.AppendNext(e.ledger.SignDepotRemoval("depot-5"))
+	e.deliverResponses(e.buildResponse(), 0, 1, 2, 3, 4)
+	e.ledger.AppendNext()
+	e.ledger.AppendNext()
+	e.deliverBlocks()
+	e.deliverResponses(e.buildResponse(), 0, 1, 2, 3)
+	e.Receive(e.now, e.ledger.ValidatorKeys[4].GetPublicKey(), &Message{RestartResponse: new(e.buildResponse())})
+	recovered := e.runLedgerWrite()
+	e.requireMode(ModeVoting)
+	testutil.RequireEqual(t, "support before the write", hasSupport(recovered) || hasSupport(e.runLedgerWrite()), false)
+	e.MarkDurable(recovered)
+	testutil.RequireEqual(t, "support after the write", hasSupport(e.runLedgerWrite()), true)
 }
