@@ -40,6 +40,16 @@ All but the second together, on separate machines. These are single runs with tw
 | Healthy: rounds | 1.61, 1.50; another run had 1.53, 1.39, 1.36 | 1.47, 1.47 | 1.3 |
 | Last byte to receipt | 0.45, 0.54; 0.63, 0.79 | 0.45, 0.42; 0.65, 0.57 | |
 
+The same four changes on 32 AMD EPYC cores with emulated links, in three alternating runs of c428d84a and 862ea592. Each has
+the one round of 10 s in which the attack begins. The cores were 68 to 81% busy, so they set these times, and the earlier
+commit happened to have more steal: 4 to 17% against 2 to 8%.
+
+| | Before | After |
+| --- | --- | --- |
+| Round, s | 3.76, 4.59, 3.61 | 3.46, 3.30, 3.06 |
+| Last byte to receipt: median; p99 | 1.48 to 2.68; 2.42 to 3.61 | 1.20 to 1.26; 1.80 to 2.23 |
+| Depot core-seconds of the period | 64.6, 74.1, 57.7 | 52.9, 56.1, 50.9 |
+
 ## Compact proposals
 
 National on 28 stores committed about 1,300 updates a second, and validators received 27 MB per round where 9 are needed.
