@@ -2,11 +2,13 @@ package byzantine
 
 import (
 	"context"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -15,7 +17,8 @@ import (
 // noticeSocket applies to the datagrams of a store the behaviors of its other responses.
 type noticeSocket struct {
 	net.PacketConn
-	store *store
+	store      *store
+	findTokens func(notice.Nonce) *notice.Tokens
 	// falseCount rotates the variants of ForgedResponses.
 	falseCount atomic.Uint64
 	// oldPart and oldLog are the first ones that were requested as stale ones.
@@ -35,6 +38,20 @@ func (s *store) wrapPacketListener(inner transport.Stack,
 	}
 }
 
+var _ notices.StatusForger = (*noticeSocket)(nil)
+
+func (s *noticeSocket) SetTokenSource(findTokens func(notice.Nonce) *notice.Tokens) {
+	s.findTokens = findTokens
+}
+
+// forgeStatus returns an authentic replacement of honest, or nil if the store has no tokens for that unit.
+func (s *noticeSocket) forgeStatus(honest *notice.Invitation, status notice.InvitationStatus, delay uint16) []byte {
+	if tokens := s.findTokens(honest.Nonce); tokens != nil {
+		return protocol.Encode(tokens.NewInvitation(status, honest.Sequence, delay))
+	}
+	return nil
+}
+
 func (s *noticeSocket) WriteTo(honest []byte, address net.Addr) (int, error) {
 	var behavior Behavior
 	if len(s.store.conditions.Load().Behaviors) > 0 {
@@ -42,9 +59,11 @@ func (s *noticeSocket) WriteTo(honest []byte, address net.Addr) (int, error) {
 	}
 	if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil && s.store.isEnabled(EndlessQueue) {
 		s.store.record(EndlessQueue)
-		if invitation.Status != notice.StatusQueued {
+		forged := s.forgeStatus(invitation, notice.StatusQueued, invitation.Delay)
+		if forged == nil {
 			return len(honest), nil
 		}
+		honest = forged
 	}
 	if behavior == "" {
 		return s.PacketConn.WriteTo(honest, address)
@@ -65,7 +84,8 @@ func (s *noticeSocket) WriteTo(honest []byte, address net.Addr) (int, error) {
 
 // falsifyResponse keeps the nonce of honest, so that the client examines the result.
 func (s *noticeSocket) falsifyResponse(honest []byte, behavior Behavior) []byte {
-	variant := s.falseCount.Add(1) % 3
+	falseCount := s.falseCount.Add(1)
+	variant := falseCount % 3
 	if attestation, err := protocol.Decode[notice.Attestation](honest); err == nil {
 		log := attestation.Statement.Log
 		switch s.oldLog.CompareAndSwap(nil, &attestation.Statement.Log); {
@@ -80,9 +100,18 @@ func (s *noticeSocket) falsifyResponse(honest []byte, behavior Behavior) []byte 
 		return protocol.Encode(&notice.SignAttestations(config.Network.ID, config.StoreKey, log, nonces)[0])
 	}
 	if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil {
-		if invitation.Status = notice.StatusQueued; behavior == ForgedResponses { // Only StatusUnknown needs no tag.
-			invitation.Status = notice.StatusOpened + notice.InvitationStatus(variant)
+		status, delay := notice.StatusQueued, invitation.Delay
+		switch behavior {
+		case ForgedResponses: // The last of the four variants is no status.
+			status = notice.StatusConnect + notice.InvitationStatus(falseCount%4)
+		case EndlessResponses:
+			delay = math.MaxUint16
+		default:
 		}
+		if forged := s.forgeStatus(invitation, status, delay); forged != nil {
+			return forged
+		}
+		invitation.Status = status
 		return protocol.Encode(invitation)
 	}
 	part, err := protocol.Decode[notice.Part](honest)

@@ -41,6 +41,12 @@ type receivedRequest struct {
 	size   int
 }
 
+// StatusForger is the socket of a simulated hostile store, which authenticates false statuses with the store's tokens.
+type StatusForger interface {
+	// SetTokenSource precedes all writes. findTokens returns nil for an unknown nonce.
+	SetTokenSource(findTokens func(notice.Nonce) *notice.Tokens)
+}
+
 // ServeDatagrams answers the datagrams of socket, and closes it, once ctx is done or a read fails. Cached notices
 // are answered at once, so neither a slow disk nor a flood of costly requests delays an ordinary check-in.
 func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) error {
@@ -48,6 +54,9 @@ func (s *Service) ServeDatagrams(ctx context.Context, socket net.PacketConn) err
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if forger, isForger := socket.(StatusForger); isForger {
+		forger.SetTokenSource(s.invitations.findTokens)
+	}
 	unsigned, uncached := make(chan receivedRequest, maxQueuedRequests), make(chan receivedRequest, maxQueuedRequests)
 	workers.Go(func() { s.answerAttestations(ctx, socket, unsigned) })
 	workers.Go(func() { s.answerUncached(ctx, socket, uncached) })

@@ -137,15 +137,27 @@ func (s *Service) RedeemToken(token notice.Nonce) bool {
 	return false
 }
 
+// findInvitee returns nil for an unknown nonce. The caller holds q.mutex.
+func (q *invitationQueue) findInvitee(nonce notice.Nonce) *invitee {
+	for _, known := range q.samples {
+		if known != nil && known.byInvitationToken[nonce] != nil {
+			return known.byInvitationToken[nonce]
+		}
+	}
+	return nil
+}
+
+func (q *invitationQueue) findTokens(nonce notice.Nonce) *notice.Tokens {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return cmp.Or(q.findInvitee(nonce), &invitee{}).tokens
+}
+
 // addRequest returns the immediate response to request, or nil. A forged or replayed one changes nothing.
 func (q *invitationQueue) addRequest(request receivedRequest) *notice.Invitation {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, known := range q.samples {
-		if known == nil || known.byInvitationToken[request.Nonce] == nil {
-			continue
-		}
-		unit := known.byInvitationToken[request.Nonce]
+	if unit := q.findInvitee(request.Nonce); unit != nil {
 		if !unit.tokens.IsAuthenticRequest(request.Request) {
 			return nil
 		} else if unit.request.Request == nil || request.Sequence > unit.request.Sequence {
