@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -18,6 +19,9 @@ type datagramSocket struct {
 	buffer []byte
 	// excessCount is the number of received datagrams less that of the requests.
 	excessCount int
+	// requestTime is that of the oldest unanswered request, or zero. recordAnswer gets the time since then.
+	requestTime  time.Time
+	recordAnswer func(latency time.Duration)
 }
 
 // openDatagramSocket returns a socket that the end of ctx closes.
@@ -27,12 +31,14 @@ func (c *Client) openDatagramSocket(ctx context.Context, store source) (*datagra
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() }) // It ends a read.
-	return &datagramSocket{Conn: socket, traffic: &c.traffic}, nil
+	recordAnswer := func(latency time.Duration) { c.routes.recordDatagramAnswer(store.target.Key, latency) }
+	return &datagramSocket{Conn: socket, traffic: &c.traffic, recordAnswer: recordAnswer}, nil
 }
 
 // sendRequest makes receiveResponse fail with os.ErrDeadlineExceeded after timeout.
 func (s *datagramSocket) sendRequest(request *notice.Request, timeout time.Duration) error {
 	datagram := request.FormatDatagram()
+	s.requestTime = cmp.Or(s.requestTime, time.Now())
 	size, err := s.Write(datagram)
 	s.buffer, s.excessCount = make([]byte, len(datagram)), s.excessCount-1
 	s.traffic.requestCount.Add(1)
@@ -51,6 +57,10 @@ func (s *datagramSocket) receiveResponse(nonce notice.Nonce) ([]byte, error) {
 			return nil, err
 		}
 		if s.excessCount++; notice.IsResponseTo(s.buffer[:size], nonce) {
+			if !s.requestTime.IsZero() {
+				s.recordAnswer(time.Since(s.requestTime))
+				s.requestTime = time.Time{}
+			}
 			return s.buffer[:size], nil
 		}
 	}

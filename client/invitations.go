@@ -164,7 +164,7 @@ func (c *Client) waitForInvitation(ctx context.Context, store source, seed proto
 	}
 	tokens := c.getTokens(seed, store.target.Key)
 	schedule.hedgeDelay = c.getRaceConfig().HedgeDelay
-	if schedule.maxSilence = 2 * schedule.hedgeDelay; c.routes.hasRecentDatagram() {
+	if schedule.maxSilence = 2 * schedule.hedgeDelay; c.routes.isSilenceOverload(store.target.Key, schedule.hedgeDelay) {
 		schedule.maxSilence = max(schedule.maxSilence, plainTimeoutFactor*c.getFailoverTimeout())
 	}
 	// A response up to confirmedSequence is a replay, unless it is the invitation that a confirmation has promised.
@@ -173,6 +173,7 @@ func (c *Client) waitForInvitation(ctx context.Context, store source, seed proto
 	for startTime := time.Now(); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
 		kind, timeout := schedule.planRequest(time.Since(startTime))
 		if timeout == 0 {
+			c.routes.recordDatagramSilence(store.target.Key)
 			break
 		}
 		for err = socket.sendRequest(tokens.NewRequest(kind, uint16(tokens.sequence.Add(1))), timeout); err == nil; {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -22,7 +23,12 @@ type invitedUnit struct {
 }
 
 func runInvitedUnit(t *testing.T, test func(*testing.T, *invitedUnit)) {
-	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+	runInvitedUnitWithPeriod(t, period, test)
+}
+
+func runInvitedUnitWithPeriod(t *testing.T, roundPeriod time.Duration, test func(*testing.T, *invitedUnit)) {
+	options := mockstore.Options{RoundPeriod: roundPeriod, MinRoundDuration: time.Second}
+	mockstore.RunInVirtualTime(t, options, func(t *testing.T, network *mockstore.Network) {
 		u := &invitedUnit{returningUnit: newReturningUnit(t, network)}
 		u.round = testutil.RequireValue(u.Sync(t.Context())).View.GetRound().Number
 		synctest.Wait()
@@ -65,6 +71,22 @@ func repeatStatus(status notice.InvitationStatus, count int) mockstore.DatagramF
 		return slices.Repeat([]notice.InvitationStatus{status}, count)
 	})
 }
+
+// forgeStatuses makes the first depotCount stores answer each request for the next round with an authentic status.
+func (u *invitedUnit) forgeStatuses(depotCount int, status notice.InvitationStatus, delay uint16) {
+	for depotIndex, store := range u.network.Stores[:depotCount] {
+		secret := notice.ComputeSecret(u.network.StoreKeys[depotIndex], u.network.UnitKeys[0].GetPublicKey())
+		tokens := secret.DeriveTokens(u.network.Network.ID, u.GetView().GetState().NextSeed)
+		store.SetDatagramFault(func(honest []byte) [][]byte {
+			if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil {
+				honest = protocol.Encode(tokens.NewInvitation(status, invitation.Sequence, delay))
+			}
+			return [][]byte{honest}
+		})
+	}
+}
+
+func passDatagram(honest []byte) [][]byte { return [][]byte{honest} }
 
 func setBusy(stores []*mockstore.Store, isBusy bool) {
 	for _, store := range stores {
@@ -119,6 +141,75 @@ func TestTwoDepotsCannotDelayAnOpeningWithFalseInvitations(t *testing.T) {
 	}
 }
 
+func TestTwoDepotsCannotDelayAnOpeningWithAuthenticStatuses(t *testing.T) {
+	for _, status := range []notice.InvitationStatus{notice.StatusQueued, notice.StatusConnect, notice.StatusOpened, 200} {
+		for _, delay := range []uint16{0, math.MaxUint16} {
+			runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+				setFaults(u.network.Stores[:2], mockstore.NeverRespond())
+				u.forgeStatuses(2, status, delay)
+				traffic := u.GetTraffic()
+				testutil.RequireEqual(t, "delay", u.waitForOpening(t, u.GetTimeLeft()), 0)
+				if size := u.GetTraffic().Subtract(traffic).ReceivedBytes; size > 8<<10 {
+					t.Errorf("unit received %d bytes with status %d, expected at most 8 KiB", size, status)
+				}
+				startTime := time.Now()
+				u.contributeUpdate(t)
+				if duration := time.Since(startTime); duration > time.Second {
+					t.Errorf("transfers took %v with status %d, expected at most two hedge delays", duration, status)
+				}
+				testutil.RequireEqual(t, "handshakes at honest depots", u.countHandshakes(2), 1)
+			})
+		}
+	}
+}
+
+// Only the two hostile depots answer datagrams, as beside stores of release 0.4.0 behind firewalls.
+func TestStoreThatHasNeverAnsweredADatagramCostsTwoHedgeDelays(t *testing.T) {
+	for _, stalledPath := range []string{"/", "/v1/models/", "/v1/uploads/"} {
+		runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+			u.restartClient(t) // The stores have answered the datagrams of Sync.
+			setDatagramFaults(u.network.Stores[2:], mockstore.DropDatagrams)
+			testutil.RequireValue(u.Sync(t.Context()))
+			setFaults(u.network.Stores[:2], mockstore.NeverRespond().RestrictTo(stalledPath))
+			if setDatagramFaults(u.network.Stores[:2], passDatagram); stalledPath == "/" {
+				u.forgeStatuses(2, notice.StatusQueued, 0)
+			}
+			testutil.RequireEqual(t, "delay", u.waitForOpening(t, u.GetTimeLeft()), 0)
+			startTime := time.Now()
+			u.contributeUpdate(t)
+			if duration := time.Since(startTime); duration > 2*time.Second {
+				t.Errorf("transfers took %v with stalls of %s, expected at most 2 s", duration, stalledPath)
+			}
+		})
+	}
+}
+
+func TestStalledUploadMovesBeforeTheDeadlineWithoutAnInvitation(t *testing.T) {
+	for _, roundPeriod := range []time.Duration{10 * time.Second, period} {
+		for name, withholdInvitations := range map[string]func([]*mockstore.Store){
+			"busy":   func(stores []*mockstore.Store) { setBusy(stores, true) },
+			"silent": func(stores []*mockstore.Store) { setDatagramFaults(stores, mockstore.DropDatagrams) },
+		} {
+			t.Run(name+" "+roundPeriod.String(), func(t *testing.T) {
+				runInvitedUnitWithPeriod(t, roundPeriod, func(t *testing.T, u *invitedUnit) {
+					setBusy(u.network.Stores[1:], true)
+					u.waitForOpening(t, u.GetTimeLeft())
+					testutil.RequireValue(u.GetModel(t.Context(), u.GetView().GetTrainingFile()))
+					setBusy(u.network.Stores[1:], false)
+					time.Sleep(u.GetTimeLeft() - 2*time.Second)
+					u.network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/uploads/"))
+					withholdInvitations(u.network.Stores[1:])
+					ctx, cancel := context.WithTimeout(t.Context(), u.GetTimeLeft())
+					defer cancel()
+					update, _ := newUpdate(u.network, u.network.UnitKeys[0], 1)
+					_, err := u.Submit(ctx, u.network.UnitKeys[0], update)
+					testutil.RequireNoError(t, err)
+				})
+			})
+		}
+	}
+}
+
 func TestLostInvitationOfTheOnlyHonestDepotCostsTwoHedgeDelays(t *testing.T) {
 	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
 		setFaults(u.network.Stores[:2], mockstore.NeverRespond())
@@ -150,6 +241,15 @@ func TestSampledUnitPollsOverTLSOnceAConfirmedStoreStaysSilent(t *testing.T) {
 	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
 		time.AfterFunc(time.Second, func() { setDatagramFaults(u.network.Stores[:], mockstore.DropDatagrams) })
 		testutil.RequireEqual(t, "delay of an early opening", u.waitForOpening(t, period/4), 0)
+	})
+}
+
+func TestPauseOfAStoreThatHasAnsweredBeforeCausesNoHandshake(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setDatagramFaults(u.network.Stores[:], mockstore.DropDatagrams)
+		time.AfterFunc(14*time.Second, func() { setDatagramFaults(u.network.Stores[:], nil) })
+		testutil.RequireEqual(t, "delay", u.waitForOpening(t, period/2), 0)
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(0), 0)
 	})
 }
 
@@ -264,8 +364,23 @@ func TestUnitThatNoStoreHasRoomForLearnsOfItsRoundWithoutAConnection(t *testing.
 	})
 }
 
+// replayFirstInvitation returns a fault that repeats the first notice.StatusOpened before each later response.
+func replayFirstInvitation() mockstore.DatagramFault {
+	var first atomic.Pointer[[]byte]
+	return func(honest []byte) [][]byte {
+		if replayed := first.Load(); replayed != nil {
+			return [][]byte{*replayed, honest}
+		}
+		if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil && invitation.Status == notice.StatusOpened {
+			first.Store(&honest)
+		}
+		return [][]byte{honest}
+	}
+}
+
 func TestUploadMovesOnlyToADepotThatHasRoomNow(t *testing.T) {
 	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		u.network.Stores[1].SetDatagramFault(replayFirstInvitation())
 		setBusy(u.network.Stores[1:], true)
 		u.waitForOpening(t, u.GetTimeLeft())
 		testutil.RequireValue(u.GetModel(t.Context(), u.GetView().GetTrainingFile()))

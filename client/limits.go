@@ -44,6 +44,8 @@ const (
 	plainTimeoutFactor = 3
 	// maxPlainCatchUpDuration covers a busy round and the queue after it. A firewall may refuse plain HTTP forever.
 	maxPlainCatchUpDuration = 2 * idleConnectionTimeout
+	// uploadInvitationDivisor divides the time until the deadline to give an upload's longest wait for an invitation.
+	uploadInvitationDivisor = 4
 	// maxStorePause is the silence of a proven datagram route after which a unit presumes a firewall.
 	maxStorePause = 3 * maxFailoverTimeout
 	// After an outage or a slow check-in, one in comparisonSpreadCount idle units compares depots over TLS in each

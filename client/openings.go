@@ -51,11 +51,18 @@ func (c *Client) waitForRoom(ctx context.Context, store source) error {
 
 // waitForUploadRoom precedes an upload to a store that has not served the download. An earlier invitation does not
 // count: if the first store is late because all are busy, the repeated work would make them later still.
+//
+// It fails only with ctx, and takes a fraction of the time left. Invitations follow all downloads, so one store that
+// stalls the upload would otherwise cost the update while the others are busy until the deadline.
 func (c *Client) waitForUploadRoom(ctx context.Context, store source) error {
+	waitContext, cancel := context.WithTimeout(ctx, c.GetTimeLeft()/uploadInvitationDivisor)
+	defer cancel()
 	if poll := c.findOpeningPoll(store); poll != nil && !poll.hasEnded() {
-		return c.waitForRoom(ctx, store)
+		_ = c.waitForRoom(waitContext, store)
+	} else {
+		_ = c.renewInvitation(waitContext, store)
 	}
-	return c.renewInvitation(ctx, store)
+	return context.Cause(ctx)
 }
 
 // renewInvitation fails only with ctx. After any other failure, store is asked directly.

@@ -51,6 +51,10 @@ type routeSet struct {
 		isProven   bool
 		answerTime time.Time
 	}
+	// datagramStores holds the stores that have answered a datagram since their last timeout of an invitation.
+	// datagramLatency is that of the latest answer.
+	datagramStores  map[protocol.PublicKey]bool
+	datagramLatency time.Duration
 }
 
 func (s *routeSet) isPaused(tried route) bool {
@@ -66,11 +70,29 @@ func (s *routeSet) areDatagramsProven() bool {
 	return s.routes[routeDatagram].isProven
 }
 
-// hasRecentDatagram reports whether a store has answered within two of the longest intervals between requests.
-func (s *routeSet) hasRecentDatagram() bool {
+func (s *routeSet) recordDatagramAnswer(storeKey protocol.PublicKey, latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.routes[routeDatagram].answerTime) < 2*idleConnectionTimeout
+	if s.datagramStores == nil {
+		s.datagramStores = map[protocol.PublicKey]bool{}
+	}
+	s.datagramStores[storeKey], s.datagramLatency = true, latency
+}
+
+func (s *routeSet) recordDatagramSilence(storeKey protocol.PublicKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.datagramStores, storeKey)
+}
+
+// isSilenceOverload reports whether the silence of a store more likely means overload than a firewall. Some store must
+// have answered within two of the longest intervals between requests. Either this one is in datagramStores, or the
+// latest answer took more than maxLatency.
+func (s *routeSet) isSilenceOverload(storeKey protocol.PublicKey, maxLatency time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.routes[routeDatagram].answerTime) < 2*idleConnectionTimeout &&
+		(s.datagramStores[storeKey] || s.datagramLatency > maxLatency)
 }
 
 // presumeDatagrams counts that route as proven unless it has failed. A check-in has time to find out otherwise.

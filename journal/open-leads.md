@@ -22,7 +22,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | An on-path party that answers a request before the store does can send `StatusUnknown`, which has no tag. The unit then opens a long poll. | `client/invitations.go` | Known |
-| A store whose UDP port drops datagrams costs a download or an upload three failover timeouts before it is asked over TLS, while other stores answer datagrams. | `renewInvitation` in `client/openings.go` | Read |
+| A store that has answered datagrams and then drops them costs each unit three failover timeouts once, in a download or a poll, before it is asked over TLS. | `renewInvitation` in `client/openings.go` | Read |
 | The request kinds 3 to 5 and the ALPN prefix are cleartext, and samples are public. An observer of an address identifies its unit by intersecting about five samples, with 20,000 units and a tenth sampled. Transfer sizes allowed that in 0.4.0 too. | `client/invitations.go` | Read |
 
 ## Hostile and slow sources

@@ -80,6 +80,30 @@ The rounds of 5,000 did not improve.**
 | `memory.toml` | 433 of 2,500 against 571; then all |
 | `cpu-short.toml` | 129 to 221 of 2,500 against 250; then 122 of 125. Before, a shortened one saved 46 to 133 in rounds of that length. |
 
+## Bounds on the wait for an invitation
+
+One unit and mock stores in virtual time, with a period of 300 s; one run each. *Before* is 9d4e64b9.
+
+| Fault | Delay before | Without the bounds | With them |
+| --- | --- | --- | --- |
+| Two depots confirm forever, and the other five never answer a datagram | 0 | 11.2 s | 0 |
+| The two stall downloads instead | 0.5 s | 11.3 s | 0.5 s |
+| The two stall uploads instead | 1 s | 11.5 s | 2 s |
+| One depot stalls an upload 5 s before the deadline, and the others invite nobody | 0.5 s | The update is lost. | 1.7 s |
+| The same in a round of 10 s, where all datagrams are dropped from then on | 0.25 s | The update is lost. | 1.4 s |
+
+- **An upload waits for at most a quarter of the time left.** Invitations follow all downloads, so busy stores may send
+  none until the deadline. The fraction was not swept.
+- **The long silence needs evidence of overload:** that store has answered before, or the latest answer of any store was
+  slow. An answer of any store was not enough, because a hostile one can supply it. A short silence for all stores would
+  restore the feedback above. A store that starts to drop datagrams therefore still costs each unit the long one once.
+
+The sweeps were not repeated with these bounds.
+
+Hostile stores authenticate false statuses with their own tokens. With two of them, 60 sampled units and a period of 20 s,
+all updates of six rounds were saved in virtual time. The last receipt took 0.35 to 0.79 s with `endless_queue` (before:
+0.36 to 1.28), 0.50 to 0.83 s with `forged_responses` too (0.55 to 1.28), and 0.75 to 1.00 s with `stall_late` (0.75 to 1.24).
+
 ## Returning units
 
 Their summaries had the link's class of heads and receipts, which gets 3% beside a round. They waited there without a

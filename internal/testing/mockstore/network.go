@@ -46,6 +46,8 @@ type Options struct {
 	ReleaseInterval uint32
 	// MinRoundDuration is that of the fixture by default.
 	MinRoundDuration time.Duration
+	// RoundPeriod is the constant of that name by default.
+	RoundPeriod time.Duration
 }
 
 // Network is seven stores that serve History.
@@ -78,7 +80,8 @@ func startNetwork(scope Scope, options Options, stack transport.Stack, openListe
 	model := cmp.Or(options.Model, NewModel(300))
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
 	config.Schema = *cmp.Or(options.Schema, testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{})))
-	config.Parameters.RoundPeriod, config.Parameters.MinUpdates = protocol.NewMilliseconds(RoundPeriod), 1
+	config.Parameters.RoundPeriod = protocol.NewMilliseconds(cmp.Or(options.RoundPeriod, RoundPeriod))
+	config.Parameters.MinUpdates = 1
 	config.Parameters.MinRoundDuration = cmp.Or(protocol.NewMilliseconds(options.MinRoundDuration), config.Parameters.MinRoundDuration)
 	config.Parameters.ReleaseInterval = options.ReleaseInterval
 	files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
