@@ -124,4 +124,10 @@ a removal in each direction. The depot had all 103 replicas after each step.
 - A lookup of one blob finds a record whose fsync has failed, and a listing does not. The open round is listed whenever a missing blob appears.
 - Without its cursor, a start read every manifest to repeat the expiry of one task, and delayed new deletions. The plans do that now.
 - The first rate excluded the time before the open round was complete, but not the bytes that had arrived by then, and gave 106%.
+- Equal roster hashes did not order two handovers, because reverting a removal restores the hash. A confirmation that was delayed across
+  both proposals made two siblings delete one blob. A store's own confirmation now cancels its pending deletion. The simulation gives each
+  roster its own hash, so it could not find this.
+- Readiness counted only attested blobs. After three removals, a rebuilt store was ready with none of the replicas that it had inherited,
+  so rebuilding the depots in turn could have lost a blob without a remaining attester. A start now awaits them. A running store does not,
+  or a change of the committee would make all stores unready at once.
 - The package was to shrink by 1,000 lines, and shrank by half of that. Losses, probes, expiry and the estimate of days left were not duplicated.

@@ -3,7 +3,9 @@ package repair_test
 import (
 	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -194,5 +196,47 @@ func TestHandoverDoesNotAwaitADiscardedStoreForALaterBlob(t *testing.T) {
 		successor := moveStore(cluster, 2, func(*teststores.Node) {})
 		waitForOneLostBlob(t, successor)
 		waitForHandover(t, successor, nil, cluster.Model.Hashes)
+	})
+}
+
+// The third roster has the hash of the first, under which the confirmation was true.
+func TestDelayedConfirmationDeletesNoBlobAfterARemovalIsReverted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b1, 2, time.Hour)
+		blob := c.NewBlobs(1, testchain.FirstQuorum)[0]
+		owner, sibling := c.RankNodes(0, blob)[0], c.RankNodes(0, blob)[1]
+		var hasConfirmed atomic.Bool
+		release := make(chan struct{})
+		owner.WrapHandler = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if !strings.Contains(request.URL.Path, "/handovers/") || hasConfirmed.Load() {
+					honest.ServeHTTP(writer, request)
+					return
+				}
+				response := httptest.NewRecorder()
+				if honest.ServeHTTP(response, request); response.Code == http.StatusOK && !hasConfirmed.Swap(true) {
+					<-release
+				}
+				writer.WriteHeader(response.Code)
+			})
+		}
+		sibling.PutBlob(blob)
+		c.CommitBlobs([]teststores.Blob{blob})
+		c.CloseRound()
+		c.startStores()
+		testutil.WaitUntil(t, "the owner has confirmed", hasConfirmed.Load)
+		startTime, original := time.Now(), c.Chain.GetSnapshot().Roster[0].Endpoints
+		reduced := original
+		reduced.Stores = []protocol.Store{sibling.Store}
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: reduced}}))
+		testutil.WaitUntil(t, "the removed store has handed the blob over", func() bool { return !owner.HasBlob(blob) })
+		c.isFull[owner].Store(true)
+		c.CommitEntries(c.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: original}}))
+		sibling.WaitForLedger()
+		close(release)
+		testutil.RequireEqual(t, "confirmation precedes its timeout", time.Since(startTime) < 2*time.Second, true)
+		time.Sleep(5 * time.Second)
+		testutil.RequireEqual(t, "blobs on no disk of the depot", c.countAbsentBlobs(0, []teststores.Blob{blob}), 0)
 	})
 }

@@ -147,7 +147,12 @@ func (l *layout) isRequired(content item) bool {
 			lostDepots = lostDepots.Add(store.depotIndex)
 		}
 	}
-	holders := l.placement.SelectHolders(content.blob.Round, content.blob.Unit, content.attesters, lostDepots)
+	return l.isHolder(content, lostDepots)
+}
+
+// isHolder reports whether the placement assigns blob to this depot while lostDepots are lost.
+func (l *layout) isHolder(blob item, lostDepots protocol.DepotSet) bool {
+	holders := l.placement.SelectHolders(blob.blob.Round, blob.blob.Unit, blob.attesters, lostDepots)
 	return holders.Contains(l.self.depotIndex)
 }
 

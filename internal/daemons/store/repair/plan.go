@@ -74,6 +74,8 @@ type shortfall struct {
 	heldBlobs, substituteBlobs, modelFiles uint64
 	// absentBlobs were attested by this depot, and are in no inventory of it.
 	absentBlobs uint64
+	// absentInheritedBlobs are in no inventory of this depot, to which a change of the committee has assigned them.
+	absentInheritedBlobs uint64
 	// unplacedFiles are in no inventory of the depot, or belong to this store while it has space for them.
 	unplacedFiles uint64
 	// surplusBlobs are local and belong to a sibling.
@@ -157,6 +159,8 @@ func (s *shortfall) countMissingItem(l *layout, missing item, isOwn, isAbsent bo
 	}
 	if isAbsent && isAttested {
 		s.absentBlobs++
+	} else if isAbsent && missing.isBlob() && l.isHolder(missing, 0) {
+		s.absentInheritedBlobs++
 	}
 	if isAbsent || l.hasSpace {
 		s.unplacedFiles++

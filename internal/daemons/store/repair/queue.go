@@ -108,7 +108,9 @@ func newQueue(saved *progress) queue {
 // followLedger queues the rounds from first to end-1 that have not been compared under l.
 func (q *queue) followLedger(l *layout, retention mirror.Retention, first, end uint64) {
 	previous := cmp.Or(q.layout, l)
-	if q.isStarting && l.removalHeight > q.removalHeight { // The disk may be a snapshot from before that handover.
+	precedesCommittee := 0 < q.resumedBelow && q.resumedBelow <= l.placement.ChangeRound
+	// The disk may be a snapshot from before such a handover.
+	if q.isStarting && (l.removalHeight > q.removalHeight || precedesCommittee) {
 		q.trustedBelow, q.resumedBelow = 0, 0
 	}
 	q.needsRecheck = q.needsRecheck || !maps.Equal(l.lostStores, previous.lostStores)

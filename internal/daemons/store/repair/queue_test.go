@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,4 +104,51 @@ func TestOnlyTheOwnerUnderTheSameRosterConfirmsAHandover(t *testing.T) {
 		testutil.RequireEqual(t, "confirmation", l.confirmsHandover(rosterHash, item{}), rank == 0)
 		testutil.RequireEqual(t, "confirmation under another roster", l.confirmsHandover(protocol.Hash{2}, item{}), false)
 	}
+}
+
+func TestRestartTrustsNoProgressFromBeforeARemovalOrAChangeOfTheCommittee(t *testing.T) {
+	for name, test := range map[string]struct{ removalHeight, changeRound, expectedCount uint64 }{
+		"earlier changes": {20, 999, startupRoundCount + 10},
+		"later removal":   {21, 999, 1009},
+		"later committee": {20, 1000, 1009},
+	} {
+		q := newQueue(&progress{IntactBelow: 1000, RemovalHeight: 20})
+		placement := protocol.Placement{ChangeRound: test.changeRound}
+		q.followLedger(&layout{isListed: true, removalHeight: test.removalHeight, placement: placement}, nil, 1, 1010)
+		testutil.RequireEqual(t, "awaited rounds with "+name, q.countUncheckedRounds(), test.expectedCount)
+	}
+}
+
+func TestOnlyARoundThatWasSavedAsIntactContradictsTheProgress(t *testing.T) {
+	for round, expected := range map[uint64]uint64{7: 0, 8: 8} {
+		q := newQueue(&progress{IntactBelow: 8})
+		q.followLedger(&layout{isListed: true}, nil, 1, round+1)
+		runJobs(&q, queueTestTime, 1, shortfall{modelFiles: 3})
+		testutil.RequireEqual(t, fmt.Sprint("resumedBelow after damage in round ", round), q.resumedBelow, expected)
+	}
+}
+
+func TestEachRetainedRoundIsCheckedOncePerLayoutNewestFirst(t *testing.T) {
+	q := newQueue(&progress{})
+	for _, step := range []struct {
+		first, end uint64
+		key        protocol.Hash
+		expected   []uint64
+	}{
+		{999_997, 1_000_000, protocol.Hash{1}, []uint64{999_999, 999_998, 999_997}},
+		{999_997, 1_000_002, protocol.Hash{1}, []uint64{1_000_001, 1_000_000}},
+		{999_999, 1_000_002, protocol.Hash{2}, []uint64{1_000_001, 1_000_000, 999_999}},
+	} {
+		q.followLedger(&layout{isListed: true, key: step.key}, nil, step.first, step.end)
+		testutil.RequireEqual(t, "checked rounds", runJobs(&q, queueTestTime, 9, shortfall{}), step.expected)
+	}
+}
+
+func TestDamageInTheOpenRoundDoesNotBlockARetry(t *testing.T) {
+	q := newStartedQueue(3)
+	runJobs(q, queueTestTime, 2, shortfall{heldBlobs: 1})
+	q.reportDamage(3)
+	testutil.RequireEqual(t, "round of the running job", q.selectJob(queueTestTime).state.round, 3)
+	testutil.RequireEqual(t, "early retries", len(runJobs(q, queueTestTime, 9, shortfall{})), 0)
+	testutil.RequireEqual(t, "retries", runJobs(q, queueTestTime.Add(time.Second), 9, shortfall{}), []uint64{2, 1})
 }

@@ -74,6 +74,8 @@ type Repairer struct {
 	fetches                       singleflight.Group
 	// handoverMutex orders the deletion of a surplus blob and the confirmation of a held one.
 	handoverMutex sync.Mutex
+	// pendingHandovers holds the blobfiles.Key of each running handOverBlob, until this store confirms that blob.
+	pendingHandovers sync.Map
 	// blobBytesPerRound is the size of this store's blobs of a recent round of each task.
 	blobBytesPerRound mirror.TaskMap[atomic.Uint64]
 	// attestedRounds holds, for each task, the greatest round whose model n - f depots have attested.

@@ -61,18 +61,21 @@ func (r *Repairer) fetchInventories(ctx context.Context, l *layout, round uint64
 }
 
 // handOverBlob deletes the local blob once the responsible sibling has confirmed its own replica. Both act under one
-// roster, so they never delete for each other.
+// roster, and a confirmation by this store cancels the deletion, because a later roster may have the same hash.
 func (r *Repairer) handOverBlob(ctx context.Context, l *layout, blob item) error {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
 	path := fmt.Sprintf("%s%s/%d/%s", handoverPrefix, l.rosterHash, blob.blob.Round, blob.blob.FormatName())
 	owner := l.findOwner(blob).Peer
+	r.pendingHandovers.Store(blob.blob, true)
+	defer r.pendingHandovers.Delete(blob.blob)
 	if _, err := r.config.Peers.Fetch(ctx, owner, peers.Control, transport.Request{Path: path}, 0); err != nil {
 		return err
 	}
 	r.handoverMutex.Lock()
 	defer r.handoverMutex.Unlock()
-	if r.config.Mirror.GetLatestSnapshot().State.Roster != l.rosterHash {
+	_, isPending := r.pendingHandovers.Load(blob.blob)
+	if !isPending || r.config.Mirror.GetLatestSnapshot().State.Roster != l.rosterHash {
 		return fmt.Errorf("roster %s was replaced during a handover", l.rosterHash)
 	}
 	r.metrics.handedOverBlobs.Inc()
@@ -104,6 +107,7 @@ func (r *Repairer) ConfirmHandover(ctx context.Context, rosterHash protocol.Hash
 	if !r.getLayout().confirmsHandover(rosterHash, blob) || !r.config.Blobs.Has(key) {
 		return refusal
 	}
+	r.pendingHandovers.Delete(key)
 	return nil
 }
 

@@ -12,7 +12,9 @@ func (q *queue) countUncheckedRounds() (count uint64) {
 		count += max(rounds.end, first) - max(rounds.start, first)
 	}
 	for _, state := range q.states {
-		if state.isUnknown || state.isUnchecked && state.round >= first || awaitsSiblings && state.absentBlobs > 0 {
+		// Inherited blobs may have no attester left. A running store stays ready while it copies them.
+		hasAbsentBlobs := awaitsSiblings && state.absentBlobs > 0 || q.isStarting && state.absentInheritedBlobs > 0
+		if state.isUnknown || state.isUnchecked && state.round >= first || hasAbsentBlobs {
 			count++
 		}
 	}
