@@ -29,24 +29,15 @@ type RoundMetrics struct {
 
 // VisitMetrics passes the aggregated rounds of view from firstRound on to visit, oldest first.
 func (t *Task) VisitMetrics(ctx context.Context, view *View, firstRound uint64, visit func(*RoundMetrics) error) error {
-	if view.LastSummary == nil || view.LastSummary.Round < firstRound {
-		return nil
-	}
 	var rounds []RoundMetrics
-	// Each summary covers at least one round number.
-	start := view.LastSummary.Index - min(view.LastSummary.Index, view.LastSummary.Round-firstRound)
-	known := []protocol.Summary{*view.LastSummary}
-	err := t.visitSummaries(ctx, t.sources.listForRead(), view.GetState(), start, known, &summaryRange{},
-		func(page []protocol.Summary) {
-			for _, summary := range slices.Backward(page) {
-				if summary.Outcome == protocol.OutcomeAggregated && summary.Round >= firstRound {
-					rounds = append(rounds, RoundMetrics{
-						Round: summary.Round, WallTime: summary.GetWallTime(), IncludedCount: summary.IncludedCount,
-						MedianLoss: summary.MedianLoss, hash: summary.Metrics,
-					})
-				}
-			}
-		})
+	err := t.visitSummariesFrom(ctx, view, firstRound, func(summary *protocol.Summary) {
+		if summary.Outcome == protocol.OutcomeAggregated {
+			rounds = append(rounds, RoundMetrics{
+				Round: summary.Round, WallTime: summary.GetWallTime(), IncludedCount: summary.IncludedCount,
+				MedianLoss: summary.MedianLoss, hash: summary.Metrics,
+			})
+		}
+	})
 	slices.Reverse(rounds)
 	for batch := range slices.Chunk(rounds, metricsBatchLength) {
 		if batch = slices.Clone(batch); err == nil { // The clone releases the statistics after the batch.

@@ -34,3 +34,42 @@ func (t *Task) FindModelRound(ctx context.Context, view *View, model protocol.Ro
 	}
 	return 0, false, err
 }
+
+// FindRetainedModel returns a round after which t had the version hashes. It searches the released, the training and
+// the initial model, and then the summaries of view that the retention covers.
+func (t *Task) FindRetainedModel(ctx context.Context, view *View, hashes protocol.ModelHashes,
+) (model protocol.RoundModel, isFound bool, err error) {
+	initial, err := t.getInitialModel(ctx)
+	if err != nil {
+		return model, false, err
+	}
+	for _, known := range []protocol.RoundModel{view.GetReleasedModel(), view.GetTrainingModel(), initial} {
+		if known.Model == hashes {
+			return known, true, nil
+		}
+	}
+	err = t.visitSummariesFrom(ctx, view, view.GetState().ModelsRetainedFrom, func(summary *protocol.Summary) {
+		if summary.Model == hashes {
+			model, isFound = protocol.RoundModel{Round: summary.Round, Model: hashes, Config: summary.Config}, true
+		}
+	})
+	return model, isFound && err == nil, err
+}
+
+// visitSummariesFrom passes the verified summaries of view that end at firstRound or later to visit, newest first.
+func (t *Task) visitSummariesFrom(ctx context.Context, view *View, firstRound uint64, visit func(*protocol.Summary),
+) error {
+	last := view.LastSummary
+	if last == nil || last.Round < firstRound {
+		return nil
+	}
+	start := last.Index - min(last.Index, last.Round-firstRound) // Each summary covers at least one round number.
+	return t.visitSummaries(ctx, t.sources.listForRead(), view.GetState(), start, []protocol.Summary{*last},
+		&summaryRange{}, func(page []protocol.Summary) {
+			for _, summary := range slices.Backward(page) {
+				if summary.Round >= firstRound {
+					visit(&summary)
+				}
+			}
+		})
+}

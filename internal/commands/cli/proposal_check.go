@@ -27,7 +27,7 @@ func (l *governedLedger) previewProposal(proposal protocol.Proposal) (*governanc
 }
 
 // checkProposal checks everything but the signatures. Beyond the rules of the chain, it checks a
-// rollback target against the round's summary, and that rounds can still aggregate.
+// rollback target or a source model against the summaries, and that rounds can still aggregate.
 func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) error {
 	action := &file.Proposal.Action
 	next, err := l.previewProposal(file.Proposal)
@@ -51,7 +51,8 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	if action.IsChangingConfig() {
 		return checkTrainable(next.Next.Config, l.state.Next.Config, l.countEligibleUnits(l.proposalTask))
 	} else if action.AddTask != nil {
-		return checkTrainable(&action.AddTask.Config, &protocol.Config{}, len(next.Next.Units.Active))
+		return cmp.Or(checkTrainable(&action.AddTask.Config, &protocol.Config{}, len(next.Next.Units.Active)),
+			l.checkSourceModel(ctx, action.AddTask))
 	}
 	if action.ForceRelease != nil {
 		return l.checkForcedRelease(ctx, *action.ForceRelease)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const addTaskDescription = `Add a task, which trains a model of its own from the next round on. Its sample is disjoint from those of the
+const addTaskDescription = `Add a task, which trains a model of its own after one idle round. Its sample is disjoint from those of the
 other tasks, and only units with a trainer for it take part.
 
 The model is a file, or the released model of another task. In the second case the task also starts with that
@@ -168,6 +169,30 @@ func (f *addTaskFlags) copySource(command *cobra.Command, action *protocol.AddTa
 		f.parameters.selectCopies(&action.Config)
 	}
 	return nil
+}
+
+// checkSourceModel checks that the source of action, if any, has recorded its model for the same architecture. Stores
+// check only that they hold each file, so they would attest the files of different versions as one.
+func (l *governedLedger) checkSourceModel(ctx context.Context, action *protocol.AddTask) error {
+	if action.Source == nil {
+		return nil
+	}
+	source := l.client.SelectTask(*action.Source)
+	view, err := source.LoadView(ctx, l.view)
+	if err != nil {
+		return err
+	}
+	model, isFound, err := source.FindRetainedModel(ctx, view, action.Model)
+	if err != nil {
+		return err
+	} else if !isFound {
+		return fmt.Errorf("proposal starts from %+v, which is no retained model of task %s", action.Model, *action.Source)
+	}
+	config, err := source.GetConfig(ctx, model.Config)
+	if err == nil && config.Schema.HashWithoutEncodings() != action.Config.Schema.HashWithoutEncodings() {
+		return fmt.Errorf("proposal starts from the model of round %d, which has another architecture", model.Round)
+	}
+	return err
 }
 
 func newTaskStatusCommand(name, short string, status protocol.TaskStatus) *cobra.Command {

@@ -124,6 +124,25 @@ func TestTaskCommandsWithMistakes(t *testing.T) {
 	})
 }
 
+func TestEditedModelOfASourceTaskIsRefused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := serveFleet(t)
+		other := f.Summaries[0].Model
+		for _, edit := range []func(*protocol.ModelHashes){
+			func(model *protocol.ModelHashes) { model.HasSecondMoments = true },
+			func(model *protocol.ModelHashes) { model.Quantized = other.Quantized },
+			func(model *protocol.ModelHashes) { model.Optimizer = other.Optimizer },
+		} {
+			file := f.createProposal(t, "start the task", "add-task a --from-task default --round 2")
+			testutil.RequireNoError(t, os.WriteFile("edited.json", formatJSONFile(file), 0o600))
+			f.runReader(t, exitSuccess, "start the task", "proposal", "show", "edited.json")
+			edit(&file.Proposal.Action.AddTask.Model)
+			testutil.RequireNoError(t, os.WriteFile("edited.json", formatJSONFile(file), 0o600))
+			f.runReader(t, exitFailure, "no retained model of task default", "proposal", "show", "edited.json")
+		}
+	})
+}
+
 func TestTaskCannotStartFromAnExpiredModel(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := serveFleet(t)
