@@ -17,9 +17,8 @@ import (
 // newTwoTaskHistory returns a history whose task "second" has its first sample in the open round 3.
 func newTwoTaskHistory() *testhistory.History {
 	history := testhistory.New(testchain.Options{UnitCount: 20, Config: testchain.NewConfig(4)})
-	history.AppendRounds(1)
 	history.AddTask("second", 3, 700, 0)
-	history.AppendRounds(1)
+	history.AppendRounds(2)
 	return history
 }
 
@@ -81,7 +80,7 @@ func TestUnknownOrUnarchivedTaskIsRefused(t *testing.T) {
 	history := newTwoTaskHistory()
 	history.AppendRounds(1)
 	continuous := newArchiveDirectory(t)
-	appendToArchive(t, history, continuous, Options{Task: "second", LastRound: 3}).requireRounds(t, 2, 3)
+	appendToArchive(t, history, continuous, Options{Task: "second", LastRound: 3}).requireRounds(t, 1, 2, 3)
 	for _, err := range []error{
 		runAudit(t, history, Options{Task: "third"}, history.StartServer(t, nil)).err,
 		runAudit(t, history, Options{IsArchive: true}, createArchive(t, history, Options{Task: "second"})).err,
@@ -99,7 +98,7 @@ func TestStateDirectoryKeepsTheProgressOfEachTask(t *testing.T) {
 	history, directory := newTwoTaskHistory(), t.TempDir()
 	history.AppendRounds(1)
 	url := history.StartServer(t, nil)
-	runAudit(t, history, Options{Task: "second", StateDirectory: directory}, url).requireRounds(t, 2, 3)
+	runAudit(t, history, Options{Task: "second", StateDirectory: directory}, url).requireRounds(t, 1, 2, 3)
 	history.AppendRounds(1)
 	runAudit(t, history, Options{StateDirectory: directory}, url).requireRounds(t, 1, 2, 3, 4)
 	runAudit(t, history, Options{Task: "second", StateDirectory: directory}, url).requireRounds(t, 4)
@@ -122,7 +121,7 @@ func TestFollowingPassesAnOverdueRoundAndEndsWithARemovedTask(t *testing.T) {
 	defer lightClient.Close()
 	report, err := Follow(t.Context(), lightClient, addTestClock(Options{Task: "second"}))
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "round and blob counts", []uint64{report.RoundCount, report.BlobCount}, []uint64{3, 3})
+	testutil.RequireEqual(t, "round and blob counts", []uint64{report.RoundCount, report.BlobCount}, []uint64{4, 3})
 }
 
 func TestEveryTaskOfARandomHistoryPassesLiveAndInArchives(t *testing.T) {

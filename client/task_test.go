@@ -19,10 +19,9 @@ var taskNames = []protocol.TaskName{protocol.DefaultTask, "all", "half"}
 // newTaskHistory returns a history whose further tasks have their first sample in round 3. Round 5 is open.
 func newTaskHistory() *testhistory.History {
 	history := testhistory.New(testchain.Options{UnitCount: 40, Config: testchain.NewConfig(4)})
-	history.AppendRounds(1)
 	history.AddTask("all", 3, 700, 0)
 	history.AddTask("half", 5, 900, protocol.BucketCount/2)
-	history.AppendRounds(3)
+	history.AppendRounds(4)
 	return history
 }
 
@@ -129,7 +128,7 @@ func TestClientViewNamesTheRoundOfAnOverdueDefaultTask(t *testing.T) {
 	ledger.AppendNext()
 	ledger.Append(ledger.AppendAwaitedRound())
 	view := &client.View{Head: *ledger.GetHead(uint64(len(ledger.Blocks)))}
-	testutil.RequireEqual(t, "round of the network", view.GetRound().Number, 4)
-	testutil.RequireEqual(t, "round of the training file", view.GetTrainingFile().Round, 2)
-	testutil.RequireEqual(t, "round of the training model", view.GetTrainingModel().Round, 1)
+	testutil.RequireEqual(t, "round of the network", view.GetRound().Number, 5)
+	testutil.RequireEqual(t, "round of the training file", view.GetTrainingFile().Round, 3)
+	testutil.RequireEqual(t, "round of the training model", view.GetTrainingModel().Round, 2)
 }

@@ -58,7 +58,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A round after a task's removal is permanently "not finished", with the retryable exit status 3, also in the Python auditor. `status` shows the task's last idle round and deadline as current. | `cli/`, `audit/`, `python/fedledger_audit` | Reproduce with `model get` or `audit` and `--task REMOVED --round N`. |
 | Health judges `too_few_updates` for one task, and compares its `min_updates` with the updates of all tasks. Stores take the first active task, and `status` that of `--task`. `RoundVoid` and `status --wait` cover the others. | `store/query/health.go`, `cli/status_health.go` | Read |
 | The verdict `degraded` with `model_overdue` names no task, and takes precedence over `depot_faults` and `content_lost`. | `internal/platform/diagnosis/network.go` | Known |
-| The first round of an added task is void or nearly empty, without a log line at its units. They were in no announced sample, and check in too late. | `client/checkin.go` | Reproduced with docs/tasks.md: 0 of 3 updates, then 3 of 3 |
+| A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `ledger/chain/sample.go` | Read |
 | `fedledger metrics` cannot read an archive, which has the blocks but not the objects with the statistics. It needs one request per round: 470 rounds took 1.8 s at 50 ms. | `client/metrics.go`, `audit/replay.go` | Known |
 | The explorer's series repeats each metric's declaration in each point: 3.2 KB per point with 16 long names. | `store/query/summaries.go` | Measured |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |

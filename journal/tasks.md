@@ -24,6 +24,17 @@ A task's later settings, such as a server optimizer, are extension fields of its
 Tasks draw from the narrowest set to the widest, so that the capacity of each can be checked when it is proposed.
 A fraction is a range of the first two bytes of the key, which no seed, enrollment or other task changes. Whoever generates a key can therefore choose its arm of an experiment, once.
 
+## The first round of a task
+
+A unit outside the announced sample checks in after 50% to 80% of the round. When an added or resumed task drew at once, its units therefore started late: with a 6 s period, two of three saved their update after 3.1 and 3.9 s instead of 0.1 s, and with a PyTorch trainer and 10 s, none of three did. The new draw also displaced announced units of the other tasks.
+
+| Option | Result |
+| --- | --- |
+| The task is idle in a round that follows one in which it was not active | Chosen. Adding or resuming a task changes no announced sample. It costs one round, also where a late start would have sufficed. |
+| Units wait for the opening if they see a pending task | Not built. It misses a proposal that commits after their check-in, and every unit would fetch the governance object. |
+
+The tasks of a scenario are therefore idle in its first round. A second setup round failed: units that had seen it open waited for its long deadline, and missed the first round of the default task.
+
 ## A task that keeps aggregating
 
 After the aggregation timeout, the next round opens without the task. It still draws, and its units stay without work: otherwise the announced samples of the other tasks would depend on when a certificate arrives.

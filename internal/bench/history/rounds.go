@@ -96,7 +96,7 @@ func (c *checker) replayBlock(parent, current *chainBlock, depots *roster) bool 
 			skipped = skipped[min(1, len(skipped)):]
 		}
 		if after := current.views[index]; after.Round.Number != before[index].Round.Number {
-			if !c.openRound(task, before[index].state, after, samples[index], skipped) {
+			if !c.openRound(task, before[index], after, samples[index], skipped) {
 				return false
 			}
 		} else if isOpening && history != nil && history.Phase == phaseIdle && !before[index].hasEnded() {
@@ -370,7 +370,7 @@ func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summa
 }
 
 // openRound starts the round of task in after. sample is nil if the task has no draw.
-func (c *checker) openRound(task *taskHistory, before *state, after *taskView, sample []publicKey, skipped []*summary,
+func (c *checker) openRound(task *taskHistory, before, after *taskView, sample []publicKey, skipped []*summary,
 ) bool {
 	config := c.decodeConfig(after.Config)
 	if config == nil {
@@ -387,7 +387,7 @@ func (c *checker) openRound(task *taskHistory, before *state, after *taskView, s
 			c.reportf(RuleOutcome, "round %d never opened, but has outcome %q and reason %q", summary.Round, summary.Outcome, summary.Reason)
 		}
 	}
-	isActive, isIdle := after.spec.Status == "active", after.Round.Phase == phaseIdle
+	isActive, isIdle := before.spec.Status == "active" && after.spec.Status == "active", after.Round.Phase == phaseIdle
 	interval := max(1, getField[uint32](config.Parameters.Extension, roundIntervalKey))
 	if isDue := isActive && min(getField[uint32](before.Extension, keyIdleRounds), interval-1) == 0; isIdle == isDue {
 		c.reportf(RuleOutcome, "task %q has the status %s and the phase %s in round %d", task.name, after.spec.Status,
@@ -403,7 +403,7 @@ func (c *checker) openRound(task *taskHistory, before *state, after *taskView, s
 	}
 	if previous := task.rounds[before.Round.Number]; previous != nil {
 		initialModel := cmp.Or(after.spec.Initial.Model, c.chain[0].state.Round.BaseModel)
-		c.checkContinuity(previous, history, c.checkRelease(previous, before, after.state, initialModel))
+		c.checkContinuity(previous, history, c.checkRelease(previous, before.state, after.state, initialModel))
 	} else if task.index > 0 && history.BaseModel != after.spec.Initial.Model {
 		c.reportf(RuleModel, "the first base model of task %q is not its initial model", task.name)
 	}

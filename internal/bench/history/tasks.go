@@ -101,7 +101,9 @@ func loadViews(network *state, load func(hash digest, value any) error) ([]*task
 // newInitialView returns the view that precedes the first one, added, of a task.
 func newInitialView(added *taskView) *taskView {
 	initial := &state{Version: added.Version, Round: round{Phase: phaseGenesis, BaseModel: added.spec.Initial.Model}}
-	return &taskView{state: initial, spec: added.spec}
+	view := &taskView{state: initial, spec: added.spec}
+	view.spec.Status = "paused" // It had no announced sample.
+	return view
 }
 
 // copyFields returns e with the fields of source that have keys.

@@ -27,12 +27,12 @@ func TestRandomTaskHistoriesHaveNoViolation(t *testing.T) {
 	}
 }
 
-// buildTaskLedger returns a ledger whose task "second" has a wrong model in round 2 if isWrong, and is overdue in round
-// 3.
+// buildTaskLedger returns a ledger whose task "second" has a wrong model in round 3 if isWrong, and is overdue in round
+// 4.
 func buildTaskLedger(isWrong bool) *testhistory.History {
 	ledger := testhistory.New(testchain.Options{UnitCount: 12, Config: testchain.NewConfig(3)})
 	ledger.AddTask("second", 3, 400, 0)
-	ledger.AppendRounds(1)
+	ledger.AppendRounds(2)
 	ledger.AppendRound(testhistory.Round{EditedTask: "second", EditModel: func(hashes *protocol.ModelHashes) {
 		if isWrong {
 			hashes.Optimizer = hashes.Quantized

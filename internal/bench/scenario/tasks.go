@@ -14,8 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// TaskSettings describes a task beside "default". It starts from the same model, in the first round of the fleet, and
-// its rounds have the same checks. Its other zero values stand for those of "default".
+// TaskSettings describes a task beside "default". It starts from the same model, is idle in the first round of the
+// fleet, and its later rounds have the same checks. Its other zero values stand for those of "default".
 type TaskSettings struct {
 	Name protocol.TaskName `toml:"name"`
 	// Fraction of the units is eligible. Zero stands for all.
@@ -137,7 +137,7 @@ func (s *Scenario) isTaskSampled(name protocol.TaskName, ordinal int) bool {
 			status = next
 		}
 	}
-	return status == protocol.TaskActive
+	return status == protocol.TaskActive && (name == protocol.DefaultTask || ordinal > 1-s.Rounds.WarmupCount)
 }
 
 func (s *Scenario) buildTaskAddition(name protocol.TaskName, model protocol.ModelHashes) protocol.Action {
@@ -148,14 +148,18 @@ func (s *Scenario) buildTaskAddition(name protocol.TaskName, model protocol.Mode
 	}}
 }
 
-// listTaskProposals returns the proposals of the setup that add tasks, which start from model.
-func (s *Scenario) listTaskProposals(model protocol.ModelHashes) (proposals []protocol.Proposal) {
+// listTaskProposals returns the proposals that add the tasks of the setup with model, and end the round with
+// roundNumber. The tasks are idle in the next one, which is a further setup round. Without tasks, it returns none.
+func (s *Scenario) listTaskProposals(roundNumber uint64, model protocol.ModelHashes) (proposals []protocol.Proposal) {
 	for _, task := range s.Tasks {
 		if !s.isAddedByFault(task.Name) {
 			proposals = append(proposals, protocol.Proposal{
 				Action: s.buildTaskAddition(task.Name, model), ProposalExtension: protocol.ProposalExtension{Task: task.Name},
 			})
 		}
+	}
+	if len(proposals) > 0 {
+		proposals = append(proposals, newAbandonment(roundNumber))
 	}
 	return proposals
 }

@@ -223,7 +223,9 @@ func TestHangingTrainerDelaysNeitherAnotherTaskNorTheNextCandidate(t *testing.T)
 	}
 	f.writeFile("fault", `case $work in */tasks/default/*) touch started; sleep 600;; esac`)
 	f.nominateCandidate(newModel(1))
-	f.FinishRoundWithModel(newModel(1))
+	for range 2 { // The added tasks start two rounds after the default task.
+		f.FinishRoundWithModel(newModel(1))
+	}
 	f.startEvaluator(time.Hour, nil)
 	f.waitUntil("the approval of the derived task", func() bool { return f.getRelease("derived").Review.Approvals.Contains(0) })
 	f.waitForFailure("task unknown: the ledger lists this evaluator")

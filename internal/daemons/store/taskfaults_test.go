@@ -34,6 +34,7 @@ func runWithOverdueTask(t *testing.T, test func(*testing.T, *overdueFixture)) {
 				base.StartDepots(testcommittee.AllDepots)
 				tasks := []*teststores.Cluster{base, base.AddTask("other", 3000)}
 				teststores.RunTaskRound(2, taskHolderSets, base)
+				base.CloseRound() // The task is idle in its first round.
 				f := &overdueFixture{Cluster: base, overdue: tasks[overdueIndex], healthy: tasks[1-overdueIndex]}
 				f.blobs = f.overdue.NewBlobs(10, taskHolderSets...)
 				f.StoreBlobs(testcommittee.AllDepots, f.blobs[1:])

@@ -38,6 +38,7 @@ func runWithTasks(t *testing.T, retention protocol.Retention, test func(t *testi
 		base.StartDepots(testcommittee.AllDepots)
 		wide := base.AddTask("wide", 100_000)
 		teststores.RunTaskRound(2, taskHolderSets, base)
+		teststores.RunTaskRound(2, taskHolderSets, base) // The task is idle in its first round.
 		test(t, base, wide)
 	})
 }
@@ -121,9 +122,9 @@ func TestUploadsOfTwoTasksBecomeTheirModels(t *testing.T) {
 			protocol.GetErrorCode(uploadTaskBlob(wide, wideBlob, func(*protocol.Envelope) {})), protocol.CodeSizeMismatch)
 
 		blobs := uploadTaskRound(t, base, wide)
-		packNames := testutil.RequireValue(base.Nodes[0].FS.List(teststores.BlobDirectory + "/2"))
+		packNames := testutil.RequireValue(base.Nodes[0].FS.List(teststores.BlobDirectory + "/3"))
 		if len(packNames) > 3 { // Each size has a pack, and the round an index.
-			t.Errorf("round 2 has the files %v, expected at most 3", packNames)
+			t.Errorf("round 3 has the files %v, expected at most 3", packNames)
 		}
 		for _, node := range base.Nodes {
 			node.Crash()
@@ -141,14 +142,14 @@ func TestUploadsOfTwoTasksBecomeTheirModels(t *testing.T) {
 			name, node := task.Task.Task, task.Nodes[3]
 			model := testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatModelPath(task.Model.Hashes.Model)}))
 			testutil.RequireEqual(t, "served model", protocol.HashBytes(model), task.Model.Hashes.Model)
-			body := testutil.RequireValue(node.Send(transport.Request{Path: "/v1/tasks/" + name.String() + "/rounds/3"}))
-			testutil.RequireEqual(t, "summary of round 3", protocol.HashBytes(body), task.Task.GetView().State.LastSummary)
-			body = testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatTaskPath(name, "/v1/summaries/1/3")}))
+			body := testutil.RequireValue(node.Send(transport.Request{Path: "/v1/tasks/" + name.String() + "/rounds/4"}))
+			testutil.RequireEqual(t, "summary of round 4", protocol.HashBytes(body), task.Task.GetView().State.LastSummary)
+			body = testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatTaskPath(name, "/v1/summaries/2/4")}))
 			summaries := *testutil.RequireValue(protocol.Decode[[]protocol.Summary](body))
 			testutil.RequireEqual(t, "last listed summary", protocol.HashValue(&summaries[1]), task.Task.GetView().State.LastSummary)
 		}
 		for path, expected := range map[string]protocol.ErrorCode{
-			"/v1/tasks/other/rounds/1": protocol.CodeNotYetAvailable, "/v1/tasks/wide/rounds/4": protocol.CodeNotYetAvailable,
+			"/v1/tasks/other/rounds/1": protocol.CodeNotYetAvailable, "/v1/tasks/wide/rounds/5": protocol.CodeNotYetAvailable,
 			"/v1/tasks/Wide/rounds/1": protocol.CodeInvalidValue, "/v1/tasks/%3Cb%3E/fleet": protocol.CodeInvalidValue,
 			"/v1/explorer/overview?task=other": protocol.CodeNotFound, "/v1/explorer/rounds.csv?task=%00": protocol.CodeInvalidValue,
 		} {
@@ -169,13 +170,13 @@ func TestTaskWithLostBlobsDelaysNoOtherAndLosesNoUpdate(t *testing.T) {
 				overdue.CommitBlobs(blobs)
 				healthyBlobs := teststores.RunTaskRound(4, taskHolderSets, healthy)[0]
 				overdue.ComputeModel()
-				base.Append(base.Chain.GetSnapshot().Header.Time + 9000) // The aggregation timeout passes, and round 4 opens.
+				base.Append(base.Chain.GetSnapshot().Header.Time + 9000) // The aggregation timeout passes, and round 5 opens.
 				base.Publish()
 				for range 4 {
 					teststores.RunTaskRound(4, taskHolderSets, healthy)
 				}
-				testutil.RequireEqual(t, "round of the healthy task", healthy.Task.GetView().State.Round.Number, 8)
-				testutil.RequireEqual(t, "round of the overdue task", overdue.Task.GetView().State.Round.Number, 2)
+				testutil.RequireEqual(t, "round of the healthy task", healthy.Task.GetView().State.Round.Number, 9)
+				testutil.RequireEqual(t, "round of the overdue task", overdue.Task.GetView().State.Round.Number, 3)
 				overview := fetchExplorerValue[query.Overview](t, base.Nodes[0], "overview?task="+overdue.Task.Task.String())
 				testutil.RequireEqual(t, "overdue and update count", fmt.Sprint(overview.Task.IsOverdue, overview.Task.UpdateCount), "true 10")
 				testutil.RequireEqual(t, "overdue rounds", base.Nodes[0].GetMetric("fedledger_task_overdue_rounds", ""), 6)
@@ -227,6 +228,7 @@ func TestContentExpiresPerTask(t *testing.T) {
 		teststores.RunTaskRound(4, taskHolderSets, base, wide)
 		expiredModel, copied := base.Model, base.ForkTask("copy", sharedModel)
 		copied.CommitEntries(copied.Task.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+		base.CloseRound()
 		copiedBlobs := teststores.RunTaskRound(4, taskHolderSets, base, wide, copied)[2]
 		copied.CommitEntries(copied.Task.SignTaskStatus(protocol.TaskRemoved))
 		for range 7 {
@@ -267,7 +269,7 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 		parameters.MinUpdates = 3
 		wide.CommitEntries(wide.Task.SignProposal(protocol.Action{ChangeParameters: &parameters}))
 		wide.CommitEntries(wide.Task.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
-			Round: 2, Model: wide.Model.Hashes, Schema: wideConfig.Schema.HashWithoutEncodings(),
+			Round: 3, Model: wide.Model.Hashes, Schema: wideConfig.Schema.HashWithoutEncodings(),
 		}}))
 		restoredModel := wide.Model
 		teststores.RunTaskRound(3, taskHolderSets, base, wide)
@@ -278,17 +280,17 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 		overview := fetchExplorerValue[query.Overview](t, node, "overview")
 		testutil.RequireEqual(t, "tasks", fmt.Sprint(overview.Task.Name, overview.Task.Status, overview.Tasks[1].Name, overview.Tasks[1].Round.Phase),
 			fmt.Sprint(protocol.DefaultTask, protocol.TaskPaused, wide.Task.Task, protocol.PhaseOpen))
-		for task, expected := range map[string]string{"default": "4:0 3:3 2:3 1:2 ", "wide": "4:5 3:3-discarded 2:3 1:0 "} {
+		for task, expected := range map[string]string{"default": "5:0 4:3 3:3 2:2 1:2 ", "wide": "5:5 4:3-discarded 3:3 2:0 1:0 "} {
 			var actual string
 			for _, item := range fetchExplorerValue[query.Page[query.ListedSummary]](t, node, "rounds?task="+task).Items {
 				actual += fmt.Sprintf("%d:%d%s ", item.Round, item.CommittedCount, map[bool]string{true: "-discarded"}[item.IsDiscarded])
 			}
 			testutil.RequireEqual(t, "rounds of "+task, actual, expected)
-			for _, path := range []string{"series", "faults", "events", "rounds/3", "rounds/5", "rounds/3/events", "search?text=abcdef&", "units/" + unit.String() + "/rounds"} {
+			for _, path := range []string{"series", "faults", "events", "rounds/4", "rounds/6", "rounds/4/events", "search?text=abcdef&", "units/" + unit.String() + "/rounds"} {
 				fetchExplorerValue[any](t, node, strings.Replace(path+"?task="+task, "&?", "&", 1))
 			}
 		}
-		testutil.RequireEqual(t, "updates of round 4", fetchExplorerValue[query.RoundDetails](t, node, "rounds/4?task=wide").Manifest.CommittedCount, 5)
+		testutil.RequireEqual(t, "updates of round 5", fetchExplorerValue[query.RoundDetails](t, node, "rounds/5?task=wide").Manifest.CommittedCount, 5)
 		testutil.RequireEqual(t, "task of the last update", fetchExplorerValue[query.UnitDetails](t, node, "units/"+unit.String()).Updates[0].Task, "wide")
 		events := fetchExplorerValue[query.Page[query.Event]](t, node, "events?filter=proposals").Items
 		testutil.RequireEqual(t, "description", events[1].Description, "change min_updates of task wide")
@@ -296,7 +298,7 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 		testutil.RequireEqual(t, "time of the last void round", node.GetMetric("fedledger_mirror_void_round_timestamp_seconds", ""), 0)
 
 		for index, tasks := range []string{"wide next next", "next", ""} {
-			report := protocol.UnitReport{Round: 5, UnitReportExtension: protocol.UnitReportExtension{Tasks: tasks}}
+			report := protocol.UnitReport{Round: 6, UnitReportExtension: protocol.UnitReportExtension{Tasks: tasks}}
 			body := protocol.Encode(protocol.SignUnitReport(base.Network.Network.ID, base.UnitKeys[index], report))
 			testutil.RequireValue(node.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(body)}))
 		}

@@ -32,12 +32,16 @@ func (d *drawnSample) redraw(seed protocol.Hash, units *protocol.UnitRegistry, d
 
 // planDraws returns the draws of the round that opens next and of the one after it, and the State.IdleRounds of each
 // task between them. An overdue task has a draw too, so that its delay changes no announced sample.
-func (s *Snapshot) planDraws(getConfig configSelector) (current, announced []round.Draw, idleRounds []uint32) {
+//
+// specs is the directory in force before that opening. A task that is not active in it has no announced sample, so its
+// units would check in too late. It is idle for one round.
+func (s *Snapshot) planDraws(specs []protocol.TaskSpec, getConfig configSelector,
+) (current, announced []round.Draw, idleRounds []uint32) {
 	idleRounds = make([]uint32, len(s.governed.Next.Tasks.Tasks))
 	current = s.governed.ListDraws(func(index int, task *governance.Task) uint32 {
-		parameters, remaining := &getConfig(task).Parameters, uint32(0)
+		parameters, remaining := &getConfig(task).Parameters, uint32(1)
 		idleRounds[index] = max(1, parameters.RoundInterval) - 1
-		if index < len(s.tasks) {
+		if index < len(specs) && specs[index].Status == protocol.TaskActive {
 			remaining = min(s.tasks[index].state.IdleRounds, idleRounds[index])
 		}
 		if remaining == 0 {
@@ -69,7 +73,7 @@ func (b *blockBuilder) drawSamples(revealedSeed protocol.Hash) *round.Samples {
 	} else if state.Version > protocol.Version1 {
 		state.NextSeed = protocol.HashBytes(revealedSeed[:])
 	}
-	draws, nextDraws, idleRounds := next.planDraws(getCurrentConfig)
+	draws, nextDraws, idleRounds := next.planDraws(parent.governed.Current.Tasks.Tasks, getCurrentConfig)
 	state.Window, state.NextWindow, state.WindowResets = next.planWindows(state.Round.Seed, state.NextSeed,
 		getCurrentConfig)
 	next.assignSeeds(draws, &state.Window, getCurrentConfig)
@@ -93,7 +97,7 @@ func (b *blockBuilder) drawSamples(revealedSeed protocol.Hash) *round.Samples {
 // deferSamples records the inputs of the draws of the next opening, and returns Result.PrepareSample.
 func (s *Snapshot) deferSamples() func() {
 	getConfig := func(task *governance.Task) *protocol.Config { return task.NextConfig }
-	draws, nextDraws, _ := s.planDraws(getConfig)
+	draws, nextDraws, _ := s.planDraws(s.governed.Current.Tasks.Tasks, getConfig)
 	window, nextWindow, _ := s.planWindows(s.State.NextSeed, s.State.RevealedSeed, getConfig)
 	s.assignSeeds(draws, &window, getConfig)
 	s.assignSeeds(nextDraws, &nextWindow, getConfig)

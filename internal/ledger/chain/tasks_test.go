@@ -21,12 +21,13 @@ func newAddTask(sampleSize int, bucketCount uint32) protocol.AddTask {
 		BucketCount: bucketCount}
 }
 
-// newExperiment returns a ledger of 60 units in whose open round 2 the tasks default, a and b each sample 5.
+// newExperiment returns a ledger of 60 units in whose open round 3 the tasks default, a and b each sample 5.
 func newExperiment() (ledger, first, second *testchain.Ledger) {
 	ledger = testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 60, Config: testchain.NewConfig(5)}))
 	ledger.AppendNext()
 	ledger.AppendNext(ledger.SignAddTask("a", newAddTask(5, halfOfBuckets)))
 	ledger.AppendNext(ledger.SignAddTask("b", newAddTask(5, halfOfBuckets)))
+	ledger.AppendRound(2)
 	ledger.AppendRound(2)
 	return ledger, ledger.SelectTask("a"), ledger.SelectTask("b")
 }
@@ -59,6 +60,28 @@ func TestFractionsAreDisjointAndStableBesideTheDefaultTask(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "units of a and b", len(sampled["a"])+len(sampled["b"]), 60)
 	testutil.RequireEqual(t, "units of default", len(sampled[""]), 60)
+}
+
+// A unit outside the announced sample checks in during the second half of the round.
+func TestAddingAndResumingTasksChangesNoAnnouncedSample(t *testing.T) {
+	ledger, first, _ := newExperiment()
+	ledger.AppendNext(first.SignTaskStatus(protocol.TaskPaused))
+	ledger.AppendRound(2)
+	ledger.AppendNext(first.SignTaskStatus(protocol.TaskActive))
+	ledger.AppendNext(ledger.SignAddTask("c", newAddTask(20, 0)))
+	for _, expectedCount := range []int{10, 35} {
+		before, sampledCount := ledger.Chain.GetSnapshot(), 0
+		ledger.AppendRound(2)
+		for _, view := range ledger.Chain.GetSnapshot().ListTasks() {
+			sampledCount += len(view.Sample)
+			for _, key := range view.Sample {
+				if name, isAnnounced := before.FindNextSampledTask(key); !isAnnounced || name != view.State.Task {
+					t.Errorf("task %s samples unit %s without an announcement", view.State.Task, key)
+				}
+			}
+		}
+		testutil.RequireEqual(t, "sampled count", sampledCount, expectedCount)
+	}
 }
 
 func TestEntriesCannotMoveBetweenTasks(t *testing.T) {
@@ -99,15 +122,15 @@ func TestOverdueTaskKeepsItsUpdatesAndProposalsWhileOthersContinue(t *testing.T)
 		testutil.RequireEqual(t, "opened at the timeout", ledger.Append(cutoffTime+5000).HasOpenedRound, true)
 		ledger.AppendRound(2)
 		ledger.AppendRound(2)
-		testutil.RequireEqual(t, "round of b", second.GetView().State.Round.Number, uint64(6))
-		testutil.RequireEqual(t, "overdue round", slow.GetView().State.Round.Number, uint64(2))
+		testutil.RequireEqual(t, "round of b", second.GetView().State.Round.Number, uint64(7))
+		testutil.RequireEqual(t, "overdue round", slow.GetView().State.Round.Number, uint64(3))
 
 		result := ledger.AppendNext(slow.CertifyModel(testchain.DeriveModel(99)))
 		testutil.RequireEqual(t, "certificate opened a round", result.HasOpenedRound, false)
 		ledger.AppendRound(2)
 		selected := ledger.Results[len(ledger.Results)-1].SelectTask(name)
 		selected.AllSummaries = selected.Summaries
-		expected := []string{name.String() + " 2-2 aggregated", name.String() + " 3-6 voidskipped"}
+		expected := []string{name.String() + " 3-3 aggregated", name.String() + " 4-7 voidskipped"}
 		testutil.RequireEqual(t, "outcomes", listOutcomes(selected), expected)
 		testutil.RequireEqual(t, "included updates", selected.Summaries[0].IncludedCount, uint32(3))
 		testutil.RequireEqual(t, "base model", slow.GetView().State.Round.BaseModel, testchain.DeriveModel(99))
@@ -124,14 +147,14 @@ func TestSingleTaskHasNoAggregationTimeout(t *testing.T) {
 
 func TestVoidAndAbandonedRoundsConcernOneTask(t *testing.T) {
 	ledger, first, second := newExperiment()
-	abandonment := first.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: 2}})
+	abandonment := first.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: 3}})
 	testutil.RequireEqual(t, "closed", ledger.AppendNext(abandonment).HasClosedRound, false)
 	ledger.AppendNext(slices.Concat(first.CertifyUpdates(2), second.CertifyUpdates(2))...)
 	ledger.AppendCutoff()
 	testchain.RequireCode(t, checkNextEntry(ledger, first.CertifyModel(testchain.DeriveModel(1))),
 		protocol.CodeRoundClosed)
 	testutil.RequireEqual(t, "outcomes", listOutcomes(ledger.AppendNext(second.CertifyModel(testchain.DeriveModel(2)))),
-		[]string{"default 2-2 voidtoo_few_updates", "a 2-2 voidabandoned", "b 2-2 aggregated"})
+		[]string{"default 3-3 voidtoo_few_updates", "a 3-3 voidabandoned", "b 3-3 aggregated"})
 }
 
 func TestRoundIntervalPauseAndRemoval(t *testing.T) {
@@ -152,10 +175,10 @@ func TestRoundIntervalPauseAndRemoval(t *testing.T) {
 			len(second.GetView().Sample)})
 	}
 	testutil.RequireEqual(t, "sampled counts", sampledCounts,
-		[][3]int{{0, 5, 5}, {0, 0, 5}, {5, 0, 0}, {5, 5, 0}, {5, 0, 0}, {5, 0, 0}, {5, 5, 0}})
+		[][3]int{{0, 5, 5}, {0, 0, 5}, {0, 0, 0}, {5, 5, 0}, {5, 0, 0}, {5, 0, 0}, {5, 5, 0}})
 	removed := &second.GetView().State
 	testutil.RequireEqual(t, "round and first retained round",
-		[]uint64{removed.Round.Number, removed.BlobsRetainedFrom}, []uint64{5, 5})
+		[]uint64{removed.Round.Number, removed.BlobsRetainedFrom}, []uint64{6, 6})
 	ledger.AppendNext(ledger.SignAddTask("c", newAddTask(5, halfOfBuckets)))
 	testutil.RequireEqual(t, "first bucket", ledger.GetView().GetNextSettings().Tasks.Tasks[3].FirstBucket,
 		uint32(halfOfBuckets))

@@ -29,6 +29,7 @@ func TestWipedStoreContinuesFromASnapshotWithAnOverdueTask(t *testing.T) {
 		cluster.StartDepots(0b111)
 		second := cluster.AddTask("second", 500)
 		cluster.CloseRound()
+		cluster.CloseRound() // The task is idle in its first round.
 		teststores.RunTaskRound(3, []protocol.DepotSet{testchain.FirstQuorum}, cluster, second)
 		node := cluster.Nodes[0]
 		node.Stop()

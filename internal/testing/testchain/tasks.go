@@ -116,6 +116,7 @@ func (l *Ledger) AppendAwaitedRound() protocol.Timestamp {
 	l.AppendNext(l.SignProposal(protocol.Action{ChangeParameters: &parameters}))
 	l.AppendNext(l.SignAddTask("other", protocol.AddTask{Config: *NewConfig(4)}))
 	l.AppendCutoff()
+	l.AppendCutoff()
 	l.AppendNext(l.CertifyUpdates(2)...)
 	deadline, _ := l.AppendCutoff().Snapshot.GetAggregationDeadline()
 	return deadline

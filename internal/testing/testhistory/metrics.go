@@ -26,8 +26,8 @@ func NewMetricsHistory() *History {
 		},
 	})
 	h.AppendRound(Round{UpdateCount: 1})
-	h.AppendRound(Round{PublicationDelay: 25_000})
 	h.AppendNext(h.SignAddTask("other", protocol.AddTask{Config: changed, Model: h.AddZeroModel(&config.Schema)}))
+	h.AppendRound(Round{PublicationDelay: 25_000})
 	h.AppendRounds(2)
 	h.AppendRound(Round{DelayedTasks: []protocol.TaskName{"other"}})
 	h.AppendRounds(2)

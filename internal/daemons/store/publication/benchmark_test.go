@@ -65,6 +65,7 @@ func BenchmarkTasks(b *testing.B) {
 				tasks = append(tasks, cluster.AddTask(protocol.TaskName(fmt.Sprint("task-", index)), valueCount))
 			}
 			cluster.CloseRound()
+			cluster.CloseRound() // The tasks are idle in their first round.
 			var holderSets []protocol.DepotSet
 			for first := range testcommittee.DepotCount { // As in the write path, an entry depot selects its successors.
 				holders := testchain.FirstQuorum << first

@@ -26,6 +26,7 @@ func TestSixteenTasksArePublishedBesideHostileDepotsAndCrashes(t *testing.T) {
 				for index := 1; index < protocol.MaxTaskCount; index++ {
 					tasks = append(tasks, cluster.AddTask(protocol.TaskName(fmt.Sprint("task-", index)), uint32(1000*index)))
 				}
+				cluster.CloseRound() // The tasks are idle in their first round.
 				holderSets := listWorstHolderSets()[:2]
 				teststores.RunTaskRound(sampleSize, holderSets, cluster)
 				for roundIndex := range 2 {

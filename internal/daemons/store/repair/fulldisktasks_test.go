@@ -21,6 +21,7 @@ func TestStoreWithoutSpaceForTheLedgerExpiresEachTaskAlone(t *testing.T) {
 		node, withNode := base.Nodes[0], []protocol.DepotSet{testchain.FirstQuorum}
 		withoutNode := teststores.ListHolderSets(testcommittee.AllDepots.Remove(0), testcommittee.Quorum)
 		kept := base.AddTask("kept", 3000)
+		base.CloseRound() // The task is idle in its first round.
 		teststores.RunTaskRound(4, withNode, base)
 		expiredModel := base.Model.Hashes
 		blobs := teststores.RunTaskRound(4, withNode, base, kept)
@@ -33,6 +34,7 @@ func TestStoreWithoutSpaceForTheLedgerExpiresEachTaskAlone(t *testing.T) {
 			Config: *base.Task.GetView().Config, Model: sharedModel.Hashes, Source: new(protocol.DefaultTask),
 		}))
 		teststores.RunTaskRound(4, withoutNode, base, kept)
+		base.CloseRound()
 		copied := base.ForkTask("copy", sharedModel)
 		teststores.RunTaskRound(4, withoutNode, base, kept, copied)
 		view := copied.Task.GetView()

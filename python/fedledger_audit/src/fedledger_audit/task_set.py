@@ -74,7 +74,8 @@ class TaskSet:
                     index, config.parameters.sample_size, config.parameters.tenure
                 )
                 max_tenure = max(max_tenure, draw.tenure)
-                if remaining_count := min(task.state.idle_rounds, idle_count):
+                was_active = index < len(self.specs) and self.specs[index].status == "active"
+                if remaining_count := min(task.state.idle_rounds, idle_count) if was_active else 1:
                     idle_count = remaining_count - 1
                 else:
                     draws.append(draw)
