@@ -121,11 +121,7 @@ func (o *observer) endSetup(ctx context.Context, view *client.View) error {
 	if view.GetState().Config != protocol.HashValue(genesis) {
 		return o.runMissedRound(ctx, view)
 	}
-	proposals := o.listTaskProposals(roundNumber, o.network.Genesis.Model)
-	if len(proposals) == 0 || view.GetState().HasTasks() {
-		proposals = o.listSetupProposals(roundNumber)
-	}
-	for _, proposal := range proposals {
+	for _, proposal := range o.listSetupProposals(roundNumber, o.network.Genesis.Model) {
 		if err := o.submitProposal(ctx, genesis, roundNumber, proposal); err != nil {
 			return err
 		}
@@ -133,25 +129,18 @@ func (o *observer) endSetup(ctx context.Context, view *client.View) error {
 	return nil
 }
 
-// listSetupProposals returns the proposals that end the last setup round, which has roundNumber.
-func (s *Scenario) listSetupProposals(roundNumber uint64) []protocol.Proposal {
+// listSetupProposals returns the proposals that end the setup round with roundNumber, whose base is model.
+func (s *Scenario) listSetupProposals(roundNumber uint64, model protocol.ModelHashes) []protocol.Proposal {
 	next := s.buildConfig()
 	if s.Catchup.MissedCount > 0 {
 		next = s.buildMissedRoundConfig()
 	}
 	proposals := []protocol.Proposal{{Action: protocol.Action{ChangeParameters: &next.Parameters}}}
 	if s.Rounds.Retention != protocol.RetainForever { // The shorter period would multiply the counts of the genesis.
-		for _, name := range slices.DeleteFunc(s.listTaskNames(), s.isAddedByFault) {
-			proposal := protocol.Proposal{Action: protocol.Action{SetRetention: new(s.buildRetention())}}
-			proposal.Task = name
-			proposals = append(proposals, proposal)
-		}
+		proposals = append(proposals, protocol.Proposal{Action: protocol.Action{SetRetention: new(s.buildRetention())}})
 	}
-	return append(proposals, newAbandonment(roundNumber))
-}
-
-func newAbandonment(roundNumber uint64) protocol.Proposal {
-	return protocol.Proposal{Action: protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}}}
+	abandonment := protocol.Proposal{Action: protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}}}
+	return append(append(proposals, s.listTaskProposals(model)...), abandonment)
 }
 
 // submitProposal submits the action of unsigned, and waits while the stores lack the previous proposal.

@@ -16,7 +16,7 @@ func TestSetupKeepsTheRetentionOfTheScenario(t *testing.T) {
 	config.Parameters = scenario.buildSetupParameters()
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Config: config, Retention: scenario.buildRetention()}))
 	setupRound := ledger.AppendNext().Snapshot.State.Round.Number
-	for _, proposal := range scenario.listSetupProposals(setupRound) {
+	for _, proposal := range scenario.listSetupProposals(setupRound, protocol.ModelHashes{}) {
 		ledger.AppendNext(ledger.SignProposal(proposal.Action))
 	}
 	state := ledger.AppendNext().Snapshot.State

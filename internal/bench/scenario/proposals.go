@@ -128,8 +128,7 @@ func (s *Scenario) validateProposal(index int) error {
 // getSequence returns the first sequence number of the fault with index. The order in the file
 // determines it, so each machine may submit a proposal any number of times and one copy commits.
 func (s *Scenario) getSequence(index int) uint64 {
-	setupCount := len(s.listTaskProposals(0, protocol.ModelHashes{})) + len(s.listSetupProposals(0))
-	operatorCount := uint64(setupCount) + min(s.Catchup.MissedCount, 1) // One proposal ends the missed rounds.
+	operatorCount := uint64(len(s.listSetupProposals(0, protocol.ModelHashes{}))) + min(s.Catchup.MissedCount, 1) // One proposal ends the missed rounds.
 	var swapCount uint64
 	var endpointCounts [protocol.MaxDepotCount]uint64
 	for _, earlier := range s.Faults[:index] {

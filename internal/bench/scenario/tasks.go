@@ -148,18 +148,14 @@ func (s *Scenario) buildTaskAddition(name protocol.TaskName, model protocol.Mode
 	}}
 }
 
-// listTaskProposals returns the proposals that add the tasks of the setup with model, and end the round with
-// roundNumber. The tasks are idle in the next one, which is a further setup round. Without tasks, it returns none.
-func (s *Scenario) listTaskProposals(roundNumber uint64, model protocol.ModelHashes) (proposals []protocol.Proposal) {
+// listTaskProposals returns the proposals of the setup that add tasks, which start from model.
+func (s *Scenario) listTaskProposals(model protocol.ModelHashes) (proposals []protocol.Proposal) {
 	for _, task := range s.Tasks {
 		if !s.isAddedByFault(task.Name) {
 			proposals = append(proposals, protocol.Proposal{
 				Action: s.buildTaskAddition(task.Name, model), ProposalExtension: protocol.ProposalExtension{Task: task.Name},
 			})
 		}
-	}
-	if len(proposals) > 0 {
-		proposals = append(proposals, newAbandonment(roundNumber))
 	}
 	return proposals
 }

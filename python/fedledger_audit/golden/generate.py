@@ -17,7 +17,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -187,17 +187,23 @@ def change_membership(network: Network) -> None:
     network.commit_proposal("revoke new.csv")
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return int(server.getsockname()[1])
+def find_free_ports(port_count: int) -> int:
+    """Returns the first of port_count free ports, between those of devnets and ephemeral ones."""
+    for first_port in range(16384, 32768, port_count):
+        with suppress(OSError), ExitStack() as servers:
+            for port in range(first_port, first_port + port_count):
+                servers.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first_port
+    raise OSError(f"found no {port_count} consecutive free ports")
 
 
 def exchange_depot(network: Network, daemons: ExitStack) -> None:
     """Adds an eighth depot and removes the seventh, which leaves a vacant slot."""
     network.commit_proposal("parameters --round-period 3s")
+    port = find_free_ports(4)
     network.run_command(
-        f"depot init --name added --host 127.0.0.1 --port {find_free_port()} --directory added "
-        f"--monitoring-port {find_free_port()} --operator-key {network.generate_key('added')}"
+        f"depot init --name added --host 127.0.0.1 --port {port} --directory added "
+        f"--monitoring-port {port + 2} --operator-key {network.generate_key('added')}"
     )
     shutil.copy(network.directory / "genesis.json", network.directory / "added")
     for role in ("validator", "store"):
