@@ -87,7 +87,9 @@ func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedPropos
 	if err := protocol.CheckHash("model file", protocol.HashBytes(modelFile), model.Model); err != nil {
 		return 0, err
 	}
-	return c.submitToAll(ctx, stagingTimeout, func() transport.Request { return c.newStagingRequest(proposal, modelFile) })
+	return c.submitToAll(ctx, computeStagingTimeout(proposal), func() transport.Request {
+		return c.newStagingRequest(proposal, modelFile)
+	})
 }
 
 // submitToAll broadcasts a request, and trusts an acceptance or a refusal of three depots.

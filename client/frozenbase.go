@@ -75,9 +75,10 @@ func (c *Client) StageFrozenBase(ctx context.Context, proposal *protocol.SignedP
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hash, sources := proposal.Proposal.Action.GetInstalledModel().FrozenBase, c.sources.listForRead()
+	timeout := computeStagingTimeout(proposal)
 	sendFile := func(store source, size int64) error {
 		request := c.newFileStagingRequest(proposal, hash, io.NewSectionReader(file, 0, size))
-		_, err := c.requestBody(ctx, store, &timeouts{stall: stagingTimeout}, request, httpapi.MaxProofSize)
+		_, err := c.requestBody(ctx, store, &timeouts{stall: timeout}, request, httpapi.MaxProofSize)
 		return err
 	}
 	var group sync.WaitGroup
@@ -97,7 +98,7 @@ func (c *Client) StageFrozenBase(ctx context.Context, proposal *protocol.SignedP
 				failures = append(failures, &SourceError{URL: store.target.URL, DepotIndex: store.depotIndex, Err: err})
 			} else if holders = append(holders, store); countGroups(holders) >= quorum {
 				// Some holders may have lied, so the other stores get as much time again.
-				time.AfterFunc(max(time.Since(startTime), stagingTimeout), cancel)
+				time.AfterFunc(max(time.Since(startTime), timeout), cancel)
 			}
 		})
 	}
@@ -106,6 +107,13 @@ func (c *Client) StageFrozenBase(ctx context.Context, proposal *protocol.SignedP
 		return c.summarizeFailures(description, failures)
 	}
 	return nil
+}
+
+func computeStagingTimeout(proposal *protocol.SignedProposal) time.Duration {
+	if config := proposal.Proposal.Action.GetInstalledConfig(); config != nil && config.Schema.FrozenBase != nil {
+		return stagingTimeout + time.Duration(config.Schema.FrozenBase.Size/minHashBytesPerSecond)*time.Second
+	}
+	return stagingTimeout
 }
 
 // GetTrafficReadiness is GetFleetReadiness for the units that report no monthly limit below size bytes.

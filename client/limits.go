@@ -21,6 +21,8 @@ const (
 	slowBodyFactor = 6
 	// stagingTimeout is the time in which a store checks a staged model.
 	stagingTimeout = 30 * time.Second
+	// minHashBytesPerSecond extends it by the time in which a store hashes the frozen base.
+	minHashBytesPerSecond = 32 << 20
 	// defaultRetryDuration is the default of Options.RetryDuration.
 	defaultRetryDuration = 10 * time.Second
 	// minBackoff and maxBackoff bound the pause after all sources have failed. A longer

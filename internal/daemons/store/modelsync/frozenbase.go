@@ -37,9 +37,9 @@ func (s *Syncer) keepFrozenBase(ctx context.Context, snapshot *chain.Snapshot) {
 	}
 }
 
-// StoreFrozenBase stores content as the file of base, unless the store has that. It reads nothing in that case.
+// StoreFrozenBase stores content as the file of base, unless that is intact. It reads no content in that case.
 func (s *Syncer) StoreFrozenBase(base *protocol.FrozenBase, content io.Reader) error {
-	if s.config.Models.HasFile(base.Hash) {
+	if s.hasIntactFile(base.Hash) {
 		return nil
 	}
 	reader := bufio.NewReader(content)

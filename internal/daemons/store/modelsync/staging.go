@@ -55,7 +55,7 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	if err == nil && schema != nil && hash == model.FrozenBase {
 		return nil, s.StoreFrozenBase(schema.FrozenBase, content)
 	}
-	if err == nil && model.FrozenBase != (protocol.Hash{}) && !s.config.Models.HasFile(model.FrozenBase) {
+	if err == nil && model.FrozenBase != (protocol.Hash{}) && !s.hasIntactFile(model.FrozenBase) {
 		err = protocol.Errorf(protocol.CodeNotYetAvailable, "store lacks the frozen base %s", model.FrozenBase)
 	}
 	if err == nil && !s.hasIntactModel(*model) {
@@ -71,6 +71,12 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 		return nil, err
 	}
 	return new(s.config.Key.Sign(signed.Proposal.BuildStagingMessage(snapshot.NetworkID))), nil
+}
+
+// hasIntactFile hashes the file unless the store has done so recently, and deletes a damaged one.
+func (s *Syncer) hasIntactFile(hash protocol.Hash) bool {
+	file, err := s.config.Models.OpenFile(hash)
+	return err == nil && file.Close() == nil
 }
 
 func (s *Syncer) hasIntactModel(model protocol.ModelHashes) bool {
