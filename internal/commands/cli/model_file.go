@@ -79,39 +79,3 @@ func (l *governedLedger) prepareStaging(
 	}
 	return modelFile, l.loadState(ctx)
 }
-
-// checkFrozenBaseFits names the stores and counts the units that have no room for a new frozen base of action.
-func (l *governedLedger) checkFrozenBaseFits(ctx context.Context, writer io.Writer, action *protocol.Action) error {
-	config := action.GetInstalledConfig()
-	if config == nil || config.Schema.FrozenBase == nil ||
-		config.Schema.FrozenBase.Hash == l.view.GetRound().BaseModel.FrozenBase {
-		return nil
-	}
-	size := uint64(config.Schema.FrozenBase.Size)
-	if readiness, err := l.client.GetTrafficReadiness(ctx, size); err != nil {
-		printLine(writer, "warning: the traffic limits of the units are unknown: %v", err)
-	} else if readiness.NotReadyCount > 0 {
-		printLine(writer, "warning: %d of %d recently seen units have a monthly limit below the frozen base of %s, "+
-			"and would not train until a later month; raise their monthly_limit_mb, or copy the file to them",
-			readiness.NotReadyCount, readiness.NotReadyCount+readiness.ReadyCount, formatBytes(size))
-	}
-	return checkDiskSpace(writer, l.fetchStoreOutputs(ctx), size, l.state.GetCommittee().GetMaxFaultyCount())
-}
-
-// checkDiskSpace fails only if more depots lack the space for size bytes than may lie about it.
-func checkDiskSpace(writer io.Writer, stores []storeOutput, size uint64, maxFaultyCount int) error {
-	var fullDepots protocol.DepotSet
-	for _, store := range stores {
-		if status := store.Status; status != nil && store.DepotIndex >= 0 && status.DiskTotalBytes > 0 &&
-			status.DiskFreeBytes < size+status.DiskReserveBytes {
-			fullDepots = fullDepots.Add(store.DepotIndex)
-			printLine(writer, "warning: the store at %s has %s free and a reserve of %s, but the frozen base has %s",
-				store.URL, formatBytes(status.DiskFreeBytes), formatBytes(status.DiskReserveBytes), formatBytes(size))
-		}
-	}
-	if fullDepots.Len() > maxFaultyCount {
-		return fmt.Errorf("%d depots lack the disk space for the frozen base of %s", fullDepots.Len(),
-			formatBytes(size))
-	}
-	return nil
-}

@@ -105,7 +105,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		if err := ledger.checkProposal(command.Context(), file); err != nil {
 			return err
 		}
-		if err := ledger.checkFrozenBaseFits(command.Context(), command.ErrOrStderr(), &proposal.Action); err != nil {
+		if err := ledger.checkModelFits(command.Context(), command.ErrOrStderr(), &proposal.Action); err != nil {
 			return err
 		}
 		if err := createFile(outputPath, formatJSONFile(file)); err != nil {

@@ -63,7 +63,7 @@ func newModelIndex(snapshot *chain.Snapshot, listLastSummary func(*protocol.Stat
 			index.addPublishedModel(&last.Model)
 		}
 		_, copySize, _ := aggregate.GetFileSizes(&task.Config.Schema)
-		index.patchCacheLimit += computePatchCacheLimit(copySize, len(task.Units.Active), task.Config.Parameters.SampleSize)
+		index.patchCacheLimit += ComputePatchCacheLimit(copySize, len(task.Units.Active), task.Config.Parameters.SampleSize)
 	}
 	return index
 }

@@ -280,10 +280,10 @@ func (h *ModelHandlers) CountReservedPatchBytes() uint64 {
 	return uint64(max(0, h.patches.limit.Load()-maxPatchMemoryBytes-h.patches.diskBytes.Load()))
 }
 
-// computePatchCacheLimit grows with the square of the mean age of the units' copies, which is unitCount
+// ComputePatchCacheLimit grows with the square of the mean age of the units' copies, which is unitCount
 // divided by sampledCount, because both the number of bases and the size of a patch grow with that age.
 // A small fleet has at most one base per unit, beside the copies in use.
-func computePatchCacheLimit(copySize, unitCount int, sampledCount uint32) int {
+func ComputePatchCacheLimit(copySize, unitCount int, sampledCount uint32) int {
 	ageRatio := max(1, float64(unitCount)/float64(max(1, sampledCount))/referenceCopyAge)
 	copyCount := min(cachedCopyCount*ageRatio*ageRatio, float64(unitCount+usedCopyCount))
 	return int(min(copyCount*float64(copySize), max(maxCachedCopyCount*float64(copySize), maxCachedPatchBytes)))

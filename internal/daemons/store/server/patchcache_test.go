@@ -147,15 +147,15 @@ func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
 		cache.getPatch(newFreeDemand(key), models, func() (*encodedPatch, error) {
 			encodingCounts[key]++
 			records := [][]byte{patchBytes[:min(copySize, int(90_000*math.Sqrt(float64(age))))]}
-			return &encodedPatch{body: patch.JoinRecords(copySize, records), cacheLimit: computePatchCacheLimit(copySize, unitCount, sampledCount)}, nil
+			return &encodedPatch{body: patch.JoinRecords(copySize, records), cacheLimit: ComputePatchCacheLimit(copySize, unitCount, sampledCount)}, nil
 		})
 	}
 	testutil.RequireEqual(t, "most encodings of one patch", slices.Max(slices.Collect(maps.Values(encodingCounts))), 1)
-	testutil.RequireEqual(t, "limit for one sampled unit", computePatchCacheLimit(copySize, unitCount, 1), maxCachedPatchBytes)
+	testutil.RequireEqual(t, "limit for one sampled unit", ComputePatchCacheLimit(copySize, unitCount, 1), maxCachedPatchBytes)
 }
 
 func newHalfSizePatch() *encodedPatch {
-	return &encodedPatch{body: patch.JoinRecords(100, [][]byte{make([]byte, 50)}), cacheLimit: computePatchCacheLimit(100, 20_000, 2_000)}
+	return &encodedPatch{body: patch.JoinRecords(100, [][]byte{make([]byte, 50)}), cacheLimit: ComputePatchCacheLimit(100, 20_000, 2_000)}
 }
 
 func TestOneAddressCannotSpendThePatchBudgetOfOthers(t *testing.T) {
