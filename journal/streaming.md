@@ -123,5 +123,5 @@ Now it has four counters and works in a copy of the tile. On the shared machine,
 
 - Patches are the largest part of a store's CPU time, because every store encodes every patch. Their cache takes up to
   512 MiB, and the hash of each base is checked again after a minute.
-- Encoded sums are in memory: about a byte per parameter for each holder set that is not small.
+- Encoded sums take about a byte per parameter for each holder set that is not small. See [sum-memory.md](sum-memory.md).
 - An exact or pinned model is downloaded into memory, and so is the input of `genesis create` and `replace-model`.

@@ -1,9 +1,12 @@
 package aggregate
 
 import (
+	"bytes"
 	"encoding/binary"
+	"io"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
@@ -84,39 +87,68 @@ func (s *Sum) estimateEncodedSize(tiles []sumTile) (size int) {
 	return size + size/32
 }
 
-// encodedSum is an encoding whose records are complete, with the offset of each.
+// SumIndex holds the offset of each record of an encoded sum, followed by its size.
+type SumIndex []uint32
+
+// encodedSum is an encoding whose records are complete.
 type encodedSum struct {
-	data         []byte
-	chunkOffsets []uint32
+	content      io.ReaderAt
+	chunkOffsets SumIndex
 }
+
+// recordBuffers holds buffers for the records of a tile.
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // MergeEncoded adds the sum with the canonical encoding data, which s retains and never modifies.
 // A bit width that is larger than necessary is reported by the function that reads the sum.
 func (s *Sum) MergeEncoded(data []byte) error {
-	if err := sumFormat.checkPrefix(data); err != nil {
-		return err
+	index, err := indexRecords(s.layout.GetLength(), data)
+	if err == nil {
+		s.MergeIndexed(bytes.NewReader(data), index)
 	}
-	chunkOffsets, offset := make([]uint32, s.layout.GetLength()/protocol.ChunkLength), prefixSize
-	for chunkIndex := range chunkOffsets {
+	return err
+}
+
+// MergeIndexed is MergeEncoded for content, whose index IndexSum has returned for the schema of s.
+func (s *Sum) MergeIndexed(content io.ReaderAt, index SumIndex) {
+	s.parts = append(s.parts, encodedSum{content, index})
+}
+
+// IndexSum fails unless data has exactly the records of a sum under schema.
+func IndexSum(schema *protocol.Schema, data []byte) (SumIndex, error) {
+	return indexRecords(update.ComputeLayout(schema).GetLength(), data)
+}
+
+func indexRecords(elementCount int, data []byte) (SumIndex, error) {
+	if err := sumFormat.checkPrefix(data); err != nil {
+		return nil, err
+	}
+	chunkOffsets, offset := make(SumIndex, 0, elementCount/protocol.ChunkLength+1), prefixSize
+	for chunkIndex := range elementCount / protocol.ChunkLength {
 		if offset == len(data) || data[offset] > maxBitWidth || len(data)-offset <= int(data[offset])*bytesPerBit {
-			return protocol.Errorf(protocol.CodeMalformed,
+			return nil, protocol.Errorf(protocol.CodeMalformed,
 				"chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
 		}
-		chunkOffsets[chunkIndex], offset = uint32(offset), offset+1+int(data[offset])*bytesPerBit
+		chunkOffsets, offset = append(chunkOffsets, uint32(offset)), offset+1+int(data[offset])*bytesPerBit
 	}
 	if offset != len(data) {
-		return protocol.Errorf(protocol.CodeMalformed, "sum has %d bytes after its last chunk", len(data)-offset)
+		return nil, protocol.Errorf(protocol.CodeMalformed, "sum has %d bytes after its last chunk", len(data)-offset)
 	}
-	s.parts = append(s.parts, encodedSum{data, chunkOffsets})
-	return nil
+	return append(chunkOffsets, uint32(offset)), nil
 }
 
 // addRange adds the elements from start, the first of a chunk, to steps.
 func (e *encodedSum) addRange(steps []int32, start int) error {
 	var packed packedChunk
 	chunkIndex := start / protocol.ChunkLength
+	buffer, startOffset := recordBuffers.Get().(*[]byte), e.chunkOffsets[chunkIndex]
+	defer recordBuffers.Put(buffer)
+	records := resizeBuffer(buffer, int(e.chunkOffsets[chunkIndex+len(steps)/protocol.ChunkLength]-startOffset))
+	if size, err := e.content.ReadAt(records, int64(startOffset)); size < len(records) {
+		return err
+	}
 	for chunk := range slices.Chunk(steps, protocol.ChunkLength) {
-		record := e.data[e.chunkOffsets[chunkIndex]:]
+		record := records[e.chunkOffsets[chunkIndex]-startOffset:]
 		bitWidth := uint(record[0])
 		copy(packed[:bitWidth*bytesPerBit], record[1:])
 		if expected := addPackedChunk((*chunkTotals)(chunk), &packed, bitWidth); expected != bitWidth {

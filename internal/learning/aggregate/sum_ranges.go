@@ -21,12 +21,11 @@ func (r SumRange) getChunkBounds(schema *protocol.Schema) (start, end int) {
 
 // Extract returns the encoding of r within data, an encoded sum under schema.
 func (r SumRange) Extract(schema *protocol.Schema, data []byte) ([]byte, error) {
-	sum := NewSum(schema)
-	if err := sum.MergeEncoded(data); err != nil || r == WholeSum {
+	offsets, err := IndexSum(schema, data)
+	if err != nil || r == WholeSum {
 		return data, err
 	}
 	start, end := r.getChunkBounds(schema)
-	offsets := append(sum.parts[0].chunkOffsets, uint32(len(data)))
 	return slices.Concat(data[:prefixSize], data[offsets[start]:offsets[end]]), nil
 }
 

@@ -42,8 +42,8 @@ type aggregation struct {
 	sets map[protocol.DepotSet]*holderSet
 	// sharedResults belongs to computeOnce.
 	sharedResults sync.Map
-	// temporarySums bounds the memory of the sums that are being assembled.
-	temporarySums *semaphore.Weighted
+	// temporaryMemory bounds the sums that are being assembled or extended, and downloadMemory those in download.
+	temporaryMemory, downloadMemory *semaphore.Weighted
 	// computationEnded is closed when the model is on disk, or will not be computed.
 	computationEnded   chan struct{}
 	hasPeerAttestation atomic.Bool
@@ -62,7 +62,7 @@ type holderSet struct {
 	// isSmall is true if the result consists of the blobs, which are smaller than their sum.
 	isSmall bool
 	// prefix, unless nil, is a sum of most updates. The blobs of the others are smaller than a sum.
-	prefix *runningsums.Sum
+	prefix *runningsums.StoredSum
 	result atomic.Pointer[completeSum]
 	// ctx ends once result is set, or with the aggregation.
 	ctx    context.Context
@@ -75,7 +75,8 @@ func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapsho
 		Publisher: p, ctx: ctx, self: work.self, snapshot: snapshot, manifest: manifest,
 		schema: &snapshot.Config.Schema, accumulator: work.accumulator, writer: &work.writer,
 		offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
-		temporarySums: semaphore.NewWeighted(maxTemporarySums), computationEnded: make(chan struct{}),
+		temporaryMemory: semaphore.NewWeighted(maxTemporaryBytes), computationEnded: make(chan struct{}),
+		downloadMemory: semaphore.NewWeighted(maxDownloadBytes),
 	}
 	included, blobSizes := manifest.ListIncludedUpdates(), map[protocol.DepotSet]int64{}
 	updatesByHolders := map[protocol.DepotSet][]protocol.CommittedUpdate{sumexchange.TotalHolders: included}
@@ -209,7 +210,7 @@ func (a *aggregation) resolveSum(set *holderSet, sum *completeSum) {
 	}
 	a.offers.addSum(set.holders, sum.EncodedSum)
 	a.publishAttestation(&sumexchange.Attestation{Sum: &sumexchange.SumStatement{
-		Manifest: a.offers.manifestHash, Holders: set.holders, Hash: sum.Chain.GetHash(), Size: uint32(len(sum.Data)),
+		Manifest: a.offers.manifestHash, Holders: set.holders, Hash: sum.Chain.GetHash(), Size: uint32(sum.Data.Size),
 	}})
 }
 
@@ -229,14 +230,19 @@ func (a *aggregation) downloadSum(ctx context.Context, download *sumexchange.Dow
 		file.Stores = append(file.Stores, a.rankStores(depotIndex, statement.Holders)[0])
 	}
 	if statement.Holders != sumexchange.TotalHolders {
-		file.OtherCount = max(0, foreignCount-1)
+		size := min(max(1, file.Size), maxDownloadBytes)
+		if err := a.downloadMemory.Acquire(ctx, int64(size)); err != nil {
+			return nil, err
+		}
+		defer a.downloadMemory.Release(int64(size))
+		file.OtherCount = max(0, min(foreignCount, maxDownloadBytes/size)-1)
 	}
 	data := make(aggregate.MemoryFile, file.Size)
 	if err := a.config.Peers.DownloadFile(ctx, file, a.metrics, data); err != nil {
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("downloaded").Inc()
-	return newCompleteSum(data, nil)
+	return a.storeSum(statement.Holders, data)
 }
 
 var errAggregationFinished = protocol.Errorf(protocol.CodeRoundClosed, "aggregation of the manifest has finished")

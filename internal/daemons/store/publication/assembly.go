@@ -9,8 +9,10 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
+	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
+	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -26,7 +28,7 @@ type completeSum struct {
 
 type fetchedBlob struct {
 	summand protocol.Summand
-	data    []byte
+	content *runningsums.Content
 }
 
 // newSum returns a sum whose work stops when ctx ends.
@@ -36,11 +38,20 @@ func (a *aggregation) newSum(ctx context.Context) *aggregate.Sum {
 	return sum
 }
 
-func newCompleteSum(data []byte, err error) (*completeSum, error) {
+func newCompleteSum(content *runningsums.Content, err error) (*completeSum, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
+	chain, err := protocol.ComputeSegmentChain(content, content.Size)
+	return &completeSum{EncodedSum: EncodedSum{Data: content, Chain: chain}}, err
+}
+
+// storeSum keeps the total in memory, because the next model reads it at once.
+func (a *aggregation) storeSum(holders protocol.DepotSet, data []byte) (*completeSum, error) {
+	if holders == sumexchange.TotalHolders {
+		return newCompleteSum(runningsums.NewMemorySum(a.schema, data))
+	}
+	return newCompleteSum(a.spool.StoreSum(a.schema, data))
 }
 
 // collectBlobs resolves a small set. A later aggregation with the same set reuses the fetched blobs.
@@ -55,7 +66,7 @@ func (a *aggregation) collectBlobs(ctx context.Context, set *holderSet) (*comple
 		}
 	}
 	keepBlob := func(summand protocol.Summand, blobs ...[]byte) error {
-		result.fetchedBlobs = append(result.fetchedBlobs, fetchedBlob{summand, bytes.Clone(blobs[0])})
+		result.fetchedBlobs = append(result.fetchedBlobs, fetchedBlob{summand, a.spool.Store(bytes.Clone(blobs[0]))})
 		return nil
 	}
 	return result, a.blobs.ReadBlobs(ctx, a.snapshot.Config, a.manifest, missing, keepBlob)
@@ -85,14 +96,21 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (_ *compl
 	rangeCount := max(1, len(stores)/max(1, a.heldSetCount))
 	// Fewer blobs are smaller than the running sums that one of those stores would fetch.
 	prefersBlobs := len(set.updates)*rangeCount < a.minSummedCount*(len(stores)-1)
-	var running runningsums.Sum
+	var running runningsums.StoredSum
+	var fetched runningsums.Sum
 	switch isHolder := set.holders.Contains(a.self.DepotIndex); {
 	case !isHolder:
 		prefersBlobs = false
+	case len(a.config.Peers.ListStores(a.self.DepotIndex)) == 1: // The result shares the content of the running sum.
+		running, err = a.accumulator.WaitForSum(ctx, set.holders, len(a.manifest.Updates))
 	case rangeCount > 1 && !prefersBlobs:
-		running, err = a.fetchDepotSum(ctx, set, stores[:rangeCount])
+		fetched, err = a.fetchDepotSum(ctx, set, stores[:rangeCount])
 	case !prefersBlobs:
-		running, err = a.addRunningSums(ctx, set, aggregate.WholeSum)
+		fetched, err = a.addRunningSums(ctx, set, aggregate.WholeSum)
+	}
+	if err == nil && len(fetched.Members) > 0 {
+		running.Members = fetched.Members
+		running.Content, err = a.spool.StoreSum(a.schema, fetched.Encoded)
 	}
 	if err != nil {
 		return nil, err
@@ -104,35 +122,41 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (_ *compl
 	switch missingCount := len(counts.ListMissing()); {
 	case missingCount == 0 && len(running.Members) == len(set.updates):
 		a.metrics.sums.WithLabelValues("running").Inc()
-		return newCompleteSum(running.Encoded, nil)
+		return newCompleteSum(running.Content, nil)
 	case a.isSpeculative() && missingCount > maxSpeculativeBlobs && !prefersBlobs:
 		return nil, errTooManyMissingBlobs
 	}
-	if err := a.temporarySums.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer a.temporarySums.Release(1)
-	combined := a.newSum(ctx)
-	if len(running.Members) > 0 {
-		err = combined.MergeEncoded(running.Encoded)
-	}
-	if err := errors.Join(err, a.correctSum(ctx, combined, counts)); err != nil {
-		return nil, err
-	}
-	a.metrics.sums.WithLabelValues("assembled").Inc()
-	return newCompleteSum(combined.Encode())
+	return a.buildSum(ctx, set, running.Content, counts, "assembled", maxTemporaryBytes/maxTemporarySums)
 }
 
 // extendSum adds the blobs of the latest updates to the sum that an earlier aggregation has resolved.
 func (a *aggregation) extendSum(ctx context.Context, set *holderSet) (*completeSum, error) {
 	counts := runningsums.NewUpdateCounts(set.updates)
 	counts.AddMembers(set.prefix.Members) // A round only appends updates, and exclusions are final.
-	sum := a.newSum(ctx)
-	if err := errors.Join(sum.MergeEncoded(set.prefix.Encoded), a.correctSum(ctx, sum, counts)); err != nil {
+	return a.buildSum(ctx, set, set.prefix.Content, counts, "extended", 0)
+}
+
+// buildSum corrects partial, which may be nil and has counts. It takes at least minSize bytes of temporaryMemory.
+func (a *aggregation) buildSum(ctx context.Context, set *holderSet, partial *runningsums.Content,
+	counts *runningsums.UpdateCounts, methodLabel string, minSize int64,
+) (*completeSum, error) {
+	size := temporaryBytesPerElement * int64(update.ComputeLayout(a.schema).GetLength())
+	size = min(max(minSize, size), maxTemporaryBytes)
+	if err := a.temporaryMemory.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
-	a.metrics.sums.WithLabelValues("extended").Inc()
-	return newCompleteSum(sum.Encode())
+	defer a.temporaryMemory.Release(size)
+	sum := a.newSum(ctx)
+	partial.AddToSum(sum)
+	if err := a.correctSum(ctx, sum, counts); err != nil {
+		return nil, err
+	}
+	data, err := sum.Encode()
+	if err != nil {
+		return nil, err
+	}
+	a.metrics.sums.WithLabelValues(methodLabel).Inc()
+	return a.storeSum(set.holders, data)
 }
 
 // correctSum adds the missing updates, and subtracts those that a failover left on several

@@ -115,9 +115,7 @@ func (a *aggregation) writeModel(ctx context.Context, total *completeSum) (*mode
 	}
 	defer closeBase()
 	sum := a.newSum(ctx)
-	if err := sum.MergeEncoded(total.Data); err != nil {
-		return nil, err
-	}
+	total.Data.AddToSum(sum)
 	draft, err := a.config.Models.WriteModel(a.snapshot.Config, func(outputs aggregate.Outputs) (
 		protocol.ModelHashes, error,
 	) {

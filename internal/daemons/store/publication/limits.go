@@ -36,6 +36,11 @@ const (
 const (
 	// maxTemporarySums limits the sums that are assembled from parts at once.
 	maxTemporarySums = 4
+	// maxTemporaryBytes limits those and the extended sums, and maxDownloadBytes the sums in download, unless
+	// that is one. temporaryBytesPerElement covers a batch of blobs, the lanes and the result.
+	maxTemporaryBytes        = 1 << 30
+	maxDownloadBytes         = 512 << 20
+	temporaryBytesPerElement = 4
 	// maxAttestationSize limits one frame of an attestation stream.
 	maxAttestationSize = 512
 )

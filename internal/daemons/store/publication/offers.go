@@ -1,11 +1,11 @@
 package publication
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"sync"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -27,7 +27,7 @@ type offers struct {
 
 // EncodedSum is the canonical encoding of a sum.
 type EncodedSum struct {
-	Data  []byte
+	Data  *runningsums.Content
 	Chain protocol.SegmentChain
 	// memory is evicted when the store no longer offers the sum.
 	memory *transport.CachedBuffer
@@ -36,12 +36,7 @@ type EncodedSum struct {
 // WriteSegments answers a request for the sum. A depot that reads slowly may hold it beyond its round.
 func (s *EncodedSum) WriteSegments(writer http.ResponseWriter, request *http.Request) error {
 	defer s.memory.Track(request)()
-	return transport.ServeSegments(writer, request, s.Chain, bytes.NewReader(s.Data))
-}
-
-func newEncodedSum(data []byte) EncodedSum {
-	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(data), len(data)) // It fails only with its reader.
-	return EncodedSum{Data: data, Chain: chain}
+	return transport.ServeSegments(writer, request, s.Chain, s.Data)
 }
 
 func newOffers(manifestHash protocol.Hash) *offers {
@@ -54,7 +49,7 @@ func (o *offers) addSum(holders protocol.DepotSet, sum EncodedSum) {
 	if replaced, isOffered := o.sums[holders]; isOffered {
 		replaced.memory.MarkEvicted()
 	}
-	sum.memory = transport.NewCachedBuffer(len(sum.Data))
+	sum.memory = transport.NewCachedBuffer(sum.Data.Size)
 	o.sums[holders] = sum
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/testing/stalledreaders"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -13,7 +14,8 @@ import (
 
 // Each request is in a further round. Withdrawn sums share 128 MiB, and the offered one does not count.
 func TestStalledDownloadsOfWithdrawnSumsHoldBoundedMemory(t *testing.T) {
-	sum := newEncodedSum(make([]byte, 16<<20))
+	content := (&runningsums.Spool{MaxMemoryBytes: 16 << 20}).Store(make([]byte, 16<<20))
+	sum := testutil.RequireValue(newCompleteSum(content, nil)).EncodedSum
 	for holders, withdraw := range map[protocol.DepotSet]func(*offers){sumexchange.TotalHolders: (*offers).withdraw, 0b11111: (*offers).retainTotal} {
 		synctest.Test(t, func(t *testing.T) {
 			rounds := make(chan *offers, 1)

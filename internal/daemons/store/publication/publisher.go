@@ -11,7 +11,7 @@
 //
 // Each task has its own running sums, exchange and model, so one that lacks content delays no other.
 //
-// Only model files are written to disk. Every sum is checked against the manifest or against
+// Only model files are durable. Every sum is checked against the manifest or against
 // three signatures, so a crash at any point leads to the same model.
 //
 // Call New, then Run once. The other methods serve peers and readers, and are safe for
@@ -23,6 +23,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,7 @@ type Publisher struct {
 	config  Config
 	metrics *metrics
 	blobs   *runningsums.BlobSource
+	spool   *runningsums.Spool
 
 	// passMemory bounds the running sums that all tasks extend at once.
 	passMemory         *semaphore.Weighted
@@ -105,6 +107,10 @@ func getRoundKey(snapshot *chain.Snapshot) roundKey {
 func New(config Config) (*Publisher, error) {
 	p := &Publisher{config: config, metrics: newMetrics(config.Peers.GetCommittee(), config.Registerer, config.Logger)}
 	p.passMemory = runningsums.NewMemoryLimit()
+	p.spool = &runningsums.Spool{
+		Models: config.Models, MaxMemoryBytes: runningsums.MaxSpoolMemoryBytes,
+		CheckSpace: p.checkSpoolSpace,
+	}
 	p.blobs = &runningsums.BlobSource{Blobs: config.Blobs, Peers: config.Peers, OnDamagedBlob: config.OnDamagedBlob, Observer: p.metrics, Logger: config.Logger}
 	p.ModelSyncer = modelsync.New(modelsync.Config{
 		Key: config.Key, Mirror: config.Mirror, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,
@@ -117,6 +123,16 @@ func New(config Config) (*Publisher, error) {
 		p.config.InitialModel = nil
 	}
 	return p, nil
+}
+
+// checkSpoolSpace keeps the space of the next models free, and that of a blob for each sampled unit.
+func (p *Publisher) checkSpoolSpace(size int) error {
+	snapshot, requiredSize := p.config.Mirror.GetSnapshot(), int64(size)
+	for _, task := range snapshot.ListTaskNames() {
+		config := snapshot.SelectTask(task).Config
+		requiredSize += int64(config.Parameters.SampleSize) * int64(config.Schema.GetBlobSize())
+	}
+	return p.config.Blobs.CheckSpace(int(min(requiredSize, math.MaxInt)))
 }
 
 // Run follows the ledger until ctx ends, and then returns nil.
@@ -159,7 +175,7 @@ func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *ch
 		StoreCount: max(1, len(p.config.Peers.ListStores(self.DepotIndex))),
 		Task:       work.task, Round: work.key.number, Schema: &snapshot.Config.Schema, Memory: p.passMemory,
 		DueTime: getSpeculationTime(&snapshot.State.Round), OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
-		Scheduler: tiles.NewScheduler(ctx),
+		Scheduler: tiles.NewScheduler(ctx), Spool: p.spool,
 	})
 	defer work.writer.discardLatest()
 	defer work.tasks.Wait()

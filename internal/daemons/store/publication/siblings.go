@@ -36,9 +36,10 @@ func (a *aggregation) computeSum(ctx context.Context, request SumRequest) ([]byt
 	}
 	switch request.Resource {
 	case resourceRunningSum:
-		running, err := a.accumulator.WaitForSum(ctx, request.HolderSets[0], len(a.manifest.Updates))
+		stored, err := a.accumulator.WaitForSum(ctx, request.HolderSets[0], len(a.manifest.Updates))
+		running := runningsums.Sum{Members: stored.Members}
 		if err == nil && len(running.Members) > 0 {
-			running.Encoded, err = request.Range.Extract(a.schema, running.Encoded)
+			running.Encoded, err = a.extractRange(stored.Content, request.Range)
 		}
 		return running.Encode(), err
 	case resourceDepotSum:
@@ -50,6 +51,14 @@ func (a *aggregation) computeSum(ctx context.Context, request SumRequest) ([]byt
 		return a.computeTotalRange(ctx, request.Range)
 	}
 	return nil, protocol.Errorf(protocol.CodeNotFound, "aggregation has no resource %.32q", request.Resource)
+}
+
+func (a *aggregation) extractRange(sum *runningsums.Content, sumRange aggregate.SumRange) ([]byte, error) {
+	data, err := sum.ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	return sumRange.Extract(a.schema, data)
 }
 
 // fetchSum asks store, which may be this one. It fails as soon as a sibling does not answer probes. A live one gets

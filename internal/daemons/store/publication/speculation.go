@@ -92,7 +92,7 @@ func (a *aggregation) reuseResults(previous *aggregation) {
 			a.resolveSum(set, sum)
 			continue
 		} else if sum != nil && !previousSet.isSmall {
-			prefix = &runningsums.Sum{Encoded: sum.Data}
+			prefix = &runningsums.StoredSum{Content: sum.Data}
 			for _, update := range previousSet.updates {
 				prefix.Members = append(prefix.Members, update.Unit)
 			}

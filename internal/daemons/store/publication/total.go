@@ -43,13 +43,17 @@ func (a *aggregation) computeTotal(ctx context.Context, _ *holderSet) (*complete
 	if err != nil {
 		return nil, err
 	}
-	return newCompleteSum(aggregate.JoinSumRanges(ranges))
+	total, err := aggregate.JoinSumRanges(ranges)
+	if err != nil {
+		return nil, err
+	}
+	return a.storeSum(sumexchange.TotalHolders, total)
 }
 
 // computeTotalRange adds a range of the subtotals of this depot's stores.
 func (a *aggregation) computeTotalRange(ctx context.Context, sumRange aggregate.SumRange) ([]byte, error) {
 	if total := a.sets[sumexchange.TotalHolders].result.Load(); total != nil {
-		return sumRange.Extract(a.schema, total.Data)
+		return a.extractRange(total.Data, sumRange)
 	}
 	return a.computeOnce(ctx, sumRange, func(ctx context.Context) ([]byte, error) {
 		setsByStore := a.assignHolderSets()
@@ -132,20 +136,17 @@ func (a *aggregation) addSums(ctx context.Context, parts []*completeSum) ([]byte
 	sum := a.newSum(ctx)
 	var localUpdates []protocol.CommittedUpdate
 	for _, part := range parts {
-		var err error
-		if part.fetchedBlobs == nil && part.localUpdates == nil {
-			err = sum.MergeEncoded(part.Data)
-		}
+		part.Data.AddToSum(sum)
 		for _, blob := range part.fetchedBlobs {
-			err = cmp.Or(err, sum.AddBlobs(blob.summand, blob.data))
-		}
-		if err != nil {
-			return nil, err
+			data, err := blob.content.ReadAll()
+			if err := cmp.Or(err, sum.AddBlobs(blob.summand, data)); err != nil {
+				return nil, err
+			}
 		}
 		localUpdates = append(localUpdates, part.localUpdates...)
 	}
 	if len(parts) == 1 && parts[0].Data != nil {
-		return parts[0].Data, nil
+		return parts[0].Data.ReadAll()
 	}
 	if err := a.blobs.ReadBlobs(ctx, a.snapshot.Config, a.manifest, localUpdates, sum.AddBlobs); err != nil {
 		return nil, err

@@ -38,11 +38,13 @@ type Config struct {
 	Scheduler aggregate.Scheduler
 	// Memory is shared by the accumulators of a store. It comes from NewMemoryLimit.
 	Memory *semaphore.Weighted
+	// Spool holds the sums between passes.
+	Spool *Spool
 	// OnAddedBlob is called for each blob that enters a running sum.
 	OnAddedBlob func()
 }
 
-// Accumulator adds the included updates of one round to running sums. It keeps nothing on disk: after
+// Accumulator adds the included updates of one round to running sums. It keeps nothing durable: after
 // a restart it reads the round's blobs again. It is safe for concurrent use.
 type Accumulator struct {
 	config   Config
@@ -62,7 +64,7 @@ type Accumulator struct {
 // the Accumulator, and only the owner of passSlot removes pending blobs.
 type holderSet struct {
 	passSlot *semaphore.Weighted
-	sum      Sum
+	sum      StoredSum
 	pending  []pendingBlob
 }
 
@@ -102,7 +104,7 @@ func (a *Accumulator) Run(ctx context.Context) {
 		}
 		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime()))
 		if delay <= 0 {
-			// Fails only with ctx or the scheduler, which ends after ctx.
+			// Fails with ctx, with the scheduler, which ends after ctx, or once for an unreadable sum.
 			_, _ = a.runPass(ctx, largestSet, len(view.Updates))
 			continue
 		}
@@ -178,7 +180,7 @@ func (a *Accumulator) queueBlob(config *protocol.Config, update *protocol.Commit
 }
 
 // WaitForSum returns the running sum of holders once it covers the first updateCount updates of the round.
-func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet, updateCount int) (Sum, error) {
+func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet, updateCount int) (StoredSum, error) {
 	var set *holderSet
 	err := a.progress.WaitUntil(ctx, func() bool {
 		a.mutex.Lock()
@@ -187,20 +189,20 @@ func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet,
 		return len(a.listedUnits) >= updateCount
 	})
 	if err != nil || set == nil {
-		return Sum{}, err
+		return StoredSum{}, err
 	}
 	return a.runPass(ctx, set, updateCount)
 }
 
 // runPass adds the pending blobs among the first updateCount updates. A pass that has started
 // ignores ctx, because a later one would repeat its work.
-func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount int) (Sum, error) {
+func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount int) (StoredSum, error) {
 	for _, limit := range []struct {
 		*semaphore.Weighted
 		size int64
 	}{{set.passSlot, 1}, {a.config.Memory, a.passSize}} {
 		if err := limit.Acquire(ctx, limit.size); err != nil {
-			return Sum{}, err
+			return StoredSum{}, err
 		}
 		defer limit.Release(limit.size)
 	}
@@ -210,7 +212,7 @@ func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount i
 	a.mutex.Unlock()
 	sum, err := a.addBlobs(sum, blobs)
 	if err != nil {
-		return Sum{}, err
+		return StoredSum{}, err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -219,15 +221,16 @@ func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount i
 }
 
 // addBlobs skips the blobs that are not on the disk.
-func (a *Accumulator) addBlobs(previous Sum, blobs []pendingBlob) (_ Sum, err error) {
+func (a *Accumulator) addBlobs(previous StoredSum, blobs []pendingBlob) (_ StoredSum, err error) {
+	if previous.Content != nil && previous.Content.isUnreadable.Load() {
+		previous = StoredSum{} // The aggregation adds the missing members from their blobs.
+	}
 	if len(blobs) == 0 {
 		return previous, nil
 	}
 	sum, buffer := aggregate.NewSum(a.config.Schema), make([]byte, a.config.Schema.GetBlobSize())
 	sum.Scheduler = a.config.Scheduler
-	if previous.Encoded != nil {
-		err = sum.MergeEncoded(previous.Encoded)
-	}
+	previous.Content.AddToSum(sum)
 	members := slices.Clip(previous.Members)
 	for _, blob := range blobs {
 		if err == nil && a.config.Source.readLocalBlob(blob.key, buffer) == nil {
@@ -239,5 +242,9 @@ func (a *Accumulator) addBlobs(previous Sum, blobs []pendingBlob) (_ Sum, err er
 		return previous, err
 	}
 	encoded, err := sum.Encode()
-	return Sum{Members: members, Encoded: encoded}, err
+	if err != nil {
+		return previous, err
+	}
+	content, err := a.config.Spool.StoreSum(a.config.Schema, encoded)
+	return StoredSum{Members: members, Content: content}, err
 }

@@ -19,6 +19,8 @@ const (
 	maxAccumulationBytes   = 256 << 20
 	// passBytesPerElement is the memory of a pass: the totals, a batch of blobs and the result.
 	passBytesPerElement = 6
+	// MaxSpoolMemoryBytes holds the sums of 21 holder sets at 20 million parameters, or two sums at 205 million.
+	MaxSpoolMemoryBytes = 512 << 20
 	// maxBlobReadsPerSum limits the blobs that are read or fetched at once for one sum.
 	maxBlobReadsPerSum = 8
 	// maxMemberListSize limits the encoded units of a running sum.

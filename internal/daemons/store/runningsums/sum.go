@@ -18,6 +18,12 @@ type Sum struct {
 	Encoded []byte
 }
 
+// StoredSum is a Sum in a Spool. Content is nil without members.
+type StoredSum struct {
+	Members []protocol.PublicKey
+	Content *Content
+}
+
 // CountMinSummedUpdates returns the number of updates from which a holder set has a sum of its own. An
 // encoded sum has about a byte per element, however few its updates. Fewer blobs are smaller than that, so
 // each depot adds them to its total directly.

@@ -29,9 +29,17 @@ func FuzzDecodeRunningSum(f *testing.F) {
 }
 
 func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
+	for _, maxMemoryBytes := range []int64{0, MaxSpoolMemoryBytes} {
+		spool, _ := newSpool(t, maxMemoryBytes)
+		checkRunningSums(t, spool)
+	}
+}
+
+func checkRunningSums(t *testing.T, spool *Spool) {
+	t.Helper()
 	schema, random := &testchain.NewConfig(1).Schema, rand.NewChaCha8([32]byte{})
 	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: crashfs.New(), Directory: "blobs"}))
-	accumulator := NewAccumulator(Config{StoreCount: 1, Memory: NewMemoryLimit(), Source: &BlobSource{Blobs: blobs}, Schema: schema, OnAddedBlob: func() {}})
+	accumulator := NewAccumulator(Config{StoreCount: 1, Spool: spool, Memory: NewMemoryLimit(), Source: &BlobSource{Blobs: blobs}, Schema: schema, OnAddedBlob: func() {}})
 	reference, updates := aggregate.NewSum(schema), make([]chain.Update, 24)
 	expected := make([]Sum, len(updates)+1)
 	for index := range updates {
@@ -47,11 +55,15 @@ func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
 		}
 	}
 	accumulator.listUpdates(&protocol.Config{Schema: *schema}, updates)
-	actual := map[int]Sum{}
+	actual := map[int]StoredSum{}
 	for _, updateCount := range []int{0, 1, 2, 7, 8, 8, 22, 24} {
 		actual[updateCount] = testutil.RequireValue(accumulator.WaitForSum(t.Context(), testchain.FirstQuorum, updateCount))
 	}
-	for updateCount, sum := range actual {
+	for updateCount, stored := range actual {
+		sum := Sum{Members: stored.Members}
+		if stored.Content != nil {
+			sum.Encoded = testutil.RequireValue(stored.Content.ReadAll())
+		}
 		if !bytes.Equal(sum.Encode(), expected[updateCount].Encode()) {
 			t.Errorf("sum of %d updates differs from the reference", updateCount)
 		}
