@@ -39,12 +39,11 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| A store attests a staged model if a file has the name of its base, without hashing it. It ignores an upload of the correct file until a read or a scrub has deleted the damaged one. Hashing 4 GB can exceed the client's `stagingTimeout` of 30 s. | `store/modelsync/staging.go`, `frozenbase.go` | Reproduced: in `frozenbase_test.go`, overwrite the base with `baseFile[1:]` and stage the model. The error is nil, expected `not_yet_available`. |
 | `replace-model` with a new base takes effect within a round, but 4 GB take hours on a unit's link, so rounds are void. A fix needs an activation round in the proposal and a public announcement, in the ledger and both auditors. | `internal/ledger/chain/staging.go` | Known |
 | Replays of a signed proposal with its public base can hold any number of drafts of 4 GB at a store until one upload completes. | `store/modelsync/frozenbase.go` | Read |
 | Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
 | `model get` drops `fedledger_lookup_tables`, so `replace-model` with its file recognizes tables by name. | `cli/model.go` | Read |
-| The disk and traffic check of `proposal create` covers a frozen base, but no large trainable model. On a network that is a few seconds old it prints "0 of 0 recently seen units", because stores cache the fleet counts. | `cli/proposal_check.go` | Known |
+| On a network that is a few seconds old, `proposal create` prints "0 of 0 recently seen units", because stores cache the fleet counts. | `cli/proposal_check.go` | Known |
 | A sampled unit that is still downloading its base logs `outcome=failed` and reports the cause `link`. | `unit/frozenbase.go` | Known |
 | `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/model_file.go` | Known |
 | The expiry of a base by its own task's retention shares the check of model files, but has no test. | `GetFrozenPiece` in `client/frozenbase.go` | Untested |
