@@ -2,27 +2,31 @@
 
 These bugs, regressions and untested cases are open. The subjects, and the entries of each, are in order of severity.
 *Reproduced* means seen in a test or a run, *read* means derived from the code and not run, and *known* means a
-limit of the design or a missing feature. Paths that begin with `store/`, `unit/` or `validator/` are in
-`internal/daemons/`, `flow/` is in `internal/platform/`, `cli/` in `internal/commands/`, and `bench/` in `internal/`.
+limit of the design or a missing feature. Paths that begin with `store/`, `unit/`, `validator/` or
+`evaluator/` are in `internal/daemons/`, `flow/` is in `internal/platform/`, `cli/` in `internal/commands/`, and
+`bench/` in `internal/`.
 
 ## Overload and thin links
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | With seven stores on one core, rounds of 5,000 save 20 to 75% of the peak, and no more than before. With much stolen CPU time, the next light round, `outage.toml` and `descriptors.toml` also lose updates. | `client/invitations.go`, `flow/admission.go` | Reproduced; see [room-for-work.md](room-for-work.md#results). |
+| A restarted store has no tokens for the open round. On four cores, the rounds after a restart open 18 to 29 connections per unit, and `scenarios/overload/restart.toml` fails. | Not isolated | One run |
+| The first round of a network has no tokens, so nothing limits its hedged transfers. `scenarios/overload/link.toml` with a first load of 460 saved 118 updates, against 251 in a later round. | `client/invitations.go` | One run |
 | On a slow disk, a store admits about 70 uploads at the opening. Those under way at the deadline are lost, and delay the publication by 1.7 s. | `initialCredit` in `flow/limits.go` | The loss is reproduced with `scenarios/overload/disk.toml`; the cause is read. |
 | Depots on thin links beside two throttling depots save 22% of the updates without prefetch and 32% with it, at 14 to 23 connections per unit. The warm-up round without faults took 100 s for about 100 MB. | Not isolated | Reproduced in virtual time, before invitations existed: 6,000 units, 600 sampled, 1M parameters, a period of 60 s, 8 Mbit/s per depot. |
 | In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. They repeat padded datagrams at three depots, and open connections once the recovery outlasts 15 s. | `client/notices.go`, `client/routes.go` | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
 | In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
 | Storm publishes its model of 8 MB slowly. The pacer already prioritizes it; the suspect is the reader's six new connections per depot in the `WorkHandshake` queue. | `flow/admission.go` | Seen at full size, not reproduced at a smaller one. |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
+| The overload sweeps predate the bounds on the wait for an invitation, which permit more uninvited connections: uploads after a quarter of the time left, and transfers to stores that have never answered a datagram. | `client/openings.go` | Unmeasured |
 
 ## Invitations
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | An on-path party that answers a request before the store does can send `StatusUnknown`, which has no tag. The unit then opens a long poll. | `client/invitations.go` | Known |
-| A store that has answered datagrams and then drops them costs each unit three failover timeouts once, in a download or a poll, before it is asked over TLS. | `renewInvitation` in `client/openings.go` | Read |
+| A store that has answered datagrams and then drops them costs each unit three failover timeouts once, in a download or a poll, before it is asked over TLS. Beside two hostile depots, the unit sees the opening 10 to 11 s late at a period of 300 s, and about 3 s late at 10 s. Without invitations there was no delay. | `renewInvitation` in `client/openings.go`, `client/routes.go` | Reproduced |
 | The request kinds 3 to 5 and the ALPN prefix are cleartext, and samples are public. An observer of an address identifies its unit by intersecting about five samples, with 20,000 units and a tenth sampled. Transfer sizes allowed that in 0.4.0 too. | `client/invitations.go` | Read |
 
 ## Hostile and slow sources
@@ -32,14 +36,67 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Two hostile depots claim segments of an upload whose only honest witness is down or has lost them. The unit declines all other depots for a third of the time left, 100 of 300 s, and then saves its update. A unit that needs the other two thirds would lose the round. The claims resemble those of two busy honest witnesses, so only a shorter timeout helps. | `wouldWasteSegments` in `client/upload.go` | Reproduced; see [below](#reproductions). |
 | Three slow depots in a first transfer of 1 MiB or more, or in two large transfers in a row, establish a low rate. A hostile depot just above it then keeps the unit, until the rate has doubled. It also keeps any transfer below 1 MiB: 262 KB take 8.7 s at 30 KB/s. | `flow/race.go` | Reproduced; see [stragglers.md](stragglers.md#a-tentative-rate). |
 | A link that slows tenfold costs at most 4 s and three changes of source, once. With downloads of 58 KB at 0.5 Mbit/s the old rate stays, and each download changes its source once. | `flow/race.go` | Reproduced; see [below](#reproductions). |
+| Two hostile depots that throttle downloads to just within three hedge delays keep them. A round of Default then takes 2.1 to 2.3 s. | `flow/race.go` | Reproduced in virtual time; see [burst-consensus.md](burst-consensus.md). |
 | A small upload at a throttling entry depot is repeated after 250 to 770 ms, not after a few measured round trips. The delay also covers a slow uplink, which small uploads never measure. | `flow/race.go` | Known |
 | The health query has its own fan-out instead of `hedge.AskAll`. | `store/query/health.go` | Read |
+
+## Changes of depots
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| A slot is reused before the removed depot's release, its store is unreachable, and only that store has a blob. The other depots count the blob as lost and report a complete handover, so only the new depot of that slot delays the release. | `listRemovedStores` in `store/repair/status.go` | Read |
+| A hostile depot that answers probes blocks the release of a removed depot until it is replaced or removed. It never reports a complete handover, or omits `lost_depots`, so that the substitutes of a lost depot do not count. | `internal/platform/diagnosis/handover.go` | Known; the omission is read. |
+| Support for a change does not expire, so a removal that has waited long can take effect after a supporter has failed, and stall rounds. | `internal/ledger/governance/depots.go` | Read |
+| A client counts each known address as one depot. If the DNS names of several removed depots resolve to one hostile store, it supplies several of the f + 1 heads. The manual forbids that, but nothing checks it. | `client/discovery.go` | Read |
+| A unit with state that knows fewer than f + 1 running depots refuses to sync until it has `mirror_urls`. | `client/discovery.go` | Known |
+| A validator's support needs its store's feed, but not its models. A large frozen base can still be downloading when the depot joins, and its store counts as a fault until then. | `validator/engine/upgrade.go` | Read |
+| A release is derived from the current reports. After the loss of a disk within 30 days of it, `status` calls the removed depot "not released" until the repair ends. | `cli/status_depots.go` | Read |
+| `status --store` without `--wait` says that all depots "lack replicas" and that removed ones are not released, although it has asked none. | `cli/status_depots.go` | Reproduced |
+| `status` judges key rotation only against the last committee with a lower f, and cannot know whether old keys were destroyed. | `cli/status_depots.go` | Known |
+| A removed store tries to fetch and recompute each new model, and logs warnings, until it is stopped. | `store/modelsync/` | Reproduced |
+| No test has a change while stores are full, a handover at full size, or a unit daemon that returns after changes; its client is tested. Floods of compromised units reach only the depots of the genesis, and the exhaustive models have a fixed committee. | | Untested |
+
+## Evaluators, optimizers and metrics
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| With 30 random validation stops, the attack `hubs` still gets a release with 1.93 times the best earlier loss. Nothing warns that an evaluator lacks busy stops. | `evaluator/` | Measured; see [evaluators.md](evaluators.md). |
+| After a change of the data, the one release that an evaluator keeps is no longer the best earlier one. Releases then reach 1.21 times the best loss under attack, and 1.16 without. | `evaluator/review.go` | Measured |
+| An evaluator that has lost its data directory compares with the released model, which permits one more step of 2%. | `evaluator/review.go` | Known |
+| Stores attest a proposed model without deriving its files if they have a file with each hash. An edited proposal can pair a model with the 8-bit copy or optimizer state of another version, or set a wrong `second_moments`, after which rounds should fail until a rollback. Only `proposal show` and `submit` compare a rollback or a source model with the summaries; `sign` is offline. It needs a quorum of operators. | `store/modelsync/staging.go`, `cli/proposal_check.go` | Read |
+| A `--max-example-count` far above the real counts gives weights near zero, and the divisor's minimum then makes the steps tiny. Rounds count as aggregated, and neither `status` nor the explorer shows weights. | `protocol/optimizer.go` | Read |
+| `--max-example-count` is accepted with masked counts, which keep under a third of the gain and much of the harm. | `cli/parameters.go` | Measured; see [weighting.md](weighting.md). |
+| The default rates of `adam` and `yogi` are unmeasured with a full cohort and sliced updates, and the optimizers of `tools/cohort_study` have never run. With 2M weights, `1bit` and 8 sampled, `adam` was 2.7% behind `sgd` at round 60; four times the rate closed the gap. | `internal/learning/aggregate/optimizer.go` | One seed |
+| A trainer that writes a literal NaN as a metric writes invalid JSON, and loses the round. The Python package writes null. | `internal/learning/trainer/command/result.go` | Known |
+| The suspect report ignores weights. | `internal/learning/suspect/` | Read |
+| An evaluator never deletes the directory of a removed task, or the frozen base of a replaced model. | `evaluator/review.go` | Read |
+| An evaluator runs the trainers of all tasks at once, and writes the model file three times per stop. | `evaluator/validation.go` | Read; unmeasured above 2M parameters |
+| `status` names the last candidate's verdicts by the current roster, so a reused slot has the wrong name until the next nomination. `ReleaseUnapproved` and `EvaluatorMissing` last until the next decision, also after the list is cleared. | `cli/evaluators.go`, `store/query/metrics.go` | Read |
+| `ComputeMetrics` adds 53 to 73 ms to the cutoff block, with 30,000 updates and 16 metrics. | `internal/ledger/round/metrics.go` | `BenchmarkComputeMetrics` on a loaded machine |
+| The explorer omits a round's metrics while its store is still fetching older blocks. | `store/query/round.go` | Read |
+| `fedledger metrics` cannot read an archive, which has the blocks but not the objects with the statistics. It needs one request per round: 470 rounds took 1.8 s at 50 ms. | `client/metrics.go`, `audit/replay.go` | Known |
+| The explorer's series repeats each metric's declaration in each point: 3.2 KB per point with 16 long names. | `store/query/summaries.go` | Measured |
+| A `client.Client` with a unit key cannot download the optimizer state of `adam`, which exceeds its size limit. | `client/content.go` | Known |
+| `run_flower_client` imports torch through its package, also for a NumPy client. | `python/fedledger_trainer` | Known |
+| Scenario files and the whole-system simulation have no evaluators, so no running network has had verdicts beside hostile stores or validators. The evaluator's systemd files have not run under systemd. | `bench/scenario/`, `deploy/` | Untested |
+
+## Large models
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| Up to eight encoders each hold a patch twice, without a limit in bytes. | `store/server/patches.go` | Read |
+| With several stores per depot, the ranges and subtotals of siblings are in memory without a limit in bytes. | `store/publication/siblings.go` | Read |
+| A damaged temporary file of a complete sum or a prefix is not rebuilt. The store then needs a sum or total that three others have signed. | `store/publication/` | Read |
+| At 205M parameters, one assembly or extension of a sum runs at a time, and keeps its slot while it fetches blobs, so a slow holder delays the others. | `store/publication/` | Read |
+| After its partition, one depot logged "round is incomplete round=0", and "recomputing a model that no peer serves" for round 3. | Not isolated | One run with 205M parameters |
+| `proposal create` checks disks and traffic limits only for a proposed model. It omits changes of parameters (a switch to `adam`, a larger sample), the retention, and units with exact models. | `cli/proposal_check.go` | Known |
+| The run with 205M parameters predates the limit on the memory of sums, so the estimate of 3.0 GB per store is unconfirmed. | `store/publication/` | Unmeasured; see [sum-memory.md](sum-memory.md). |
 
 ## Frozen bases
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| `replace-model` with a new base takes effect within a round, but 4 GB take hours on a unit's link, so rounds are void. A fix needs an activation round in the proposal and a public announcement, in the ledger and both auditors. | `internal/ledger/chain/staging.go` | Known |
+| `replace-model` with a new base takes effect within a round, but 4 GB take hours on a unit's link, so rounds are void. A fix needs an optional activation round in the proposal, in the ledger and both auditors. The committed state then announces the model, stores serve it at the priority of a prefetch, and units download it before that round. | `internal/ledger/chain/staging.go` | Known |
 | Replays of a signed proposal with its public base can hold any number of drafts of 4 GB at a store until one upload completes. | `store/modelsync/frozenbase.go` | Read |
 | Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
 | `model get` drops `fedledger_lookup_tables`, so `replace-model` with its file recognizes tables by name. | `cli/model.go` | Read |
@@ -57,9 +114,8 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A round after a task's removal is permanently "not finished", with the retryable exit status 3, also in the Python auditor. `status` shows the task's last idle round and deadline as current. | `cli/`, `audit/`, `python/fedledger_audit` | Reproduce with `model get` or `audit` and `--task REMOVED --round N`. |
 | Health judges `too_few_updates` for one task, and compares its `min_updates` with the updates of all tasks. Stores take the first active task, and `status` that of `--task`. `RoundVoid` and `status --wait` cover the others. | `store/query/health.go`, `cli/status_health.go` | Read |
 | The verdict `degraded` with `model_overdue` names no task, and takes precedence over `depot_faults` and `content_lost`. | `internal/platform/diagnosis/network.go` | Known |
-| A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `ledger/chain/sample.go` | Read |
-| `fedledger metrics` cannot read an archive, which has the blocks but not the objects with the statistics. It needs one request per round: 470 rounds took 1.8 s at 50 ms. | `client/metrics.go`, `audit/replay.go` | Known |
-| The explorer's series repeats each metric's declaration in each point: 3.2 KB per point with 16 long names. | `store/query/summaries.go` | Measured |
+| A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `internal/ledger/chain/sample.go` | Read |
+| If `FindSampledTask` fails until the deadline, the unit records no outcome for that round. | `contributeIfSampled` in `unit/round.go` | Read |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |
 | The readiness of `add-task` counts the whole fleet: "3 of 190 ready (1%)" for a list of three ready units. With `--units`, its warning assumes that the ready units are the listed ones. | `cli/proposal_tasks.go` | Reproduced |
 | A report has the union of all tasks' architectures, at most six, and one last failure without a task. `replace-model` can thus count a unit whose other trainer declares the architecture. | `unit/report.go` | Known |
@@ -70,7 +126,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Snapshot sync copies the pages of an eligible list only when it fills the gap behind the snapshot. | `internal/ledger/ledgersync/` | Known |
 | `Task.LoadView` makes three serial requests, and not to the depot that has invited the unit, which can cost a connection. `downloadInStripes` loads the view again for each download, in about four round trips. | `client/task.go`, `client/stripes.go` | Read |
 | Blobs of different sizes in one batch are fsynced one size after another. | `writeBatch` in `store/blobfiles/batch.go` | Read; unmeasured with different schemas on a slow disk |
-| The notice of 16 tasks fits a datagram with 34 bytes to spare, measured with synthetic hashes. | `internal/ledger/notice/` | Untested with the tallies of real scoring |
+| With 16 tasks and metrics in `default`, one notice in 200 needs a second datagram: 1,366 bytes against a limit of 1,364. `adam` adds about 6 bytes, and evaluators up to 26. | `internal/ledger/notice/` | `TestNoticeWithMetricsFitsOneDatagram`; untested with all three, and with the tallies of real scoring |
 | The explorer's fault list and a unit's missed rounds are per task. The events of an overdue task can be out of round order, so its round page may omit one. | `store/query/` | Read |
 | A paused task's idle rounds read "void (skipped)" in `status` and `audit`. `add-task --model` needs `--l2-bound`, and two arms of an experiment need `--sequence` to start together. The help of `--task` ends with "(default default)". | `cli/` | Known |
 
@@ -89,9 +145,13 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | With saturated processors, a burst has 46 to 53 blocks under the batch rule, against 23 to 31 under the former one. Median receipts took 1.1 to 3.0 s against 1.2 to 2.3 s, and depots 10.6 to 14.6 core-seconds against 11.9 to 13.5. | `validator/engine/` | Three alternating runs: 1,400 units, 10,000 parameters, a period of 10 s, four shared cores. The times are inconclusive at a load average of 60 to 185. |
+| In National on 28 stores, few blocks commit while the stores fill the links. The backlog then takes about 1 s per full block, and receipts wait 4 s. | `validator/engine/` | One run, before compact proposals and the restart of the short timer; see [scale-out.md](scale-out.md). |
 | In one of those runs, about one block in six committed above view 1 in every round. One leader probably stayed marked as late. | `validator/engine/lateleaders.go` | Seen once, not isolated |
 | If a third leader misses a view with the same count as two late ones, nobody is skipped until the hostile ones fail again. | `validator/engine/lateleaders.go` | Known |
 | A leader that proposes just inside the short timer is never marked as late, and adds 20 to 70 ms to the median. | `validator/engine/lateleaders.go` | Reproduced in virtual time |
+| Two hostile leaders that begin to fail at the last update add 0.5 to 0.6 s to the round. | `validator/engine/shorttimer.go` | Calculated from a trace in the middle of a burst |
+| After a stall, 8 of 9 first deliveries of a compact proposal lacked entries, which cost a further round trip. Repeated uploads probably give validators different certificates of one update. | `validator/compact.go` | Reproduced in virtual time: 4 depots, 3 blocks of 532 to 741 entries. The cause is not isolated. |
+| A validator that lacks a further entry of a compact proposal when the answer to its request arrives gets no second answer. It waits for the repetition, or requests the whole block. That needs an eviction from the verification cache within one round trip, which a hostile validator can cause with valid variants of one certificate. | `validator/compact.go`, `validator/verifier.go` | Read |
 | A slow validator signed its checkpoint 1.5 s instead of 0.5 s after the commit. Its ledger write had extra fsyncs, probably from Pebble's log rotation. | `internal/ledger/ledgerdb/` | One of five rounds, not isolated |
 | A store that starts with an estimate of 200 MB/s for a link of 122 needs about five bursts to correct it, and overfills the queue meanwhile. | `flow/controller.go` | Seen at one of seven stores; reproduced in a fluid model |
 | Views 1 and 2 allow a proposal no transfer time, and the timers never learn it. Large governance proposals, and blocks for peers of release 0.4.0, still fail twice on a full link. | `validator/engine/shorttimer.go` | Read |
@@ -99,9 +159,20 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `attest_barely` is tuned to the lag of large blobs. Small ones now overtake it, and no behavior stays just within their lag. | `bench/byzantine/limits.go` | Read |
 | A restarted validator counts the surplus of updates from 0 until the next round. As leader it then waits for a forwarded update. | `validator/engine/` | Read |
 
-## Other depot counts
+## Several stores per depot
 
-[committee.md](committee.md) lists what a change of the count in a running network still needs.
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| Without a spare depot, and with a period close to the round time, uploads concentrate at a depot whose store has just returned, and rounds lose 4 to 15%. Its repair probably fills the incoming link. | `store/repair/` | Reproduced in virtual time before the repair planner: 4 stores, 20 Mbit/s, updates of 150 KB, a period of 16 s. The planner lost nothing at 20 s, and has not run at 16. |
+| A store answers probes but hangs on requests for sums. With only f + 1 depots running, the model's certificate takes 10 or 20 s, by the store's rank. With n − f running, it is not delayed. | `store/publication/siblings.go` | Reproduced in virtual time with 7 depots of 4 stores |
+| With about 15 uploads per store on thin links, units repeat transfers, and four stores are only 2.5 times as fast as one. | `flow/race.go`, not isolated | Reproduced; see [scale-out.md](scale-out.md). |
+| One publication took 4.55 s, although the store attested in 0.3 s. The reader finished during the next round's downloads; the suspects are its handshakes and pieces. | `client/stripes.go`, `flow/admission.go` | Seen once, not traced |
+| A persistently slow own validator delays a large depot's head by 250 ms once per 10 s. If all k stores leave standby because that validator's link is full, validators send (f + 1) × k copies again. | `store/mirror/standby.go` | Read |
+| The failure of one store makes a unit avoid its whole depot for eight periods. | `penalizeSource` in `client/sources.go` | Read |
+| A store opens up to 12 replica streams to each other store: 1,152 at 16 stores per depot. The probes of health, stored rounds and blobs ask every store. | `store/replication/outbound.go`, `store/query/health.go`, `store/repair/` | Read |
+| Each store of a depot keeps all model files. | `store/modelsync/` | Known |
+
+## Other depot counts
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
@@ -119,7 +190,11 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | A store that restarts beside a stopped sibling copies that sibling's whole share, and is unready until it has or the sibling returns. | `coversOutages` in `store/repair/verdicts.go` | Known; see [repair-planner.md](repair-planner.md#a-restart-or-a-snapshot). |
 | An unmarked snapshot can be ready without old blobs that it had fetched for a full sibling, if that sibling has space again, restarts at the same time and has not yet found them missing. The sibling is unready meanwhile. | `store/repair/siblings.go` | Read |
-| A wipe with `depots.link_mbits` stops the virtual clock in `net/http.(*Server).trackConn`. | `internal/testing/wholesystem/`, `bench/shaping/` | Reproduced with a scaled `scenarios/links/rebuild.toml` |
+| An unmarked snapshot from between a change of the depots and the end of its handover is ready before it has compared its old rounds, so possibly without inherited replicas. Deleting `repair-progress`, as the manual says, avoids that. | `getIntactBelow` in `store/repair/verdicts.go` | Read |
+| The content of a closed round omits a model that is current or pending. If that model is still missing when the next replaces it, it counts only in a later round, which the handover verdict ignores. Only a scrub finds a missing pending model that was superseded. | `listContent` in `store/repair/content.go` | Read |
+| A job that began under an older set of lost stores can clear `isUnchecked` of its round, because the layout key omits that set. `LostDepots` may then be reported before that round's substitute replicas exist. | `compareContent` in `store/repair/driver.go` | Read |
+| The handover verdict lists blobs without reading them. Only a former store's handover request, a read or a scrub finds silent damage at a successor. | `store/repair/verdicts.go` | Read |
+| A throttling source can hold one fetch for 10 s plus 8 s per MiB, also in the open round. | `store/repair/fetch.go` | Read, unmeasured |
 
 ## Processor time of stores
 
@@ -133,11 +208,18 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | The task rules of the Python auditor and of the history checker were not written independently of the ledger's, so their agreement is weaker evidence. | `python/fedledger_audit`, `bench/history/` | Known |
 | The history checker may refuse a download of an idle task's base model. | `checkDownloads` in `bench/history/clients.go` | Read |
+| A wipe or a kill with `depots.link_mbits` stops the virtual clock in `net/http.(*Server).trackConn`. The holder of the server's mutex probably sleeps in the shaped link. | `internal/testing/wholesystem/`, `bench/shaping/` | Reproduced with a scaled `scenarios/links/rebuild.toml` |
+| The warm-up round of `national-28-stores-reduced.toml` was void, so the scenario has never passed. Both measured rounds saved every update. | `scenarios/targets/` | One run on six cores at a load average of 100 |
+| No test runs a validator of 0.4.0 beside compact proposals, or stores of 0.4.0 beside new ones within a depot. | `validator/compact.go`, `internal/testing/e2e/rolling_upgrade_test.go` | The first is tested only by omitting the query parameter. One manual run of the second passed. |
+| The repair simulation gives each roster a distinct hash and never changes the committee's members, so it covers neither a reverted removal nor inherited replicas. | `store/repair/simulation_test.go` | Known |
+| A hostile store of the harness can tag statuses only for units whose tokens it has derived. For the others, as in the first round, `endless_queue` drops the response. | `bench/byzantine/notices.go` | Read |
+| No test of invitations or notices fails if `waitForRoom` ignores `poll.hasRoom`. | `client/openings.go` | Reproduced by mutation |
 | The promise check prints "0 recomputed models" without naming its file limit of 1 MiB as the cause. | `bench/history/` | Reproduced |
 | Scenario files cannot pause `default`, and have no round intervals. `task = "default"` in a fault is refused; omit the key. go-toml does not call `UnmarshalText` for string types, so each `TaskName` in TOML needs `ParseTaskName`. | `bench/scenario/` | Known |
 | `fedledger-bench generate` and `transfersim` have only seven depots. `checks.all_stopped_pairs` tries every set of f depots, 4,368 at 16. | `bench/scenario/`, `internal/testing/transfersim/` | Known |
 | A unit that checks in too late for its prefetch is reported with an old copy, even if that is recent: 1,210 units after an outage. | `bench/fleet/` | Reproduced |
-| `devnet` has no flag for its first port. About nine lines of the tests of tasks exceed 120 columns. | | Known |
+| `devnet` has no flag for its first port. About 1,930 lines of the product exceed 120 columns, and no linter enforces that limit. | | Known |
+| The server of conda-forge's TensorBoard 2.20 needs setuptools below 81. Its reader, which the test uses, does not. | `.ci/run` | Reproduced |
 
 ## Reproductions
 
