@@ -93,3 +93,10 @@ the second. It was not kept.
   that would give up signing only durable blocks. None was built.
 - **Processor time has no dominant cause**, as [before](depot-cpu.md). A holder no longer reports a complete replica twice,
   which is one of its three writes and an estimated 1% of a period. Opening packs for each read is 2%, and scrubbing 4%.
+
+## The forwarding delay keeps its minimum
+
+The forwarding delay was half of the short timeout, so the longer timeout doubled its minimum too. An update that only
+one validator knows waits for that delay twice if the leader does not react. Beside a leader with an fsync of 0.5 s,
+it then took 508 ms, and `TestSlowDiskOutsideTheQuorumDelaysNoBlockByAnFsync` failed in 4 of about 60 runs. The delay
+has its former value again.

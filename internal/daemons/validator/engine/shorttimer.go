@@ -62,9 +62,13 @@ func (e *Engine) getBaseTimeout() time.Duration {
 	return e.snapshot.Config.Parameters.ViewTimeout.ToDuration()
 }
 
-// getForwardDelay returns the time after which an entry that was due counts as overdue.
+// getForwardDelay returns the time after which an entry that was due counts as overdue. Its minimum is lower than
+// half of the short timeout's, because an entry that only one validator knows waits for it twice.
 func (e *Engine) getForwardDelay() time.Duration {
-	return min(e.heartbeatInterval, e.getBaseTimeout()/2)
+	if latency, isKnown := e.latency.getMedian(e.getCommittee()); isKnown {
+		return min(e.heartbeatInterval, max(latencyFactor*latency/2, e.heartbeatInterval/4))
+	}
+	return e.heartbeatInterval
 }
 
 // computeShortTimer returns a timer that runs from the deadline of the open round, or from the
