@@ -90,7 +90,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | At 205M parameters, one assembly or extension of a sum runs at a time, and keeps its slot while it fetches blobs, so a slow holder delays the others. | `store/publication/` | Read |
 | After its partition, one depot logged "round is incomplete round=0", and "recomputing a model that no peer serves" for round 3. | Not isolated | One run with 205M parameters |
 | `proposal create` checks disks and traffic limits only for a proposed model. It omits changes of parameters (a switch to `adam`, a larger sample), the retention, and units with exact models. | `cli/proposal_check.go` | Known |
-| The run with 205M parameters predates the limit on the memory of sums, so the estimate of 3.0 GB per store is unconfirmed. | `store/publication/` | Unmeasured; see [sum-memory.md](sum-memory.md). |
+| The run with 205M parameters predates the limit on the memory of sums, so the goal of 3.0 GB per store is unconfirmed. | `store/publication/` | Unmeasured; see [sum-memory.md](sum-memory.md). |
 
 ## Frozen bases
 
@@ -129,6 +129,15 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | With 16 tasks and metrics in `default`, one notice in 200 needs a second datagram: 1,366 bytes against a limit of 1,364. `adam` adds about 6 bytes, and evaluators up to 26. | `internal/ledger/notice/` | `TestNoticeWithMetricsFitsOneDatagram`; untested with all three, and with the tallies of real scoring |
 | The explorer's fault list and a unit's missed rounds are per task. The events of an overdue task can be out of round order, so its round page may omit one. | `store/query/` | Read |
 | A paused task's idle rounds read "void (skipped)" in `status` and `audit`. `add-task --model` needs `--l2-bound`, and two arms of an experiment need `--sequence` to start together. The help of `--task` ends with "(default default)". | `cli/` | Known |
+
+## Tenure
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| With a tenure of K, entering units have copies that are K times as old, but the size of the patch cache and `assessDemand` do not scale with K. | `store/server/patches.go` | Read; the stores' CPU time with a tenure is unmeasured. |
+| `unit check` derives the wait of a swap from the current state, so it is wrong for a swap from before a tenure started or ended. | `cli/` | Read |
+| The history checker takes `window_resets` from the parent state, and checks neither it nor the longer wait of swaps. Both auditors check them. | `bench/history/` | Read |
+| `audit --suspects` and the evaluators were not studied with overlapping samples. The K-fold minimum of scoring rounds has no test of its own. | | Untested |
 
 ## Patches and prefetch
 
@@ -215,6 +224,8 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A hostile store of the harness can tag statuses only for units whose tokens it has derived. For the others, as in the first round, `endless_queue` drops the response. | `bench/byzantine/notices.go` | Read |
 | No test of invitations or notices fails if `waitForRoom` ignores `poll.hasRoom`. | `client/openings.go` | Reproduced by mutation |
 | The promise check prints "0 recomputed models" without naming its file limit of 1 MiB as the cause. | `bench/history/` | Reproduced |
+| In virtual time, `bytes_per_period` seems to omit what depots send: 4.6 MB beside 17.9 MB of `unit_bytes`. | `bench/scenario/depotusage.go` | Seen, not isolated |
+| `make golden` reached the timeout of 120 s in `has_scored_release`. | `python/fedledger_audit/golden/generate.py` | One of two runs on three busy cores, not isolated |
 | Scenario files cannot pause `default`, and have no round intervals. `task = "default"` in a fault is refused; omit the key. go-toml does not call `UnmarshalText` for string types, so each `TaskName` in TOML needs `ParseTaskName`. | `bench/scenario/` | Known |
 | `fedledger-bench generate` and `transfersim` have only seven depots. `checks.all_stopped_pairs` tries every set of f depots, 4,368 at 16. | `bench/scenario/`, `internal/testing/transfersim/` | Known |
 | A unit that checks in too late for its prefetch is reported with an old copy, even if that is recent: 1,210 units after an outage. | `bench/fleet/` | Reproduced |
