@@ -310,7 +310,7 @@ Each needs one machine with 8 cores per store, and four to ten load machines.
 
 ### Steal decides Default
 
-These are single runs at a period of 20 s. The first column of each pair is the build that the section before measured. Its healthy rounds took 1.8 to 1.9 s there, and 1.4 to 1.6 s here.
+These are single runs at a period of 20 s. 9d4e64b9 has the code that the previous section measured. Its healthy rounds took 1.8 to 1.9 s there, and 1.4 to 1.6 s here.
 
 | Workload and build | Rounds, s | Median receipt, s | Highest steal of an honest depot, % |
 | --- | --- | --- | --- |
@@ -360,3 +360,30 @@ One measured round of c0b9cd77, with 2,000 sampled and the fault of Large, at a 
 | Disk of an honest depot after two rounds, GB | 8.6 of updates, and 5.9 of model files |
 
 Nothing failed, and the links bind. The last units had waited 22 s for an upload, against 6 s for the others, and three quarters of them preferred a partitioned depot. Memory misses its goal of 3 GB. The disk would break first: every retained round adds 5 GB of updates to each honest depot.
+
+### National on 28 stores, and Storm
+
+One run per column, each on other machines. National's first build divides the stores' work, and its second adds the changes of [burst-consensus.md](burst-consensus.md). Storm's second build adds those and [room-for-work.md](room-for-work.md), without the later fixes for uploads near the deadline. All saved every update, and passed their audits and the promise check. Storm's final probes had no time for 657 and 1,209 replicas.
+
+| Worst round | 28 stores, f1c457dc | 28 stores, b9db9baa | Storm, 9d4e64b9 | Storm, e86a5d6a |
+| --- | --- | --- | --- | --- |
+| **Round time** = transfer + publication, s | 14.08 = 9.53 + 4.55 | 7.44 = 6.71 + 0.72 | 16.70 = 15.66 + 1.03 | 34.14 = 33.31 + 0.83 |
+| All rounds of the run | 14.1, 11.0 | 7.4, 6.8 | 14.5, 16.7, 11.6 | 15.5, 34.1, 13.1 |
+| **Limit**, s; honest links × MB/s | 4.54; 20 × 107 | 4.09; 20 × 121 | 8.91; 5 × 124 | 9.36; 5 × 118 |
+| Whole period: GB / depot core-seconds | 37.3 / 939 | 36.8 / 915 | 37.6 / 1,229 | 37.5 / 1,278 |
+| **Units that have finished, s: 50% / 90% / last** | | | | |
+| Know of the round | 0.63 / 1.27 / 8.25 | 0.60 / 1.17 / 2.88 | 3.04 / 7.04 / 13.8 | 2.43 / 6.02 / 13.6 |
+| Hold the model | 2.72 / 3.78 / 8.52 | 3.01 / 3.78 / 4.88 | 4.33 / 11.9 / 15.3 | 4.33 / 10.4 / 23.0 |
+| Have sent the last byte | 3.39 / 4.84 / 8.76 | 3.50 / 4.50 / 5.42 | 4.51 / 12.0 / 14.7 | 4.44 / 10.6 / 26.4 |
+| Hold a receipt | 7.15 / 9.04 / 9.53 | 5.93 / 6.62 / 6.71 | 8.97 / 13.1 / 15.7 | 7.19 / 13.1 / 33.3 |
+| Last byte to receipt: median / p99, s | 3.84 / 5.65 | 2.21 / 3.20 | 3.73 / 7.16 | 0.91 / 12.2 |
+| Units wait for the notice / download / receipt, % | 9 / 6 / 52 | 11 / 8 / 39 | 38 / 22 / 38 | 42 / 25 / 29 |
+| Honest depots: computing / sending / idle, % | 29 / 39 / 32 | 18 / 55 / 27 | 24 / 71 / 5 | 21 / 71 / 8 |
+| Their cores: busy / stolen, % | 24-41 / 1-64 | 34-52 / 0-40 | 70-77 / 2-17 | 70-77 / 0-5 |
+| Cores of the load machines: busy / stolen, % | 38-53 / 10-53 | 51-81 / 3-8 | 69-90 / 1-12 | 74-87 / 1-12 |
+| Last tenth: prefer a faulty depot / on one load machine, % | 71 / 75 | 73 / 37 | 100 / 13 | 97 / 43 |
+| Catch-up: p99 to the notice / last unit, s | | | 2.0 / 27 | 5.6 / 41 |
+
+- **Four stores per depot are 2.2 times as fast as one**, at 1.8 times the limit, and miss the goal of 7 s by 0.4 s. Units still wait 2 s for a receipt, and the last receipt follows the last byte by 1.3 s. The second run also had less steal, so the difference between the two is not the code's alone. A period costs twice the CPU time of seven stores.
+- **The round in the storm has taken 40, 17 and 34 s in three runs**, the first two with the same design. 90% of the units had a receipt after 13 s in each, so only the tail differs. In both slow runs, 43 to 50% of the last tenth ran on one of ten load machines, which were 74 to 90% busy. A run with more load machines must show how much of the tail is the product's.
+- **Storm's slowest receipts got worse.** The median fell from 0.9-3.7 s to 0.7-1.2 s, but the p99 rose from 3.2-7.3 s to 8.8-12.7 s, in all three rounds, and the rounds outside the storm take 1.0 and 1.5 s longer on links that were 5% slower. The suspect is that a unit which repeats its upload after a throttling depot now waits for an invitation. That was not traced.
