@@ -17,7 +17,9 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Depots on thin links beside two throttling depots save 22% of the updates without prefetch and 32% with it, at 14 to 23 connections per unit. The warm-up round without faults took 100 s for about 100 MB. | Not isolated | Reproduced in virtual time, before invitations existed: 6,000 units, 600 sampled, 1M parameters, a period of 60 s, 8 Mbit/s per depot. |
 | In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. They repeat padded datagrams at three depots, and open connections once the recovery outlasts 15 s. | `client/notices.go`, `client/routes.go` | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
 | In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
-| Storm publishes its model of 8 MB slowly. The pacer already prioritizes it; the suspect is the reader's six new connections per depot in the `WorkHandshake` queue. | `flow/admission.go` | Seen at full size, not reproduced at a smaller one. |
+| **Regression.** In Storm, the p99 from last byte to receipt is 8.8 to 12.7 s, against 3.2 to 7.3 s at 9d4e64b9. The suspect is that a repeated upload waits for an invitation. | `client/openings.go`, not traced | One run of each build; see [phase-tables.md](phase-tables.md#national-on-28-stores-and-storm). |
+| Storm's first measured round has 37,000 to 45,000 failed prefetch requests and three times the prefetch connections of later rounds. | Not isolated | Two runs at full size |
+| With 10 and 16 depots, the round in which f consecutive depots turn hostile takes 3.9 s, against 2.4 to 2.6 s afterwards. | `validator/engine/lateleaders.go`, not traced | One run each; see [phase-tables.md](phase-tables.md#depot-counts). |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
 | The overload sweeps predate the bounds on the wait for an invitation, which permit more uninvited connections: uploads after a quarter of the time left, and transfers to stores that have never answered a datagram. | `client/openings.go` | Unmeasured |
 
@@ -154,7 +156,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | With saturated processors, a burst has 46 to 53 blocks under the batch rule, against 23 to 31 under the former one. Median receipts took 1.1 to 3.0 s against 1.2 to 2.3 s, and depots 10.6 to 14.6 core-seconds against 11.9 to 13.5. | `validator/engine/` | Three alternating runs: 1,400 units, 10,000 parameters, a period of 10 s, four shared cores. The times are inconclusive at a load average of 60 to 185. |
-| In National on 28 stores, few blocks commit while the stores fill the links. The backlog then takes about 1 s per full block, and receipts wait 4 s. | `validator/engine/` | One run, before compact proposals and the restart of the short timer; see [scale-out.md](scale-out.md). |
+| In National on 28 stores, the median receipt still waits 2 s, and the last follows the last byte by 1.3 s. | `validator/engine/`, not traced | One run with compact proposals; see [phase-tables.md](phase-tables.md#national-on-28-stores-and-storm). |
 | In one of those runs, about one block in six committed above view 1 in every round. One leader probably stayed marked as late. | `validator/engine/lateleaders.go` | Seen once, not isolated |
 | If a third leader misses a view with the same count as two late ones, nobody is skipped until the hostile ones fail again. | `validator/engine/lateleaders.go` | Known |
 | A leader that proposes just inside the short timer is never marked as late, and adds 20 to 70 ms to the median. | `validator/engine/lateleaders.go` | Reproduced in virtual time |

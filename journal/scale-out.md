@@ -106,7 +106,7 @@ One run of f1c457dc, with links of 107 MB/s and up to 64% of stolen CPU time on 
 **The stores scale, and the ledger stands in the way.** By its profile, one validator had verified nearly all 8,400 certificates 5.3 s after the
 opening. It sent a ninth of its feeds' work before that, and the rest in the next 4 s, on at most 1.1 cores. So consensus made little
 progress while the stores filled the links that it shares, and then needed about a second per full block. The run has no record of views, so timeouts, packet
-loss and stolen time were not told apart. A proposal that names its entries by hash would shrink a full block from 1 MB to 64 KB.
+loss and stolen time were not told apart. A proposal that names its entries by hash shrinks a full block from 1 MB to 64 KB; [phase-tables.md](phase-tables.md#national-on-28-stores-and-storm) has the run with it.
 
 In the publication of 4.6 s, the one store whose log was kept had attested within 0.3 s, and the next round opened on time. The reader's download was not traced.
 It ended with that round's downloads, so its handshakes or pieces probably waited behind them. Replicas did not queue: the certificates followed the last bytes within about a second.
