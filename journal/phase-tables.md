@@ -323,7 +323,9 @@ These are single runs at a period of 20 s. 9d4e64b9 has the code that the previo
 | Two hostile, 31c2f241, which has those changes | 2.63, 2.96, 2.83 | 0.45 to 0.81 | 64 |
 | `default-barely.toml`, 9d4e64b9 | 2.41, 2.32, 2.05 | 0.31 to 0.55 | 30 |
 
-With two hostile depots, every quorum needs all five honest ones, so the machine with the most steal sets the pace. These runs therefore cannot separate a change from its machines; the alternating runs below do.
+With two hostile depots, every quorum needs all five honest ones, so the machine with the most steal sets the pace. These runs therefore cannot separate a change from its machines.
+
+A first series of alternating runs is void. Each machine started the next run by the clock, and the observer's machine fell behind while it wrote its report. It then probed stores that had been stopped, or restarted empty from the same keys, and reported lost content and two chains. A run must start only after every machine has ended the previous one.
 
 ### Depot counts
 
