@@ -389,3 +389,18 @@ One run per column, each on other machines. National's first build divides the s
 - **Four stores per depot are 2.2 times as fast as one**, at 1.8 times the limit, and miss the goal of 7 s by 0.4 s. Units still wait 2 s for a receipt, and the last receipt follows the last byte by 1.3 s. The second run also had less steal, so the difference between the two is not the code's alone. A period costs twice the CPU time of seven stores.
 - **The round in the storm has taken 40, 17 and 34 s in three runs**, the first two with the same design. 90% of the units had a receipt after 13 s in each, so only the tail differs. In both slow runs, 43 to 50% of the last tenth ran on one of ten load machines, which were 74 to 90% busy. A run with more load machines must show how much of the tail is the product's.
 - **Storm's slowest receipts got worse.** The median fell from 0.9-3.7 s to 0.7-1.2 s, but the p99 rose from 3.2-7.3 s to 8.8-12.7 s, in all three rounds, and the rounds outside the storm take 1.0 and 1.5 s longer on links that were 5% slower. The suspect is that a unit which repeats its upload after a throttling depot now waits for an invitation. That was not traced.
+
+### Default, alternating on the same machines
+
+Three runs of each build with two hostile depots, in the order of the rows. The void series came between the first two rows, and only its first run, which is the first row, ended before the next began. All six saved every update, and passed their audits and the promise check. The limit is 1.02 to 1.06 s.
+
+| Build | Rounds, s | Last byte to receipt: medians; p99, s | Depot core-seconds | Highest steal of an honest depot, % |
+| --- | --- | --- | --- | --- |
+| ad84028d | 1.71, 1.84, **1.87** | 0.37 to 0.59; 0.88 to 0.98 | 52 to 57 | 24 |
+| 9d4e64b9 | 2.52, **2.73**, 2.39 | 0.39 to 0.61; 0.83 to 1.34 | 53 to 55 | 5 |
+| ad84028d | 1.79, 2.08, **2.17** | 0.44 to 0.73; 0.89 to 1.11 | 55 to 63 | 39 |
+| 9d4e64b9 | **2.28**, 1.87, 2.19 | 0.40 to 0.53; 0.81 to 1.03 | 53 to 56 | 17 |
+| ad84028d | 1.92, **2.07**, 1.97 | 0.36 to 0.62; 0.81 to 1.01 | 55 to 60 | 17 |
+| 9d4e64b9 | **2.21**, 1.99, 2.18 | 0.42 to 1.20; 0.83 to 1.60 | 51 to 67 | 28 |
+
+The median round fell from 2.21 to 1.92 s. The goal of 2.0 s concerns the worst round, and only one run of three meets it. Receipts and CPU time did not change measurably.
