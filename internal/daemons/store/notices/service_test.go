@@ -34,6 +34,7 @@ type fixture struct {
 	// diskDelay slows each read of summaries.
 	diskDelay atomic.Int64
 	lifetime  context.Context
+	memory    *memnet.Network
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -65,13 +66,15 @@ func (f *fixture) ListSummaries(start, end uint64) (summaries []protocol.Summary
 
 // connect starts the service in memory, and returns a client's socket.
 func (f *fixture) connect(t *testing.T) net.Conn {
-	var memory memnet.Network
-	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-		f.service.Run(ctx, transport.Stack{ListenPacket: memory.OpenPacketListener}, address)
-		return nil
-	})
-	synctest.Wait()
-	return testutil.RequireValue(memory.OpenConnection(t.Context(), "udp", address))
+	if f.memory == nil { // A service has one socket, which all connections of a test reach.
+		f.memory = new(memnet.Network)
+		testutil.RunUntilCleanup(t, func(ctx context.Context) error {
+			f.service.Run(ctx, transport.Stack{ListenPacket: f.memory.OpenPacketListener}, address)
+			return nil
+		})
+		synctest.Wait()
+	}
+	return testutil.RequireValue(f.memory.OpenConnection(t.Context(), "udp", address))
 }
 
 // sumCounter returns the total of the counter with name, over all labels.
