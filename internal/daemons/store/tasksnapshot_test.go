@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -49,6 +50,11 @@ func TestExternalStoresWithALedgerGapCertifyAnOverdueTask(t *testing.T) {
 				return node.GetMetric("fedledger_ledger_missing_blocks", "") > 0
 			})
 		}
+		f.SetFilter(testcommittee.AllDepots, func(item *httpapi.FeedItem) { // A rebuild also asks the validators.
+			if item.Block != nil && item.Block.Block.Header.Height == 1 && !isHistoryServed.Load() {
+				item.Block = nil
+			}
+		})
 		f.StartValidators(testcommittee.AllDepots)
 		f.StopDepots(servingDepots)
 		f.StoreBlobs(0b100, f.blobs[:1])
