@@ -52,9 +52,9 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A client counts each known address as one depot. If the DNS names of several removed depots resolve to one hostile store, it supplies several of the f + 1 heads. The manual forbids that, but nothing checks it. | `client/discovery.go` | Read |
 | A unit with state that knows fewer than f + 1 running depots refuses to sync until it has `mirror_urls`. | `client/discovery.go` | Known |
 | A validator's support needs its store's feed, but not its models. A large frozen base can still be downloading when the depot joins, and its store counts as a fault until then. | `validator/engine/upgrade.go` | Read |
-| A release is derived from the current reports. After the loss of a disk within 30 days of it, `status` calls the removed depot "not released" until the repair ends. | `cli/status_depots.go` | Read |
-| `status --store` without `--wait` says that all depots "lack replicas" and that removed ones are not released, although it has asked none. | `cli/status_depots.go` | Reproduced |
-| `status` judges key rotation only against the last committee with a lower f, and cannot know whether old keys were destroyed. | `cli/status_depots.go` | Known |
+| A release is derived from the current reports. After the loss of a disk within 30 days of it, `status` calls the removed depot "not released" until the repair ends. | `cli/statuscmd/depots.go` | Read |
+| `status --store` without `--wait` says that all depots "lack replicas" and that removed ones are not released, although it has asked none. | `cli/statuscmd/depots.go` | Reproduced |
+| `status` judges key rotation only against the last committee with a lower f, and cannot know whether old keys were destroyed. | `cli/statuscmd/depots.go` | Known |
 | A removed store tries to fetch and recompute each new model, and logs warnings, until it is stopped. | `store/modelsync/` | Reproduced |
 | No test has a change while stores are full, a handover at full size, or a unit daemon that returns after changes; its client is tested. Floods of compromised units reach only the depots of the genesis, and the exhaustive models have a fixed committee. | | Untested |
 
@@ -65,15 +65,15 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | With 30 random validation stops, the attack `hubs` still gets a release with 1.93 times the best earlier loss. Nothing warns that an evaluator lacks busy stops. | `evaluator/` | Measured; see [evaluators.md](evaluators.md). |
 | After a change of the data, the one release that an evaluator keeps is no longer the best earlier one. Releases then reach 1.21 times the best loss under attack, and 1.16 without. | `evaluator/review.go` | Measured |
 | An evaluator that has lost its data directory compares with the released model, which permits one more step of 2%. | `evaluator/review.go` | Known |
-| Stores attest a proposed model without deriving its files if they have a file with each hash. An edited proposal can pair a model with the 8-bit copy or optimizer state of another version, or set a wrong `second_moments`, after which rounds should fail until a rollback. Only `proposal show` and `submit` compare a rollback or a source model with the summaries; `sign` is offline. It needs a quorum of operators. | `store/modelsync/staging.go`, `cli/proposal_check.go` | Read |
+| Stores attest a proposed model without deriving its files if they have a file with each hash. An edited proposal can pair a model with the 8-bit copy or optimizer state of another version, or set a wrong `second_moments`, after which rounds should fail until a rollback. Only `proposal show` and `submit` compare a rollback or a source model with the summaries; `sign` is offline. It needs a quorum of operators. | `store/modelsync/staging.go`, `cli/proposalcmd/check.go` | Read |
 | A `--max-example-count` far above the real counts gives weights near zero, and the divisor's minimum then makes the steps tiny. Rounds count as aggregated, and neither `status` nor the explorer shows weights. | `protocol/optimizer.go` | Read |
-| `--max-example-count` is accepted with masked counts, which keep under a third of the gain and much of the harm. | `cli/parameters.go` | Measured; see [weighting.md](weighting.md). |
+| `--max-example-count` is accepted with masked counts, which keep under a third of the gain and much of the harm. | `cli/netconfig/parameters.go` | Measured; see [weighting.md](weighting.md). |
 | The default rates of `adam` and `yogi` are unmeasured with a full cohort and sliced updates, and the optimizers of `tools/cohort_study` have never run. With 2M weights, `1bit` and 8 sampled, `adam` was 2.7% behind `sgd` at round 60; four times the rate closed the gap. | `internal/learning/aggregate/optimizer.go` | One seed |
 | A trainer that writes a literal NaN as a metric writes invalid JSON, and loses the round. The Python package writes null. | `internal/learning/trainer/command/result.go` | Known |
 | The suspect report ignores weights. | `internal/learning/suspect/` | Read |
 | An evaluator never deletes the directory of a removed task, or the frozen base of a replaced model. | `evaluator/review.go` | Read |
 | An evaluator runs the trainers of all tasks at once, and writes the model file three times per stop. | `evaluator/validation.go` | Read; unmeasured above 2M parameters |
-| `status` names the last candidate's verdicts by the current roster, so a reused slot has the wrong name until the next nomination. `ReleaseUnapproved` and `EvaluatorMissing` last until the next decision, also after the list is cleared. | `cli/evaluators.go`, `store/query/metrics.go` | Read |
+| `status` names the last candidate's verdicts by the current roster, so a reused slot has the wrong name until the next nomination. `ReleaseUnapproved` and `EvaluatorMissing` last until the next decision, also after the list is cleared. | `cli/netconfig/evaluators.go`, `store/query/metrics.go` | Read |
 | `ComputeMetrics` adds 53 to 73 ms to the cutoff block, with 30,000 updates and 16 metrics. | `internal/ledger/round/metrics.go` | `BenchmarkComputeMetrics` on a loaded machine |
 | The explorer omits a round's metrics while its store is still fetching older blocks. | `store/query/round.go` | Read |
 | `fedledger metrics` cannot read an archive, which has the blocks but not the objects with the statistics. It needs one request per round: 470 rounds took 1.8 s at 50 ms. | `client/metrics.go`, `audit/replay.go` | Known |
@@ -91,7 +91,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A damaged temporary file of a complete sum or a prefix is not rebuilt. The store then needs a sum or total that three others have signed. | `store/publication/` | Read |
 | At 205M parameters, one assembly or extension of a sum runs at a time, and keeps its slot while it fetches blobs, so a slow holder delays the others. | `store/publication/` | Read |
 | After its partition, one depot logged "round is incomplete round=0", and "recomputing a model that no peer serves" for round 3. | Not isolated | One run with 205M parameters |
-| `proposal create` checks disks and traffic limits only for a proposed model. It omits changes of parameters (a switch to `adam`, a larger sample), the retention, and units with exact models. | `cli/proposal_check.go` | Known |
+| `proposal create` checks disks and traffic limits only for a proposed model. It omits changes of parameters (a switch to `adam`, a larger sample), the retention, and units with exact models. | `cli/proposalcmd/check.go` | Known |
 | The run with 205M parameters predates the limit on the memory of sums, so the goal of 3.0 GB per store is unconfirmed. | `store/publication/` | Unmeasured; see [sum-memory.md](sum-memory.md). |
 
 ## Frozen bases
@@ -101,10 +101,10 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `replace-model` with a new base takes effect within a round, but 4 GB take hours on a unit's link, so rounds are void. A fix needs an optional activation round in the proposal, in the ledger and both auditors. The committed state then announces the model, stores serve it at the priority of a prefetch, and units download it before that round. | `internal/ledger/chain/staging.go` | Known |
 | Replays of a signed proposal with its public base can hold any number of drafts of 4 GB at a store until one upload completes. | `store/modelsync/frozenbase.go` | Read |
 | Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
-| `model get` drops `fedledger_lookup_tables`, so `replace-model` with its file recognizes tables by name. | `cli/model.go` | Read |
-| On a network that is a few seconds old, `proposal create` prints "0 of 0 recently seen units", because stores cache the fleet counts. | `cli/proposal_check.go` | Known |
+| `model get` drops `fedledger_lookup_tables`, so `replace-model` with its file recognizes tables by name. | `cli/readcmd/model.go` | Read |
+| On a network that is a few seconds old, `proposal create` prints "0 of 0 recently seen units", because stores cache the fleet counts. | `cli/proposalcmd/check.go` | Known |
 | A sampled unit that is still downloading its base logs `outcome=failed` and reports the cause `link`. | `unit/frozenbase.go` | Known |
-| `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/model_file.go` | Known |
+| `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/proposalcmd/model_file.go` | Known |
 | The expiry of a base by its own task's retention shares the check of model files, but has no test. | `GetFrozenPiece` in `client/frozenbase.go` | Untested |
 
 ## Tasks
@@ -114,12 +114,12 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | While `default` is overdue, changes of the network's parameters (the period, `write_quorum`, `aggregation_timeout`) wait with it. | `internal/ledger/chain/tasks.go` | Read |
 | A task that is overdue for very many rounds, or 16 samples of the maximum size, can exceed the 256 MB of a continuous archive's segment. | `internal/platform/archive/` | Known, untested |
 | A round after a task's removal is permanently "not finished", with the retryable exit status 3, also in the Python auditor. `status` shows the task's last idle round and deadline as current. | `cli/`, `audit/`, `python/fedledger_audit` | Reproduce with `model get` or `audit` and `--task REMOVED --round N`. |
-| Health judges `too_few_updates` for one task, and compares its `min_updates` with the updates of all tasks. Stores take the first active task, and `status` that of `--task`. `RoundVoid` and `status --wait` cover the others. | `store/query/health.go`, `cli/status_health.go` | Read |
+| Health judges `too_few_updates` for one task, and compares its `min_updates` with the updates of all tasks. Stores take the first active task, and `status` that of `--task`. `RoundVoid` and `status --wait` cover the others. | `store/query/health.go`, `cli/statuscmd/health.go` | Read |
 | The verdict `degraded` with `model_overdue` names no task, and takes precedence over `depot_faults` and `content_lost`. | `internal/platform/diagnosis/network.go` | Known |
 | A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `internal/ledger/chain/sample.go` | Read |
 | If `FindSampledTask` fails until the deadline, the unit records no outcome for that round. | `contributeIfSampled` in `unit/round.go` | Read |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |
-| The readiness of `add-task` counts the whole fleet: "3 of 190 ready (1%)" for a list of three ready units. With `--units`, its warning assumes that the ready units are the listed ones. | `cli/proposal_tasks.go` | Reproduced |
+| The readiness of `add-task` counts the whole fleet: "3 of 190 ready (1%)" for a list of three ready units. With `--units`, its warning assumes that the ready units are the listed ones. | `cli/proposalcmd/tasks.go` | Reproduced |
 | A report has the union of all tasks' architectures, at most six, and one last failure without a task. `replace-model` can thus count a unit whose other trainer declares the architecture. | `unit/report.go` | Known |
 | `[tasks.NAME]` without `trainer_command` takes the top-level trainer, also for an experiment whose source is another task. | `unit/task.go` | Known |
 | Abandoning one task while others are open does not close its round before the cutoff. | `internal/ledger/chain/tasks.go` | Known |
@@ -193,7 +193,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A notice needs two datagrams at 16 depots (1.5 to 1.7 KB), and sometimes from 10. | `internal/ledger/notice/` | Measured |
 | `downloadFraction` and `unitDownloadFraction` are tuned for f = 2. | `flow/limits.go` | Untested at other counts |
 | A proposal reserves 1,024 bytes for signatures, and 11 to 16 need about 1,100 to 1,600. The largest enrollments and task lists have about 850 KB, and so do not reach the limit. | `internal/ledger/governance/authorization.go` | Calculated |
-| Many comments and pages give the thresholds of seven depots in words. `genesis create` with three descriptors prints only "accepts between 4 and 16 arg(s), received 3". | `cli/genesis.go` | Known |
+| Many comments and pages give the thresholds of seven depots in words. `genesis create` with three descriptors prints only "accepts between 4 and 16 arg(s), received 3". | `cli/setupcmd/genesis.go` | Known |
 
 ## Repair
 

@@ -25,4 +25,4 @@ Stores find their proposals with the same bisection on their own database, so th
 | 10 proposals in 10,000 blocks | 0.2 s, 43 requests | 0.5 s, 134 requests |
 | 200 proposals in 200,000 blocks | 1.1 s, 803 requests | 2.4 s, 2,574 requests |
 
-Measured on a busy 32-core AMD EPYC with `go test ./internal/commands/cli -run '^$' -bench ProposalList -benchtime 3x`.
+Measured on a busy 32-core AMD EPYC with `go test ./internal/commands/cli/proposalcmd -run '^$' -bench ProposalList -benchtime 3x`.

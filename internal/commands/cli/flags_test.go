@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -41,7 +43,7 @@ func TestNoCommandDropsARepeatedFlag(t *testing.T) {
 			for count := 0; count < 9 && command.ValidateArgs(make([]string, count)) != nil; count++ {
 				arguments = append(arguments, "argument")
 			}
-			if actual := runCommand(t, arguments...); actual.exitCode != exitUsage || !strings.Contains(actual.stderr, "takes one value") {
+			if actual := clitest.RunCommand(t, arguments...); actual.ExitCode != cmdutil.ExitUsage || !strings.Contains(actual.Stderr, "takes one value") {
 				t.Errorf("arguments %q: result is %+v, expected a usage error for the repeated flag", arguments, actual)
 			}
 			checkedCount++
@@ -58,8 +60,8 @@ func TestNoCommandTakesAURLForALocalPath(t *testing.T) {
 	const url = "s3://bucket/name"
 	checkedCount := 0
 	requireRefusal := func(arguments ...string) {
-		actual := runCommand(t, arguments...)
-		if checkedCount++; actual.exitCode != exitUsage || !strings.Contains(actual.stderr, "only a local path") {
+		actual := clitest.RunCommand(t, arguments...)
+		if checkedCount++; actual.ExitCode != cmdutil.ExitUsage || !strings.Contains(actual.Stderr, "only a local path") {
 			t.Errorf("arguments %q: result is %+v, expected a usage error for the URL", arguments, actual)
 		}
 	}
@@ -86,7 +88,7 @@ func TestNoCommandTakesAURLForALocalPath(t *testing.T) {
 	testutil.RequireEqual(t, "at least 50 paths were checked", checkedCount >= 50, true)
 
 	testutil.RequireNoError(t, os.WriteFile("store.toml", []byte("version = 1\ndata_directory = '"+url+"'\n"), 0o600))
-	if actual := runCommand(t, "store"); !strings.Contains(actual.stderr, "data_directory is the URL") {
+	if actual := clitest.RunCommand(t, "store"); !strings.Contains(actual.Stderr, "data_directory is the URL") {
 		t.Errorf("result is %+v, expected an error for data_directory", actual)
 	}
 	testutil.RequireEqual(t, "file count", len(testutil.RequireValue(os.ReadDir("."))), 1)

@@ -1,9 +1,9 @@
 // Package cli implements the commands of the fedledger binary.
 //
-// Each command has its own file and is listed in newRootCommand. A command writes its
+// Each group of commands has a subpackage, and newRootCommand lists them. A command writes its
 // result to standard output, and diagnostics and progress to standard error. It stops
 // when its context is cancelled, and reports a failure by returning an error, which
-// getExitCode maps to the exit code.
+// cmdutil.GetExitCode maps to the exit code.
 package cli
 
 import (
@@ -17,6 +17,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/commands/cli/auditcmd"
+	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/cli/proposalcmd"
+	"github.com/ciderlane/fedledger/internal/commands/cli/readcmd"
+	"github.com/ciderlane/fedledger/internal/commands/cli/runcmd"
+	"github.com/ciderlane/fedledger/internal/commands/cli/sensorcmd"
+	"github.com/ciderlane/fedledger/internal/commands/cli/setupcmd"
+	"github.com/ciderlane/fedledger/internal/commands/cli/statuscmd"
 	"github.com/ciderlane/fedledger/internal/commands/flagcheck"
 	"github.com/ciderlane/fedledger/internal/platform/version"
 )
@@ -32,14 +40,14 @@ Exit codes:
   4  content expired`
 
 func newRootCommand() *cobra.Command {
-	root := newGroupCommand("fedledger", "Auditable federated learning without a coordinator", newVersionCommand())
-	addSection(root, "Run:", newDevnetCommand(), newValidatorCommand(), newStoreCommand(), newEvaluatorCommand(), newUnitCommand())
+	root := cmdutil.NewGroupCommand("fedledger", "Auditable federated learning without a coordinator", newVersionCommand())
+	addSection(root, "Run:", runcmd.NewDevnetCommand(), runcmd.NewValidatorCommand(), runcmd.NewStoreCommand(), runcmd.NewEvaluatorCommand(), runcmd.NewUnitCommand())
 	addSection(root, "Read and verify:",
-		newStatusCommand(), newMetricsCommand(), newSyncCommand(), newAuditCommand(), newArchiveCommand(),
-		newModelCommand(), newBlockCommand(), newReceiptCommand(), newEvidenceCommand())
-	addSection(root, "Set up and govern:", newKeyCommand(), newDepotCommand(), newGenesisCommand(), newProposalCommand())
+		statuscmd.NewCommand(), readcmd.NewMetricsCommand(), readcmd.NewSyncCommand(), auditcmd.NewAuditCommand(), auditcmd.NewArchiveCommand(),
+		readcmd.NewModelCommand(), readcmd.NewBlockCommand(), readcmd.NewReceiptCommand(), readcmd.NewEvidenceCommand())
+	addSection(root, "Set up and govern:", setupcmd.NewKeyCommand(), setupcmd.NewDepotCommand(), setupcmd.NewGenesisCommand(), proposalcmd.NewCommand())
 	addSection(root, "Work with sensor data:",
-		newSensorCommand(), newPredictCommand(), newEvaluateCommand(), newSimulateCommand(), newCalibrateCommand())
+		sensorcmd.NewSensorCommand(), sensorcmd.NewPredictCommand(), sensorcmd.NewEvaluateCommand(), sensorcmd.NewSimulateCommand(), sensorcmd.NewCalibrateCommand())
 	root.Long = rootDescription
 	root.Version = version.Get()
 	root.SilenceErrors = true
@@ -57,36 +65,12 @@ func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
-// newGroupCommand returns a command that only holds subcommands. Calling it with an
-// unknown subcommand is a usage error; calling it with none prints its help.
-func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use:   use,
-		Short: short,
-		Args:  rejectUnknownSubcommand,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	group.AddCommand(subcommands...)
-	return group
-}
-
 // explainFlagError prefers the error for an unknown subcommand, whose flags its parent cannot know.
 func explainFlagError(command *cobra.Command, flagErr error) error {
 	if !command.HasSubCommands() {
 		return flagErr
 	}
 	return cmp.Or(command.ValidateArgs(command.Flags().Args()), flagErr)
-}
-
-func rejectUnknownSubcommand(command *cobra.Command, arguments []string) error {
-	if len(arguments) == 0 {
-		return nil
-	}
-	command.SuggestionsMinimumDistance = 2
-	if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
-		return newUsageError("unknown command %q; similar commands: %s", arguments[0], strings.Join(suggestions, ", "))
-	}
-	return newUsageError("unknown command %q", arguments[0])
 }
 
 // Main runs the command in os.Args and returns its exit code. The first SIGINT or
@@ -103,7 +87,7 @@ func Main() int {
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	flagcheck.SetArguments(root, arguments)
-	output := &trackingWriter{Writer: stdout}
+	output := &cmdutil.TrackingWriter{Writer: stdout}
 	root.SetOut(output)
 	root.SetErr(stderr)
 	hasStarted := false
@@ -111,21 +95,21 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
-		return exitSuccess
+		return cmdutil.ExitSuccess
 	}
-	exitCode := exitUsage
+	exitCode := cmdutil.ExitUsage
 	if hasStarted {
-		exitCode = getExitCode(err)
+		exitCode = cmdutil.GetExitCode(err)
 	}
 	for line := range strings.SplitSeq("error: "+err.Error(), "\n") {
-		printLine(stderr, "%s", line)
+		cmdutil.PrintLine(stderr, "%s", line)
 	}
-	if isJSON, _ := command.Flags().GetBool("json"); isJSON && !output.hasWritten.Load() {
-		_ = writeJSON(stdout, map[string]any{"error": map[string]any{"message": err.Error(), "exit_code": exitCode}})
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON && !output.HasWritten.Load() {
+		_ = cmdutil.WriteJSON(stdout, map[string]any{"error": map[string]any{"message": err.Error(), "exit_code": exitCode}})
 	}
-	saveEvidence(stderr, err)
-	if exitCode == exitUsage {
-		printLine(stderr, "Run '%s --help' for usage.", command.CommandPath())
+	readcmd.SaveEvidence(stderr, err)
+	if exitCode == cmdutil.ExitUsage {
+		cmdutil.PrintLine(stderr, "Run '%s --help' for usage.", command.CommandPath())
 	}
 	return exitCode
 }

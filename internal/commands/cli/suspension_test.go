@@ -9,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
 	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -30,12 +33,12 @@ func TestMain(m *testing.M) {
 }
 
 func TestSuspendedCommandReportsNoFailureOfItsStore(t *testing.T) {
-	f, processes := newReaderFixture(t), make(chan *os.Process, 1)
+	f, processes := clitest.NewReaderFixture(t), make(chan *os.Process, 1)
 	url := f.StartServer(t, func(path string, body []byte) []byte {
 		if path == httpapi.PathStatus {
 			process := <-processes
 			stopErr := process.Signal(syscall.SIGSTOP)
-			time.Sleep(max(statusTimeout, readerFailoverTimeout))
+			time.Sleep(max(storestatus.FetchTimeout, cmdutil.ReaderFailoverTimeout))
 			if err := errors.Join(stopErr, process.Signal(syscall.SIGCONT)); err != nil {
 				t.Error(err)
 			}
@@ -43,7 +46,7 @@ func TestSuspendedCommandReportsNoFailureOfItsStore(t *testing.T) {
 		return body
 	})
 	var output strings.Builder
-	command := exec.CommandContext(t.Context(), testutil.RequireValue(os.Executable()), "status", "--json", "--genesis", f.genesisPath, "--store", url)
+	command := exec.CommandContext(t.Context(), testutil.RequireValue(os.Executable()), "status", "--json", "--genesis", f.GenesisPath, "--store", url)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), commandVariable+"=1"), &output, &output
 	testutil.RequireNoError(t, command.Start())
 	processes <- command.Process

@@ -1,0 +1,165 @@
+package proposalcmd
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// retainedRound is a finished round whose content the stores keep. The ledger applies a new count
+// of rounds also to these, whose period may have been shorter than that of the next round.
+type retainedRound struct {
+	summary *protocol.Summary
+	// laterCount is the number of finished rounds that count toward its expiry.
+	laterCount uint64
+	// age is the sum of the periods of the later finished rounds. Unlike block times, no wrong clock increases it.
+	age protocol.Milliseconds
+}
+
+// visitRetainedRounds passes the rounds with content of kind to visit, newest first, until it returns false.
+func (l *GovernedLedger) visitRetainedRounds(ctx context.Context, kind netconfig.ContentKind, visit func(retainedRound) bool) error {
+	state := l.View.GetState()
+	firstRound := [...]uint64{netconfig.ContentBlobs: state.BlobsRetainedFrom, netconfig.ContentModels: state.ModelsRetainedFrom}[kind]
+	if l.Network.Genesis.Version == protocol.Version1 {
+		firstRound = 0 // The state also counts void rounds, but the stores do not.
+	}
+	length := netconfig.ListRoundCounts(state.Retention)[kind]
+	var aggregatedCount, voidCount uint64
+	var age protocol.Milliseconds
+	for index := 0; uint64(index) < state.SummaryCount && (length == protocol.RetainForever || aggregatedCount < length); index++ {
+		if index == len(l.newestSummaries) {
+			if err := l.loadOlderSummaries(ctx); err != nil {
+				return err
+			}
+		}
+		summary := &l.newestSummaries[index]
+		if summary.Round < firstRound {
+			break
+		}
+		if summary.Outcome == protocol.OutcomeAggregated {
+			if !visit(retainedRound{summary, aggregatedCount, age}) {
+				break
+			}
+			aggregatedCount++
+		} else if kind == netconfig.ContentBlobs && summary.CommittedCount > 0 {
+			if (length == protocol.RetainForever || voidCount < length) && !visit(retainedRound{summary, max(aggregatedCount, voidCount), age}) {
+				break
+			}
+			if summary.IsCountedVoidRound() {
+				voidCount++
+			}
+		}
+		if summary.Reason != protocol.ReasonSkipped && summary.Reason != protocol.ReasonAbandoned {
+			period, err := l.getRoundPeriod(ctx, summary.Config)
+			if err != nil {
+				return err
+			}
+			age += period
+		}
+	}
+	return nil
+}
+
+// loadOlderSummaries appends one page to l.newestSummaries.
+func (l *GovernedLedger) loadOlderSummaries(ctx context.Context) error {
+	state := l.View.GetState()
+	end, lastHash := state.SummaryCount-uint64(len(l.newestSummaries)), state.LastSummary
+	if len(l.newestSummaries) > 0 {
+		lastHash = l.newestSummaries[len(l.newestSummaries)-1].Previous
+	}
+	count := min(end, httpapi.MaxSummariesPerRequest)
+	path := httpapi.FormatTaskPath(state.Task, httpapi.FormatSummariesPath(end-count, end))
+	var page *[]protocol.Summary
+	_, err := l.Client.Fetch(ctx, path, int64(count+1)*httpapi.MaxSummarySize, func(body []byte) (err error) {
+		if page, err = protocol.Decode[[]protocol.Summary](body); err != nil {
+			return err
+		}
+		return checkpoint.VerifySummaryChain(*page, int(count), lastHash)
+	})
+	if err == nil {
+		slices.Reverse(*page)
+		l.newestSummaries = append(l.newestSummaries, *page...)
+	}
+	return err
+}
+
+func (l *GovernedLedger) getRoundPeriod(ctx context.Context, configHash protocol.Hash) (protocol.Milliseconds, error) {
+	if _, isKnown := l.roundPeriods[configHash]; !isKnown {
+		config, err := l.Client.GetConfig(ctx, configHash)
+		if err != nil {
+			return 0, err
+		}
+		l.roundPeriods[configHash] = config.Parameters.RoundPeriod
+	}
+	return l.roundPeriods[configHash], nil
+}
+
+// getUpcomingPeriods returns lower bounds for the periods of the current round and of the later ones. Full
+// stores serve no new block, which may have shortened them. If the current round is abandoned, the next takes its position in the count.
+func (l *GovernedLedger) getUpcomingPeriods(ctx context.Context) (current, next protocol.Milliseconds, err error) {
+	current, err = l.getRoundPeriod(ctx, l.View.GetState().Config)
+	next = l.State.Next.Config.Parameters.RoundPeriod
+	if unstored := l.unstored.RoundPeriod; unstored > 0 {
+		current, next = min(current, unstored), min(next, unstored)
+	}
+	return min(current, next), next, err
+}
+
+// countRetentionRounds returns the lowest count with which content of kind is kept for duration, whether
+// it is saved already or in the future.
+func (l *GovernedLedger) countRetentionRounds(ctx context.Context, kind netconfig.ContentKind, duration protocol.Milliseconds) (uint64, error) {
+	currentPeriod, nextPeriod, err := l.getUpcomingPeriods(ctx)
+	if err != nil {
+		return 0, err
+	}
+	roundCount := netconfig.CountPeriods(duration, nextPeriod)
+	err = l.visitRetainedRounds(ctx, kind, func(round retainedRound) bool {
+		if round.age < duration {
+			roundCount = max(roundCount, round.laterCount+1+netconfig.CountPeriods(max(0, duration-round.age-currentPeriod), nextPeriod))
+		}
+		return round.age < duration
+	})
+	return roundCount, err
+}
+
+// retentionEffect is what a count of rounds does to one kind of content.
+type retentionEffect struct {
+	// duration is the least age at which any content is deleted, or zero if none ever is.
+	duration protocol.Milliseconds
+	// lastDeleted is the newest round whose content is deleted at the commit, or nil.
+	lastDeleted *protocol.Summary
+}
+
+func (l *GovernedLedger) computeRetentionEffects(ctx context.Context, retention protocol.Retention) (effects [netconfig.ContentKindCount]retentionEffect, _ error) {
+	currentPeriod, nextPeriod, err := l.getUpcomingPeriods(ctx)
+	if err != nil {
+		return effects, err
+	}
+	for kind, roundCount := range netconfig.ListRoundCounts(retention) {
+		if roundCount == protocol.RetainForever {
+			continue
+		}
+		roundCount = min(roundCount, math.MaxUint32)
+		effect := &effects[kind]
+		effect.duration = protocol.Milliseconds(roundCount) * nextPeriod
+		err := l.visitRetainedRounds(ctx, netconfig.ContentKind(kind), func(round retainedRound) bool {
+			if round.laterCount < roundCount {
+				effect.duration = min(effect.duration, round.age+currentPeriod+protocol.Milliseconds(roundCount-round.laterCount-1)*nextPeriod)
+				return true
+			}
+			effect.duration = min(effect.duration, max(1, round.age))
+			effect.lastDeleted = cmp.Or(effect.lastDeleted, round.summary)
+			return round.summary.Outcome != protocol.OutcomeAggregated // Older aggregated rounds may outlast a void one.
+		})
+		if err != nil {
+			return effects, err
+		}
+	}
+	return effects, nil
+}
