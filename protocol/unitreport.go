@@ -42,6 +42,8 @@ const (
 	CauseQuota   FailureCause = "quota"
 	CauseLink    FailureCause = "link"
 	CauseDisk    FailureCause = "disk"
+	// CauseBase is a frozen base that is still downloading. It needs protocol version 5, and so is known to all stores.
+	CauseBase FailureCause = "base"
 )
 
 // UnitFailure is a sampled round without a saved update. The zero value is no failure.
@@ -94,7 +96,8 @@ func SignUnitReport(networkID Hash, key *PrivateKey, report UnitReport) *SignedU
 // Verify checks the values and the signature of s.
 func (s *SignedUnitReport) Verify(networkID Hash) error {
 	release, failure, sensorKey := s.Report.Software.Release, s.Report.LastFailure, s.Report.MissingSensorKey
-	isKnownCause := slices.Contains([]FailureCause{CauseTrainer, CauseData, CauseQuota, CauseLink, CauseDisk}, failure.Cause)
+	causes := []FailureCause{CauseTrainer, CauseData, CauseQuota, CauseLink, CauseDisk, CauseBase}
+	isKnownCause := slices.Contains(causes, failure.Cause)
 	for _, architecture := range s.Report.Architectures {
 		if err := architecture.Validate(); architecture != "" && err != nil {
 			return err

@@ -3,6 +3,7 @@ package unit
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -238,5 +239,25 @@ func TestFrozenBaseThatWasCopiedBeforeItsReplacementIsNotDownloaded(t *testing.T
 		u.network.ReplaceModelWithSchema(newBase.options.Model, newBase.options.Schema, "")
 		u.runUntil(5)
 		testutil.RequireEqual(t, "requests for the new base", len(newBase.takeStarts()), 0)
+	})
+}
+
+func TestRoundWithoutTheFrozenBaseIsSkippedWithItsOwnCause(t *testing.T) {
+	base := newTestBase(1, 3)
+	runInVirtualTime(t, base.options, func(t *testing.T, u *testUnit) {
+		bodies, serveBase := make(chan []byte, 100), base.serveWith(mockstore.NeverRespond())
+		u.setFaults(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == httpapi.PathUnitReports {
+				bodies <- testutil.RequireValue(io.ReadAll(request.Body))
+			} else {
+				serveBase(writer, request, honest)
+			}
+		})
+		u.startDaemon()
+		time.Sleep(mockstore.RoundPeriod)
+		u.waitForLog("outcome=skipped")
+		signed := testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](<-bodies))
+		testutil.RequireNoError(t, signed.Verify(u.network.Network.ID))
+		testutil.RequireEqual(t, "failure", signed.Report.LastFailure, protocol.UnitFailure{Round: 1, Cause: "base"})
 	})
 }

@@ -44,6 +44,8 @@ func classifyFailure(err error) protocol.FailureCause {
 		return protocol.CauseTrainer
 	case isFileError:
 		return protocol.CauseDisk
+	case errors.Is(err, errNoFrozenBase):
+		return protocol.CauseBase
 	default:
 		return protocol.CauseLink
 	}

@@ -24,6 +24,7 @@ var (
 	errTooLittleTime = errors.New("too little time is left")
 	errNotActive     = errors.New("unit is revoked, or was not enrolled when the sample was drawn")
 	errNotConfigured = errors.New("unit has no trainer for the task that sampled it")
+	errNoFrozenBase  = errors.New("download is incomplete")
 	errTrainer       = errors.New("trainer failed")
 )
 
@@ -43,7 +44,7 @@ func (d *Daemon) recordOutcome(round uint64, name protocol.TaskName, err error) 
 		logger.Warn("no receipt yet; the unit will ask again", "round", round, "cause", err)
 		return
 	case errors.Is(err, trainer.ErrNoData), errors.Is(err, training.ErrZeroUpdate), errors.Is(err, errTooLittleTime), errors.Is(err, errMonthlyLimit),
-		errors.Is(err, errNotConfigured):
+		errors.Is(err, errNotConfigured), classifyFailure(err) == protocol.CauseBase:
 		outcome, level = "skipped", slog.LevelInfo
 	case errors.Is(err, errTrainer):
 		outcome = "trainer_failed"
@@ -104,7 +105,7 @@ func (t *task) contributeUpdate(ctx, untilDeadline context.Context, view *client
 	if err := client.RetryWhileUnavailable(untilDeadline, func() error {
 		return t.fetchFrozenBase(untilDeadline, config.Schema.FrozenBase)
 	}); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNoFrozenBase, err)
 	}
 	base, err := t.downloadBaseModel(untilDeadline, view, &config.Schema)
 	if err != nil {

@@ -5,13 +5,14 @@ import { formatCount, formatQuantity, formatTime } from "../format.js";
 import { createBadge, createTabs } from "./elements.js";
 import { createRoundLink } from "./ledger.js";
 
-// The label and explanation of each cause. The unit reports the first five, and the ledger records the others.
+// The label and explanation of each cause. The unit reports the first six, and the ledger records the others.
 export const CAUSES = {
   trainer: ["Trainer", "It reports that its trainer failed."],
   data: ["Data", "It reports that it has no usable sensor data."],
   quota: ["Quota", "It reports that it has reached its monthly traffic limit."],
   link: ["Link", "It reports that a download or upload failed."],
   disk: ["Disk", "It reports that it cannot write to its disk."],
+  base: ["Frozen base", "It reports that it is still downloading the frozen base of the model."],
   l2_bound: ["Out of bounds", "Its last update was excluded for exceeding the bound."],
   replayed_content: ["Repeated update", "Its last update was excluded for repeating an earlier one."],
 };
