@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
@@ -13,17 +15,24 @@ var errNoRound = fmt.Errorf("%w: no finished round matches the selection", clien
 // checkCoverage fails unless indexes, the result of findRange, holds every round that the range of
 // selection has or will have. A range without an end extends to the last round of the source.
 func checkCoverage(ctx context.Context, summaries *summaryLog, indexes []uint64, selection *Options) error {
-	if err := checkRangeHasEnded(summaries.source.view, selection); err != nil {
-		return err
+	source := summaries.source
+	lastRound, err := max(selection.FirstRound, selection.LastRound), error(nil)
+	if len(indexes) == 0 && !source.isArchive {
+		lastRound = math.MaxUint64 // Only a later round could match.
 	}
-	if len(indexes) == 0 {
-		return errNoRound
+	switch {
+	case source.hasTaskEnded():
+		err = source.checkTaskHasRound(lastRound)
+	case len(indexes) == 0:
+		err = checkRangeHasEnded(source.view, selection)
+	default:
+		err = cmp.Or(checkRangeHasEnded(source.view, selection), checkHeadTime(source, selection))
 	}
-	if err := checkHeadTime(summaries.source, selection); err != nil {
-		return err
+	if err != nil || len(indexes) == 0 {
+		return cmp.Or(err, errNoRound)
 	}
 	// Only an archive omits summaries, and it has those next to its rounds.
-	for position := 0; summaries.source.isArchive && position < len(indexes); position++ {
+	for position := 0; source.isArchive && position < len(indexes); position++ {
 		index := indexes[position]
 		summary, err := summaries.getSummary(ctx, index)
 		if err != nil {
@@ -53,6 +62,16 @@ func checkCoverage(ctx context.Context, summaries *summaryLog, indexes []uint64,
 				return newMissingRoundError(next.FirstRound)
 			}
 		}
+	}
+	return nil
+}
+
+func (s *source) hasTaskEnded() bool { return s.getTaskSpec().HasEnded(s.view.GetState()) }
+
+// checkTaskHasRound fails with ErrInvalidOptions if the task was removed before round, because no retry can succeed.
+func (s *source) checkTaskHasRound(round uint64) error {
+	if err := s.getTaskSpec().CheckRound(s.view.GetState(), round); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	return nil
 }

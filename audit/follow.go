@@ -58,9 +58,10 @@ func (a *auditor) auditNextRounds(ctx context.Context) (isDone bool, err error) 
 		}
 	}
 	switch {
-	case a.nextRound > lastRound,
-		a.nextRound >= openRound && a.source.getTaskSpec().HasEnded(a.source.view.GetState()):
+	case a.nextRound > lastRound:
 		return true, nil
+	case a.nextRound >= openRound && a.source.hasTaskEnded():
+		return true, a.source.checkTaskHasRound(a.options.FirstRound)
 	case openRound <= a.nextRound || a.appender != nil && !a.appender.isLinked:
 		return false, a.waitForRound(ctx, max(a.nextRound, openRound))
 	}

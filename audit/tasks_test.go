@@ -169,3 +169,26 @@ func TestSelectedRoundReadsTheReplayWindowsOfOtherTasksInPages(t *testing.T) {
 	})
 	runAudit(t, history, Options{Task: "second", FirstRound: 12, LastRound: 12}, url).requireRounds(t, 12)
 }
+
+func TestRoundAfterARemovalIsAnInvalidOption(t *testing.T) {
+	history := newTwoTaskHistory()
+	history.AppendNext(history.SelectTask("second").SignTaskStatus(protocol.TaskRemoved))
+	history.AppendRounds(3)
+	url, lastTime := history.StartServer(t, nil), history.Chain.GetSnapshot().Header.Time.ToTime()
+	lightClient := openClient(t, history, client.Options{Mirrors: []string{url}})
+	defer lightClient.Close()
+	_, followErr := Follow(t.Context(), lightClient, addTestClock(Options{Task: "second", FirstRound: 4, LastRound: 4}))
+	for index, err := range []error{
+		followErr,
+		runAudit(t, history, Options{Task: "second", FirstRound: 4, LastRound: 4}, url).err,
+		runAudit(t, history, Options{Task: "second", FirstRound: 3, LastRound: 99}, url).err,
+		runAudit(t, history, Options{Task: "second", FirstRound: 5}, url).err,
+		runAudit(t, history, Options{Task: "second", StartTime: lastTime}, url).err,
+	} {
+		if !errors.Is(err, ErrInvalidOptions) || !strings.Contains(err.Error(), "removed after round 3") {
+			t.Errorf("error %d is %v, expected invalid options that name the removal", index, err)
+		}
+	}
+	runAudit(t, history, Options{Task: "second", FirstRound: 3, LastRound: 3}, url).requireRounds(t, 3)
+	runAudit(t, history, Options{Task: "second", FirstRound: 3, EndTime: lastTime.AddDate(1, 0, 0)}, url).requireRounds(t, 3)
+}

@@ -47,7 +47,7 @@ func (t *Task) ExplainUpdate(ctx context.Context, round uint64, unit protocol.Pu
 	}
 	e := &Explanation{Round: round, Unit: unit, Task: t.name}
 	if manifest == nil {
-		e.Status, e.Reason = StatusRoundSkipped, "the round number was skipped, so no unit was sampled"
+		e.Status, e.Reason = StatusRoundSkipped, "the round number was skipped or the task was idle, so it sampled no unit"
 		return e, nil
 	}
 	var summary *protocol.Summary

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,14 +104,15 @@ func (c *Client) GetHeader(ctx context.Context, height uint64) (*protocol.Header
 }
 
 // GetSummary returns the summary that covers round. It fails with ErrUnavailable if the round
-// has no outcome in the view.
+// has no outcome in the view, or like CheckRound.
 func (t *Task) GetSummary(ctx context.Context, round uint64) (*protocol.Summary, error) {
 	view, err := t.requireView(ctx)
 	switch {
 	case err != nil:
 		return nil, err
 	case round == 0 || view.LastSummary == nil || round > view.LastSummary.Round:
-		return nil, fmt.Errorf("%w: round %d has no outcome; the current round is %d", ErrUnavailable, round, view.GetRound().Number)
+		return nil, cmp.Or(t.CheckRound(ctx, view, round),
+			fmt.Errorf("%w: round %d has no outcome; the current round is %d", ErrUnavailable, round, view.GetRound().Number))
 	case round >= view.LastSummary.FirstRound:
 		return view.LastSummary, nil
 	}

@@ -86,6 +86,22 @@ func (t *Task) loadLastSummary(ctx context.Context, state *protocol.State, views
 	return GetTypedObject[protocol.Summary](ctx, t.Client, state.LastSummary)
 }
 
+// CheckRound fails with protocol.CodeNotFound if t, which has view, was removed before round.
+func (t *Task) CheckRound(ctx context.Context, view *View, round uint64) error {
+	if view.GetRound().Phase != protocol.PhaseIdle {
+		return nil
+	}
+	directory, err := t.ListTasks(ctx, view)
+	if err != nil {
+		return err
+	}
+	index, err := directory.FindTask(t.name)
+	if err != nil {
+		return err
+	}
+	return directory.Tasks[index].CheckRound(view.GetState(), round)
+}
+
 // GetView returns the latest view that a method of t has loaded, or nil.
 func (t *Task) GetView() *View { return t.view.Load() }
 

@@ -132,3 +132,23 @@ func TestClientViewNamesTheRoundOfAnOverdueDefaultTask(t *testing.T) {
 	testutil.RequireEqual(t, "round of the training file", view.GetTrainingFile().Round, 3)
 	testutil.RequireEqual(t, "round of the training model", view.GetTrainingModel().Round, 2)
 }
+
+func TestRoundAfterARemovalIsNotRetryable(t *testing.T) {
+	history := newTaskHistory()
+	history.AppendNext(history.SelectTask("all").SignTaskStatus(protocol.TaskRemoved))
+	history.AppendNext(history.SelectTask("half").SignTaskStatus(protocol.TaskPaused))
+	for range 2 {
+		history.AppendRounds(1)
+		reader := openTaskClient(t, history, nil, nil)
+		testutil.RequireValue(reader.SelectTask("all").GetRoundModel(t.Context(), 5))
+		for _, round := range []uint64{6, 99} {
+			_, err := reader.SelectTask("all").GetRoundModel(t.Context(), round)
+			if errors.Is(err, client.ErrUnavailable) || protocol.GetErrorCode(err) != protocol.CodeNotFound {
+				t.Errorf("round %d of a removed task has error %v, expected code not_found", round, err)
+			}
+		}
+		if _, err := reader.SelectTask("half").GetRoundModel(t.Context(), 99); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("a later round of a paused task has error %v, expected %v", err, client.ErrUnavailable)
+		}
+	}
+}

@@ -80,6 +80,15 @@ func (t *TaskSpec) HasEnded(view *State) bool {
 	return t.Status == TaskRemoved && view.Round.Phase == PhaseIdle
 }
 
+// CheckRound fails with CodeNotFound if the task, which has view, has ended before round, which it then never has.
+func (t *TaskSpec) CheckRound(view *State, round uint64) error {
+	if t.HasEnded(view) && round >= view.Round.Number {
+		return Errorf(CodeNotFound, "task %s was removed after round %d, and has no later round", t.Name,
+			view.Round.Number-1)
+	}
+	return nil
+}
+
 // TaskDirectory is the ledger object that lists every task that a network has had. The index of a task never
 // changes, and is 0 for DefaultTask.
 type TaskDirectory struct {

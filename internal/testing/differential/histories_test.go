@@ -291,3 +291,14 @@ func TestExternalAuditorsFollowARegistryThatBecomesPaged(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 }
+
+func TestExternalPythonAuditorDoesNotAwaitARoundAfterARemoval(t *testing.T) {
+	history := testhistory.New(testchain.Options{UnitCount: 20, Config: testchain.NewConfig(4)})
+	history.AddTask("second", 3, 700, 0)
+	history.AppendRounds(2)
+	history.AppendNext(history.SelectTask("second").SignTaskStatus(protocol.TaskRemoved))
+	history.AppendRounds(2)
+	_, err := runPythonAuditor(t, history, "--store", history.StartServer(t, nil), "--task", "second", "--round", "4")
+	testutil.RequireEqual(t, "error", fmt.Sprint(err),
+		"exit status 2: error: task second was removed after round 3, and has no later round")
+}

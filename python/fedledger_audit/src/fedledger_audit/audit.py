@@ -14,6 +14,7 @@ from fedledger_audit.errors import (
     ExpiredError,
     FaultyCopyError,
     UnavailableError,
+    UsageError,
     VerificationError,
     require,
     require_equal,
@@ -140,6 +141,12 @@ class Auditor:
         first_round = options.first_round or 1
         last_round = options.last_round or first_round
         if last_round >= reader.state.round.number:
+            spec, current = reader.directory.tasks[reader.task_index], reader.state.round
+            if spec.status == "removed" and current.phase == "idle":
+                raise UsageError(
+                    f"task {spec.name} was removed after round {current.number - 1}, "
+                    "and has no later round"
+                )
             raise UnavailableError(f"round {last_round} has not finished")
         start = bisect_left(indexes, first_round, key=lambda i: reader.get_summary(i).round)
         end = len(indexes)
