@@ -208,6 +208,10 @@ type Summary struct {
 	SummaryExtension `cbor:"extension" version:"2"`
 }
 
+// IsIdle reports whether s starts with round numbers in which its task was not due: it was paused, not added yet or
+// between two of its rounds. Any other skipped range means that the network or a model was late.
+func (s *Summary) IsIdle() bool { return s.Reason == ReasonSkipped && s.OpenHeight < s.Height }
+
 // SummaryExtension holds the fields that version 2 adds to Summary.
 type SummaryExtension struct {
 	// TimeOffset is that of the state at Height.

@@ -69,6 +69,17 @@ func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
 	b.showPath(fmt.Sprint("/rounds/", round))
 	b.waitForText("main", "accuracy", "Unmasked", "0.45")
 
+	variant := f.SelectTask("variant-b")
+	f.AppendNext(variant.SignTaskStatus(protocol.TaskPaused))
+	f.AppendRound(2)
+	f.AppendNext(variant.SignTaskStatus(protocol.TaskRemoved))
+	f.AppendRound(2)
+	f.PublishTo(f.mirror)
+	b.openPage(strings.Replace(f.url, "#", "?task=variant-b#/", 1))
+	b.waitForText("main", fmt.Sprint("This task was removed after round ", round+2), "Idle")
+	b.showPath(fmt.Sprint("/rounds/", round+2))
+	b.waitForText("main", "The task was paused")
+
 	for task, message := range map[string]string{"other": "no task other", "<img src=x>": `"<img src=x>"`} {
 		b.openPage(strings.Replace(f.url, "#", "?task="+url.QueryEscape(task)+"#/", 1))
 		b.waitForText("main [role=alert]", message)

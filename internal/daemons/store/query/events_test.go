@@ -86,13 +86,11 @@ func TestEventsAndMetricsNameAnUnapprovedCandidate(t *testing.T) {
 		"keep the model of round 0 at the stops, because too few evaluators approved the candidate",
 		"approved by depot-0, depot-1; rejected by depot-4; no verdict from depot-2, depot-3",
 	})
-	metrics := prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { ledger.collectReleaseMetrics(gaugeSink{metrics: output}) })
-	registry, actual := prometheus.NewRegistry(), map[string]float64{}
-	registry.MustRegister(metrics)
-	for _, family := range testutil.RequireValue(registry.Gather()) {
-		actual[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
-	}
-	testutil.RequireEqual(t, "metrics", []float64{actual["fedledger_release_missing_evaluators"], actual["fedledger_release_unapproved"]}, []float64{2, 1})
+	testutil.RequireEqual(t, "metrics", gatherEvaluatorGauges(ledger), []float64{2, 1})
+
+	source.AppendNext(source.SignEvaluators(nil))
+	source.AppendRound(2)
+	testutil.RequireEqual(t, "metrics without evaluators", gatherEvaluatorGauges(openLedger(t, source)), []float64{0, 0})
 }
 
 func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// history indexes the ledger of task up to height. Its lists are oldest first and only grow, so a copy
-// stays valid.
+// history indexes the ledger of task up to height. Its lists are in the order of rounds, and grow or are replaced,
+// so a copy stays valid.
 type history struct {
 	task                 protocol.TaskName
 	height, summaryCount uint64
@@ -76,6 +76,11 @@ func (i *historyIndex) advanceTo(db *ledgerdb.DB, snapshot *chain.Snapshot) (*hi
 	slices.SortStableFunc(next.events[len(i.current.events):], func(a, b Event) int { return cmp.Compare(a.Height, b.Height) })
 	if err := next.linkEvents(db, len(i.current.events)); err != nil {
 		return nil, err
+	}
+	// The last event of an overdue round commits after the proposals of later rounds. Readers share the old list.
+	compareRounds := func(a, b Event) int { return cmp.Compare(a.Round, b.Round) }
+	if !slices.IsSortedFunc(next.events[max(1, len(i.current.events))-1:], compareRounds) {
+		next.events = slices.SortedStableFunc(slices.Values(next.events), compareRounds)
 	}
 	i.current = next
 	return &next, nil

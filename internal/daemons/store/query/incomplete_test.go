@@ -16,7 +16,7 @@ import (
 )
 
 // openSnapshot returns a ledger that starts at the last block of source, which opens a round.
-func openSnapshot(t *testing.T, source *testchain.Ledger) *Ledger {
+func openSnapshot(t *testing.T, source *testchain.Ledger, summaries ...protocol.Summary) *Ledger {
 	snapshot := testutil.RequireValue(openLedger(t, source).db.BuildSnapshot())
 	db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", source.Network, nil))
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
@@ -24,7 +24,7 @@ func openSnapshot(t *testing.T, source *testchain.Ledger) *Ledger {
 		return source.Objects[hash], db.PutObject(chain.Object{Hash: hash, Data: source.Objects[hash]})
 	}))
 	batch := db.NewBatch()
-	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), nil)
+	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), summaries)
 	testutil.RequireNoError(t, batch.Commit())
 	return NewService(testutil.RequireValue(mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0]})), reportMap{}).getDefaultLedger()
 }

@@ -119,10 +119,11 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 	for _, kind := range []EventKind{EventRelease, EventReturn, EventRollback} {
 		sink.addGauge("release_event_timestamp_seconds", "Time of the last event of each kind, or 0.", float64(times[kind])/1000, prometheus.Labels{"kind": string(kind)})
 	}
-	sink.addGauge("release_missing_evaluators", "Evaluators without a verdict on the last candidate.",
-		float64(decided.review.Missing.Len()), nil)
+	evaluators := l.snapshot.Config.Parameters.GetEvaluatorKeys(l.snapshot.Roster).GetCommittee().GetMembers()
+	sink.addGauge("release_missing_evaluators", "Current evaluators without a verdict on the last candidate.",
+		float64((decided.review.Missing & evaluators).Len()), nil)
 	sink.addGauge("release_unapproved", "1 if only the evaluators prevented the release of the last candidate, else 0.",
-		toFlag(decided.isUnapproved), nil)
+		toFlag(decided.isUnapproved && len(l.snapshot.Config.Parameters.Evaluators) > 0), nil)
 	score := cmp.Or(decided.Score, &CandidateScore{})
 	sink.addGauge("release_scores", "Held-out scores of the last candidate.", float64(score.ScoreCount), nil)
 	lossRatio := math.NaN()

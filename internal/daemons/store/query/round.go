@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -31,6 +32,8 @@ type RoundDetails struct {
 	Manifest *ManifestDetails `json:"manifest,omitempty"`
 	// Metrics is the object that Summary.Metrics names.
 	Metrics []protocol.MetricStatistics `json:"metrics,omitempty"`
+	// LacksMetrics is true while the store, which fetches older blocks, has the manifest but not that object.
+	LacksMetrics bool `json:"lacks_metrics,omitzero"`
 }
 
 // ManifestDetails describes the manifest of a round. While the round is open, it describes
@@ -72,8 +75,10 @@ func (l *Ledger) DescribeRound(roundNumber uint64, filter Filter, offset uint64)
 	} else {
 		details.TimeOffset = summary.TimeOffset
 	}
-	// A store that fetches older blocks may have the manifest before this object.
-	if details.Metrics, _ = l.loadStatistics(summary); manifest != nil {
+	if details.Metrics, err = l.loadStatistics(summary); errors.Is(err, ledgerdb.ErrIncomplete) {
+		details.LacksMetrics, err = true, nil
+	}
+	if err == nil && manifest != nil {
 		details.Manifest, err = l.describeManifest(manifest, filter, offset)
 	}
 	return details, err
@@ -117,6 +122,9 @@ func classifyUnit(manifest *protocol.Manifest, key protocol.PublicKey) Filter {
 
 // loadRound returns a nil summary for the current round, and a nil manifest for a skipped one.
 func (l *Ledger) loadRound(roundNumber uint64) (*protocol.Summary, *protocol.Manifest, error) {
+	if err := l.snapshot.GetTaskSpec().CheckRound(&l.snapshot.State, roundNumber); err != nil {
+		return nil, nil, err
+	}
 	switch current := l.snapshot.State.Round.Number; {
 	case roundNumber == 0:
 		return nil, nil, protocol.Errorf(protocol.CodeNotFound, "round is 0, expected at least 1")

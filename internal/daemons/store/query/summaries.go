@@ -34,7 +34,7 @@ func (h *history) describeSummary(summary *protocol.Summary) *ListedSummary {
 	if summary.Outcome == protocol.OutcomeAggregated {
 		item.IsDiscarded, item.IsReleased = h.findDiscardingEvent(summary.Round) != nil, h.isReleased(summary.Round)
 	}
-	for _, event := range h.selectEvents(summary.Round, summary.Round) {
+	for _, event := range h.selectEvents(summary.FirstRound, summary.Round) {
 		if !slices.Contains(item.EventKinds, event.Kind) {
 			item.EventKinds = append(item.EventKinds, event.Kind)
 		}

@@ -30,7 +30,12 @@ export const createEnrollmentBadge = (enrollment) => createBadge(...ENROLLMENT_B
 
 export const createSummaryLink = ({ first_round: first, round }) => createRoundLink(round, [...new Set([first, round])].map(formatCount).join("–"));
 
-export function createOutcomeBadge({ outcome, reason, discarded: isDiscarded, released: isReleased }) {
+/** Is protocol.Summary.IsIdle. */
+export const isIdle = (summary) => summary.reason === "skipped" && summary.open_height < summary.height;
+
+export function createOutcomeBadge(summary) {
+  const { outcome, reason, discarded: isDiscarded, released: isReleased } = summary;
+  if (isIdle(summary)) return createBadge("neutral", "Idle");
   if (isDiscarded) return createBadge("neutral", isReleased ? "Model released; training discarded" : "Model discarded");
   return outcome === "aggregated" ? createBadge("good", "Model published") : createBadge("warning", VOID_LABELS[reason]);
 }

@@ -31,6 +31,7 @@ export function createRoundProgress(overview) {
   const { round, min_updates: minUpdates } = overview;
   const updateCount = (overview.task ?? overview.header).update_count;
   if (round.phase === "genesis") return createNote("The first round opens when more than two thirds of the depots are running.");
+  if (round.phase === "idle" && overview.task.status === "removed") return createNote("This task was removed after round ", createRoundLink(round.number - 1), ".");
   const sampledCount = Math.max(1, round.sampled_count);
   return [
     html.header({}, html.h2({}, createRoundLink(round.number, `Round ${formatCount(round.number)}`)), createPhaseBadge(overview)),

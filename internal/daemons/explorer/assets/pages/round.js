@@ -6,7 +6,7 @@ import {
   createPages, createTable, createTabs,
 } from "../components/elements.js";
 import { createEventTable } from "../components/events.js";
-import { UPDATE_COLUMNS, createBlockLink, createIncompleteNote, createOutcomeBadge, createUnitLink, describeResult } from "../components/ledger.js";
+import { UPDATE_COLUMNS, createBlockLink, createIncompleteNote, createOutcomeBadge, createUnitLink, describeResult, isIdle } from "../components/ledger.js";
 import { createRoundProgress } from "../components/progress.js";
 import { createVerificationCard } from "../components/verification.js";
 import { html } from "../dom.js";
@@ -19,7 +19,8 @@ const ASSESSMENT_BADGES = {
 function describeOutcome({ summary, manifest }) {
   switch (summary.reason) {
     case "skipped":
-      return "The network was not ready in time, so this round number was skipped and no unit was sampled.";
+      return isIdle(summary) ? "The task was paused, not added yet or between two of its rounds, so it sampled no unit."
+        : "The network or the previous model was not ready in time, so this round number was skipped and no unit was sampled.";
     case "too_few_updates":
       return `The round needed ${formatQuantity(manifest.min_updates, "update")} by its cutoff. The model did not change.`;
     case "abandoned":
@@ -136,6 +137,7 @@ export async function loadPage({ id, query, overview }) {
       createEventCards(history, details.summary),
       details.manifest && createStatistics(details),
       details.metrics && createMetricsCard(details.metrics),
+      details.lacks_metrics && createCard("Metrics", undefined, createIncompleteNote()),
       createRecordCard(details),
       details.manifest && [createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
       createVerificationCard(overview, ...selectCommand(round, details)),
