@@ -12,7 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -133,7 +133,7 @@ func TestExportKeepsItsHeadBesideModelsThatExpiredUnderAnEarlierRetention(t *tes
 			case <-time.After(50 * time.Millisecond):
 			}
 		} else if expiredPaths[request.URL.Path] {
-			transport.WriteError(writer, protocol.Errorf(protocol.CodeExpired, "model has expired"))
+			httpserver.WriteError(writer, protocol.Errorf(protocol.CodeExpired, "model has expired"))
 			return
 		} else if request.URL.Path == httpapi.PathHead {
 			history.AppendRound(testhistory.Round{IsEmpty: true}) // Each sync finds a new head.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 const (
@@ -53,7 +54,7 @@ func sendTrackedRequest(next http.RoundTripper, request *http.Request) (*http.Re
 	tracked.maxSize, _ = tracked.ctx.Value(maxBodySizeKey{}).(int64)
 	response, err := next.RoundTrip(request.WithContext(httptrace.WithClientTrace(tracked.ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
-			if connection, isCounting := transport.FindDialedConnection(info.Conn).(*countingConnection); isCounting {
+			if connection, isCounting := httpclient.FindDialedConnection(info.Conn).(*countingConnection); isCounting {
 				tracked.startSize.Store(connection.receivedSize.Load())
 				tracked.connection.Store(connection)
 			}

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -191,7 +191,7 @@ func (m *comparison) fetchAttestedHead(ctx context.Context, examined *claim) (*c
 	ctx, cancel := notify.WithActiveTimeout(ctx, 2*c.getDelayedRaceConfig().HedgeDelay)
 	defer cancel()
 	path := fmt.Sprintf("%s?%s=%d", httpapi.PathHead, httpapi.QueryKnownSize, examined.log.Size)
-	head, err := c.fetchHead(ctx, examined.source, m.limits, transport.Request{Path: path})
+	head, err := c.fetchHead(ctx, examined.source, m.limits, httpclient.Request{Path: path})
 	if err != nil {
 		return nil, err
 	}

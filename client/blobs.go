@@ -13,7 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -112,7 +112,7 @@ func (l *siblingLimit) addDuration(store source, duration time.Duration) {
 func (c *Client) readBlob(ctx context.Context, store source, limits *timeouts, path string, expectedHash protocol.Hash, destination []byte,
 ) (responseDelay time.Duration, err error) {
 	// A store sends no header while the request waits for its link.
-	request, startTime := transport.Request{Path: path, StallTimeout: slowBodyFactor * limits.stall}, time.Now()
+	request, startTime := httpclient.Request{Path: path, StallTimeout: slowBodyFactor * limits.stall}, time.Now()
 	err = c.streamResponse(ctx, store, limits, request, func(_ *http.Response, body io.Reader) error {
 		responseDelay = time.Since(startTime)
 		// io.ReadFull would report a short file like an interrupted response.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -121,7 +121,7 @@ func TestWaitInTheBlobQueueDoesNotUseUpTheRetryDuration(t *testing.T) {
 		}
 		time.Sleep(40 * time.Second)
 		setFaults(network.Stores[:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-			transport.WriteError(writer, protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up"))
+			httpserver.WriteError(writer, protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up"))
 		})
 		time.Sleep(5 * time.Second)
 		setFaults(network.Stores[:], nil)

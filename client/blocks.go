@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,7 +30,7 @@ func (c *Client) GetBlocks(ctx context.Context, start, end uint64) ([]*protocol.
 	path := httpapi.FormatBlocksPath(start, end)
 	race := flow.NewRace(c.GetCommittee(), c.getDelayedRaceConfig())
 	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
-		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(_ *http.Response, body io.Reader) (err error) {
+		return c.streamResponse(ctx, source, limits, httpclient.Request{Path: path}, func(_ *http.Response, body io.Reader) (err error) {
 			if err := attempt.Activate(protocol.MaxBlockSize); err != nil {
 				return err
 			}

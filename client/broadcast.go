@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -47,7 +48,7 @@ func (c *Client) GetDepotStatuses(ctx context.Context) []StoreStatus {
 	return c.broadcastRequest(ctx, sources, maxFailoverTimeout, newStatusRequest)
 }
 
-func newStatusRequest() transport.Request { return transport.Request{Path: httpapi.PathStatus} }
+func newStatusRequest() httpclient.Request { return httpclient.Request{Path: httpapi.PathStatus} }
 
 // SubmitProposal sends proposal to all stores. It succeeds if three depots accept it, so that an
 // honest one forwards it to the validators; with fewer mirrors, all must accept it. The
@@ -68,8 +69,8 @@ func (c *Client) SubmitEvaluation(ctx context.Context, evaluation *protocol.Sign
 }
 
 func (c *Client) postToAll(ctx context.Context, path string, body []byte) error {
-	_, err := c.submitToAll(ctx, maxFailoverTimeout, func() transport.Request {
-		return transport.Request{
+	_, err := c.submitToAll(ctx, maxFailoverTimeout, func() httpclient.Request {
+		return httpclient.Request{
 			Method: http.MethodPost, Path: path, Header: http.Header{"Content-Type": {httpapi.ContentTypeCBOR}},
 			Body: bytes.NewReader(body),
 		}
@@ -87,13 +88,13 @@ func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedPropos
 	if err := protocol.CheckHash("model file", protocol.HashBytes(modelFile), model.Model); err != nil {
 		return 0, err
 	}
-	return c.submitToAll(ctx, computeStagingTimeout(proposal), func() transport.Request {
+	return c.submitToAll(ctx, computeStagingTimeout(proposal), func() httpclient.Request {
 		return c.newStagingRequest(proposal, modelFile)
 	})
 }
 
 // submitToAll broadcasts a request, and trusts an acceptance or a refusal of three depots.
-func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, newRequest func() transport.Request) (acceptedCount int, err error) {
+func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, newRequest func() httpclient.Request) (acceptedCount int, err error) {
 	var all, accepted []source
 	refused := map[protocol.ErrorCode][]source{}
 	var failures []error
@@ -123,7 +124,7 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 // broadcastRequest returns the response of each of sources. Once five depots have accepted a request that is
 // no GET, the others have half of the time until the deadline of ctx, so two slow depots cause no timeout.
 // They keep that time, and at least stallTimeout, because two of the five may have lied.
-func (c *Client) broadcastRequest(ctx context.Context, sources []source, stallTimeout time.Duration, newRequest func() transport.Request) []StoreStatus {
+func (c *Client) broadcastRequest(ctx context.Context, sources []source, stallTimeout time.Duration, newRequest func() httpclient.Request) []StoreStatus {
 	roster := &c.network.Genesis.Depots
 	if view := c.GetView(); view != nil {
 		roster = &view.Roster

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -143,7 +143,7 @@ func (c *Client) fetchCheckInHead(ctx context.Context, isInOutage bool) (*candid
 			return c.fetchNotice(ctx, asked, m.base)
 		}
 		request := m.newHeadRequest(asked.source, 1)
-		return c.fetchHead(transport.WithDeferrableHandshakes(ctx), asked.source, m.limits, request)
+		return c.fetchHead(httpclient.WithDeferrableHandshakes(ctx), asked.source, m.limits, request)
 	}
 	sources := c.listCheckInSources(isInOutage)
 	result, needsSync := askOverRoutes(ctx, c, sources, 1, fetch), false

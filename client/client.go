@@ -33,7 +33,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -106,7 +106,7 @@ type Client struct {
 	// failoverTimeout is zero if it follows the round period.
 	failoverTimeout time.Duration
 
-	transport *transport.Client
+	transport *httpclient.Client
 	archives  archive.Adapter
 	// dialDatagram is nil if the client sends no datagram.
 	dialDatagram dialFunc

@@ -11,7 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -146,11 +146,11 @@ func (m *comparison) fetchHeads(ctx context.Context, sources []source, targetCou
 
 // newHeadRequest asks for the proof from base together with the head, which saves a request. For a
 // comparison of mirrors it does not, because their caches keep a separate proof for longer.
-func (m *comparison) newHeadRequest(asked source, targetCount int) transport.Request {
+func (m *comparison) newHeadRequest(asked source, targetCount int) httpclient.Request {
 	if m.base == nil || asked.depotIndex < 0 && targetCount > 1 {
-		return transport.Request{Path: httpapi.PathHead}
+		return httpclient.Request{Path: httpapi.PathHead}
 	}
-	return transport.Request{Path: fmt.Sprintf("%s?%s=%d", httpapi.PathHead, httpapi.QueryKnownSize, m.base.Checkpoint.Checkpoint.Size)}
+	return httpclient.Request{Path: fmt.Sprintf("%s?%s=%d", httpapi.PathHead, httpapi.QueryKnownSize, m.base.Checkpoint.Checkpoint.Size)}
 }
 
 func (m *comparison) listHeadSources() []source { return listSources(m.heads) }

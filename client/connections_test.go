@@ -16,7 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -144,14 +144,14 @@ func TestClosingALostRoundNeedsNoHandshake(t *testing.T) {
 				roundContext, closeRound := context.WithCancel(t.Context())
 				defer closeRound()
 				update, _ := newUpdate(network, network.UnitKeys[0], 1)
-				handleUpload := transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+				handleUpload := httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 					if name == "refused" && roundContext.Err() == nil {
 						return protocol.Errorf(protocol.CodeOverloaded, "store has no quorum")
 					} else if name == "uncommitted" {
-						transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: uint32(protocol.CountSegments(int(update.Size)))})
+						httpserver.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: uint32(protocol.CountSegments(int(update.Size)))})
 					}
-					defer context.AfterFunc(roundContext, func() { transport.InterruptBody(request) })()
-					if transport.ReadSegments(request.Body, int(update.Size), func(int, []byte) error { return nil }) == nil && roundContext.Err() == nil {
+					defer context.AfterFunc(roundContext, func() { httpserver.InterruptBody(request) })()
+					if httpserver.ReadSegments(request.Body, int(update.Size), func(int, []byte) error { return nil }) == nil && roundContext.Err() == nil {
 						return nil
 					}
 					return protocol.Errorf(protocol.CodeRoundClosed, "round is closed")

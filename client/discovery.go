@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -60,7 +60,7 @@ func (c *Client) listProvers(views ...*View) []source {
 	return provers
 }
 
-func isKeyMismatch(err error) bool { return errors.Is(err, transport.ErrKeyMismatch) }
+func isKeyMismatch(err error) bool { return errors.Is(err, httpclient.ErrKeyMismatch) }
 
 // isRosterOutdated reports whether, given failures, store keys have changed and all the other sources
 // may belong to faulty depots.

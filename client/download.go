@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -161,7 +161,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 	if errors.Is(err, errOutdatedResponse) || errors.Is(err, errEndOfPrefix) {
 		return d.resumeFrom(ctx, current, limits, attempt)
 	}
-	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && position > 0 &&
+	if refusal, isRefusal := errors.AsType[*httpclient.ResponseError](err); isRefusal && position > 0 &&
 		refusal.Status == http.StatusRequestedRangeNotSatisfiable && !d.hasSegments {
 		d.isSingleSource.Store(true) // Another source may have sent too many bytes.
 		return errMixedContent
@@ -177,8 +177,8 @@ var (
 
 // newDownloadRequest returns a GET of path from store. With urgentRound, it claims the priority of
 // a unit that is sampled in that round, and so waits in the queue instead of being refused.
-func (c *Client) newDownloadRequest(path string, urgentRound uint64, store source) transport.Request {
-	request := transport.Request{Path: path, Header: http.Header{}}
+func (c *Client) newDownloadRequest(path string, urgentRound uint64, store source) httpclient.Request {
+	request := httpclient.Request{Path: path, Header: http.Header{}}
 	if urgentRound > 0 && c.unitKey != nil && store.depotIndex >= 0 {
 		c.signAsSampledUnit(request.Header, urgentRound, store)
 		request.ResponseTimeout, request.StallTimeout = httpapi.MaxLongPollDuration, slowBodyFactor*c.getFailoverTimeout()

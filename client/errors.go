@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -85,7 +85,7 @@ func newCancellationError(ctx context.Context, description string) error {
 // getResponseCode returns the unverified code with which a source refused a request, or ""
 // if err is not a refusal.
 func getResponseCode(err error) protocol.ErrorCode {
-	if response, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal {
+	if response, isRefusal := errors.AsType[*httpclient.ResponseError](err); isRefusal {
 		return protocol.GetErrorCode(response)
 	}
 	return ""

@@ -20,7 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -44,7 +44,7 @@ func (c *Client) FetchOptionalFile(ctx context.Context, mirrorURL, path string, 
 		return nil, fmt.Errorf("%w %q: it is not among Options.Mirrors", ErrInvalidMirror, mirrorURL)
 	}
 	mirror := c.sources.mirrors[index]
-	body, _, err := c.requestResponse(ctx, mirror, c.newTimeouts(), transport.Request{Path: path}, maxSize)
+	body, _, err := c.requestResponse(ctx, mirror, c.newTimeouts(), httpclient.Request{Path: path}, maxSize)
 	if archive.IsMissing(err) {
 		return nil, nil
 	} else if err != nil {
@@ -65,7 +65,7 @@ func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, m
 		ctx = withMaxBodySize(ctx, maxSize)
 	}
 	err := c.trySources(ctx, sources, "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
-		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(response *http.Response, reader io.Reader) error {
+		return c.streamResponse(ctx, source, limits, httpclient.Request{Path: path}, func(response *http.Response, reader io.Reader) error {
 			if !isSmall { // Several sources may send a small body at once.
 				if err := attempt.Activate(getExpectedSize(response, maxSize, false)); err != nil {
 					return err
@@ -118,7 +118,7 @@ func fetchProvenValue[T any](ctx context.Context, c *Client, sources []source, p
 	verify func(context.Context, source, *timeouts, *T) error,
 ) (verified *T, err error) {
 	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.GetCommittee(), c.getRaceConfig()), func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
-		value, err := requestProof[T](ctx, c, source, limits, transport.Request{Path: path})
+		value, err := requestProof[T](ctx, c, source, limits, httpclient.Request{Path: path})
 		if err == nil {
 			err = verify(ctx, source, limits, value)
 		}

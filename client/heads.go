@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -86,7 +86,7 @@ func (c *Client) CompareViews(ctx context.Context, first, second *View) error {
 }
 
 // fetchHead requests a head from source and verifies it.
-func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts, request transport.Request) (*candidate, error) {
+func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts, request httpclient.Request) (*candidate, error) {
 	body, header, err := c.requestResponse(ctx, source, limits, request, httpapi.MaxProofSize)
 	if err != nil {
 		return nil, err
@@ -109,7 +109,7 @@ func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts
 	}
 	history := checkpoint.NewValidatorHistory(c.network, result.transitions...)
 	for epoch := uint64(len(history)); epoch <= min(head.Last.Header.Epoch, maxEpoch); epoch++ {
-		transition, err := requestProof[protocol.Transition](ctx, c, source, limits, transport.Request{Path: httpapi.FormatTransitionPath(epoch)})
+		transition, err := requestProof[protocol.Transition](ctx, c, source, limits, httpclient.Request{Path: httpapi.FormatTransitionPath(epoch)})
 		if err == nil {
 			history, err = history.Extend(c.network.ID, transition)
 			err = markInvalid(err)
@@ -184,7 +184,7 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 		Race: flow.NewRace(c.GetCommittee(), c.getRaceConfig()), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
 		Try: func(ctx context.Context, prover source, attempt *hedge.Attempt) error {
 			defer c.demoteIfOvertaken(ctx, prover)
-			proof, err := requestProof[T](ctx, c, prover, limits, transport.Request{Path: path})
+			proof, err := requestProof[T](ctx, c, prover, limits, httpclient.Request{Path: path})
 			if err == nil {
 				err = markInvalid(verify(proof))
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -54,7 +55,7 @@ func (c *Client) attachTokens(ctx context.Context, seed protocol.Hash) context.C
 	if c.unitKey == nil {
 		return ctx
 	}
-	return transport.WithTokens(ctx, func(storeKey protocol.PublicKey) (transport.Token, bool) {
+	return httpclient.WithTokens(ctx, func(storeKey protocol.PublicKey) (transport.Token, bool) {
 		tokens := c.getTokens(seed, storeKey)
 		if count := tokens.handshakeCount.Add(1); tokens.Tokens != nil && count <= notice.MaxHandshakeTokens {
 			return tokens.Handshakes[count-1], true
@@ -95,7 +96,7 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, erro
 		}
 	}
 	if status == notice.StatusUnknown {
-		ctx = transport.WithPollHandshakes(ctx)
+		ctx = httpclient.WithPollHandshakes(ctx)
 	} else {
 		ctx = context.WithValue(c.attachTokens(ctx, seed.hash), sampledKey{}, true)
 	}

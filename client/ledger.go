@@ -9,7 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -130,7 +130,7 @@ func (t *Task) GetSummary(ctx context.Context, round uint64) (*protocol.Summary,
 // names the skipped range that the same block recorded after it.
 func (t *Task) verifySummary(ctx context.Context, source source, limits *timeouts, summary *protocol.Summary) error {
 	log := t.GetView().Head.Checkpoint.Checkpoint
-	proof, err := requestProof[protocol.HeaderProof](ctx, t.Client, source, limits, transport.Request{Path: httpapi.FormatHeaderProofPath(summary.Height, log.Size)})
+	proof, err := requestProof[protocol.HeaderProof](ctx, t.Client, source, limits, httpclient.Request{Path: httpapi.FormatHeaderProofPath(summary.Height, log.Size)})
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (t *Task) verifySummary(ctx context.Context, source source, limits *timeout
 	}
 	chain := []protocol.Summary{*summary}
 	if state.SummaryCount == summary.Index+2 {
-		next, err := requestProof[protocol.Summary](ctx, t.Client, source, limits, transport.Request{Path: httpapi.FormatObjectPath(state.LastSummary)})
+		next, err := requestProof[protocol.Summary](ctx, t.Client, source, limits, httpclient.Request{Path: httpapi.FormatObjectPath(state.LastSummary)})
 		if err != nil {
 			return err
 		}

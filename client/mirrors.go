@@ -12,14 +12,15 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 // compressionPattern matches a Content-Encoding that names a compression. An object store may repeat any other value
 // of the upload, such as "aws-chunked", with the unchanged content.
 var compressionPattern = regexp.MustCompile(`(?i)\b(gzip|deflate|compress|br|zstd)\b`)
 
-// sendRequest is transport.Client.Send for a read from a store or a mirror.
-func (c *Client) sendRequest(ctx context.Context, source source, request transport.Request) (*http.Response, error) {
+// sendRequest is httpclient.Client.Send for a read from a store or a mirror.
+func (c *Client) sendRequest(ctx context.Context, source source, request httpclient.Request) (*http.Response, error) {
 	if source.depotIndex >= 0 {
 		return c.transport.Send(ctx, source.target, request)
 	}
@@ -27,7 +28,7 @@ func (c *Client) sendRequest(ctx context.Context, source source, request transpo
 }
 
 // sendToMirror sends request to what may be a cache, a proxy or an ordinary web server.
-func (c *Client) sendToMirror(ctx context.Context, target transport.Target, request transport.Request,
+func (c *Client) sendToMirror(ctx context.Context, target transport.Target, request httpclient.Request,
 ) (*http.Response, error) {
 	separator := "?"
 	if strings.Contains(request.Path, "?") {

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -27,7 +28,7 @@ func (c *Client) sendNoticeRequest(ctx context.Context, asked routedSource, requ
 		return c.exchangeDatagrams(ctx, asked.source, request, limits.stall)
 	}
 	header := http.Header{httpapi.HeaderNoticeRequest: {httpapi.FormatHeaderValue(request)}, "Connection": {"close"}}
-	return c.requestBody(ctx, asked.toPlain(), limits, transport.Request{Path: httpapi.PathNotice, Header: header},
+	return c.requestBody(ctx, asked.toPlain(), limits, httpclient.Request{Path: httpapi.PathNotice, Header: header},
 		httpapi.MaxProofSize)
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -36,7 +36,7 @@ func (c *Client) isDeferrable(ctx context.Context, heads []*candidate) bool {
 // deferHandshakes returns the context for a request of a head, after heads have arrived.
 func (c *Client) deferHandshakes(ctx context.Context, heads []*candidate) context.Context {
 	if pauseEnd := c.deferralPauseEnd.Load(); c.isDeferrable(ctx, heads) && (pauseEnd == nil || time.Now().After(*pauseEnd)) {
-		return transport.WithDeferrableHandshakes(ctx)
+		return httpclient.WithDeferrableHandshakes(ctx)
 	}
 	return ctx
 }

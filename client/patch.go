@@ -9,7 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -41,7 +41,7 @@ func convertBase(base PatchBase, variant protocol.CopyVariant) PatchBase {
 
 // streamFrom is Client.streamResponse for a request that starts at segmentIndex. It first asks a mirror
 // for the patch by a path without a query, which a cache may ignore.
-func (d *download) streamFrom(ctx context.Context, current source, limits *timeouts, request transport.Request, segmentIndex int,
+func (d *download) streamFrom(ctx context.Context, current source, limits *timeouts, request httpclient.Request, segmentIndex int,
 	consume func(*http.Response, io.Reader) error,
 ) error {
 	ctx = withMaxBodySize(ctx, d.maxSize)

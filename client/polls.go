@@ -15,7 +15,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -238,7 +238,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 		renewalDelay := c.computeRenewalDelay(afterRound)
 		startTime := time.Now()
 		pollContext, cancel := context.WithTimeout(c.deferHandshakes(ctx, nil), renewalDelay)
-		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
+		head, err := c.fetchHead(pollContext, source, limits, httpclient.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
 			HandshakeTimeout: handshakeTimeout,

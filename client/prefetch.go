@@ -9,7 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -85,7 +85,7 @@ func (d *download) runPrefetch(ctx context.Context, variant protocol.CopyVariant
 ) error {
 	c := d.client
 	period, timeLeft := c.getRoundPeriod(), c.GetTimeLeft()
-	ctx, cancel := context.WithTimeout(transport.WithDeferrableHandshakes(ctx), timeLeft)
+	ctx, cancel := context.WithTimeout(httpclient.WithDeferrableHandshakes(ctx), timeLeft)
 	defer cancel()
 	var pause time.Duration
 	// Units that have learned of their sample at the opening would otherwise all start at once.

@@ -9,7 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/parallel"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -52,7 +52,7 @@ func (c *Client) ListProposals(ctx context.Context, start, end uint64) ([]Propos
 func (c *Client) fetchProposalHints(ctx context.Context, start, end uint64) (hints []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, maxFailoverTimeout)
 	defer cancel()
-	request := transport.Request{Path: httpapi.PathProposalHeights}
+	request := httpclient.Request{Path: httpapi.PathProposalHeights}
 	body, err := c.requestBody(ctx, c.sources.listForRead()[0], &timeouts{stall: maxFailoverTimeout}, request, maxHintCount*maxHintSize)
 	if err != nil || json.Unmarshal(body, &hints) != nil {
 		return nil

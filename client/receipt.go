@@ -8,7 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -113,7 +113,7 @@ func (s *submission) pollReceipt(ctx context.Context, store source, limits *time
 	var response *httpapi.ReceiptResponse
 	err := s.openRequests.runRequest(ctx, store, func(ctx context.Context) (err error) {
 		response, err = requestProof[httpapi.ReceiptResponse](ctx, s.client, store, limits,
-			transport.Request{Path: path, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall})
+			httpclient.Request{Path: path, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall})
 		return err
 	})
 	switch {

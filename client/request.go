@@ -11,12 +11,13 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // streamResponse sends request and passes a successful response to consume. The body fails
 // if it stalls or is too slow for limits.
-func (c *Client) streamResponse(ctx context.Context, source source, limits *timeouts, request transport.Request,
+func (c *Client) streamResponse(ctx context.Context, source source, limits *timeouts, request httpclient.Request,
 	consume func(response *http.Response, body io.Reader) error,
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -37,13 +38,13 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 }
 
 // requestBody returns the body of a response. A body above maxSize is a verification failure.
-func (c *Client) requestBody(ctx context.Context, source source, limits *timeouts, request transport.Request, maxSize int64) ([]byte, error) {
+func (c *Client) requestBody(ctx context.Context, source source, limits *timeouts, request httpclient.Request, maxSize int64) ([]byte, error) {
 	body, _, err := c.requestResponse(ctx, source, limits, request, maxSize)
 	return body, err
 }
 
 // requestResponse is requestBody that also returns the response header.
-func (c *Client) requestResponse(ctx context.Context, source source, limits *timeouts, request transport.Request, maxSize int64,
+func (c *Client) requestResponse(ctx context.Context, source source, limits *timeouts, request httpclient.Request, maxSize int64,
 ) (data []byte, header http.Header, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -70,7 +71,7 @@ func readBody(response *http.Response, body io.Reader, maxSize int64) ([]byte, e
 	if response.ContentLength > maxSize {
 		return nil, newOversizeError(maxSize)
 	}
-	data, err := transport.ReadLimited(body, int(min(maxSize, math.MaxInt-1)))
+	data, err := httpclient.ReadLimited(body, int(min(maxSize, math.MaxInt-1)))
 	if protocol.GetErrorCode(err) == protocol.CodeTooLarge {
 		return nil, markInvalid(err)
 	} else if err != nil {
@@ -80,7 +81,7 @@ func readBody(response *http.Response, body io.Reader, maxSize int64) ([]byte, e
 }
 
 // requestProof returns the decoded and unverified body of a small response from one source.
-func requestProof[T any](ctx context.Context, c *Client, source source, limits *timeouts, request transport.Request) (*T, error) {
+func requestProof[T any](ctx context.Context, c *Client, source source, limits *timeouts, request httpclient.Request) (*T, error) {
 	body, err := c.requestBody(ctx, source, limits, request, httpapi.MaxProofSize)
 	if err != nil {
 		return nil, err

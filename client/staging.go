@@ -9,7 +9,7 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -20,18 +20,18 @@ var ErrNotSubmitted = errors.New("the proposal was not submitted")
 // unless the store has it. It holds too few signatures for a store to commit the proposal.
 func (c *Client) newFileStagingRequest(
 	proposal *protocol.SignedProposal, hash protocol.Hash, file *io.SectionReader,
-) transport.Request {
+) httpclient.Request {
 	frame := protocol.AppendFrame(nil, protocol.Encode(&protocol.SignedProposal{
 		Proposal: proposal.Proposal, Signatures: proposal.Signatures[:min(len(proposal.Signatures), c.GetCommittee().GetWeakQuorum())],
 	}))
-	return transport.Request{
+	return httpclient.Request{
 		Method: http.MethodPut, Path: httpapi.FormatModelPath(hash),
 		Body: io.MultiReader(bytes.NewReader(frame), file), ContentLength: int64(len(frame)) + file.Size(),
 	}
 }
 
 // newStagingRequest is newFileStagingRequest for the model file.
-func (c *Client) newStagingRequest(proposal *protocol.SignedProposal, modelFile []byte) transport.Request {
+func (c *Client) newStagingRequest(proposal *protocol.SignedProposal, modelFile []byte) httpclient.Request {
 	file := io.NewSectionReader(bytes.NewReader(modelFile), 0, int64(len(modelFile)))
 	return c.newFileStagingRequest(proposal, proposal.Proposal.Action.GetInstalledModel().Model, file)
 }
@@ -46,7 +46,7 @@ func (c *Client) attestProposal(ctx context.Context, proposal *protocol.SignedPr
 	var attestations protocol.MultiSignature
 	var failures []error
 	message := proposal.Proposal.BuildStagingMessage(c.network.ID)
-	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() transport.Request { return c.newStagingRequest(proposal, nil) }) {
+	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() httpclient.Request { return c.newStagingRequest(proposal, nil) }) {
 		if response.Err != nil {
 			failures = append(failures, &SourceError{URL: response.URL, DepotIndex: response.DepotIndex, Err: response.Err})
 		} else if signature, err := protocol.Decode[protocol.Signature](response.Body); err == nil {

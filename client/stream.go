@@ -10,7 +10,7 @@ import (
 	"os"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 // OpenStream returns the unverified body that the preferred source serves at path, for a file that is
@@ -89,12 +89,12 @@ func (s *resumingStream) resume(buffer []byte) (size int, err error) {
 
 func (s *resumingStream) openBody(limits *timeouts) error {
 	_ = s.body.Close()
-	request := transport.Request{Path: s.path, Header: http.Header{}, StallTimeout: limits.stall}
+	request := httpclient.Request{Path: s.path, Header: http.Header{}, StallTimeout: limits.stall}
 	if s.offset > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", s.offset))
 	}
 	response, err := s.client.sendRequest(s.ctx, s.source, request) //nolint:bodyclose // Close or the next call does.
-	refusal, isRefusal := errors.AsType[*transport.ResponseError](err)
+	refusal, isRefusal := errors.AsType[*httpclient.ResponseError](err)
 	if isRefusal && s.offset > 0 && refusal.Status == http.StatusRequestedRangeNotSatisfiable {
 		s.body = http.NoBody // Only the end of a chunked body was missing.
 		return nil

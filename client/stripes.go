@@ -8,7 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -39,7 +39,7 @@ func (t *Task) downloadInStripes(ctx context.Context, transfer *download, schema
 	file := hedge.StripedFile[source]{
 		Hash: transfer.expectedHash, Size: modelSize, RequestsPerSource: stripesPerDepot,
 		ReadFrames: func(ctx context.Context, store source, query string, frames []byte) error {
-			return c.streamResponse(ctx, store, limits, transport.Request{Path: transfer.path + query}, func(_ *http.Response, body io.Reader) error {
+			return c.streamResponse(ctx, store, limits, httpclient.Request{Path: transfer.path + query}, func(_ *http.Response, body io.Reader) error {
 				_, err := io.ReadFull(body, frames)
 				return err
 			})

@@ -12,7 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -218,7 +218,7 @@ func TestDepotCannotMakeAUnitRepeatWhatWitnessesHold(t *testing.T) {
 		}).RestrictTo("/v1/uploads/"))
 		var discardedSize atomic.Int64
 		network.Stores[1].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-			transport.WriteProgress(writer, &httpapi.UploadProgress{})
+			httpserver.WriteProgress(writer, &httpapi.UploadProgress{})
 			size, _ := io.Copy(io.Discard, request.Body)
 			discardedSize.Add(size)
 		}).RestrictTo("/v1/uploads/"))

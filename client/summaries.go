@@ -18,7 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -160,7 +160,7 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start ui
 	return c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
 		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))
-			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
+			request := httpclient.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
 			if source.isPlainStore() { // An idle connection would hold a descriptor of the store.
 				request.Header, request.ResponseTimeout = http.Header{"Connection": {"close"}}, flow.MaxAdmissionDelay
 			}

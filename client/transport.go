@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 // Traffic counts what a client has used since Open. Bytes include TLS and HTTP overhead.
@@ -41,9 +42,9 @@ type trafficCounter struct{ sentBytes, receivedBytes, requestCount, abandonedByt
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // newTransport returns an HTTP client that counts its traffic and also reads file URLs.
-func (c *Client) newTransport(dial dialFunc) *transport.Client {
+func (c *Client) newTransport(dial dialFunc) *httpclient.Client {
 	counter := &c.traffic
-	options := transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
+	options := httpclient.Options{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
 	if c.unitKey != nil { // Other clients are few, and open many connections at once.
 		options.GetRedialBackoff = c.getRedialBackoff
 	}
@@ -62,7 +63,7 @@ func (c *Client) newTransport(dial dialFunc) *transport.Client {
 			return &mirrorRoundTripper{next: next, counter: counter}
 		},
 	}
-	return stack.NewClient(options)
+	return httpclient.New(stack, options)
 }
 
 // isProxied reports whether the environment names a proxy for target.

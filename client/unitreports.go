@@ -11,7 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -23,7 +23,7 @@ var ErrReportFormat = errors.New("a depot does not know the format of the report
 func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUnitReport) error {
 	body, sources := protocol.Encode(report), c.sources.listForUpload(report.Report.Round, report.Report.Unit)
 	submit := func(ctx context.Context, store source) ([]byte, error) {
-		return c.requestBody(ctx, store, c.newTimeouts(), transport.Request{
+		return c.requestBody(ctx, store, c.newTimeouts(), httpclient.Request{
 			Method: http.MethodPost, Path: httpapi.PathUnitReports,
 			Body: bytes.NewReader(body), ContentLength: int64(len(body)),
 		}, httpapi.MaxProofSize)
@@ -78,7 +78,7 @@ func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.F
 	var readyCounts, notReadyCounts []uint32
 	var failures []error
 	var countedDepots protocol.DepotSet
-	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() transport.Request { return transport.Request{Path: path} }) {
+	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() httpclient.Request { return httpclient.Request{Path: path} }) {
 		var fleet httpapi.Fleet
 		err := response.Err
 		if err == nil && (json.Unmarshal(response.Body, &fleet) != nil || fleet.NextVersion != expected.NextVersion || fleet.Architecture != expected.Architecture ||

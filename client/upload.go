@@ -15,7 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -46,7 +46,7 @@ func (s *submission) sendSegments(ctx context.Context, store source, header http
 	defer cancel()
 	upload.cancel = cancel
 	defer context.AfterFunc(ctx, func() { upload.withdraw(context.Cause(ctx)) })()
-	request := transport.NewSegmentRequest(requestContext, httpapi.FormatUploadPath(s.envelope), header, s.chain.GetSize(), upload)
+	request := httpclient.NewSegmentRequest(requestContext, httpapi.FormatUploadPath(s.envelope), header, s.chain.GetSize(), upload)
 	response, err := s.client.transport.Send(requestContext, store.target, request)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

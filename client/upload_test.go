@@ -14,7 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -26,7 +26,7 @@ func TestEndlessProgressReportsCostALimitedNumberOfBytes(t *testing.T) {
 		c := openSyncedClient(t, network, client.Options{})
 		network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			for range 20_000 {
-				transport.WriteProgress(writer, &httpapi.UploadProgress{})
+				httpserver.WriteProgress(writer, &httpapi.UploadProgress{})
 			}
 		}).RestrictTo("/v1/uploads/"))
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
@@ -53,7 +53,7 @@ func TestWithdrawnUploadKeepsItsConnection(t *testing.T) {
 				honest.ServeHTTP(writer, request)
 				return
 			}
-			transport.HandlerFunc(func(http.ResponseWriter, *http.Request) error {
+			httpserver.HandlerFunc(func(http.ResponseWriter, *http.Request) error {
 				_, err := io.Copy(io.Discard, request.Body)
 				return cmp.Or[error](err, protocol.Errorf(protocol.CodeTruncated, "store has no segment"))
 			}).ServeHTTP(writer, request)
@@ -101,7 +101,7 @@ func reportFalseProgress(network *mockstore.Network, update *client.Update, seed
 				progress.Proofs = append(progress.Proofs, protocol.SignProgress(
 					network.Network.ID, network.StoreKeys[depotIndex%2], depotIndex, &update.Envelope.Envelope, counts[random.IntN(len(counts))]))
 			}
-			transport.WriteProgress(writer, progress)
+			httpserver.WriteProgress(writer, progress)
 			time.Sleep(interval)
 		}
 	}
@@ -110,11 +110,11 @@ func reportFalseProgress(network *mockstore.Network, update *client.Update, seed
 // Each store that stalls admits the upload at once, takes its bytes and never answers.
 func TestSecondHostileDepotAddsNoTimeoutToASmallUpload(t *testing.T) {
 	stall := func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		httpserver.WriteProgress(writer, &httpapi.UploadProgress{})
 		mockstore.NeverRespond()(writer, request, honest)
 	}
 	answerLate := func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		httpserver.WriteProgress(writer, &httpapi.UploadProgress{})
 		request.Body = io.NopCloser(bytes.NewReader(testutil.RequireValue(io.ReadAll(request.Body))))
 		time.Sleep(50 * time.Millisecond)
 		honest.ServeHTTP(writer, request)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -20,7 +20,7 @@ import (
 // serveNewerHead serves a head whose header and state have an unknown layout.
 func serveNewerHead(version uint64) mockstore.Fault {
 	return mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		transport.WriteValue(writer, transport.CacheNever, []any{protocol.SignedCheckpoint{}, []any{[]any{version, "header"}, []any{}, []any{version, "state"}}})
+		httpserver.WriteValue(writer, httpserver.CacheNever, []any{protocol.SignedCheckpoint{}, []any{[]any{version, "header"}, []any{}, []any{version, "state"}}})
 	}).RestrictTo(httpapi.PathHead)
 }
 
@@ -69,7 +69,7 @@ func TestTwoDepotsCannotMoveTheFleetReadiness(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		serveFleet := func(readyCount, seenCount uint32) mockstore.Fault {
 			return func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-				_ = transport.WriteJSON(writer, transport.CacheNever, httpapi.Fleet{ReadyCount: readyCount, SeenCount: seenCount, NextVersion: 3})
+				_ = httpserver.WriteJSON(writer, httpserver.CacheNever, httpapi.Fleet{ReadyCount: readyCount, SeenCount: seenCount, NextVersion: 3})
 			}
 		}
 		c := openClient(t, network, client.Options{})

@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,7 +30,7 @@ func (a *attacker) openIdleConnection(ctx context.Context, view *client.View, de
 	if !isDownload {
 		return a.Stack.Dial(ctx, "tcp", view.Roster[depotIndex].Endpoints.Stores[0].Address)
 	}
-	response, err := a.http.Send(ctx, a.getTarget(depotIndex), transport.Request{Path: httpapi.FormatModelPath(view.GetTrainingFile().Hash)})
+	response, err := a.http.Send(ctx, a.getTarget(depotIndex), httpclient.Request{Path: httpapi.FormatModelPath(view.GetTrainingFile().Hash)})
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (a *attacker) floodRequests(ctx context.Context, view *client.View, depotIn
 	for range floodWorkerCount {
 		workers.Go(func() {
 			for index := 0; notify.WaitForDuration(ctx, floodRequestInterval) == nil; index++ {
-				request := transport.Request{Path: paths[index/2%len(paths)]}
+				request := httpclient.Request{Path: paths[index/2%len(paths)]}
 				if index%2 == 0 {
 					request = a.buildUpload(depotIndex, key, envelope, nil)
 				}
@@ -72,7 +72,7 @@ func (a *attacker) floodPrefetches(ctx context.Context, view *client.View, depot
 	target := a.getTarget(depotIndex)
 	authorization := protocol.AuthorizeDownload(a.Network.ID, key, view.GetRound().Number+1, target.Key)
 	for notify.WaitForDuration(ctx, floodRequestInterval) == nil {
-		response, err := a.http.Send(ctx, target, transport.Request{
+		response, err := a.http.Send(ctx, target, httpclient.Request{
 			Path:   httpapi.FormatModelPath(view.GetTrainingFile().Hash),
 			Header: http.Header{httpapi.HeaderSampledUnit: {httpapi.FormatHeaderValue(authorization)}},
 		})

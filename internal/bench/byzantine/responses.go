@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -93,9 +93,9 @@ func (s *store) serveFalseHead(inner http.Handler, writer http.ResponseWriter, r
 		return err
 	}
 	if request.URL.Path == httpapi.PathHead {
-		transport.WriteValue(writer, transport.CacheNever, head)
+		httpserver.WriteValue(writer, httpserver.CacheNever, head)
 	} else {
-		transport.WriteValue(writer, transport.CacheNever, &httpapi.ReceiptResponse{Closed: head})
+		httpserver.WriteValue(writer, httpserver.CacheNever, &httpapi.ReceiptResponse{Closed: head})
 	}
 	return nil
 }

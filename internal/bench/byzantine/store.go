@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -33,7 +33,7 @@ type store struct {
 }
 
 func (s *store) wrapHandler(inner http.Handler) http.Handler {
-	return transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+	return httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		switch path := request.URL.Path; {
 		case path == replication.PathReplicas:
 			inner.ServeHTTP(holderWriter{ResponseWriter: writer, store: s, ctx: request.Context()}, request)
@@ -67,7 +67,7 @@ func (s *store) serveUpload(inner http.Handler, writer http.ResponseWriter, requ
 		request.Body = s.newSlowBody(request, behavior)
 		fallthrough
 	case NeverForward:
-		transport.WriteProgress(writer, &httpapi.UploadProgress{}) // It is never busy.
+		httpserver.WriteProgress(writer, &httpapi.UploadProgress{}) // It is never busy.
 	default:
 	}
 	inner.ServeHTTP(writer, request)
@@ -128,6 +128,6 @@ func refuseRequest(request *http.Request, code protocol.ErrorCode) *http.Respons
 		_ = request.Body.Close() // A RoundTripper closes the body, whose content is unused.
 	}
 	recorder := httptest.NewRecorder()
-	transport.WriteError(recorder, protocol.Errorf(code, "request was withheld"))
+	httpserver.WriteError(recorder, protocol.Errorf(code, "request was withheld"))
 	return recorder.Result()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -38,7 +39,7 @@ type UnitConfig struct {
 type attacker struct {
 	UnitConfig
 	reader *client.Client
-	http   *transport.Client
+	http   *httpclient.Client
 	// objects caches those that the samples of one round need.
 	objects map[protocol.Hash][]byte
 	// attackCount rotates the behaviors among the sampled units.
@@ -66,7 +67,7 @@ func RunUnits(ctx context.Context, config UnitConfig) error {
 	}
 	defer reader.Close()
 	a := &attacker{UnitConfig: config, reader: reader, previous: map[protocol.TaskName]*protocol.Manifest{}}
-	a.http = config.Stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: floodConnectionCount})
+	a.http = httpclient.New(config.Stack, httpclient.Options{MaxConnectionsPerHost: floodConnectionCount})
 	defer a.http.Close()
 	var attempts []attempt
 	err = devnet.FollowRounds(ctx, reader, func(result *client.SyncResult) (isDone bool, err error) {
@@ -257,14 +258,14 @@ func (a *attacker) getTarget(depotIndex int) transport.Target {
 	return transport.NewPinnedTarget(depot.Endpoints.Stores[0].Address, depot.StoreKey)
 }
 
-func (a *attacker) buildUpload(depotIndex int, key *protocol.PrivateKey, envelope protocol.SignedEnvelope, blob []byte) transport.Request {
+func (a *attacker) buildUpload(depotIndex int, key *protocol.PrivateKey, envelope protocol.SignedEnvelope, blob []byte) httpclient.Request {
 	return testupload.BuildRequest(protocol.AuthorizeUpload(a.Network.ID, key, envelope, a.getTarget(depotIndex).Key), blob)
 }
 
 // sendRequest reports whether the store answered, with any status.
-func (a *attacker) sendRequest(ctx context.Context, depotIndex int, request transport.Request) bool {
+func (a *attacker) sendRequest(ctx context.Context, depotIndex int, request httpclient.Request) bool {
 	_, err := a.http.Fetch(ctx, a.getTarget(depotIndex), request, protocol.MaxBlockSize)
-	_, isRefused := errors.AsType[*transport.ResponseError](err)
+	_, isRefused := errors.AsType[*httpclient.ResponseError](err)
 	return err == nil || isRefused
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -85,7 +85,7 @@ func (u *simulatedUnit) observeEvent(event client.Event) {
 		u.depotIndex = event.DepotIndex
 	case client.EventFailure:
 		u.failoverCount++
-		if _, isRefusal := errors.AsType[*transport.ResponseError](event.Err); isRefusal {
+		if _, isRefusal := errors.AsType[*httpclient.ResponseError](event.Err); isRefusal {
 			u.refusalCount++
 		}
 	}

@@ -6,12 +6,13 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestOnlyErrorResponsesCountAsRefusals(t *testing.T) {
 	unit := &simulatedUnit{simulator: &simulator{}}
-	for _, err := range []error{syscall.ECONNREFUSED, transport.ErrStalled, &transport.ResponseError{}} {
+	for _, err := range []error{syscall.ECONNREFUSED, transport.ErrStalled, &httpclient.ResponseError{}} {
 		unit.observeEvent(client.Event{Kind: client.EventFailure, Err: err})
 	}
 	for _, expected := range [][]int{{3, 1}, {0, 0}} {

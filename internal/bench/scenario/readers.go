@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 const (
@@ -121,10 +122,10 @@ func (l *loadShard) followReaderTarget(ctx context.Context, onChange func(*reade
 
 // repeatRead is one reader with its own connection.
 func (l *loadShard) repeatRead(ctx context.Context, store transport.Target, getPath func() string) (byteCount int64) {
-	connection := l.Runtime.Stack.NewClient(transport.ClientOptions{})
+	connection := httpclient.New(l.Runtime.Stack, httpclient.Options{})
 	defer connection.Close()
 	for ctx.Err() == nil {
-		response, err := connection.Send(ctx, store, transport.Request{Path: getPath()})
+		response, err := connection.Send(ctx, store, httpclient.Request{Path: getPath()})
 		if err != nil {
 			_ = notify.WaitForDuration(ctx, readerRetryDelay) // The loop ends with ctx.
 			continue

@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -54,7 +55,7 @@ type FaultEvent struct {
 type timeline struct {
 	*machine
 	reader *client.Client
-	http   *transport.Client
+	http   *httpclient.Client
 	// randomMutex lets a random fault start only after the previous one has recovered, which
 	// keeps a soak within the fault model.
 	randomMutex *semaphore.Weighted
@@ -87,7 +88,7 @@ func (m *machine) runWithTimeline(ctx context.Context, run func(context.Context,
 		return err
 	}
 	defer reader.Close()
-	t := &timeline{machine: m, reader: reader, http: m.Runtime.Stack.NewClient(transport.ClientOptions{})}
+	t := &timeline{machine: m, reader: reader, http: httpclient.New(m.Runtime.Stack, httpclient.Options{})}
 	t.randomMutex = semaphore.NewWeighted(1)
 	for index := range t.depotMutexes {
 		t.depotMutexes[index] = semaphore.NewWeighted(exclusiveWeight)
@@ -246,7 +247,7 @@ func (t *timeline) findLeader(ctx context.Context) []int {
 
 func (t *timeline) fetchMonitoring(ctx context.Context, node devnet.Node, path string) ([]byte, error) {
 	target := transport.Target{URL: "http://" + t.Layout.GetMonitoringAddress(node)}
-	return t.http.Fetch(ctx, target, transport.Request{Path: path, StallTimeout: monitoringTimeout}, maxMetricsSize)
+	return t.http.Fetch(ctx, target, httpclient.Request{Path: path, StallTimeout: monitoringTimeout}, maxMetricsSize)
 }
 
 // updateFaults calls change, which may modify activeFaults, and writes the conditions of all nodes.

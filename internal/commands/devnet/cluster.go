@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 // Cluster runs the nodes whose files Plan.WriteFiles wrote to Supervisor.Directory.
@@ -55,11 +56,11 @@ func (c *Cluster) SpawnNode(node Node) (*Process, error) {
 
 // WaitForListeners waits until process, which runs node, has opened its listeners.
 func (c *Cluster) WaitForListeners(ctx context.Context, node Node, process *Process) error {
-	httpClient := c.Stack.NewClient(transport.ClientOptions{})
+	httpClient := httpclient.New(c.Stack, httpclient.Options{})
 	defer httpClient.Close()
 	target := transport.Target{URL: "http://" + c.Layout.GetMonitoringAddress(node)}
 	return process.WaitUntilReady(ctx, func(ctx context.Context) bool {
-		_, err := httpClient.Fetch(ctx, target, transport.Request{Path: daemon.PathHealth}, logTailSize)
+		_, err := httpClient.Fetch(ctx, target, httpclient.Request{Path: daemon.PathHealth}, logTailSize)
 		return err == nil
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // Paths of the monitoring listener.
@@ -52,5 +53,5 @@ func serveMonitoring(ctx context.Context, stack transport.Stack, address string,
 	if err != nil {
 		return fmt.Errorf("monitoring_address: %w", err)
 	}
-	return stack.Serve(ctx, listener, transport.ServerOptions{Handler: handler, MaxConnections: maxMonitoringConnections, Logger: logger})
+	return httpserver.Serve(ctx, stack, listener, httpserver.Options{Handler: handler, MaxConnections: maxMonitoringConnections, Logger: logger})
 }

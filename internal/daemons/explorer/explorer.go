@@ -14,7 +14,7 @@ import (
 	"path"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -38,7 +38,7 @@ var contentTypes = map[string]string{
 type Handlers struct{}
 
 // RegisterRoutes adds the paths of the explorer to mux.
-func (Handlers) RegisterRoutes(mux transport.Mux) {
+func (Handlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET /{$}", flow.ClassBackground, func(writer http.ResponseWriter, request *http.Request) error {
 		return serveAsset(writer, request, "index.html")
 	})
@@ -61,6 +61,6 @@ func serveAsset(writer http.ResponseWriter, request *http.Request, name string) 
 	header.Set("Content-Security-Policy", contentSecurityPolicy)
 	header.Set("Cache-Control", "no-cache")
 	header.Set("ETag", `"`+protocol.HashBytes(data).String()+`"`)
-	transport.ServeContent(writer, request, name, bytes.NewReader(data))
+	httpserver.ServeContent(writer, request, name, bytes.NewReader(data))
 	return nil
 }

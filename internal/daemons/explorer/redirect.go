@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // RedirectBrowser sends a browser that has opened a path without a route, such as /rounds/3, to that
@@ -20,7 +20,7 @@ func RedirectBrowser(writer http.ResponseWriter, request *http.Request) bool {
 		location += "#" + request.URL.RequestURI()
 	}
 	writer.Header().Set("Location", location)
-	writer.Header().Set("Cache-Control", transport.CacheNever)
+	writer.Header().Set("Cache-Control", httpserver.CacheNever)
 	writer.WriteHeader(http.StatusFound)
 	return true
 }

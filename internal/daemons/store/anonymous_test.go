@@ -19,7 +19,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -40,9 +41,9 @@ func TestOneAddressCausesBoundedWorkOnAFastLink(t *testing.T) {
 		cluster.WaitForModel(testcommittee.AllDepots)
 		node, patchPath := cluster.Nodes[0], httpapi.FormatPatchPath(cluster.Model.Hashes.Quantized, base, 0)
 		testutil.WaitUntil(t, "the store is in round 3", func() bool { return node.Daemon.GetStatus().Round.Number == 3 })
-		patchSize := len(testutil.RequireValue(node.Send(transport.Request{Path: patchPath})))
+		patchSize := len(testutil.RequireValue(node.Send(httpclient.Request{Path: patchPath})))
 		// repeatRequest returns early once the requests, of workSize bytes each, exceed maxWorkSize per second.
-		repeatRequest := func(request transport.Request, workSize int, duration time.Duration) int {
+		repeatRequest := func(request httpclient.Request, workSize int, duration time.Duration) int {
 			var totalSize atomic.Int64
 			var readers sync.WaitGroup
 			for endTime, index := time.Now().Add(duration), 0; index < connectionCount; index++ {
@@ -59,15 +60,15 @@ func TestOneAddressCausesBoundedWorkOnAFastLink(t *testing.T) {
 			readers.Wait()
 			return int(totalSize.Load())
 		}
-		head := transport.Request{Method: http.MethodHead, Path: patchPath}
-		repeatRequest(transport.Request{Path: patchPath}, patchSize, 8*time.Second) // The pacer finds the rate of the link.
+		head := httpclient.Request{Method: http.MethodHead, Path: patchPath}
+		repeatRequest(httpclient.Request{Path: patchPath}, patchSize, 8*time.Second) // The pacer finds the rate of the link.
 		for _, test := range []struct {
-			request  transport.Request
+			request  httpclient.Request
 			workSize int
 		}{
 			{head, patchSize},
-			{transport.Request{Path: patchPath}, patchSize},
-			{transport.Request{Path: httpapi.FormatReceiptPath(oldUpdate.Round, oldUpdate.Unit)}, 256 << 10},
+			{httpclient.Request{Path: patchPath}, patchSize},
+			{httpclient.Request{Path: httpapi.FormatReceiptPath(oldUpdate.Round, oldUpdate.Unit)}, 256 << 10},
 		} {
 			if actual := repeatRequest(test.request, test.workSize, time.Second); actual < maxWorkSize/2 || actual > maxWorkSize {
 				t.Errorf("%s %s caused work for %d bytes in one second, expected %d to %d", test.request.Method, test.request.Path, actual, maxWorkSize/2, maxWorkSize)
@@ -108,12 +109,12 @@ func TestEveryFailureHasTheDocumentedForm(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			var body protocol.Error
 			err = errors.Join(json.NewDecoder(response.Body).Decode(&body), response.Body.Close())
-			if err != nil || response.StatusCode != expected || body.Code == "" || response.Header.Get(httpapi.HeaderErrorCode) != string(body.Code) || response.Header.Get("Cache-Control") != transport.CacheNever {
+			if err != nil || response.StatusCode != expected || body.Code == "" || response.Header.Get(httpapi.HeaderErrorCode) != string(body.Code) || response.Header.Get("Cache-Control") != httpserver.CacheNever {
 				t.Errorf("%q has status %d, header %v and body error %v, expected an uncacheable error of status %d", text, response.StatusCode, response.Header, err, expected)
 			}
 		}
 		header := testutil.RequireValue(cluster.Nodes[0].FetchHeader(httpapi.FormatSummariesPath(0, 0) + "?" + httpapi.QueryNewestFirst))
-		testutil.RequireEqual(t, "Cache-Control of reversed summaries", header.Get("Cache-Control"), transport.CacheNever)
+		testutil.RequireEqual(t, "Cache-Control of reversed summaries", header.Get("Cache-Control"), httpserver.CacheNever)
 	})
 }
 
@@ -130,7 +131,7 @@ func TestStalledReadersDoNotStopTheRelayOfBlobs(t *testing.T) {
 			sendRawRequest(t, cluster, node, "GET "+path+" HTTP/1.1\r\nHost: store\r\n\r\n")
 			time.Sleep(100 * time.Millisecond)
 		}
-		testutil.RequireEqual(t, "hash of the relayed blob", protocol.HashBytes(testutil.RequireValue(node.Send(transport.Request{Path: path}))), blob.Blob)
+		testutil.RequireEqual(t, "hash of the relayed blob", protocol.HashBytes(testutil.RequireValue(node.Send(httpclient.Request{Path: path}))), blob.Blob)
 	})
 }
 
@@ -144,7 +145,7 @@ func TestHeadRequestsDoNotRaiseTheEstimateOfTheLink(t *testing.T) {
 		node := cluster.Nodes[0]
 		expected := node.GetMetric(metric, "")
 		for endTime := time.Now().Add(time.Second); time.Now().Before(endTime); {
-			testutil.RequireValue(node.Send(transport.Request{Method: http.MethodHead, Path: httpapi.FormatModelPath(cluster.Model.Hashes.Model) + "?segment=0"}))
+			testutil.RequireValue(node.Send(httpclient.Request{Method: http.MethodHead, Path: httpapi.FormatModelPath(cluster.Model.Hashes.Model) + "?segment=0"}))
 		}
 		testutil.RequireEqual(t, "capacity", node.GetMetric(metric, ""), expected)
 	})
@@ -163,8 +164,8 @@ func TestStalledStagingRequestsBlockNoReplacement(t *testing.T) {
 		signed := cluster.SignProposal(protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}}).Proposal
 		signed.Attestations = nil
 		unsigned := &protocol.SignedProposal{Proposal: protocol.Proposal{Version: 1, Action: protocol.Action{RollBackModel: &protocol.RollBack{Model: cluster.Model.Hashes}}}}
-		buildRequest := func(proposal *protocol.SignedProposal, content []byte) transport.Request {
-			return transport.Request{
+		buildRequest := func(proposal *protocol.SignedProposal, content []byte) httpclient.Request {
+			return httpclient.Request{
 				Method: http.MethodPut, Path: httpapi.FormatModelPath(proposal.Proposal.Action.GetInstalledModel().Model),
 				Body: bytes.NewReader(append(protocol.AppendFrame(nil, protocol.Encode(proposal)), content...)),
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testupload"
@@ -34,7 +35,7 @@ const (
 type testCluster struct {
 	*teststores.Cluster
 	t      *testing.T
-	client *transport.Client
+	client *httpclient.Client
 }
 
 // newTestCluster returns a cluster with round 1 open and no store running.
@@ -47,7 +48,7 @@ func newTestCluster(t *testing.T, options teststores.Options) *testCluster {
 		}
 	}
 	c := &testCluster{Cluster: teststores.NewCluster(t, options), t: t}
-	c.client = c.Stack.NewClient(transport.ClientOptions{})
+	c.client = httpclient.New(c.Stack, httpclient.Options{})
 	t.Cleanup(c.client.Close)
 	return c
 }
@@ -147,11 +148,11 @@ func (c *testCluster) signUpdate(unitKey *protocol.PrivateKey, round *protocol.R
 	})}
 }
 
-func (c *testCluster) buildUpload(node *teststores.Node, submitted *testUpdate) transport.Request {
+func (c *testCluster) buildUpload(node *teststores.Node, submitted *testUpdate) httpclient.Request {
 	return testupload.BuildRequest(protocol.AuthorizeUpload(c.Ledger.Network.ID, submitted.unitKey, submitted.envelope, c.getTarget(node).Key), submitted.blob)
 }
 
-func (c *testCluster) sendUpload(node *teststores.Node, request transport.Request) error {
+func (c *testCluster) sendUpload(node *teststores.Node, request httpclient.Request) error {
 	_, err := c.client.Fetch(c.t.Context(), c.getTarget(node), request, 0)
 	return err
 }
@@ -170,10 +171,10 @@ func (c *testCluster) uploadFirstSegment(node *teststores.Node, submitted *testU
 }
 
 // requireRefusal requires that node refuses request without admitting it.
-func (c *testCluster) requireRefusal(node *teststores.Node, request transport.Request) error {
+func (c *testCluster) requireRefusal(node *teststores.Node, request httpclient.Request) error {
 	c.t.Helper()
 	sender := &segmentSender{testUpdate: c.newUpdate(0, 0), cluster: c, firstIndex: -1}
-	err := c.sendUpload(node, transport.NewSegmentRequest(c.t.Context(), request.Path, request.Header, len(sender.blob), sender))
+	err := c.sendUpload(node, httpclient.NewSegmentRequest(c.t.Context(), request.Path, request.Header, len(sender.blob), sender))
 	if err == nil || sender.firstIndex >= 0 {
 		c.t.Errorf("store asked for the body of %s, with error %v", request.Path, err)
 	}
@@ -182,7 +183,7 @@ func (c *testCluster) requireRefusal(node *teststores.Node, request transport.Re
 
 func (c *testCluster) fetchBlob(node *teststores.Node, submitted *testUpdate, header http.Header) ([]byte, error) {
 	path := httpapi.FormatBlobPath(submitted.envelope.Envelope.Round, submitted.envelope.Envelope.Unit)
-	return c.client.Fetch(c.t.Context(), c.getTarget(node), transport.Request{Path: path, Header: header}, len(submitted.blob))
+	return c.client.Fetch(c.t.Context(), c.getTarget(node), httpclient.Request{Path: path, Header: header}, len(submitted.blob))
 }
 
 // requireReplicas requires that one store of each of holders has the intact blob.

@@ -11,7 +11,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // forwardedPrefixes covers what a client reads to verify a head and to learn its roster.
@@ -22,15 +23,15 @@ var forwardedPrefixes = []string{httpapi.PathHead, "/v1/consistency/", "/v1/tran
 type forwardingRoutes struct {
 	store  *Store
 	routes server.RouteGroup
-	mux    transport.Mux
+	mux    httpserver.Mux
 }
 
-func (f forwardingRoutes) RegisterRoutes(mux transport.Mux) {
+func (f forwardingRoutes) RegisterRoutes(mux httpserver.Mux) {
 	f.mux = mux
 	f.routes.RegisterRoutes(f)
 }
 
-func (f forwardingRoutes) Handle(pattern string, class flow.Class, handler transport.HandlerFunc) {
+func (f forwardingRoutes) Handle(pattern string, class flow.Class, handler httpserver.HandlerFunc) {
 	if !slices.ContainsFunc(forwardedPrefixes, func(prefix string) bool { return strings.HasPrefix(pattern, "GET "+prefix) }) {
 		f.mux.Handle(pattern, class, handler)
 		return
@@ -48,7 +49,7 @@ func (s *Store) findSuccessor(request *http.Request) (successor peers.Peer, isFo
 	if s.mirror.GetUnstoredLedger() == nil {
 		return successor, false
 	}
-	if key, hasKey := transport.GetPeerKey(request); hasKey && s.peers.IsStoreKey(key) {
+	if key, hasKey := httpserver.GetPeerKey(request); hasKey && s.peers.IsStoreKey(key) {
 		return successor, false
 	}
 	self, isMember := s.peers.GetSelf()
@@ -79,19 +80,19 @@ func (s *Store) forwardRequest(writer http.ResponseWriter, request *http.Request
 	defer cancel()
 	query := request.URL.Query()
 	query.Del(httpapi.QueryAfterRound)
-	response, err := s.peers.Send(ctx, successor, peers.Bulk, transport.Request{Path: request.URL.EscapedPath() + "?" + query.Encode()})
+	response, err := s.peers.Send(ctx, successor, peers.Bulk, httpclient.Request{Path: request.URL.EscapedPath() + "?" + query.Encode()})
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	body, err := transport.ReadLimited(response.Body, maxForwardedSize)
+	body, err := httpclient.ReadLimited(response.Body, maxForwardedSize)
 	if err != nil {
 		return err
 	}
 	if extension := response.Header.Get(httpapi.HeaderHeadExtension); extension != "" {
 		writer.Header().Set(httpapi.HeaderHeadExtension, extension)
 	}
-	defer transport.TrackResponseBuffer(request, body)()
-	transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
+	defer httpserver.TrackResponseBuffer(request, body)()
+	httpserver.WriteBody(writer, httpapi.ContentTypeCBOR, httpserver.CacheNever, body)
 	return nil
 }

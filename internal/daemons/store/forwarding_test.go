@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/daemons/store"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -94,7 +94,7 @@ func checkClientsFindReplacement(t *testing.T, restartsReplacedStore bool) {
 		successor, replacement := c.AddNode(0, depot.Endpoints.Stores[0]), c.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}})
 		successor.Start()
 		time.Sleep(5 * time.Second)
-		_, err := successor.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathProposals, Body: bytes.NewReader(protocol.Encode(replacement.Proposal))})
+		_, err := successor.Send(httpclient.Request{Method: http.MethodPost, Path: httpapi.PathProposals, Body: bytes.NewReader(protocol.Encode(replacement.Proposal))})
 		testchain.RequireCode(t, err, protocol.CodeNotYetAvailable) // It could not deliver the proposal.
 		c.CommitEntries(replacement)
 		time.Sleep(time.Second)
@@ -144,7 +144,7 @@ func TestRestartedStoreWithoutSpaceForTheLedgerStillForwardsAfterAMove(t *testin
 		former.Start()
 		time.Sleep(15 * time.Second)
 		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)
-		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(transport.Request{Path: httpapi.PathHead}))))
+		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(httpclient.Request{Path: httpapi.PathHead}))))
 		testutil.RequireEqual(t, "round of the head", head.Last.State.Round.Number, 2)
 	})
 }
@@ -197,7 +197,7 @@ func TestRestartedStoreWithoutAFreeByteStillForwardsAfterAMove(t *testing.T) {
 		former.Start()
 		time.Sleep(15 * time.Second)
 		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)
-		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(transport.Request{Path: httpapi.PathHead}))))
+		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(httpclient.Request{Path: httpapi.PathHead}))))
 		testutil.RequireEqual(t, "round of the head", head.Last.State.Round.Number, 2)
 	})
 }
@@ -221,7 +221,7 @@ func TestStoreThatWasDownDuringItsMoveForwardsWithoutSpaceForTheLedger(t *testin
 		former.Start()
 		time.Sleep(15 * time.Second)
 		testutil.RequireEqual(t, "stored round", former.Daemon.GetStatus().Round.Number, 1)
-		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(transport.Request{Path: httpapi.PathHead}))))
+		head := testutil.RequireValue(protocol.Decode[protocol.Head](testutil.RequireValue(former.Send(httpclient.Request{Path: httpapi.PathHead}))))
 		knownissue.ExpectFailure(t, "a full store that misses its own replacement or move does not forward", func() error {
 			if actual := head.Last.State.Round.Number; actual != 2 {
 				return fmt.Errorf("the head has round %d, expected 2", actual)

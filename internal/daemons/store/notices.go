@@ -8,20 +8,20 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func (s *Store) openNotices() error {
 	c := &s.config
-	takeRoom := func() bool { return transport.TakeRoomForUnits(notices.InvitationsPerAdmission) }
+	takeRoom := func() bool { return httpserver.TakeRoomForUnits(notices.InvitationsPerAdmission) }
 	s.notices = notices.NewService(notices.Options{
 		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.mirror.GetDB(), GetHead: s.getNoticeHead,
 		Admit: s.admission.WaitForNotices, Logger: c.Logger, Registerer: c.Registerer,
 		AdmitKeyExchanges: func(ctx context.Context) error {
 			return s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkKeyExchange})
 		},
-		HasSpareConnections: transport.HasSpareConnections, AdmitInvitations: func(ctx context.Context) {
+		HasSpareConnections: httpserver.HasSpareConnections, AdmitInvitations: func(ctx context.Context) {
 			// The units of a closed round get their invitations too, and so learn of the next round.
 			_ = s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkInvitation, TryStart: takeRoom})
 		},

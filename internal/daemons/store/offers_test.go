@@ -5,7 +5,8 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -19,7 +20,7 @@ type offerSender struct {
 }
 
 func (c *testCluster) newOfferSender(node *teststores.Node) *offerSender {
-	client := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[6]})
+	client := httpclient.New(c.Stack, httpclient.Options{Key: c.StoreKeys[6]})
 	stream := testutil.RequireValue(client.OpenStream(c.t.Context(), c.getTarget(node), replication.PathReplicas))
 	c.t.Cleanup(func() { _ = stream.Close() })
 	return &offerSender{stream: stream}
@@ -62,12 +63,12 @@ func (s *offerSender) sendOffer(envelope *protocol.SignedEnvelope, blob []byte) 
 type hostileHolder func(request *http.Request, stream io.ReadWriteCloser)
 
 func (h hostileHolder) wrapHandler(next http.Handler) http.Handler {
-	return transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+	return httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		if request.URL.Path != replication.PathReplicas {
 			next.ServeHTTP(writer, request)
 			return nil
 		}
-		return transport.ServeStream(writer, request, func(stream io.ReadWriteCloser) { h(request, stream) })
+		return httpserver.ServeStream(writer, request, func(stream io.ReadWriteCloser) { h(request, stream) })
 	})
 }
 

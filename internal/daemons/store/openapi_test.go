@@ -14,15 +14,15 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/explorer"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
-// publicPatterns implements transport.Mux.
+// publicPatterns implements httpserver.Mux.
 type publicPatterns map[string]bool
 
-func (p publicPatterns) Handle(pattern string, _ flow.Class, _ transport.HandlerFunc) {
+func (p publicPatterns) Handle(pattern string, _ flow.Class, _ httpserver.HandlerFunc) {
 	if !strings.Contains(pattern, httpapi.PathPeerPrefix) {
 		p[pattern] = true
 	}
@@ -69,10 +69,12 @@ func TestOpenAPIMatchesRoutesAndStatus(t *testing.T) {
 	})
 }
 
-// allPatterns implements transport.Mux.
+// allPatterns implements httpserver.Mux.
 type allPatterns map[string]bool
 
-func (p allPatterns) Handle(pattern string, _ flow.Class, _ transport.HandlerFunc) { p[pattern] = true }
+func (p allPatterns) Handle(pattern string, _ flow.Class, _ httpserver.HandlerFunc) {
+	p[pattern] = true
+}
 
 func TestEveryRouteIsReviewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

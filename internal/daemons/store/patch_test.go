@@ -14,6 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -36,7 +38,7 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 		requestFrames := func(nodeIndex int, target protocol.Hash, query string) ([]byte, error) {
 			node := cluster.Nodes[nodeIndex]
 			testutil.WaitUntil(t, "the store is in round 2", func() bool { return node.Daemon.GetStatus().Round.Number == 2 })
-			return node.Send(transport.Request{Path: httpapi.FormatModelPath(target) + "?segment=0" + query})
+			return node.Send(httpclient.Request{Path: httpapi.FormatModelPath(target) + "?segment=0" + query})
 		}
 		base := testutil.RequireValue(patch.NewBase(&cluster.Chain.GetSnapshot().Config.Schema, old.Hashes.Quantized, old.Quantized))
 		chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(current.Quantized), len(current.Quantized)))
@@ -52,16 +54,16 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 			t.Errorf("response has %d bytes and error %v, expected the prepared patch of %d bytes", len(actual), err, len(expected))
 		}
 		patchPath, modelPath := httpapi.FormatPatchPath(current.Hashes.Quantized, old.Hashes.Quantized, 0), httpapi.FormatModelPath(current.Hashes.Quantized)
-		if actual, err := cluster.Nodes[0].Send(transport.Request{Path: patchPath}); !bytes.Equal(actual, expected) {
+		if actual, err := cluster.Nodes[0].Send(httpclient.Request{Path: patchPath}); !bytes.Equal(actual, expected) {
 			t.Errorf("%s gives %d bytes and error %v, expected the patch of %d bytes", patchPath, len(actual), err, len(expected))
 		}
 		for path, expected := range map[string]string{
-			patchPath: transport.CacheImmutable, modelPath: transport.CacheImmutable, modelPath + "?segment=0": transport.CacheNever,
-			modelPath + "?segment=0&base=" + old.Hashes.Quantized.String(): transport.CacheNever,
+			patchPath: httpserver.CacheImmutable, modelPath: httpserver.CacheImmutable, modelPath + "?segment=0": httpserver.CacheNever,
+			modelPath + "?segment=0&base=" + old.Hashes.Quantized.String(): httpserver.CacheNever,
 		} {
 			testutil.RequireEqual(t, "Cache-Control of "+path, testutil.RequireValue(cluster.Nodes[0].FetchHeader(path)).Get("Cache-Control"), expected)
 		}
-		whole, err := cluster.Nodes[0].Send(transport.Request{Path: modelPath, Header: http.Header{"Range": {"bytes=0-0,2-2"}}})
+		whole, err := cluster.Nodes[0].Send(httpclient.Request{Path: modelPath, Header: http.Header{"Range": {"bytes=0-0,2-2"}}})
 		if !bytes.Equal(whole, current.Quantized) {
 			t.Errorf("several ranges give %d bytes and error %v, expected the whole copy", len(whole), err)
 		}
@@ -112,9 +114,9 @@ func TestStalledDownloadsOfDitheredCopiesHoldNoCopyInMemory(t *testing.T) {
 		for index := range downloadCount {
 			query := []string{"", "?segment=0", "?segment=0&base=" + old.Optimizer.String()}[index%3]
 			path := httpapi.FormatModelPath(cluster.Model.Hashes.Dithered[index%2]) + query
-			reader := cluster.Stack.NewClient(transport.ClientOptions{})
+			reader := httpclient.New(cluster.Stack, httpclient.Options{})
 			defer reader.Close()
-			response, err := reader.Send(t.Context(), target, transport.Request{Path: path})
+			response, err := reader.Send(t.Context(), target, httpclient.Request{Path: path})
 			testutil.RequireNoError(t, err)
 			defer response.Body.Close()
 			bodies = append(bodies, response.Body)
@@ -143,7 +145,7 @@ func TestEachTaskHasItsOwnPatches(t *testing.T) {
 			chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(current.Quantized), len(current.Quantized)))
 			expected := bytes.Join(testutil.RequireValue(patchBase.EncodeRecords(current.Quantized, chain)), nil)
 			path := httpapi.FormatPatchPath(current.Hashes.Quantized, old.Hashes.Quantized, 0)
-			if actual, err := task.Nodes[0].Send(transport.Request{Path: path}); !bytes.Equal(actual, expected) {
+			if actual, err := task.Nodes[0].Send(httpclient.Request{Path: path}); !bytes.Equal(actual, expected) {
 				t.Errorf("task %d gets %d bytes and error %v, expected the patch of %d bytes", index, len(actual), err, len(expected))
 			}
 		}

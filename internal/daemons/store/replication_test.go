@@ -16,7 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -217,8 +217,8 @@ func TestPeerPathsRequireStoreKey(t *testing.T) {
 			{submitted.unitKey, path, protocol.CodeForbidden},
 			{c.ValidatorKeys[0], path, protocol.CodeForbidden},
 		} {
-			client := c.Stack.NewClient(transport.ClientOptions{Key: test.key})
-			_, err := client.Fetch(t.Context(), c.getTarget(node), transport.Request{Path: test.path}, len(submitted.blob))
+			client := httpclient.New(c.Stack, httpclient.Options{Key: test.key})
+			_, err := client.Fetch(t.Context(), c.getTarget(node), httpclient.Request{Path: test.path}, len(submitted.blob))
 			client.Close()
 			testchain.RequireCode(t, err, test.expectedCode)
 		}

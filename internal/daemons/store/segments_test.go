@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -69,11 +69,11 @@ func (s *segmentSender) WaitForFrame(ctx context.Context, buffer *[protocol.MaxS
 // sendSegments uploads all but the last omittedCount segments of submitted to node.
 func (c *testCluster) sendSegments(node *teststores.Node, submitted *testUpdate, omittedCount int) (sender *segmentSender, err error) {
 	chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(submitted.blob), len(submitted.blob)))
-	client := c.Stack.NewClient(transport.ClientOptions{})
+	client := httpclient.New(c.Stack, httpclient.Options{})
 	defer client.Close()
 	sender = &segmentSender{testUpdate: submitted, cluster: c, chain: chain, endIndex: chain.CountVerified() - omittedCount, firstIndex: -1}
 	upload := c.buildUpload(node, submitted)
-	request := transport.NewSegmentRequest(c.t.Context(), upload.Path, upload.Header, len(submitted.blob), sender)
+	request := httpclient.NewSegmentRequest(c.t.Context(), upload.Path, upload.Header, len(submitted.blob), sender)
 	_, err = client.Fetch(c.t.Context(), c.getTarget(node), request, 0)
 	return sender, err
 }

@@ -48,7 +48,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -166,7 +166,7 @@ func (s *Store) openWritePath() (err error) {
 	})
 	s.mirror.Subscribe(s.recordAttesters)
 	s.pacer = pacing.NewPacer(s.peers.GetQueueingDelay, c.Registerer)
-	s.admission = transport.NewScheduler(c.Listener)
+	s.admission = httpserver.NewScheduler(c.Listener)
 	s.registerAdmissionMetrics()
 	s.holder = replication.NewHolder(replication.HolderOptions{
 		Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, FS: c.FS, TemporaryPath: s.getPath(segmentFileName), Logger: c.Logger,
@@ -285,14 +285,14 @@ func (s *Store) Run(ctx context.Context) error {
 	}
 	c, handler := &s.config, server.NewRouter(s.peers, s.pacer, s.admission, s.buildRouteGroups()...)
 	group.Go(func() error {
-		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
+		return httpserver.Serve(ctx, c.Stack, c.Listener, httpserver.Options{
 			Handler: handler, Key: c.Key, PlainPaths: httpapi.PlainPaths, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
 			Admission: s.admission, RedeemToken: s.notices.RedeemToken,
 		})
 	})
 	if c.PlainListener != nil {
 		group.Go(func() error {
-			return c.Stack.Serve(ctx, c.PlainListener, transport.ServerOptions{
+			return httpserver.Serve(ctx, c.Stack, c.PlainListener, httpserver.Options{
 				Handler: handler, MaxConnections: maxPlainConnections, Admission: s.admission, Logger: c.Logger,
 			})
 		})

@@ -22,6 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -145,7 +146,7 @@ func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := testfeed.NewNetwork(t, testchain.Options{}) // No validator runs, so the store never catches up.
-		reader := network.Stack.NewClient(transport.ClientOptions{})
+		reader := httpclient.New(network.Stack, httpclient.Options{})
 		defer reader.Close()
 		config := store.Config{
 			Network: network.Network, Key: network.StoreKeys[3], Name: "store-0", Directory: t.TempDir(), Stack: network.Stack,
@@ -158,7 +159,7 @@ func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 			t.Fatal("a second store opened the same directory")
 		}
 		fetchPath := func(path string) ([]byte, error) {
-			return reader.Fetch(t.Context(), transport.Target{URL: "http://plain.invalid:80"}, transport.Request{Path: path}, httpapi.MaxProofSize)
+			return reader.Fetch(t.Context(), transport.Target{URL: "http://plain.invalid:80"}, httpclient.Request{Path: path}, httpapi.MaxProofSize)
 		}
 		body, err := fetchPath(httpapi.PathStatus)
 		var status httpapi.Status

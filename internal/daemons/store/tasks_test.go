@@ -15,7 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -56,7 +56,7 @@ func uploadTaskBlob(task *teststores.Cluster, blob teststores.Blob, edit func(*p
 
 func fetchTaskBlob(node *teststores.Node, blob teststores.Blob) ([]byte, error) {
 	node.WaitForLedger()
-	return node.Send(transport.Request{Path: httpapi.FormatBlobPath(blob.Key.Round, blob.Key.Unit)})
+	return node.Send(httpclient.Request{Path: httpapi.FormatBlobPath(blob.Key.Round, blob.Key.Unit)})
 }
 
 // waitForBlobs waits until every holder has each of blobs, or until no store has one.
@@ -73,7 +73,7 @@ func waitForBlobs(t *testing.T, cluster *teststores.Cluster, description string,
 func fetchExplorerValue[Value any](t *testing.T, node *teststores.Node, path string) (value Value) {
 	t.Helper()
 	node.WaitForLedger()
-	body := testutil.RequireValue(node.Send(transport.Request{Path: httpapi.PathExplorerPrefix + path}))
+	body := testutil.RequireValue(node.Send(httpclient.Request{Path: httpapi.PathExplorerPrefix + path}))
 	testutil.RequireNoError(t, json.Unmarshal(body, &value))
 	return value
 }
@@ -140,11 +140,11 @@ func TestUploadsOfTwoTasksBecomeTheirModels(t *testing.T) {
 		for _, task := range []*teststores.Cluster{base, wide} {
 			task.WaitForModel(testcommittee.AllDepots)
 			name, node := task.Task.Task, task.Nodes[3]
-			model := testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatModelPath(task.Model.Hashes.Model)}))
+			model := testutil.RequireValue(node.Send(httpclient.Request{Path: httpapi.FormatModelPath(task.Model.Hashes.Model)}))
 			testutil.RequireEqual(t, "served model", protocol.HashBytes(model), task.Model.Hashes.Model)
-			body := testutil.RequireValue(node.Send(transport.Request{Path: "/v1/tasks/" + name.String() + "/rounds/4"}))
+			body := testutil.RequireValue(node.Send(httpclient.Request{Path: "/v1/tasks/" + name.String() + "/rounds/4"}))
 			testutil.RequireEqual(t, "summary of round 4", protocol.HashBytes(body), task.Task.GetView().State.LastSummary)
-			body = testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatTaskPath(name, "/v1/summaries/2/4")}))
+			body = testutil.RequireValue(node.Send(httpclient.Request{Path: httpapi.FormatTaskPath(name, "/v1/summaries/2/4")}))
 			summaries := *testutil.RequireValue(protocol.Decode[[]protocol.Summary](body))
 			testutil.RequireEqual(t, "last listed summary", protocol.HashValue(&summaries[1]), task.Task.GetView().State.LastSummary)
 		}
@@ -153,7 +153,7 @@ func TestUploadsOfTwoTasksBecomeTheirModels(t *testing.T) {
 			"/v1/tasks/Wide/rounds/1": protocol.CodeInvalidValue, "/v1/tasks/%3Cb%3E/fleet": protocol.CodeInvalidValue,
 			"/v1/explorer/overview?task=other": protocol.CodeNotFound, "/v1/explorer/rounds.csv?task=%00": protocol.CodeInvalidValue,
 		} {
-			_, err := base.Nodes[0].Send(transport.Request{Path: path})
+			_, err := base.Nodes[0].Send(httpclient.Request{Path: path})
 			testutil.RequireEqual(t, "code of "+path, protocol.GetErrorCode(err), expected)
 		}
 	})
@@ -300,11 +300,11 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 		for index, tasks := range []string{"wide next next", "next", ""} {
 			report := protocol.UnitReport{Round: 6, UnitReportExtension: protocol.UnitReportExtension{Tasks: tasks}}
 			body := protocol.Encode(protocol.SignUnitReport(base.Network.Network.ID, base.UnitKeys[index], report))
-			testutil.RequireValue(node.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(body)}))
+			testutil.RequireValue(node.Send(httpclient.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(body)}))
 		}
 		for task, expected := range map[protocol.TaskName]uint32{"wide": 1, "next": 2, "other": 0} {
 			var fleet httpapi.Fleet
-			body := testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatTaskPath(task, httpapi.PathFleet)}))
+			body := testutil.RequireValue(node.Send(httpclient.Request{Path: httpapi.FormatTaskPath(task, httpapi.PathFleet)}))
 			testutil.RequireNoError(t, json.Unmarshal(body, &fleet))
 			testutil.RequireEqual(t, "units ready for "+task.String(), fleet.ReadyCount, expected)
 		}

@@ -18,7 +18,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -119,11 +119,11 @@ var hostileEntries = map[string]func(writer http.ResponseWriter, request *http.R
 		_, _ = io.Copy(io.Discard, request.Body)
 	},
 	"admit and discard": func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		httpserver.WriteProgress(writer, &httpapi.UploadProgress{})
 		_, _ = io.Copy(io.Discard, request.Body)
 	},
 	"claim the blob": func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: 1000})
+		httpserver.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: 1000})
 		_, _ = io.Copy(io.Discard, request.Body)
 		writer.WriteHeader(http.StatusNoContent)
 	},

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -40,8 +40,8 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 		forged.envelope.Signature[0] ^= 1
 		oversized.blob = append(slices.Clone(valid.blob), 0)
 
-		buildRequest := func(submitted *testUpdate) transport.Request { return c.buildUpload(node, submitted) }
-		buildWithHeader := func(name, value string) transport.Request {
+		buildRequest := func(submitted *testUpdate) httpclient.Request { return c.buildUpload(node, submitted) }
+		buildWithHeader := func(name, value string) httpclient.Request {
 			request := buildRequest(valid)
 			request.Header.Set(name, value)
 			return request
@@ -50,7 +50,7 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 		otherPath.Path = httpapi.FormatUploadPath(&stored.envelope.Envelope)
 		for _, test := range []struct {
 			name           string
-			request        transport.Request
+			request        httpclient.Request
 			expectedCode   protocol.ErrorCode
 			expectedStatus int
 		}{
@@ -71,7 +71,7 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 			{"path of another envelope", otherPath, protocol.CodeMalformed, 400},
 		} {
 			err := c.requireRefusal(node, test.request)
-			response, isResponse := errors.AsType[*transport.ResponseError](err)
+			response, isResponse := errors.AsType[*httpclient.ResponseError](err)
 			if !isResponse || protocol.GetErrorCode(err) != test.expectedCode || response.Status != test.expectedStatus {
 				t.Errorf("%s: error is %v, expected code %s and status %d", test.name, err, test.expectedCode, test.expectedStatus)
 			}

@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -45,7 +45,7 @@ func TestUnitReportsAMissingSensorKeyToEachStoreThatKnowsIt(t *testing.T) {
 					signed := testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](testutil.RequireValue(io.ReadAll(request.Body))))
 					key := signed.Report.MissingSensorKey
 					if hasSentKey.CompareAndSwap(false, key != ""); key != expected && key != "" {
-						transport.WriteError(writer, protocol.Errorf(protocol.CodeMalformed, "decode protocol.SignedUnitReport"))
+						httpserver.WriteError(writer, protocol.Errorf(protocol.CodeMalformed, "decode protocol.SignedUnitReport"))
 					} else if hasSentKey.Load() && key == expected && signed.Verify(u.network.Network.ID) == nil {
 						isAccepted.Store(true)
 					}

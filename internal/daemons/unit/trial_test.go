@@ -15,7 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -98,7 +98,7 @@ func TestReportOmitsArchitecturesOnlyForDepotsThatRefuseThem(t *testing.T) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					if architecture := signed.Report.Architectures[0]; expected == "" && architecture != "" {
-						transport.WriteError(writer, protocol.Errorf(protocol.CodeMalformed, "decode protocol.SignedUnitReport"))
+						httpserver.WriteError(writer, protocol.Errorf(protocol.CodeMalformed, "decode protocol.SignedUnitReport"))
 					} else if signed.Verify(u.network.Network.ID) == nil {
 						accepted = append(accepted, architecture)
 					}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -40,7 +40,7 @@ func TestReadinessResponseNamesTheIgnoredClockStep(t *testing.T) {
 		cluster.waitForOpenRound(0)
 		clockOffset.Store(int64(time.Hour))
 		time.Sleep(2 * time.Second)
-		response, err := cluster.client.Send(t.Context(), cluster.getTarget(0), transport.Request{Path: httpapi.PathValidatorReadiness})
+		response, err := cluster.client.Send(t.Context(), cluster.getTarget(0), httpclient.Request{Path: httpapi.PathValidatorReadiness})
 		testutil.RequireNoError(t, err)
 		defer response.Body.Close()
 		testutil.RequireEqual(t, "ignored step", response.Header.Get(httpapi.HeaderIgnoredClockStep), "3600000")

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -51,7 +52,7 @@ type testCluster struct {
 	// ledger signs entries. Its chain and log are advanced by followFeed.
 	ledger  *testchain.Ledger
 	history checkpoint.ValidatorHistory
-	client  *transport.Client
+	client  *httpclient.Client
 }
 
 // newTestCluster returns seven initialized, stopped nodes whose filesystems and network are in memory.
@@ -74,7 +75,7 @@ func newClusterOnStack(t testing.TB, unitCount int, version uint64, stack transp
 	}})
 	cluster := &testCluster{
 		t: t, stack: stack, ledger: testchain.NewLedger(fixture), history: checkpoint.NewValidatorHistory(fixture.Network),
-		client: stack.NewClient(transport.ClientOptions{Key: fixture.StoreKeys[0]}),
+		client: httpclient.New(stack, httpclient.Options{Key: fixture.StoreKeys[0]}),
 	}
 	t.Cleanup(cluster.client.Close)
 	for depotIndex, key := range fixture.ValidatorKeys {
@@ -134,7 +135,7 @@ func encodeEntries(entries ...protocol.Entry) (body []byte) {
 
 func (c *testCluster) postEntries(nodeIndex int, body []byte) error {
 	_, err := c.client.Fetch(c.t.Context(), c.getTarget(nodeIndex),
-		transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: bytes.NewReader(body)}, 0)
+		httpclient.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: bytes.NewReader(body)}, 0)
 	return err
 }
 
@@ -146,7 +147,7 @@ func (c *testCluster) followFeed(nodeIndex int, onBlock func(*chain.Result), isD
 	defer cancel()
 	ledger := c.ledger
 	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, ledger.Log.GetCheckpoint().Size)
-	response, err := c.client.Send(ctx, c.getTarget(nodeIndex), transport.Request{Path: path})
+	response, err := c.client.Send(ctx, c.getTarget(nodeIndex), httpclient.Request{Path: path})
 	testutil.RequireNoError(c.t, err)
 	defer response.Body.Close()
 	for {

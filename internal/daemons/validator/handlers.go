@@ -16,7 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/version"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -40,11 +40,11 @@ func newDepotLimits() depotLimits {
 
 func (v *Validator) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET "+pathMessages, transport.HandlerFunc(v.serveMessages))
-	mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(v.serveEntries))
-	mux.Handle("GET "+httpapi.PathFeed, transport.HandlerFunc(v.serveFeed))
-	mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(v.serveReadiness))
-	mux.Handle("GET "+httpapi.PathValidatorEndpoints, transport.HandlerFunc(v.serveEndpoints))
+	mux.Handle("GET "+pathMessages, httpserver.HandlerFunc(v.serveMessages))
+	mux.Handle("POST "+httpapi.PathEntries, httpserver.HandlerFunc(v.serveEntries))
+	mux.Handle("GET "+httpapi.PathFeed, httpserver.HandlerFunc(v.serveFeed))
+	mux.Handle("GET "+httpapi.PathValidatorReadiness, httpserver.HandlerFunc(v.serveReadiness))
+	mux.Handle("GET "+httpapi.PathValidatorEndpoints, httpserver.HandlerFunc(v.serveEndpoints))
 	return mux
 }
 
@@ -57,7 +57,7 @@ func (v *Validator) serveEndpoints(writer http.ResponseWriter, request *http.Req
 	if !isMember {
 		return protocol.Errorf(protocol.CodeNotFound, "the key of this validator is not in the roster")
 	}
-	transport.WriteValue(writer, transport.CacheNever, &snapshot.Roster[depotIndex].Endpoints)
+	httpserver.WriteValue(writer, httpserver.CacheNever, &snapshot.Roster[depotIndex].Endpoints)
 	return nil
 }
 
@@ -65,14 +65,14 @@ func (v *Validator) serveReadiness(writer http.ResponseWriter, request *http.Req
 	if _, err := v.findCallerDepot(request); err != nil {
 		return err
 	}
-	writer.Header().Set("Cache-Control", transport.CacheNever)
+	writer.Header().Set("Cache-Control", httpserver.CacheNever)
 	writer.Header().Set(httpapi.HeaderIgnoredClockStep, strconv.FormatInt(int64(v.GetStatus().IgnoredClockStep), 10))
 	return v.CheckReadiness()
 }
 
 // findCallerDepot returns the index of the depot whose store or validator sent request.
 func (v *Validator) findCallerDepot(request *http.Request) (int, error) {
-	key, _ := transport.GetPeerKey(request)
+	key, _ := httpserver.GetPeerKey(request)
 	return v.findKeyDepot(key)
 }
 
@@ -91,7 +91,7 @@ func (v *Validator) serveEntries(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	sender, _ := transport.GetPeerKey(request)
+	sender, _ := httpserver.GetPeerKey(request)
 	for reader := bufio.NewReader(request.Body); ; {
 		if _, err := reader.Peek(1); errors.Is(err, io.EOF) {
 			writer.WriteHeader(http.StatusAccepted)
@@ -157,7 +157,7 @@ type frameStream struct {
 
 func newFrameStream(writer http.ResponseWriter) *frameStream {
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Cache-Control", transport.CacheNever)
+	writer.Header().Set("Cache-Control", httpserver.CacheNever)
 	return &frameStream{writer: writer}
 }
 
@@ -209,7 +209,7 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	fromHeight, err := transport.ParseQueryUint(request, httpapi.QueryFromHeight, 1)
+	fromHeight, err := httpserver.ParseQueryUint(request, httpapi.QueryFromHeight, 1)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -44,7 +44,7 @@ func TestInputOfAPeerIsLimited(t *testing.T) {
 				})
 				listener := hostile.openListener()
 				testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-					return cluster.stack.Serve(ctx, listener, transport.ServerOptions{Key: hostile.config.Key, Handler: handler})
+					return httpserver.Serve(ctx, cluster.stack, listener, httpserver.Options{Key: hostile.config.Key, Handler: handler})
 				})
 				cluster.startNodes(0)
 				time.Sleep(duration)

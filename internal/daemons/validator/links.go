@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -83,7 +83,7 @@ func (v *Validator) replaceLinks(ctx context.Context, peers []engine.Peer, start
 
 // serveMessages sends a peer its messages. A new stream replaces the previous one.
 func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Request) error {
-	key, _ := transport.GetPeerKey(request)
+	key, _ := httpserver.GetPeerKey(request)
 	peerLink := v.findLink(key)
 	if peerLink == nil {
 		return protocol.Errorf(protocol.CodeForbidden, "key %s is not the key of a peer validator", key)

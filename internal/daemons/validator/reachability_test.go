@@ -14,7 +14,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -34,7 +35,7 @@ func TestValidatorThatNoPeerHearsIsNotReady(t *testing.T) {
 			}
 		}
 		checkReadiness := func(nodeIndex int) error {
-			_, err := cluster.client.Fetch(t.Context(), cluster.getTarget(nodeIndex), transport.Request{Path: "/v1/readiness"}, 0)
+			_, err := cluster.client.Fetch(t.Context(), cluster.getTarget(nodeIndex), httpclient.Request{Path: "/v1/readiness"}, 0)
 			return err
 		}
 		isPortOpen.Store(true)
@@ -104,7 +105,7 @@ func TestValidatorWithAnOutdatedRosterFindsTheStoreOfABootstrapPeer(t *testing.T
 		var hasRequestedHead atomic.Bool
 		listener := testutil.RequireValue(cluster.stack.OpenListener(t.Context(), storeAddress))
 		testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-			return cluster.stack.Serve(ctx, listener, transport.ServerOptions{
+			return httpserver.Serve(ctx, cluster.stack, listener, httpserver.Options{
 				Key: cluster.ledger.StoreKeys[1],
 				Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 					hasRequestedHead.CompareAndSwap(false, request.URL.Path == httpapi.PathHead)

@@ -10,11 +10,12 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // receiveFromPeer keeps a stream from the peer open until its link ends.
-func (v *Validator) receiveFromPeer(client *transport.Client, peerLink *link) {
+func (v *Validator) receiveFromPeer(client *httpclient.Client, peerLink *link) {
 	address, otherAddress := peerLink.peer.Address, cmp.Or(peerLink.peer.RosterAddress, peerLink.peer.Address)
 	for failureIndex := 0; peerLink.ctx.Err() == nil; failureIndex++ {
 		startTime := time.Now()
@@ -34,7 +35,7 @@ func (v *Validator) receiveFromPeer(client *transport.Client, peerLink *link) {
 
 // readMessages returns the reason why one stream ended. A second goroutine decodes and
 // verifies the large messages, so that votes and heartbeats do not wait for that.
-func (v *Validator) readMessages(client *transport.Client, peerLink *link, address string) error {
+func (v *Validator) readMessages(client *httpclient.Client, peerLink *link, address string) error {
 	group, ctx := errgroup.WithContext(peerLink.ctx)
 	largeMessages := make(chan []byte)
 	group.Go(func() error {
@@ -49,7 +50,7 @@ func (v *Validator) readMessages(client *transport.Client, peerLink *link, addre
 		defer close(largeMessages)
 		target := transport.NewPinnedTarget(address, peerLink.peer.Key)
 		path := pathMessages + "?" + queryFragments + "&" + queryCompact
-		response, err := client.Send(ctx, target, transport.Request{Path: path})
+		response, err := client.Send(ctx, target, httpclient.Request{Path: path})
 		if err != nil {
 			return err
 		}

@@ -33,6 +33,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -192,7 +194,7 @@ func (v *Validator) closeStorage() (err error) {
 // the disk or the listener fails.
 func (v *Validator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	client := v.config.Stack.NewClient(transport.ClientOptions{Key: v.config.Key, StallTimeout: streamStallTimeout})
+	client := httpclient.New(v.config.Stack, httpclient.Options{Key: v.config.Key, StallTimeout: streamStallTimeout})
 	defer client.Close()
 	for _, storeKey := range v.view.Load().snapshot.StoreKeys.ListKeys() {
 		group.Go(func() error {
@@ -213,7 +215,7 @@ func (v *Validator) Run(ctx context.Context) error {
 		})
 	})
 	group.Go(func() error {
-		return v.config.Stack.Serve(ctx, v.config.Listener, transport.ServerOptions{
+		return httpserver.Serve(ctx, v.config.Stack, v.config.Listener, httpserver.Options{
 			Handler:         v.newHandler(),
 			Key:             v.config.Key,
 			IsPeerKey:       v.isDepotKey,

@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -180,11 +180,11 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		testchain.RequireCode(t, cluster.postEntries(0, protocol.AppendFrame(nil, []byte("text"))), protocol.CodeMalformed)
 		testchain.RequireCode(t, cluster.postEntries(0, []byte{0, 0, 0, 9, 1}), protocol.CodeTruncated)
 		testchain.RequireCode(t, cluster.postEntries(0, []byte{1, 0, 0, 0}), protocol.CodeTooLarge)
-		_, err := cluster.client.Fetch(t.Context(), cluster.getTarget(0), transport.Request{Path: pathMessages}, 0)
+		_, err := cluster.client.Fetch(t.Context(), cluster.getTarget(0), httpclient.Request{Path: pathMessages}, 0)
 		testchain.RequireCode(t, err, protocol.CodeForbidden)
 		for _, key := range []*protocol.PrivateKey{nil, cluster.ledger.UnitKeys[0]} {
-			client := cluster.stack.NewClient(transport.ClientOptions{Key: key})
-			if _, err := client.Fetch(t.Context(), cluster.getTarget(0), transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries}, 0); err == nil {
+			client := httpclient.New(cluster.stack, httpclient.Options{Key: key})
+			if _, err := client.Fetch(t.Context(), cluster.getTarget(0), httpclient.Request{Method: http.MethodPost, Path: httpapi.PathEntries}, 0); err == nil {
 				t.Errorf("client with key %v was served", key)
 			}
 			client.Close()

@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -52,8 +53,8 @@ func (s *sources) fetchHead(ctx context.Context, target transport.Target) (*veri
 	return verified, verified.history.VerifyHead(network.ID, head)
 }
 
-func fetchProof[T any](ctx context.Context, client *transport.Client, target transport.Target, path string) (*T, error) {
+func fetchProof[T any](ctx context.Context, client *httpclient.Client, target transport.Target, path string) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return transport.FetchValue[T](ctx, client, target, transport.Request{Path: path}, httpapi.MaxProofSize)
+	return httpclient.FetchValue[T](ctx, client, target, httpclient.Request{Path: path}, httpapi.MaxProofSize)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -224,7 +225,7 @@ func (l *snapshotLoader) fetchLargeObject(ctx context.Context, hash protocol.Has
 	ctx, cancel := context.WithTimeout(ctx, largeObjectTimeout)
 	defer cancel()
 	bodies, err := collectResults(ctx, l.sources, l.stores, 1, func(ctx context.Context, target transport.Target) ([]byte, error) {
-		body, err := l.sources.client.Fetch(ctx, target, transport.Request{Path: httpapi.FormatObjectPath(hash)}, protocol.MaxObjectSize)
+		body, err := l.sources.client.Fetch(ctx, target, httpclient.Request{Path: httpapi.FormatObjectPath(hash)}, protocol.MaxObjectSize)
 		if err != nil {
 			return nil, err
 		}

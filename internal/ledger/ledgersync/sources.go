@@ -15,13 +15,14 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // sources reads unverified ledger data from local copies and other depots.
 type sources struct {
 	options *Options
-	client  *transport.Client
+	client  *httpclient.Client
 	// damagedCopies is the result of openDamagedCopies.
 	damagedCopies []*ledgerdb.DamagedCopy
 	// bootstrapStores is the result of findBootstrapStores, which keeps it until nextBootstrapTime.
@@ -34,7 +35,7 @@ type sources struct {
 
 func newSources(options *Options) *sources {
 	return &sources{
-		options: options, client: options.Stack.NewClient(transport.ClientOptions{Key: options.Key, StallTimeout: requestTimeout}),
+		options: options, client: httpclient.New(options.Stack, httpclient.Options{Key: options.Key, StallTimeout: requestTimeout}),
 		verifierSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 }
@@ -133,7 +134,7 @@ func (s *sources) fetchSmallBody(ctx context.Context, remotes []remoteSource, pa
 	return s.tryTargets(ctx, remotes, func(target transport.Target) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		body, err := s.client.Fetch(ctx, target, transport.Request{Path: path}, maxSmallObjectSize)
+		body, err := s.client.Fetch(ctx, target, httpclient.Request{Path: path}, maxSmallObjectSize)
 		if err != nil {
 			return err
 		}
@@ -254,7 +255,7 @@ func (s *sources) downloadBlocks(ctx context.Context, target transport.Target, p
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := s.client.Send(ctx, target, transport.Request{Path: path})
+	response, err := s.client.Send(ctx, target, httpclient.Request{Path: path})
 	if err != nil {
 		return err
 	}
@@ -262,7 +263,7 @@ func (s *sources) downloadBlocks(ctx context.Context, target transport.Target, p
 	body := io.LimitReader(response.Body, maxChunkSize+2*protocol.MaxBlockSize)
 	err = s.consumeChunk(start, end, func(height uint64) (*protocol.CommittedBlock, int, error) { return readBlock(body, height) }, consume)
 	if !strings.HasPrefix(path, httpapi.PathFeed) {
-		_, _ = transport.ReadLimited(body, 0) // Reading the end of the body keeps the connection.
+		_, _ = httpclient.ReadLimited(body, 0) // Reading the end of the body keeps the connection.
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -44,7 +45,7 @@ func TestHostileDepotsGainNothingFromListingManyStores(t *testing.T) {
 				for _, store := range depot.Endpoints.Stores {
 					listener := testutil.RequireValue(stack.OpenListener(t.Context(), store.Address))
 					testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-						return stack.Serve(ctx, listener, transport.ServerOptions{Handler: handler, Key: fixture.StoreKeys[depotIndex]})
+						return httpserver.Serve(ctx, stack, listener, httpserver.Options{Handler: handler, Key: fixture.StoreKeys[depotIndex]})
 					})
 				}
 			}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -44,8 +44,8 @@ func listHistoryPaths(cluster *teststores.Cluster, blob teststores.Blob) []strin
 func requireEqualResponses(t *testing.T, node, reference *teststores.Node, paths []string) {
 	t.Helper()
 	for _, path := range paths {
-		actual, err := node.Send(transport.Request{Path: path})
-		if err != nil || !bytes.Equal(actual, testutil.RequireValue(reference.Send(transport.Request{Path: path}))) {
+		actual, err := node.Send(httpclient.Request{Path: path})
+		if err != nil || !bytes.Equal(actual, testutil.RequireValue(reference.Send(httpclient.Request{Path: path}))) {
 			t.Errorf("response to %s differs from that of an intact store; error: %v", path, err)
 		}
 	}
@@ -123,7 +123,7 @@ func TestStoreWithoutALedgerStartsFromASnapshotAndDeletesNothing(t *testing.T) {
 		}
 		requireEqualResponses(t, node, reference, []string{httpapi.PathHead + "?known_size=3", httpapi.FormatTransitionPath(1)})
 		for _, path := range listHistoryPaths(cluster, blobs[0]) {
-			if _, err := node.Send(transport.Request{Path: path}); protocol.GetErrorCode(err) != protocol.CodeNotYetAvailable || !strings.Contains(err.Error(), "older ledger data") {
+			if _, err := node.Send(httpclient.Request{Path: path}); protocol.GetErrorCode(err) != protocol.CodeNotYetAvailable || !strings.Contains(err.Error(), "older ledger data") {
 				t.Errorf("error of %s is %v, expected that older data is not yet available", path, err)
 			}
 		}
@@ -158,7 +158,7 @@ func TestScrubbingFindsAFlippedBitAndTheStoreRebuildsItself(t *testing.T) {
 		for _, node := range cluster.Nodes[1:] {
 			testutil.WaitUntil(t, "the damaged database is set aside and rebuilt", func() bool {
 				_, err := node.FS.Stat(ledgerDirectory + ".damaged-1")
-				_, readErr := node.Send(transport.Request{Path: httpapi.FormatBlocksPath(1, 2)})
+				_, readErr := node.Send(httpclient.Request{Path: httpapi.FormatBlocksPath(1, 2)})
 				return err == nil && readErr == nil && node.Daemon.GetStatus().MissingBlockCount == 0
 			})
 			testutil.RequireEqual(t, "damaged databases in the status", node.Daemon.GetStatus().DamagedDatabaseCount, 1)
@@ -219,7 +219,7 @@ func TestStoreRegainsTheBlocksOfItsDamagedCopyWithoutAnyOtherDaemon(t *testing.T
 		testutil.RequireEqual(t, "number of damaged databases", node.Daemon.GetStatus().DamagedDatabaseCount, 1)
 		lastHeight := cluster.Chain.GetSnapshot().Header.Height
 		testutil.WaitUntil(t, "the store has all blocks", func() bool { return node.Daemon.GetStatus().Height == lastHeight })
-		body := testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatCommitsPath(lastHeight)}))
+		body := testutil.RequireValue(node.Send(httpclient.Request{Path: httpapi.FormatCommitsPath(lastHeight)}))
 		testutil.RequireEqual(t, "last block", body, protocol.AppendFrame(nil, protocol.Encode(cluster.Blocks[lastHeight])))
 	})
 }

@@ -14,13 +14,14 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 // maxSniffSize is the input size of http.DetectContentType.
 const maxSniffSize = 512
 
-// SendFunc is transport.Client.Send.
-type SendFunc func(context.Context, transport.Target, transport.Request) (*http.Response, error)
+// SendFunc is httpclient.Client.Send.
+type SendFunc func(context.Context, transport.Target, httpclient.Request) (*http.Response, error)
 
 // Adapter makes a continuous archive answer like a store, and passes on the requests for any other
 // mirror. Only an archive lacks httpapi.PathHead, so each request for it reads the current index.
@@ -35,7 +36,7 @@ type Adapter struct {
 }
 
 // Send is a SendFunc.
-func (a *Adapter) Send(ctx context.Context, target transport.Target, request transport.Request) (*http.Response, error) {
+func (a *Adapter) Send(ctx context.Context, target transport.Target, request httpclient.Request) (*http.Response, error) {
 	path, _, _ := strings.Cut(request.Path, "?")
 	if path == httpapi.PathHead {
 		response, err := a.Next(ctx, target, request)
@@ -59,7 +60,7 @@ func (a *Adapter) Send(ctx context.Context, target transport.Target, request tra
 // IsMissing reports whether err is the refusal of a missing file. That includes status 403, which object stores
 // send to a reader that may not list them.
 func IsMissing(err error) bool {
-	refusal, isRefusal := errors.AsType[*transport.ResponseError](err)
+	refusal, isRefusal := errors.AsType[*httpclient.ResponseError](err)
 	return isRefusal && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusForbidden)
 }
 
@@ -79,9 +80,9 @@ func isFallbackPage(response *http.Response) bool {
 }
 
 // openReader reads the index. All files are then read with the stall timeout of headRequest.
-func (a *Adapter) openReader(ctx context.Context, target transport.Target, headRequest transport.Request) error {
+func (a *Adapter) openReader(ctx context.Context, target transport.Target, headRequest httpclient.Request) error {
 	fetchFile := func(ctx context.Context, path string, maxSize int) ([]byte, error) {
-		return a.fetchFile(ctx, target, transport.Request{Path: path, StallTimeout: headRequest.StallTimeout}, maxSize)
+		return a.fetchFile(ctx, target, httpclient.Request{Path: path, StallTimeout: headRequest.StallTimeout}, maxSize)
 	}
 	data, err := fetchFile(ctx, PathIndex, maxRecordSize)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -97,7 +98,7 @@ func (a *Adapter) openReader(ctx context.Context, target transport.Target, headR
 	return nil
 }
 
-func (a *Adapter) fetchFile(ctx context.Context, target transport.Target, request transport.Request, maxSize int,
+func (a *Adapter) fetchFile(ctx context.Context, target transport.Target, request httpclient.Request, maxSize int,
 ) ([]byte, error) {
 	response, err := a.Next(ctx, target, request)
 	if IsMissing(err) {
@@ -115,7 +116,7 @@ func (a *Adapter) fetchFile(ctx context.Context, target transport.Target, reques
 
 func buildHTTPResponse(body []byte, err error) (*http.Response, error) {
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, transport.NewNotFoundError(err.Error())
+		return nil, httpclient.NewNotFoundError(err.Error())
 	} else if err != nil {
 		return nil, err
 	}

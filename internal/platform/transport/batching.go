@@ -3,30 +3,29 @@ package transport
 import (
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 )
 
-var batchBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxBatchSize)) }}
+var BatchBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, MaxBatchSize)) }}
 
-// writeBatcher joins the writes between startBatch and flushBatch. It lies below crypto/tls, which
+// WriteBatcher joins the writes between StartBatch and FlushBatch. It lies below crypto/tls, which
 // writes each record by itself: a segment would otherwise take up to five system calls, most of which
 // end in a short packet. It holds a buffer only while it holds bytes.
-type writeBatcher struct {
+type WriteBatcher struct {
 	mutex sync.Mutex
 	// buffers is nil outside a batch, and batch is nil or one of its elements.
 	buffers *sync.Pool
 	batch   *[]byte
 }
 
-func (b *writeBatcher) startBatch(buffers *sync.Pool) {
+func (b *WriteBatcher) StartBatch(buffers *sync.Pool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.buffers = buffers
 }
 
-// writeData adds data to the batch, if one has started, and otherwise writes it to socket.
-func (b *writeBatcher) writeData(socket io.Writer, data []byte) (int, error) {
+// WriteData adds data to the batch, if one has started, and otherwise writes it to socket.
+func (b *WriteBatcher) WriteData(socket io.Writer, data []byte) (int, error) {
 	b.mutex.Lock()
 	if b.buffers == nil {
 		b.mutex.Unlock()
@@ -43,9 +42,9 @@ func (b *writeBatcher) writeData(socket io.Writer, data []byte) (int, error) {
 	return len(data), nil
 }
 
-// flushBatch writes the batch to socket. A TLS alert meanwhile joins the batch, so that closing
+// FlushBatch writes the batch to socket. A TLS alert meanwhile joins the batch, so that closing
 // the connection does not wait for a stalled peer.
-func (b *writeBatcher) flushBatch(socket io.Writer) (err error) {
+func (b *WriteBatcher) FlushBatch(socket io.Writer) (err error) {
 	for batch, buffers := b.takeBatch(); batch != nil; batch, buffers = b.takeBatch() {
 		if err == nil {
 			_, err = socket.Write(*batch)
@@ -57,7 +56,7 @@ func (b *writeBatcher) flushBatch(socket io.Writer) (err error) {
 }
 
 // takeBatch returns the bytes of the batch with their pool, and ends the batch if there are none.
-func (b *writeBatcher) takeBatch() (batch *[]byte, buffers *sync.Pool) {
+func (b *WriteBatcher) takeBatch() (batch *[]byte, buffers *sync.Pool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	batch, buffers, b.batch = b.batch, b.buffers, nil
@@ -65,23 +64,4 @@ func (b *writeBatcher) takeBatch() (batch *[]byte, buffers *sync.Pool) {
 		b.buffers = nil
 	}
 	return batch, buffers
-}
-
-// writerFunc implements io.Writer.
-type writerFunc func([]byte) (int, error)
-
-func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
-
-// writeBodyPart writes data, of at most one segment frame, with one system call.
-func writeBodyPart(writer http.ResponseWriter, request *http.Request, data []byte) (err error) {
-	if connection := getRequestState(request).connection; connection != nil {
-		connection.batcher.startBatch(&batchBuffers)
-		defer func() {
-			if flushErr := connection.batcher.flushBatch(writerFunc(connection.writeToSocket)); flushErr != nil {
-				_, err = connection.Close(), flushErr // crypto/tls has not seen the error, and would continue.
-			}
-		}()
-	}
-	_, err = writer.Write(data)
-	return err
 }

@@ -1,6 +1,7 @@
 // Package transport carries HTTP/1.1 over TLS 1.3 with pinned Ed25519 keys.
 //
-// A daemon receives a Stack, and uses Stack.Serve and Stack.NewClient. A pinned client
+// It holds what its subpackages httpclient and httpserver share. A daemon receives a Stack,
+// and passes it to httpserver.Serve and httpclient.New. A pinned client
 // offers a reserved ALPN protocol and accepts only the expected key; no certificate field
 // other than the key is read, so no clock is needed. A server gives every other client
 // a web certificate, because browsers do not support Ed25519. Depots authenticate to

@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -65,9 +66,9 @@ func TestExternalRejoiningStoreNeverDeniesACommittedUpdate(t *testing.T) {
 	var mutex sync.Mutex
 	var pollers sync.WaitGroup
 	responseCounts, pollingEnded := map[string]int{}, make(chan struct{})
-	pollAllUpdates := func(httpClient *transport.Client, store devnet.Node) (receiptCount int) {
+	pollAllUpdates := func(httpClient *httpclient.Client, store devnet.Node) (receiptCount int) {
 		for _, path := range receiptPaths {
-			body, err := httpClient.Fetch(n.ctx, transport.Target{URL: n.plan.Layout.GetPlainURL(store)}, transport.Request{Path: path + "?" + httpapi.QueryWaitSeconds + "=0"}, 1<<20)
+			body, err := httpClient.Fetch(n.ctx, transport.Target{URL: n.plan.Layout.GetPlainURL(store)}, httpclient.Request{Path: path + "?" + httpapi.QueryWaitSeconds + "=0"}, 1<<20)
 			kind := "error " + string(protocol.GetErrorCode(err))
 			if err == nil && testutil.RequireValue(protocol.Decode[httpapi.ReceiptResponse](body)).Closed != nil {
 				kind = "denial"
@@ -82,7 +83,7 @@ func TestExternalRejoiningStoreNeverDeniesACommittedUpdate(t *testing.T) {
 	}
 	for _, store := range devnet.FilterNodes(n.listNodes([]int{5, 6}), devnet.RoleStore) {
 		pollers.Go(func() {
-			httpClient := transport.Stack{}.NewClient(transport.ClientOptions{})
+			httpClient := httpclient.New(transport.Stack{}, httpclient.Options{})
 			defer httpClient.Close()
 			for n.ctx.Err() == nil {
 				receiptCount := pollAllUpdates(httpClient, store)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -21,9 +22,9 @@ func readRepositoryFile(t *testing.T, path string) string {
 }
 
 func fetchText(ctx context.Context, address, path string) (string, error) {
-	httpClient := transport.Stack{}.NewClient(transport.ClientOptions{})
+	httpClient := httpclient.New(transport.Stack{}, httpclient.Options{})
 	defer httpClient.Close()
-	body, err := httpClient.Fetch(ctx, transport.Target{URL: "http://" + address}, transport.Request{Path: path}, 1<<20)
+	body, err := httpClient.Fetch(ctx, transport.Target{URL: "http://" + address}, httpclient.Request{Path: path}, 1<<20)
 	return string(body), err
 }
 

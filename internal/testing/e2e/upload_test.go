@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -29,7 +30,7 @@ func (n *testNetwork) newRawUpload(round *protocol.Round, key *protocol.PrivateK
 // sendUpload sends upload to depot 0, and repeats it while that store lags behind the client.
 func (n *testNetwork) sendUpload(upload *rawUpload) (err error) {
 	depot := &n.genesis.Genesis.Depots[0]
-	httpClient := transport.Stack{}.NewClient(transport.ClientOptions{})
+	httpClient := httpclient.New(transport.Stack{}, httpclient.Options{})
 	defer httpClient.Close()
 	signed := protocol.SignEnvelope(n.genesis.ID, upload.signer, upload.envelope)
 	authorization := protocol.AuthorizeUpload(n.genesis.ID, upload.signer, signed, upload.storeKey)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -33,7 +33,7 @@ func (f Fault) RestrictTo(prefix string) Fault {
 // RefuseWith answers every request with code.
 func RefuseWith(code protocol.ErrorCode) Fault {
 	return func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		transport.HandlerFunc(func(http.ResponseWriter, *http.Request) error { return protocol.Errorf(code, "mock refusal") }).ServeHTTP(writer, request)
+		httpserver.HandlerFunc(func(http.ResponseWriter, *http.Request) error { return protocol.Errorf(code, "mock refusal") }).ServeHTTP(writer, request)
 	}
 }
 
@@ -122,7 +122,7 @@ func SendSlowly() Fault {
 // DiscardUploads acknowledges uploads and keeps nothing.
 func DiscardUploads() Fault {
 	return Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		httpserver.WriteProgress(writer, &httpapi.UploadProgress{})
 		_, _ = io.Copy(io.Discard, request.Body)
 		writer.WriteHeader(http.StatusNoContent)
 	}).RestrictTo("/v1/uploads/")

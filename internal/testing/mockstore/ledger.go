@@ -7,7 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -33,7 +33,7 @@ func (s *Store) registerLedgerRoutes() {
 		"/v1/blocks/{start}/{end}":      query.getBlocks,
 		"/v1/objects/{hash}":            query.getObject,
 	} {
-		s.mux.Handle("GET "+pattern, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+		s.mux.Handle("GET "+pattern, httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 			history := s.history.Load()
 			isLongPoll := request.URL.RawQuery != ""
 			var body []byte
@@ -46,18 +46,18 @@ func (s *Store) registerLedgerRoutes() {
 			}); err != nil || body == nil {
 				return protocol.Errorf(protocol.CodeNotYetAvailable, "%s is not available", request.URL.Path)
 			}
-			transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
+			httpserver.WriteBody(writer, httpapi.ContentTypeCBOR, httpserver.CacheNever, body)
 			return nil
 		}))
 	}
 }
 
 func parseUpdateKey(request *http.Request) updateKey {
-	return updateKey{testutil.RequireValue(transport.ParsePathUint(request, "round")), testutil.RequireValue(transport.ParsePathKey(request, "unit"))}
+	return updateKey{testutil.RequireValue(httpserver.ParsePathUint(request, "round")), testutil.RequireValue(httpserver.ParsePathKey(request, "unit"))}
 }
 
 func (q query) parseNumber(name string) uint64 {
-	return testutil.RequireValue(transport.ParsePathUint(q.request, name))
+	return testutil.RequireValue(httpserver.ParsePathUint(q.request, name))
 }
 
 func (q query) getCurrentRound() *protocol.Round {
@@ -65,7 +65,7 @@ func (q query) getCurrentRound() *protocol.Round {
 }
 
 func (q query) getHead() []byte {
-	if q.getCurrentRound().Number <= testutil.RequireValue(transport.ParseQueryUint(q.request, httpapi.QueryAfterRound, 0)) {
+	if q.getCurrentRound().Number <= testutil.RequireValue(httpserver.ParseQueryUint(q.request, httpapi.QueryAfterRound, 0)) {
 		return nil
 	}
 	if proof := q.proveKnownSize(); proof != nil {
@@ -76,7 +76,7 @@ func (q query) getHead() []byte {
 }
 
 func (q query) proveKnownSize() []protocol.Hash {
-	if knownSize := testutil.RequireValue(transport.ParseQueryUint(q.request, httpapi.QueryKnownSize, q.size)); knownSize < q.size {
+	if knownSize := testutil.RequireValue(httpserver.ParseQueryUint(q.request, httpapi.QueryKnownSize, q.size)); knownSize < q.size {
 		return testutil.RequireValue(checkpoint.ProveConsistency(knownSize, q.size, &q.ledger.Log))
 	}
 	return nil
@@ -158,5 +158,5 @@ func (q query) getBlocks() (body []byte) {
 }
 
 func (q query) getObject() []byte {
-	return q.ledger.Objects[testutil.RequireValue(transport.ParsePathHash(q.request, "hash"))]
+	return q.ledger.Objects[testutil.RequireValue(httpserver.ParsePathHash(q.request, "hash"))]
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -148,7 +149,7 @@ func (n *Network) startStore(scope Scope, listener *socket, key *protocol.Privat
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{
+		requireSuccess(httpserver.Serve(ctx, transport.Stack{}, attached, httpserver.Options{
 			Handler: store, Key: key, PlainPaths: httpapi.PlainPaths, RedeemToken: store.redeemToken,
 		}))
 	})

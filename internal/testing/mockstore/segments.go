@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -41,10 +41,10 @@ func (s *Store) receiveSegments(writer http.ResponseWriter, request *http.Reques
 		for depotIndex, key := range history.StoreKeys {
 			progress.Proofs = append(progress.Proofs, protocol.SignProgress(history.Network.ID, key, depotIndex, envelope, segmentCount))
 		}
-		transport.WriteProgress(writer, progress)
+		httpserver.WriteProgress(writer, progress)
 		return nil
 	}
-	err := cmp.Or(receiveFrame(-1, nil), transport.ReadSegments(request.Body, blobSize, func(segmentIndex int, frame []byte) error {
+	err := cmp.Or(receiveFrame(-1, nil), httpserver.ReadSegments(request.Body, blobSize, func(segmentIndex int, frame []byte) error {
 		_, segmentSize := protocol.LocateSegment(blobSize, segmentIndex)
 		s.UploadedBytes.Add(int64(segmentSize))
 		return receiveFrame(segmentIndex, frame)

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -51,17 +52,17 @@ func newStore(history *History, socket *socket, key *protocol.PrivateKey, stack 
 	s := &Store{socket: socket, key: key.GetPublicKey(), privateKey: key, stack: stack, mux: http.NewServeMux()}
 	s.history.Store(history)
 	s.startNotices()
-	s.mux.Handle("GET "+httpapi.PathNotice, transport.HandlerFunc(s.serveNotice))
+	s.mux.Handle("GET "+httpapi.PathNotice, httpserver.HandlerFunc(s.serveNotice))
 	s.registerLedgerRoutes()
-	s.mux.Handle("GET /v1/models/{hash}", transport.HandlerFunc(s.serveModel))
-	s.mux.Handle("GET "+transport.PatternPatch, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
-		transport.ConvertPatchRequest(request)
+	s.mux.Handle("GET /v1/models/{hash}", httpserver.HandlerFunc(s.serveModel))
+	s.mux.Handle("GET "+httpserver.PatternPatch, httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+		httpserver.ConvertPatchRequest(request)
 		return s.serveModel(writer, request)
 	}))
-	s.mux.Handle("GET /v1/blobs/{round}/{unit}", transport.HandlerFunc(s.serveBlob))
-	s.mux.Handle("/v1/uploads/", transport.HandlerFunc(s.serveUpload))
-	s.mux.Handle("POST "+httpapi.PathProposals, transport.HandlerFunc(s.serveProposal))
-	s.mux.Handle("POST "+httpapi.PathEvaluations, transport.HandlerFunc(s.serveEvaluation))
+	s.mux.Handle("GET /v1/blobs/{round}/{unit}", httpserver.HandlerFunc(s.serveBlob))
+	s.mux.Handle("/v1/uploads/", httpserver.HandlerFunc(s.serveUpload))
+	s.mux.Handle("POST "+httpapi.PathProposals, httpserver.HandlerFunc(s.serveProposal))
+	s.mux.Handle("POST "+httpapi.PathEvaluations, httpserver.HandlerFunc(s.serveEvaluation))
 	s.mux.HandleFunc("PUT /v1/models/", func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
 	s.mux.HandleFunc("GET "+httpapi.PathStatus, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "{}") })
 	return s
@@ -105,16 +106,16 @@ func (s *Store) serveContent(writer http.ResponseWriter, request *http.Request, 
 		baseHash, _ := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase)) // No content has the zero hash.
 		if base, err := patch.NewBase(schema, baseHash, history.GetContent(baseHash)); err == nil {
 			body := patch.JoinRecords(len(content), testutil.RequireValue(base.EncodeRecords(content, chain)))
-			return transport.ServePatch(writer, request, baseHash, body, nil)
+			return httpserver.ServePatch(writer, request, baseHash, body, nil)
 		}
-		return transport.ServeSegments(writer, request, chain, bytes.NewReader(content))
+		return httpserver.ServeSegments(writer, request, chain, bytes.NewReader(content))
 	}
 	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 	return nil
 }
 
 func (s *Store) serveModel(writer http.ResponseWriter, request *http.Request) error {
-	return s.serveContent(writer, request, testutil.RequireValue(transport.ParsePathHash(request, "hash")))
+	return s.serveContent(writer, request, testutil.RequireValue(httpserver.ParsePathHash(request, "hash")))
 }
 
 func (s *Store) serveBlob(writer http.ResponseWriter, request *http.Request) error {
@@ -148,7 +149,7 @@ func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) e
 	if err := cmp.Or(authorization.Verify(history.Network.ID, s.key), snapshot.CheckEnvelope(&authorization.Envelope.Envelope)); err != nil {
 		return err
 	}
-	transport.ProtectConnection(request, authorization.Envelope.Envelope.Unit)
+	httpserver.ProtectConnection(request, authorization.Envelope.Envelope.Unit)
 	blob, err := s.receiveSegments(writer, request, &authorization.Envelope.Envelope, snapshot.SelectTask(authorization.Envelope.Envelope.Task).Config.Schema.GetBlobSize())
 	if err == nil {
 		err = history.CommitUpdate(authorization.Envelope, blob)

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -20,13 +21,13 @@ func CountHeldResponses(t *testing.T, requestCount int, serve func(http.Response
 	var network memnet.Network
 	var runningCount atomic.Int32
 	listener := testutil.RequireValue(network.OpenListener(t.Context(), "tcp", "127.0.0.1:0"))
-	handler := transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+	handler := httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		defer runningCount.Add(-1)
 		runningCount.Add(1)
 		return serve(writer, request, protocol.HashBytes([]byte(request.URL.Path)))
 	})
 	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-		return transport.Stack{}.Serve(ctx, listener, transport.ServerOptions{Handler: handler})
+		return httpserver.Serve(ctx, transport.Stack{}, listener, httpserver.Options{Handler: handler})
 	})
 	for index := range requestCount {
 		connection := testutil.RequireValue(network.OpenConnection(t.Context(), "tcp", listener.Addr().String()))

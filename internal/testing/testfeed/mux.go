@@ -4,13 +4,13 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
-// UnpacedMux implements transport.Mux without a pacer.
+// UnpacedMux implements httpserver.Mux without a pacer.
 type UnpacedMux struct{ *http.ServeMux }
 
 // Handle registers handler and ignores its class.
-func (m UnpacedMux) Handle(pattern string, _ flow.Class, handler transport.HandlerFunc) {
+func (m UnpacedMux) Handle(pattern string, _ flow.Class, handler httpserver.HandlerFunc) {
 	m.ServeMux.Handle(pattern, handler)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -83,9 +84,9 @@ func (n *Network) OpenListener(address string) net.Listener {
 }
 
 // StartServer makes a server reachable at address through Stack.
-func (n *Network) StartServer(address string, options transport.ServerOptions) (stop func()) {
+func (n *Network) StartServer(address string, options httpserver.Options) (stop func()) {
 	listener := n.OpenListener(address)
-	return testutil.RunUntilCleanup(n.test, func(ctx context.Context) error { return n.Stack.Serve(ctx, listener, options) })
+	return testutil.RunUntilCleanup(n.test, func(ctx context.Context) error { return httpserver.Serve(ctx, n.Stack, listener, options) })
 }
 
 // StartValidators starts the genesis validators of depots.
@@ -95,10 +96,10 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 		mux.HandleFunc("GET "+httpapi.PathFeed, func(writer http.ResponseWriter, request *http.Request) {
 			n.serveFeed(writer, request, depotIndex)
 		})
-		mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+		mux.Handle("POST "+httpapi.PathEntries, httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 			return n.acceptEntries(writer, request, depotIndex)
 		}))
-		mux.Handle("GET "+httpapi.PathValidatorReadiness, transport.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) error {
+		mux.Handle("GET "+httpapi.PathValidatorReadiness, httpserver.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) error {
 			writer.Header().Set(httpapi.HeaderIgnoredClockStep, strconv.FormatInt(n.IgnoredClockStep.Load(), 10))
 			if protocol.DepotSet(n.StartingDepots.Load()).Contains(depotIndex) {
 				return protocol.Errorf(protocol.CodeNotYetAvailable, httpapi.ValidatorModePrefix+"%s, height 0", cmp.Or(n.StartingMode, "starting"))
@@ -108,7 +109,7 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 			}
 			return nil
 		}))
-		n.stopValidator[depotIndex] = n.StartServer(n.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress, transport.ServerOptions{
+		n.stopValidator[depotIndex] = n.StartServer(n.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress, httpserver.Options{
 			Handler: mux, Key: n.ValidatorKeys[depotIndex], IsPeerOnly: true,
 			IsPeerKey: func(key protocol.PublicKey) bool {
 				return slices.Contains(cmp.Or(n.AcceptedStoreKeys.Load(), n.Network.Genesis.Depots.GetStoreKeys())[:], key)
@@ -184,7 +185,7 @@ func (n *Network) appendItem(item httpapi.FeedItem) {
 }
 
 func (n *Network) serveFeed(writer http.ResponseWriter, request *http.Request, depotIndex int) {
-	fromHeight, _ := transport.ParseQueryUint(request, httpapi.QueryFromHeight, 0)
+	fromHeight, _ := httpserver.ParseQueryUint(request, httpapi.QueryFromHeight, 0)
 	n.mutex.Lock()
 	n.feedCounts[depotIndex]++
 	n.mutex.Unlock()

@@ -26,6 +26,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -67,7 +68,7 @@ type Cluster struct {
 
 	test      testing.TB
 	startTime time.Time
-	client    *transport.Client
+	client    *httpclient.Client
 	// includedBlobs belongs to the current round.
 	includedBlobs []Blob
 }
@@ -126,7 +127,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		Endpoints: func(depotIndex int) protocol.Endpoints { return NewEndpoints(depotIndex, storeIndexes...) },
 	})}
 	c.Task = c.SelectTask(protocol.DefaultTask)
-	c.client = c.Stack.NewClient(transport.ClientOptions{})
+	c.client = httpclient.New(c.Stack, httpclient.Options{})
 	t.Cleanup(c.client.Close)
 	for depotIndex, depot := range c.Network.Network.Genesis.Depots.All() {
 		for _, entry := range depot.Endpoints.Stores {
@@ -222,7 +223,7 @@ func (n *Node) Crash() {
 }
 
 // Send sends a request to the store as an anonymous reader, and returns the response body.
-func (n *Node) Send(request transport.Request) ([]byte, error) {
+func (n *Node) Send(request httpclient.Request) ([]byte, error) {
 	target := transport.NewPinnedTarget(n.Store.Address, n.cluster.StoreKeys[n.DepotIndex].GetPublicKey())
 	return n.cluster.client.Fetch(context.Background(), target, request, protocol.MaxModelFileSize)
 }
@@ -230,7 +231,7 @@ func (n *Node) Send(request transport.Request) ([]byte, error) {
 // FetchHeader returns the header of the response to a GET of path.
 func (n *Node) FetchHeader(path string) (http.Header, error) {
 	target := transport.NewPinnedTarget(n.Store.Address, n.cluster.StoreKeys[n.DepotIndex].GetPublicKey())
-	response, err := n.cluster.client.Send(context.Background(), target, transport.Request{Path: path})
+	response, err := n.cluster.client.Send(context.Background(), target, httpclient.Request{Path: path})
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -45,7 +45,7 @@ func (c *Cluster) StageModel(signed *protocol.SignedProposal, modelFile []byte) 
 			continue
 		}
 		node.WaitForLedger()
-		body, err := node.Send(transport.Request{
+		body, err := node.Send(httpclient.Request{
 			Method: http.MethodPut, Path: httpapi.FormatModelPath(signed.Proposal.Action.GetInstalledModel().Model),
 			Body: bytes.NewReader(slices.Concat(frame, modelFile)), ContentLength: int64(len(frame) + len(modelFile)),
 		})

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -32,8 +32,8 @@ func BuildBody(blob []byte, startIndex, endIndex int) (body []byte) {
 }
 
 // BuildRequest returns the request that uploads all of blob.
-func BuildRequest(authorization protocol.UploadAuthorization, blob []byte) transport.Request {
-	return transport.Request{
+func BuildRequest(authorization protocol.UploadAuthorization, blob []byte) httpclient.Request {
+	return httpclient.Request{
 		Method: http.MethodPut, Path: httpapi.FormatUploadPath(&authorization.Envelope.Envelope),
 		Header: http.Header{
 			httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},

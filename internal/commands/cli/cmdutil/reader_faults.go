@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -39,7 +40,7 @@ func (l *readerFaultLog) observeEvent(event client.Event) {
 // isSourceRetired reports whether a change of the roster explains failure.
 func (l *readerFaultLog) isSourceRetired(failure client.Event) bool {
 	depot := &l.client.GetView().Roster[failure.DepotIndex]
-	if errors.Is(failure.Err, transport.ErrKeyMismatch) && failure.StoreKey != depot.StoreKey {
+	if errors.Is(failure.Err, httpclient.ErrKeyMismatch) && failure.StoreKey != depot.StoreKey {
 		return true
 	}
 	return !slices.ContainsFunc(depot.Endpoints.Stores, func(store protocol.Store) bool {

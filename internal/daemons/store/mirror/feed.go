@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -98,7 +99,7 @@ func (m *Mirror) selectFeedTarget(snapshot *chain.Snapshot, feedIndex, attempt i
 }
 
 // followFeeds keeps one feed connected until ctx is done.
-func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feedIndex int) {
+func (m *Mirror) followFeeds(ctx context.Context, client *httpclient.Client, feedIndex int) {
 	for attempt := 0; ; attempt++ {
 		target := m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt)
 		if target.URL == "" {
@@ -117,7 +118,7 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 				time.Now().After(standbyTime) && m.canUseStandby(feedIndex)
 		})
 		wasConnected := m.feeds[feedIndex].isConnected.Swap(false)
-		if mismatch, isMismatch := errors.AsType[*transport.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !m.isCurrent() {
+		if mismatch, isMismatch := errors.AsType[*httpclient.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !m.isCurrent() {
 			m.followUnknownValidator(ctx, client, transport.Target{URL: target.URL, Key: mismatch.Actual})
 		}
 		if ctx.Err() != nil {
@@ -140,13 +141,13 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 
 // followUnknownValidator briefly reads the feed of a server whose key the stored roster lacks. A mirror that is
 // behind may know only retired keys. It verifies the blocks, and relies on nothing else of that server.
-func (m *Mirror) followUnknownValidator(ctx context.Context, client *transport.Client, target transport.Target) {
+func (m *Mirror) followUnknownValidator(ctx context.Context, client *httpclient.Client, target transport.Target) {
 	err := m.followFeed(ctx, client, &feedState{isTemporary: true}, target, func() bool { return false })
 	m.options.Logger.Debug("feed of a validator with an unknown key ended", "source", target.URL, "error", err)
 }
 
 // followFeed delivers the items of one connection, and returns why it ended.
-func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, state *feedState, target transport.Target,
+func (m *Mirror) followFeed(ctx context.Context, client *httpclient.Client, state *feedState, target transport.Target,
 	isReassigned func() bool,
 ) error {
 	connectionContext, origin := m.newSource(ctx, target)
@@ -157,7 +158,7 @@ func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, state
 	}
 	defer connection.checkpointTimer.Stop()
 	path := httpapi.FormatFeedPath(connection.nextHeight)
-	response, err := client.Send(connectionContext, target, transport.Request{Path: path})
+	response, err := client.Send(connectionContext, target, httpclient.Request{Path: path})
 	if err != nil {
 		return err
 	}

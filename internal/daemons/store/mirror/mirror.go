@@ -29,6 +29,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -160,8 +161,8 @@ func (m *Mirror) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (m *Mirror) newClient() *transport.Client {
-	return m.options.Stack.NewClient(transport.ClientOptions{Key: m.options.Key, MaxConnectionsPerHost: len(m.feeds), StallTimeout: stallTimeout})
+func (m *Mirror) newClient() *httpclient.Client {
+	return httpclient.New(m.options.Stack, httpclient.Options{Key: m.options.Key, MaxConnectionsPerHost: len(m.feeds), StallTimeout: stallTimeout})
 }
 
 // GetNetwork returns the genesis file.

@@ -8,13 +8,14 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // pollStores reads the public interface of one source after another. It polls often while the feeds
 // are insufficient: none is connected, or the head has stopped. Otherwise it still compares heads,
 // because feeds can make progress and yet be far behind.
-func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
+func (m *Mirror) pollStores(ctx context.Context, client *httpclient.Client) {
 	var (
 		pollCount                  int
 		headSize                   uint64
@@ -62,13 +63,13 @@ func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
 
 // pollStore copies the blocks and the checkpoint that target has in addition.
 // With hasWorkingFeed, it copies only what the feeds do not deliver within pollInterval.
-func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target transport.Target, hasWorkingFeed bool) error {
+func (m *Mirror) pollStore(ctx context.Context, client *httpclient.Client, target transport.Target, hasWorkingFeed bool) error {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	pollContext, origin := m.newSource(pollContext, target)
 	defer origin.disconnect(nil)
 	defer func() { _ = origin.waitUntilApplied(ctx) }() // Fails only at shutdown.
-	head, err := transport.FetchValue[protocol.Head](pollContext, client, target, transport.Request{Path: httpapi.PathHead}, httpapi.MaxProofSize)
+	head, err := httpclient.FetchValue[protocol.Head](pollContext, client, target, httpclient.Request{Path: httpapi.PathHead}, httpapi.MaxProofSize)
 	if err != nil {
 		return err
 	}
@@ -87,8 +88,8 @@ func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target
 	return origin.waitUntilApplied(pollContext)
 }
 
-func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, origin *source, start, end uint64) error {
-	response, err := client.Send(ctx, origin.target, transport.Request{Path: httpapi.FormatBlocksPath(start, end)})
+func (m *Mirror) fetchBlocks(ctx context.Context, client *httpclient.Client, origin *source, start, end uint64) error {
+	response, err := client.Send(ctx, origin.target, httpclient.Request{Path: httpapi.FormatBlocksPath(start, end)})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -23,7 +23,7 @@ func TestSlowFeedsDoNotStarveAnEmptyStore(t *testing.T) {
 			cluster.CommitEntries()
 		}
 		serveSlowly := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			height, _ := transport.ParseQueryUint(request, httpapi.QueryFromHeight, 1)
+			height, _ := httpserver.ParseQueryUint(request, httpapi.QueryFromHeight, 1)
 			for ; height < uint64(len(cluster.Blocks)); height++ {
 				item := httpapi.FeedItem{Block: cluster.Blocks[height], Checkpoint: cluster.SignCheckpoint(height + 1)}
 				_, _ = writer.Write(protocol.AppendFrame(nil, protocol.Encode(&item)))
@@ -34,7 +34,7 @@ func TestSlowFeedsDoNotStarveAnEmptyStore(t *testing.T) {
 		})
 		cluster.StopValidators(0b111)
 		for _, depotIndex := range []int{1, 2} {
-			cluster.StartServer(teststores.NewEndpoints(depotIndex).ValidatorAddress, transport.ServerOptions{Handler: serveSlowly, Key: cluster.ValidatorKeys[depotIndex]})
+			cluster.StartServer(teststores.NewEndpoints(depotIndex).ValidatorAddress, httpserver.Options{Handler: serveSlowly, Key: cluster.ValidatorKeys[depotIndex]})
 		}
 		cluster.StartDepots(0b1111001)
 		testutil.WaitUntil(t, "depot 0 has all blocks", func() bool { return cluster.Nodes[0].Daemon.GetStatus().CheckpointSize == uint64(len(cluster.Blocks)) })

@@ -10,7 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -36,22 +36,22 @@ func hasCaughtUp(fault string) bool {
 
 // fetchValidatorReadiness returns the reason that the validator gives, or "" and the clock step that it ignores. The
 // feed shows whether it is reachable.
-func (m *Mirror) fetchValidatorReadiness(ctx context.Context, client *transport.Client) (fault string, clockStep int64, hasAnswered bool) {
+func (m *Mirror) fetchValidatorReadiness(ctx context.Context, client *httpclient.Client) (fault string, clockStep int64, hasAnswered bool) {
 	snapshot := m.GetLatestSnapshot()
 	depotIndex, isMember := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
 	if !isMember {
 		return "", 0, true
 	}
-	response, err := client.Send(ctx, getValidatorTarget(&snapshot.Roster[depotIndex]), transport.Request{Path: httpapi.PathValidatorReadiness})
+	response, err := client.Send(ctx, getValidatorTarget(&snapshot.Roster[depotIndex]), httpclient.Request{Path: httpapi.PathValidatorReadiness})
 	if err == nil {
 		defer response.Body.Close()
 		clockStep, _ = strconv.ParseInt(response.Header.Get(httpapi.HeaderIgnoredClockStep), 10, 64) // Zero if it is malformed.
-		_, err = transport.ReadLimited(response.Body, 0)
+		_, err = httpclient.ReadLimited(response.Body, 0)
 		return "", clockStep, err == nil
 	}
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Code == protocol.CodeNotYetAvailable {
 		return refusal.Message, 0, true
 	}
-	_, isResponse := errors.AsType[*transport.ResponseError](err)
+	_, isResponse := errors.AsType[*httpclient.ResponseError](err)
 	return "", 0, isResponse
 }

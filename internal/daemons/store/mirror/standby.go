@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -29,7 +30,7 @@ func (m *Mirror) canUseStandby(feedIndex int) bool {
 
 // waitInStandby returns when the blocks of target may be needed, or when its connection fails. isSilent means that
 // target has delivered no current checkpoint for checkpointTimeout, so it cannot show a lag of the own validator.
-func (m *Mirror) waitInStandby(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target,
+func (m *Mirror) waitInStandby(ctx context.Context, client *httpclient.Client, feedIndex int, target transport.Target,
 ) (isSilent bool) {
 	if !m.canUseStandby(feedIndex) {
 		return false
@@ -40,7 +41,7 @@ func (m *Mirror) waitInStandby(ctx context.Context, client *transport.Client, fe
 	defer func() { isSilent = !timer.Stop() }()
 	connection := &feedConnection{state: &m.feeds[feedIndex], checkpointTimer: timer}
 	// A validator sends no block before this height, but all checkpoints.
-	response, err := client.Send(ctx, target, transport.Request{Path: httpapi.FormatFeedPath(math.MaxInt64)})
+	response, err := client.Send(ctx, target, httpclient.Request{Path: httpapi.FormatFeedPath(math.MaxInt64)})
 	if err != nil {
 		return
 	}

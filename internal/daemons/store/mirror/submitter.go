@@ -16,7 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -241,14 +241,14 @@ func (m *Mirror) CheckProposal(proposal *protocol.SignedProposal) error {
 }
 
 // sendQueue drops the batches of a failed request; resendEntries queues their entries again.
-func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, depotIndex int) {
+func (s *Submitter) sendQueue(ctx context.Context, client *httpclient.Client, depotIndex int) {
 	for nextTime := (time.Time{}); notify.WaitForChannel(ctx, s.wakeups[depotIndex]) == nil && notify.WaitForDuration(ctx, time.Until(nextTime)) == nil; {
 		// The total timeout keeps a validator that reads slowly from pinning a growing queue.
 		requestContext, cancel := context.WithTimeout(ctx, submitTimeout)
 		bodyContext, endBody := context.WithTimeout(requestContext, submissionDuration)
 		body := &submissionBody{submitter: s, depotIndex: depotIndex, ctx: bodyContext}
 		notify.Wake(s.wakeups[depotIndex])
-		request := transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: body}
+		request := httpclient.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: body}
 		_, err := client.Fetch(requestContext, getValidatorTarget(&s.mirror.GetLatestSnapshot().Roster[depotIndex]), request, httpapi.MaxProofSize)
 		if err != nil || bodyContext.Err() == nil {
 			s.mirror.options.Logger.Debug("submission failed or ended early", "depot", depotIndex, "error", err)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -23,7 +23,7 @@ func TestSubmitterRepeatsEntriesUntilTheyAreCommittedOrObsolete(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0b0011111)
-		network.StartServer(network.Network.Genesis.Depots[5].Endpoints.ValidatorAddress, transport.ServerOptions{
+		network.StartServer(network.Network.Genesis.Depots[5].Endpoints.ValidatorAddress, httpserver.Options{
 			Key: network.ValidatorKeys[5],
 			Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 				<-request.Context().Done() // Depot 5 never responds.
@@ -82,7 +82,7 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0b1)
 		var requestCount, readCount, receivedSize atomic.Int64
-		network.StartServer(network.Network.Genesis.Depots[1].Endpoints.ValidatorAddress, transport.ServerOptions{
+		network.StartServer(network.Network.Genesis.Depots[1].Endpoints.ValidatorAddress, httpserver.Options{
 			Key: network.ValidatorKeys[1],
 			Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 				if request.Method == http.MethodPost {
@@ -118,7 +118,7 @@ func TestRepetitionsOfDeliveredEntriesUseLittleOfAThinLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0b1)
 		var receivedSize atomic.Int64
-		network.StartServer(network.Network.Genesis.Depots[1].Endpoints.ValidatorAddress, transport.ServerOptions{
+		network.StartServer(network.Network.Genesis.Depots[1].Endpoints.ValidatorAddress, httpserver.Options{
 			Key: network.ValidatorKeys[1],
 			Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 				size, _ := io.Copy(io.Discard, request.Body) // A failed request has still used the link.

@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -44,7 +44,7 @@ func TestStoreAttestsAModelOnlyWithItsCompleteAndDurableFrozenBase(t *testing.T)
 		stageFile := func(hash protocol.Hash, content []byte, expected protocol.ErrorCode) {
 			t.Helper()
 			body := slices.Concat(protocol.AppendFrame(nil, protocol.Encode(entry.Proposal)), content)
-			_, err := node.Send(transport.Request{
+			_, err := node.Send(httpclient.Request{
 				Method: http.MethodPut, Path: httpapi.FormatModelPath(hash), Body: bytes.NewReader(body),
 			})
 			testchain.RequireCode(t, err, expected)

@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -54,7 +54,7 @@ func TestStagedReplacementReachesAllStores(t *testing.T) {
 			if count := node.CountModelFiles(files.Hashes); count != 0 {
 				t.Fatalf("store has %d files of the model after refusing it", count)
 			}
-			_, err := node.Send(transport.Request{
+			_, err := node.Send(httpclient.Request{
 				Method: http.MethodPut, Path: httpapi.FormatModelPath(test.hash), Body: bytes.NewReader(bytes.Join(test.body, nil)),
 			})
 			testchain.RequireCode(t, err, test.expected)

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -51,7 +51,7 @@ func TestCorruptCurrentModelIsReplacedWhenServed(t *testing.T) {
 		corrupt := bytes.Repeat([]byte{1}, len(cluster.Model.Model))
 		testutil.RequireNoError(t, vfs.WriteFileAtomic(node.FS, teststores.GetModelPath(cluster.Model.Hashes.Model), corrupt))
 		testutil.WaitUntil(t, "the store serves a range of the model", func() bool {
-			actual, err := node.Send(transport.Request{Path: path, Header: http.Header{"Range": {"bytes=10-19"}}})
+			actual, err := node.Send(httpclient.Request{Path: path, Header: http.Header{"Range": {"bytes=10-19"}}})
 			if err != nil && !protocol.GetErrorCode(err).IsRetryable() || err == nil && !bytes.Equal(actual, cluster.Model.Model[10:20]) {
 				t.Fatalf("response is %x with error %v, expected bytes 10 to 19 of the model or a retryable error", actual, err)
 			}

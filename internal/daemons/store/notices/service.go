@@ -19,7 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -121,7 +121,7 @@ func NewService(options Options) *Service {
 }
 
 // RegisterRoutes adds httpapi.PathNotice to mux.
-func (s *Service) RegisterRoutes(mux transport.Mux) {
+func (s *Service) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET "+httpapi.PathNotice, flow.ClassControl, s.ServeRequest)
 }
 
@@ -149,7 +149,7 @@ func (s *Service) ServeRequest(writer http.ResponseWriter, httpRequest *http.Req
 			return err
 		}
 	}
-	transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
+	httpserver.WriteBody(writer, httpapi.ContentTypeCBOR, httpserver.CacheNever, body)
 	return nil
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -25,8 +25,8 @@ func (p *Pool) findCaller(key protocol.PublicKey) (depotIndex int, isFound bool)
 
 // RequireCaller wraps handler so that it receives only requests with a key for which IsStoreKey holds.
 func (p *Pool) RequireCaller(handler http.Handler) http.Handler {
-	return transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
-		key, _ := transport.GetPeerKey(request)
+	return httpserver.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+		key, _ := httpserver.GetPeerKey(request)
 		depotIndex, isFound := p.findCaller(key)
 		if !isFound {
 			return protocol.Errorf(protocol.CodeForbidden, "path requires a client certificate with the store key of a depot")

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -59,7 +59,7 @@ func (p *Pool) FetchBlobWithin(ctx context.Context, key blobfiles.Key, holders p
 func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, attempt *hedge.Attempt) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout+time.Duration(len(buffer)/minFetchBytesPerSecond)*time.Second)
 	defer cancel()
-	response, err := p.Send(ctx, peer, Bulk, transport.Request{Path: FormatBlobPath(key)})
+	response, err := p.Send(ctx, peer, Bulk, httpclient.Request{Path: FormatBlobPath(key)})
 	if err != nil {
 		return err
 	}

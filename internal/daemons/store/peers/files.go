@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -77,7 +77,7 @@ func (p *Pool) groupByDepot(stores []Peer, preferredDepots protocol.DepotSet) (g
 }
 
 func (p *Pool) readFrames(ctx context.Context, store Peer, path string, frames []byte, observer Observer) error {
-	response, err := p.Send(ctx, store, Bulk, transport.Request{Path: path})
+	response, err := p.Send(ctx, store, Bulk, httpclient.Request{Path: path})
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 // PathProbe is the path of ServeProbe.
@@ -180,10 +180,10 @@ func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 	startTime := time.Now()
 	p.accessState(peer, func(state *peerState) { state.delay.pendingTime = cmp.Or(state.delay.pendingTime, startTime) })
 	var body []byte
-	response, err := p.probeClient.Send(ctx, peer.GetTarget(), transport.Request{Path: PathProbe})
+	response, err := p.probeClient.Send(ctx, peer.GetTarget(), httpclient.Request{Path: PathProbe})
 	if err == nil {
 		defer response.Body.Close()
-		body, err = transport.ReadLimited(response.Body, maxProbeSize)
+		body, err = httpclient.ReadLimited(response.Body, maxProbeSize)
 	}
 	p.accessState(peer, func(state *peerState) {
 		if err == nil {

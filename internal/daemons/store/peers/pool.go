@@ -25,6 +25,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -72,9 +73,9 @@ type Options struct {
 // Pool holds the connections to the other stores and what is known about them.
 type Pool struct {
 	options Options
-	clients [Bulk + 1]*transport.Client
+	clients [Bulk + 1]*httpclient.Client
 	// probeClient is separate, so that exhausted pools do not make a store appear down.
-	probeClient *transport.Client
+	probeClient *httpclient.Client
 	isLiveGauge *prometheus.GaugeVec
 	balancer    hedge.Balancer[Peer]
 	activity    activity
@@ -87,14 +88,14 @@ type Pool struct {
 
 // NewPool returns a pool in which every store counts as live until Run has probed it.
 func NewPool(options Options) *Pool {
-	newClient := func(maxConnections int, timeout time.Duration) *transport.Client {
-		return options.Stack.NewClient(transport.ClientOptions{
+	newClient := func(maxConnections int, timeout time.Duration) *httpclient.Client {
+		return httpclient.New(options.Stack, httpclient.Options{
 			Key: options.Key, MaxConnectionsPerHost: maxConnections, StallTimeout: timeout,
 		})
 	}
 	return &Pool{
 		options: options,
-		clients: [...]*transport.Client{
+		clients: [...]*httpclient.Client{
 			Control: newClient(maxControlConnections, stallTimeout),
 			Bulk:    newClient(maxBulkConnections, stallTimeout),
 		},
@@ -209,14 +210,14 @@ func (p *Pool) GetLiveDepots() protocol.DepotSet {
 	return depots
 }
 
-// Send is transport.Client.Send to peer, over mutual TLS.
-func (p *Pool) Send(ctx context.Context, peer Peer, class Class, request transport.Request) (*http.Response, error) {
+// Send is httpclient.Client.Send to peer, over mutual TLS.
+func (p *Pool) Send(ctx context.Context, peer Peer, class Class, request httpclient.Request) (*http.Response, error) {
 	response, err := p.clients[class].Send(ctx, peer.GetTarget(), request)
 	p.recordResult(ctx, peer, err)
 	return response, err
 }
 
-// OpenStream is transport.Client.OpenStream to peer, over mutual TLS.
+// OpenStream is httpclient.Client.OpenStream to peer, over mutual TLS.
 func (p *Pool) OpenStream(ctx context.Context, peer Peer, path string) (io.ReadWriteCloser, error) {
 	stream, err := p.clients[Bulk].OpenStream(ctx, peer.GetTarget(), path)
 	p.recordResult(ctx, peer, err)
@@ -224,17 +225,17 @@ func (p *Pool) OpenStream(ctx context.Context, peer Peer, path string) (io.ReadW
 }
 
 func (p *Pool) recordResult(ctx context.Context, peer Peer, err error) {
-	if _, isResponse := errors.AsType[*transport.ResponseError](err); err != nil && ctx.Err() == nil && !isResponse {
+	if _, isResponse := errors.AsType[*httpclient.ResponseError](err); err != nil && ctx.Err() == nil && !isResponse {
 		p.recordUnreachableStore(peer)
 	}
 }
 
 // Fetch is Send followed by reading a response body of at most maxSize bytes.
-func (p *Pool) Fetch(ctx context.Context, peer Peer, class Class, request transport.Request, maxSize int) ([]byte, error) {
+func (p *Pool) Fetch(ctx context.Context, peer Peer, class Class, request httpclient.Request, maxSize int) ([]byte, error) {
 	response, err := p.Send(ctx, peer, class, request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	return transport.ReadLimited(response.Body, maxSize)
+	return httpclient.ReadLimited(response.Body, maxSize)
 }

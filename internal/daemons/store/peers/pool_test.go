@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -36,7 +36,7 @@ func newPoolFixture(t *testing.T) *poolFixture {
 }
 
 func (f *poolFixture) startStore(peer Peer, handler http.HandlerFunc) (stop func()) {
-	return f.StartServer(peer.Address, transport.ServerOptions{Handler: handler, Key: f.StoreKeys[peer.DepotIndex]})
+	return f.StartServer(peer.Address, httpserver.Options{Handler: handler, Key: f.StoreKeys[peer.DepotIndex]})
 }
 
 func TestFetchBlobPassesFaultyHolders(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -106,7 +106,7 @@ func (a *aggregation) copyAttestationStream(ctx context.Context, store peers.Pee
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(offerRetention+aggregationWaitTimeout, cancel) })()
-	request := transport.Request{Path: formatAttestationsPath(a.offers.manifestHash)}
+	request := httpclient.Request{Path: formatAttestationsPath(a.offers.manifestHash)}
 	response, err := a.config.Peers.Send(requestContext, store, peers.Control, request)
 	if err == nil {
 		defer response.Body.Close()

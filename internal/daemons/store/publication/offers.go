@@ -8,7 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,13 +30,13 @@ type EncodedSum struct {
 	Data  *runningsums.Content
 	Chain protocol.SegmentChain
 	// memory is evicted when the store no longer offers the sum.
-	memory *transport.CachedBuffer
+	memory *httpserver.CachedBuffer
 }
 
 // WriteSegments answers a request for the sum. A depot that reads slowly may hold it beyond its round.
 func (s *EncodedSum) WriteSegments(writer http.ResponseWriter, request *http.Request) error {
 	defer s.memory.Track(request)()
-	return transport.ServeSegments(writer, request, s.Chain, s.Data)
+	return httpserver.ServeSegments(writer, request, s.Chain, s.Data)
 }
 
 func newOffers(manifestHash protocol.Hash) *offers {
@@ -49,7 +49,7 @@ func (o *offers) addSum(holders protocol.DepotSet, sum EncodedSum) {
 	if replaced, isOffered := o.sums[holders]; isOffered {
 		replaced.memory.MarkEvicted()
 	}
-	sum.memory = transport.NewCachedBuffer(sum.Data.Size)
+	sum.memory = httpserver.NewCachedBuffer(sum.Data.Size)
 	o.sums[holders] = sum
 }
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -42,7 +42,7 @@ func TestConsecutiveRoundsYieldTheReferenceModel(t *testing.T) {
 						var actual []byte
 						testutil.WaitUntil(t, "the store serves the 8-bit copy", func() bool {
 							var err error
-							actual, err = node.Send(transport.Request{Path: httpapi.FormatModelPath(cluster.Model.Hashes.Quantized)})
+							actual, err = node.Send(httpclient.Request{Path: httpapi.FormatModelPath(cluster.Model.Hashes.Quantized)})
 							return err == nil
 						})
 						if !bytes.Equal(actual, cluster.Model.Quantized) {
@@ -242,11 +242,11 @@ func TestRequestForAnUnfinishedModelIsRetryable(t *testing.T) {
 		cluster.CloseRound()
 		node := cluster.Nodes[0]
 		testutil.WaitUntil(t, "the store sees the cutoff", func() bool { return node.Daemon.GetStatus().Round.Phase == protocol.PhaseAggregating })
-		_, err := node.Send(transport.Request{Path: httpapi.FormatModelPath(cluster.Model.Hashes.Model)})
+		_, err := node.Send(httpclient.Request{Path: httpapi.FormatModelPath(cluster.Model.Hashes.Model)})
 		testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
-		_, err = node.Send(transport.Request{Path: "/v1/models/xyz"})
+		_, err = node.Send(httpclient.Request{Path: "/v1/models/xyz"})
 		testchain.RequireCode(t, err, protocol.CodeMalformed)
-		_, err = node.Send(transport.Request{Path: httpapi.PathPeerPrefix + "models/" + cluster.Model.Hashes.Model.String()})
+		_, err = node.Send(httpclient.Request{Path: httpapi.PathPeerPrefix + "models/" + cluster.Model.Hashes.Model.String()})
 		testchain.RequireCode(t, err, protocol.CodeForbidden)
 	})
 }

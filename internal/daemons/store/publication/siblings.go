@@ -10,7 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
 	"github.com/ciderlane/fedledger/internal/platform/parallel"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -70,7 +70,7 @@ func (a *aggregation) fetchSum(ctx context.Context, store peers.Peer, request Su
 	ctx, cancel := a.config.Peers.BindToLiveness(ctx, store)
 	defer cancel()
 	path, maxSize := request.formatPath(a.offers.manifestHash), runningsums.GetMaxEncodedSize(a.schema)
-	return a.config.Peers.Fetch(ctx, store, peers.Bulk, transport.Request{Path: path}, maxSize)
+	return a.config.Peers.Fetch(ctx, store, peers.Bulk, httpclient.Request{Path: path}, maxSize)
 }
 
 // fetchOrComputeSum is fetchSum for a result that every store can compute. A subtotal is costly, so a speculation

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -47,7 +47,7 @@ func NewStatusFetcher(pool *peers.Pool) StatusFetcher {
 		if !pool.IsLive(store) { // A request would delay every reader by healthTimeout.
 			return nil, fmt.Errorf("store %q of depot %d fails its probes", store.Name, store.DepotIndex)
 		}
-		return pool.Fetch(ctx, store, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
+		return pool.Fetch(ctx, store, peers.Control, httpclient.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -26,7 +26,7 @@ type Service struct {
 	histories mirror.TaskMap[historyIndex]
 	// core admits one query at a time, so readers cannot starve the rounds of CPU. It guards the
 	// fields below.
-	core       transport.AddressMutex
+	core       httpserver.AddressMutex
 	manifests  *lru.Cache[protocol.Hash, *protocol.Manifest]
 	faultLists *lru.Cache[faultListID, []UnitHealth]
 	names      nameIndex

@@ -7,7 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -58,7 +58,7 @@ func (r *Repairer) queryStoredRound(ctx context.Context, task protocol.TaskName,
 	if r.config.Peers.IsSelf(store) {
 		return r.config.ModelSyncer.GetStoredRound(task)
 	}
-	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: FormatStoredRoundPath(task)}, maxEncodedUintSize)
+	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, httpclient.Request{Path: FormatStoredRoundPath(task)}, maxEncodedUintSize)
 	if err != nil {
 		return 0
 	}

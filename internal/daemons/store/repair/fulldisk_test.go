@@ -15,7 +15,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -165,7 +165,7 @@ func TestStoreWithoutSpaceForTheLedgerCompletesNoLaterHandover(t *testing.T) {
 }
 
 func submitProposal(node *teststores.Node, entry protocol.Entry) error {
-	_, err := node.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathProposals, Body: bytes.NewReader(protocol.Encode(entry.Proposal))})
+	_, err := node.Send(httpclient.Request{Method: http.MethodPost, Path: httpapi.PathProposals, Body: bytes.NewReader(protocol.Encode(entry.Proposal))})
 	return err
 }
 
@@ -271,7 +271,7 @@ func TestFullStoreRelaysACorruptReplicaAndCountsItAsMissing(t *testing.T) {
 		node.Start()
 		for start, header := range []http.Header{nil, {"Range": {"bytes=1-"}}} {
 			corruptFile(t, node, getBlobPath(blobs[start]))
-			actual, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(1, blobs[start].Key.Unit), Header: header})
+			actual, err := node.Send(httpclient.Request{Path: httpapi.FormatBlobPath(1, blobs[start].Key.Unit), Header: header})
 			if err != nil || !bytes.Equal(actual, blobs[start].Data[start:]) {
 				t.Errorf("response from byte %d differs from the blob, with error %v", start, err)
 			}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -91,7 +91,7 @@ func TestReplacedDepotHandsOverItsLastCopies(t *testing.T) {
 		cluster.Nodes[6].Start()
 		testutil.WaitUntil(t, "another depot relays a blob of the replaced one", func() bool {
 			isCurrent := cluster.Nodes[6].Daemon.GetStatus().Height == cluster.Chain.GetSnapshot().Header.Height
-			actual, _ := cluster.Nodes[6].Send(transport.Request{Path: httpapi.FormatBlobPath(1, blobs[0].Key.Unit)})
+			actual, _ := cluster.Nodes[6].Send(httpclient.Request{Path: httpapi.FormatBlobPath(1, blobs[0].Key.Unit)})
 			return isCurrent && bytes.Equal(actual, blobs[0].Data)
 		})
 		successor.Start()

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -37,7 +37,7 @@ const (
 func (r *Repairer) queryPresence(ctx context.Context, stores []peers.Peer, id contentID) presence {
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
-	request := transport.Request{Method: http.MethodHead, Path: peers.FormatBlobPath(id.blob)}
+	request := httpclient.Request{Method: http.MethodHead, Path: peers.FormatBlobPath(id.blob)}
 	denials := []protocol.ErrorCode{protocol.CodeNotFound}
 	if !id.isBlob() {
 		request.Path = modelsync.FormatModelFilePath(id.modelFile)

@@ -10,7 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -158,7 +158,7 @@ func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfil
 		return sibling == store || !r.config.Peers.IsDiskFull(store) || !r.config.Peers.IsLive(sibling)
 	})
 	for _, source := range append([]peers.Peer{store}, siblings...) {
-		body, err := r.config.Peers.Fetch(probeContext, source, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
+		body, err := r.config.Peers.Fetch(probeContext, source, peers.Bulk, httpclient.Request{Path: peers.FormatBlobPath(key)}, size)
 		if err == nil && protocol.HashBytes(body) == key.Blob || ctx.Err() != nil || vfs.IsResourceError(err) {
 			return false
 		}

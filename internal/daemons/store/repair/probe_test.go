@@ -10,7 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
@@ -44,7 +44,7 @@ func TestUnprobedStoreRemainsSuspectUntilItResponds(t *testing.T) {
 		r.probeStore(t.Context(), store, nil)
 		testutil.RequireEqual(t, "suspects", r.progress.Suspects, []suspect{lost})
 
-		network.StartServer(store.Address, transport.ServerOptions{Handler: transport.HandlerFunc(peers.ServeProbe), Key: network.StoreKeys[1]})
+		network.StartServer(store.Address, httpserver.Options{Handler: httpserver.HandlerFunc(peers.ServeProbe), Key: network.StoreKeys[1]})
 		r.probeStore(t.Context(), store, nil)
 		testutil.RequireEqual(t, "number of suspects", len(r.progress.Suspects), 0)
 	})

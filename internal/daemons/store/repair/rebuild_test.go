@@ -16,7 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/bench/shaping"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -135,7 +135,7 @@ func checkRebuild(t *testing.T, cluster *teststores.Cluster, blobs []teststores.
 		t.Errorf("history used %.2f of the link, expected at least 0.8", linkShare)
 	}
 	oldest := blobs[len(blobs)-1]
-	actual, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(oldest.Key.Round, oldest.Key.Unit)})
+	actual, err := node.Send(httpclient.Request{Path: httpapi.FormatBlobPath(oldest.Key.Round, oldest.Key.Unit)})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "hash of the oldest blob", protocol.HashBytes(actual), oldest.Key.Blob)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -34,7 +34,7 @@ func TestReleasedModelOutlivesRetentionAndIsRepaired(t *testing.T) {
 		waitForModelFiles(t, node, 3, released.Model)
 		testutil.RequireNoError(t, node.FS.Remove(teststores.GetModelPath(released.Model.Quantized)))
 		waitForModelFiles(t, node, 3, released.Model)
-		testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatModelPath(released.Model.Quantized)}))
+		testutil.RequireValue(node.Send(httpclient.Request{Path: httpapi.FormatModelPath(released.Model.Quantized)}))
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -234,7 +234,7 @@ func TestLackOfResourcesIsNotCorruption(t *testing.T) {
 			node.Start()
 			waitForScrubbing(t, node)
 			isExhausted.Store(true)
-			_, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(blobs[0].Key.Round, blobs[0].Key.Unit)})
+			_, err := node.Send(httpclient.Request{Path: httpapi.FormatBlobPath(blobs[0].Key.Round, blobs[0].Key.Unit)})
 			testchain.RequireCode(t, err, protocol.CodeOverloaded)
 			waitForScrubbing(t, node)
 			testutil.RequireEqual(t, "corrupt blobs", node.GetMetric("fedledger_repair_corrupt_blobs_total", ""), 0)
@@ -274,12 +274,12 @@ func TestDamageFoundWhileServingIsRepaired(t *testing.T) {
 		testutil.RequireNoError(t, node.OpenBlobs().DeleteBlob(blobs[21].Key))
 		for _, blob := range []teststores.Blob{blobs[0], blobs[21]} {
 			testutil.WaitUntil(t, "the store serves and holds the blob", func() bool {
-				actual, _ := node.Send(transport.Request{Path: httpapi.FormatBlobPath(blob.Key.Round, blob.Key.Unit)})
+				actual, _ := node.Send(httpclient.Request{Path: httpapi.FormatBlobPath(blob.Key.Round, blob.Key.Unit)})
 				return bytes.Equal(actual, blob.Data) && node.HasBlob(blob)
 			})
 		}
 		testutil.WaitUntil(t, "the store serves the model", func() bool {
-			actual, _ := node.Send(transport.Request{Path: httpapi.FormatModelPath(models[0].Model)})
+			actual, _ := node.Send(httpclient.Request{Path: httpapi.FormatModelPath(models[0].Model)})
 			return protocol.HashBytes(actual) == models[0].Model
 		})
 		if count := node.GetMetric("fedledger_repair_scrubbing_passes_total", ""); count != 0 {

@@ -18,7 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -74,7 +74,7 @@ func TestRetentionAfterFiveRounds(t *testing.T) {
 						if round >= test.firstModelRound || round == 0 { // The initial model is still the released one.
 							expected = ""
 						}
-						_, err := node.Send(transport.Request{Path: httpapi.FormatModelPath(model.Optimizer)})
+						_, err := node.Send(httpclient.Request{Path: httpapi.FormatModelPath(model.Optimizer)})
 						testchain.RequireCode(t, err, expected)
 					}
 				}

@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -47,7 +47,7 @@ func (r *Repairer) fetchInventories(ctx context.Context, l *layout, round uint64
 			isComplete = isComplete && store.isCovered
 			continue
 		}
-		request := transport.Request{Path: fmt.Sprint(inventoryPrefix, round)}
+		request := httpclient.Request{Path: fmt.Sprint(inventoryPrefix, round)}
 		body, err := r.config.Peers.Fetch(ctx, store.Peer, peers.Control, request, maxInventorySize)
 		if err != nil || len(body)%sha256.Size != 0 {
 			isComplete = false
@@ -69,7 +69,7 @@ func (r *Repairer) handOverBlob(ctx context.Context, l *layout, blob item) error
 	owner := l.findOwner(blob).Peer
 	r.pendingHandovers.Store(blob.blob, true)
 	defer r.pendingHandovers.Delete(blob.blob)
-	if _, err := r.config.Peers.Fetch(ctx, owner, peers.Control, transport.Request{Path: path}, 0); err != nil {
+	if _, err := r.config.Peers.Fetch(ctx, owner, peers.Control, httpclient.Request{Path: path}, 0); err != nil {
 		return err
 	}
 	r.handoverMutex.Lock()
@@ -142,7 +142,7 @@ func (r *Repairer) fetchStatus(ctx context.Context, store peers.Peer) (status ht
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
 	defer cancel()
-	request := transport.Request{Path: httpapi.PathStatus}
+	request := httpclient.Request{Path: httpapi.PathStatus}
 	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, request, httpapi.MaxProofSize)
 	if err == nil {
 		err = json.Unmarshal(body, &status)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -21,7 +21,7 @@ import (
 )
 
 func isReady(node *teststores.Node) bool {
-	_, err := node.Send(transport.Request{Path: server.PathReadiness})
+	_, err := node.Send(httpclient.Request{Path: server.PathReadiness})
 	return err == nil
 }
 

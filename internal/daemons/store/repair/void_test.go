@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -39,7 +39,7 @@ func TestLongRunOfVoidRoundsKeepsOnlyTheLatest(t *testing.T) {
 		testutil.WaitUntil(t, "the store lacks no blob", func() bool { return node.GetMetric("fedledger_repair_under_replicated_blobs", "") == 0 })
 		for index, expected := range []protocol.ErrorCode{protocol.CodeExpired, protocol.CodeExpired, protocol.CodeExpired, "", ""} {
 			key := voidBlobs[index].Key
-			_, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(key.Round, key.Unit)})
+			_, err := node.Send(httpclient.Request{Path: httpapi.FormatBlobPath(key.Round, key.Unit)})
 			testchain.RequireCode(t, err, expected)
 		}
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/parallel"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -20,7 +20,7 @@ type Sender interface {
 	io.Reader
 	// Interrupt makes a blocked Read fail. It is called from another goroutine.
 	Interrupt()
-	// ReportProgress is transport.WriteProgress.
+	// ReportProgress is httpserver.WriteProgress.
 	ReportProgress(*httpapi.UploadProgress)
 }
 
@@ -82,7 +82,7 @@ func (r *Replicator) ReceiveUpload(ctx context.Context, upload *Upload) error {
 	defer stopReports()
 	defer job.abortIfIncomplete()
 	defer context.AfterFunc(ctx, upload.Sender.Interrupt)()
-	err := transport.ReadSegments(upload.Sender, incoming.round.BlobSize, func(segmentIndex int, frame []byte) error {
+	err := httpserver.ReadSegments(upload.Sender, incoming.round.BlobSize, func(segmentIndex int, frame []byte) error {
 		if err := notify.WaitForChannel(ctx, admitted); err != nil {
 			return err
 		}

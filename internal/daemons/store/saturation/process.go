@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // minSaturatedCoreRatio is the share of its cores that a saturated process uses or waits for.
@@ -26,7 +26,7 @@ func NewProcessProbes(memoryLimit int64) Probes {
 			return (demand - previousDemand).Seconds() > minSaturatedCoreRatio*float64(runtime.GOMAXPROCS(0))*sampleTime.Sub(previousTime).Seconds()
 		},
 		httpapi.ResourceMemory:      func() bool { return memoryLimit > 0 && debug.SetMemoryLimit(-1) > memoryLimit },
-		httpapi.ResourceDescriptors: transport.IsNearConnectionLimit,
+		httpapi.ResourceDescriptors: httpserver.IsNearConnectionLimit,
 	}
 }
 

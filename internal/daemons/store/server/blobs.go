@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -44,7 +44,7 @@ func NewBlobHandlers(options BlobOptions) *BlobHandlers {
 }
 
 // RegisterRoutes adds the public blob path to mux.
-func (h *BlobHandlers) RegisterRoutes(mux transport.Mux) {
+func (h *BlobHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET /v1/blobs/{round}/{unit}", flow.ClassBackground, h.serveBlob)
 }
 
@@ -127,7 +127,7 @@ func (h *BlobHandlers) relayBlob(request *http.Request, key blobfiles.Key, holde
 	if h.relayMemory.Release(weight); err != nil {
 		return err
 	}
-	defer transport.TrackResponseBuffer(request, buffer)()
+	defer httpserver.TrackResponseBuffer(request, buffer)()
 	writeContent(bytes.NewReader(buffer))
 	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // loadingCache holds values that are costly to compute. The zero value is ready, and it is safe for
@@ -12,7 +12,7 @@ import (
 type loadingCache[Key comparable, Value any] struct {
 	values sync.Map
 	// loadMutex limits the requests for uncached values to one core, and guards keys.
-	loadMutex transport.AddressMutex
+	loadMutex httpserver.AddressMutex
 	// keys is in order of loading.
 	keys []Key
 }

@@ -5,14 +5,14 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // selectLedgerCacheControl returns the lifetime of a response that is immutable within one network, but whose path
 // has no content hash. A cache can outlive a network, so only a URL that names the network is immutable.
 func selectLedgerCacheControl(request *http.Request, source *mirror.Mirror) string {
 	if request.URL.Query().Get(httpapi.QueryNetwork) == httpapi.FormatNetworkTag(source.GetNetwork().ID) {
-		return transport.CacheImmutable
+		return httpserver.CacheImmutable
 	}
-	return transport.CacheOneSecond
+	return httpserver.CacheOneSecond
 }

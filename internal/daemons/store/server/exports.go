@@ -6,12 +6,12 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func (h QueryHandlers) serveRoundsCSV(writer http.ResponseWriter, request *http.Request, task protocol.TaskName) error {
-	length, err := transport.ParseQueryUint(request, "length", math.MaxUint64)
+	length, err := httpserver.ParseQueryUint(request, "length", math.MaxUint64)
 	if err != nil {
 		return err
 	}
@@ -19,7 +19,7 @@ func (h QueryHandlers) serveRoundsCSV(writer http.ResponseWriter, request *http.
 }
 
 func (h QueryHandlers) serveFaultsCSV(writer http.ResponseWriter, request *http.Request, task protocol.TaskName) error {
-	minMissedCount, err := transport.ParseQueryUint(request, "min_missed", query.DefaultMinMissedCount)
+	minMissedCount, err := httpserver.ParseQueryUint(request, "min_missed", query.DefaultMinMissedCount)
 	if err != nil {
 		return err
 	}
@@ -51,8 +51,8 @@ func (b *csvBody) Write(data []byte) (int, error) {
 		b.hasStarted = true
 		header.Set("Content-Type", "text/csv; charset=utf-8")
 		header.Set("Content-Disposition", "attachment")
-		header.Set("Cache-Control", transport.CacheOneSecond)
+		header.Set("Cache-Control", httpserver.CacheOneSecond)
 	}
-	defer transport.TrackResponseBuffer(b.request, data)()
+	defer httpserver.TrackResponseBuffer(b.request, data)()
 	return b.writer.Write(data)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -47,8 +47,8 @@ func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter, openi
 }
 
 // RegisterRoutes adds the public ledger paths to mux.
-func (h *LedgerHandlers) RegisterRoutes(mux transport.Mux) {
-	for pattern, handler := range map[string]transport.HandlerFunc{
+func (h *LedgerHandlers) RegisterRoutes(mux httpserver.Mux) {
+	for pattern, handler := range map[string]httpserver.HandlerFunc{
 		"GET " + httpapi.PathCheckpoint:                h.serveCheckpoint,
 		"GET " + httpapi.PathHead:                      h.serveHead,
 		"GET /v1/headers/{height}/{size}":              h.serveHeaderProof,
@@ -115,7 +115,7 @@ func (h *LedgerHandlers) serveCheckpoint(writer http.ResponseWriter, _ *http.Req
 	if err := checkCovered(head, 1); err != nil {
 		return err
 	}
-	transport.WriteBody(writer, "text/plain; charset=utf-8", transport.CacheOneSecond, head.Note)
+	httpserver.WriteBody(writer, "text/plain; charset=utf-8", httpserver.CacheOneSecond, head.Note)
 	return nil
 }
 
@@ -140,7 +140,7 @@ func (h *LedgerHandlers) serveGenesis(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	transport.WriteBody(writer, "application/json", selectLedgerCacheControl(request, h.mirror), data)
+	httpserver.WriteBody(writer, "application/json", selectLedgerCacheControl(request, h.mirror), data)
 	return nil
 }
 
@@ -163,7 +163,7 @@ func (h *LedgerHandlers) serveConsistencyProof(writer http.ResponseWriter, reque
 }
 
 func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *http.Request) error {
-	epoch, err := transport.ParsePathUint(request, "epoch")
+	epoch, err := httpserver.ParsePathUint(request, "epoch")
 	if err != nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *ht
 }
 
 func (h *LedgerHandlers) serveRound(writer http.ResponseWriter, request *http.Request) error {
-	round, err := transport.ParsePathUint(request, "round")
+	round, err := httpserver.ParsePathUint(request, "round")
 	if err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ func (h *LedgerHandlers) serveRound(writer http.ResponseWriter, request *http.Re
 // serveObject may answer before the checkpoint does. The reader already holds the hash, so
 // the object tells it nothing about the ledger.
 func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.Request) error {
-	hash, err := transport.ParsePathHash(request, "hash")
+	hash, err := httpserver.ParsePathHash(request, "hash")
 	if err != nil {
 		return err
 	}
@@ -205,11 +205,11 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 	if h.isCurrentObject(hash) {
 		setTrafficClass(writer, flow.ClassControl)
 	}
-	defer transport.TrackResponseBuffer(request, data)()
+	defer httpserver.TrackResponseBuffer(request, data)()
 	chargePartialRead(request, len(data))
 	writer.Header().Set("Content-Type", httpapi.ContentTypeCBOR)
-	writer.Header().Set("Cache-Control", transport.CacheImmutable)
-	transport.ServeContent(writer, request, "", bytes.NewReader(data))
+	writer.Header().Set("Cache-Control", httpserver.CacheImmutable)
+	httpserver.ServeContent(writer, request, "", bytes.NewReader(data))
 	return nil
 }
 
@@ -223,7 +223,7 @@ func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.R
 
 // serveCommits does not wait for a checkpoint, which validators that have lost these blocks cannot sign.
 func (h *LedgerHandlers) serveCommits(writer http.ResponseWriter, request *http.Request) error {
-	start, err := transport.ParsePathUint(request, "start")
+	start, err := httpserver.ParsePathUint(request, "start")
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,7 @@ func (h *LedgerHandlers) serveCommits(writer http.ResponseWriter, request *http.
 	if start >= size {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "start is %d, but this store has %d blocks", start, size)
 	}
-	return h.writeBlocks(writer, request, transport.CacheNever, start, min(size, start+httpapi.MaxBlocksPerRequest))
+	return h.writeBlocks(writer, request, httpserver.CacheNever, start, min(size, start+httpapi.MaxBlocksPerRequest))
 }
 
 // writeBlocks holds one block in memory at a time.
@@ -245,7 +245,7 @@ func (h *LedgerHandlers) writeBlocks(writer http.ResponseWriter, request *http.R
 		}
 		if err == nil {
 			frame := protocol.AppendFrame(nil, block)
-			release := transport.TrackResponseBuffer(request, frame)
+			release := httpserver.TrackResponseBuffer(request, frame)
 			_, err = writer.Write(frame)
 			release()
 		}
@@ -258,15 +258,15 @@ func (h *LedgerHandlers) writeBlocks(writer http.ResponseWriter, request *http.R
 
 // writeTrackedBody writes a body that may be large, within the server's memory limit.
 func writeTrackedBody(writer http.ResponseWriter, request *http.Request, contentType, cacheControl string, body []byte) {
-	defer transport.TrackResponseBuffer(request, body)()
-	transport.WriteBody(writer, contentType, cacheControl, body)
+	defer httpserver.TrackResponseBuffer(request, body)()
+	httpserver.WriteBody(writer, contentType, cacheControl, body)
 }
 
 // writeImmutableValue writes value, unless computing it failed with err.
 func (h *LedgerHandlers) writeImmutableValue(writer http.ResponseWriter, request *http.Request, value any, err error,
 ) error {
 	if err == nil {
-		transport.WriteValue(writer, selectLedgerCacheControl(request, h.mirror), value)
+		httpserver.WriteValue(writer, selectLedgerCacheControl(request, h.mirror), value)
 	}
 	return err
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
@@ -97,24 +99,24 @@ func TestLedgerResponsesMatchTheChain(t *testing.T) {
 			httpapi.FormatObjectPath(summary.Manifest): f.Objects[summary.Manifest],
 			httpapi.FormatBlocksPath(2, 4):             protocol.AppendFrame(protocol.AppendFrame(nil, protocol.Encode(f.Blocks[2])), protocol.Encode(f.Blocks[3])),
 		} {
-			f.checkResponse(t, path+"?network="+f.Ledger.Network.ID.String()[:16], transport.CacheImmutable, expected)
-			untaggedCacheControl := transport.CacheOneSecond
+			f.checkResponse(t, path+"?network="+f.Ledger.Network.ID.String()[:16], httpserver.CacheImmutable, expected)
+			untaggedCacheControl := httpserver.CacheOneSecond
 			if path == httpapi.FormatObjectPath(summary.Manifest) {
-				untaggedCacheControl = transport.CacheImmutable
+				untaggedCacheControl = httpserver.CacheImmutable
 			}
 			f.checkResponse(t, path, untaggedCacheControl, expected)
 			f.checkResponse(t, path+"?network=0123456789abcdef", untaggedCacheControl, expected)
 		}
 		head := f.GetHead(f.size)
-		f.checkResponse(t, httpapi.PathHead, transport.CacheOneSecond, protocol.Encode(head))
-		f.checkResponse(t, httpapi.PathHead+"?after_round=3&wait_seconds=0", transport.CacheNever, protocol.Encode(head))
-		f.checkResponse(t, httpapi.PathCheckpoint, transport.CacheOneSecond,
+		f.checkResponse(t, httpapi.PathHead, httpserver.CacheOneSecond, protocol.Encode(head))
+		f.checkResponse(t, httpapi.PathHead+"?after_round=3&wait_seconds=0", httpserver.CacheNever, protocol.Encode(head))
+		f.checkResponse(t, httpapi.PathCheckpoint, httpserver.CacheOneSecond,
 			checkpoint.FormatNote(snapshot.NetworkID, &head.Checkpoint, &snapshot.Validators.Keys))
-		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[1].GetPublicKey())+"?known_size=2", transport.CacheNever,
+		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[1].GetPublicKey())+"?known_size=2", httpserver.CacheNever,
 			protocol.Encode(httpapi.ReceiptResponse{Receipt: f.GetReceipt(3, 1, f.size), Consistency: f.proveConsistency(t, 2, f.size)}))
 		denial := httpapi.ReceiptResponse{Closed: head}
 		denial.Absence = f.GetAbsenceProof(1, f.UnitKeys[7].GetPublicKey(), f.size)
-		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[7].GetPublicKey())+"?known_size=99", transport.CacheNever, protocol.Encode(denial))
+		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[7].GetPublicKey())+"?known_size=99", httpserver.CacheNever, protocol.Encode(denial))
 	})
 }
 
@@ -160,7 +162,7 @@ func TestLedgerRefusesInvalidRequestsAndBlocksBeyondTheCheckpoint(t *testing.T) 
 		} {
 			for _, path := range paths {
 				header := f.sendRequest(http.MethodGet, path, nil).Header()
-				if actual := header.Get(httpapi.HeaderErrorCode); actual != string(expected) || header.Get("Cache-Control") != transport.CacheNever {
+				if actual := header.Get(httpapi.HeaderErrorCode); actual != string(expected) || header.Get("Cache-Control") != httpserver.CacheNever {
 					t.Errorf("%s has header %v, expected code %s and no caching", path, header, expected)
 				}
 			}
@@ -176,7 +178,7 @@ func TestLedgerLongPollsEndWhenTheRoundOpens(t *testing.T) {
 		var finished sync.WaitGroup
 		for range 2000 {
 			finished.Go(func() {
-				f.checkResponse(t, httpapi.PathHead+"?after_round=3", transport.CacheOneSecond, expected)
+				f.checkResponse(t, httpapi.PathHead+"?after_round=3", httpserver.CacheOneSecond, expected)
 			})
 		}
 		synctest.Wait()
@@ -208,7 +210,7 @@ func TestLedgerForwardsOnlyValidProposals(t *testing.T) {
 func TestStalledProposalsAreEvictedAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newLedgerFixture(t)
-		f.StartServer(plainAddress, transport.ServerOptions{Handler: f.mux})
+		f.StartServer(plainAddress, httpserver.Options{Handler: f.mux})
 		const connectionCount = 160
 		responseSizes := make(chan int64, connectionCount)
 		for range connectionCount {
@@ -236,13 +238,13 @@ func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
 		}
 		size := f.PublishTo(f.mirror)
 		isolated := testfeed.NewNetwork(t, testchain.Options{})
-		isolated.StartServer("corrupt.invalid:80", transport.ServerOptions{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		isolated.StartServer("corrupt.invalid:80", httpserver.Options{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body := f.sendRequest(http.MethodGet, request.URL.Path, nil).Body.Bytes()
 			body[len(body)-1]++
-			transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
+			httpserver.WriteBody(writer, httpapi.ContentTypeCBOR, httpserver.CacheNever, body)
 		})})
 		isolated.StartServer(f.Ledger.Network.Genesis.Depots[0].Endpoints.Stores[0].Address,
-			transport.ServerOptions{Handler: f.mux, Key: testchain.DeriveKey("rotated", 0)})
+			httpserver.Options{Handler: f.mux, Key: testchain.DeriveKey("rotated", 0)})
 		follower := isolated.NewMirror(crashfs.New(), "http://corrupt.invalid")
 		testutil.RunUntilCleanup(t, follower.Run)
 		testutil.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
@@ -277,19 +279,19 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 	const pollCount = 8_000
 	f := newLedgerFixture(b)
 	var waiting sync.WaitGroup
-	options := transport.ServerOptions{Key: f.StoreKeys[0], Handler: http.HandlerFunc(
+	options := httpserver.Options{Key: f.StoreKeys[0], Handler: http.HandlerFunc(
 		func(writer http.ResponseWriter, request *http.Request) {
 			waiting.Done()
 			f.mux.ServeHTTP(writer, request)
 		})}
 	listener := testutil.RequireValue(transport.Stack{}.OpenListener(b.Context(), "127.0.0.1:0"))
-	testutil.RunUntilCleanup(b, func(ctx context.Context) error { return transport.Stack{}.Serve(ctx, listener, options) })
+	testutil.RunUntilCleanup(b, func(ctx context.Context) error { return httpserver.Serve(ctx, transport.Stack{}, listener, options) })
 	target := transport.NewPinnedTarget(listener.Addr().String(), f.StoreKeys[0].GetPublicKey())
-	client := transport.Stack{}.NewClient(transport.ClientOptions{MaxConnectionsPerHost: pollCount, StallTimeout: time.Minute})
+	client := httpclient.New(transport.Stack{}, httpclient.Options{MaxConnectionsPerHost: pollCount, StallTimeout: time.Minute})
 	defer client.Close()
 	for b.Loop() {
 		b.StopTimer()
-		request := transport.Request{Path: fmt.Sprint(httpapi.PathHead, "?after_round=", f.Chain.GetSnapshot().State.Round.Number)}
+		request := httpclient.Request{Path: fmt.Sprint(httpapi.PathHead, "?after_round=", f.Chain.GetSnapshot().State.Round.Number)}
 		var polls errgroup.Group
 		waiting.Add(pollCount)
 		for range pollCount {

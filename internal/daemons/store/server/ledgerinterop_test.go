@@ -12,7 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -29,14 +29,14 @@ func hashEntryBundle(data []byte) (hashes [][]byte, err error) {
 
 // runFsck checks the served log with Tessera, after flipping a bit of the resource at corruptPath.
 func (f *ledgerFixture) runFsck(t *testing.T, corruptPath string) error {
-	stopServer := f.StartServer(plainAddress, transport.ServerOptions{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	stopServer := f.StartServer(plainAddress, httpserver.Options{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != corruptPath {
 			f.mux.ServeHTTP(writer, request)
 			return
 		}
 		body := f.sendRequest(http.MethodGet, corruptPath, nil).Body.Bytes()
 		body[len(body)-1] ^= 1
-		transport.WriteBody(writer, "application/octet-stream", transport.CacheNever, body)
+		httpserver.WriteBody(writer, "application/octet-stream", httpserver.CacheNever, body)
 	})})
 	defer stopServer()
 	fetcher, err := client.NewHTTPFetcher(&url.URL{Scheme: "http", Host: plainAddress}, &http.Client{Transport: &http.Transport{DialContext: f.Stack.Dial}})

@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -23,11 +23,11 @@ func parsePollTimeout(parameters *parameterParser) time.Duration {
 
 // serveHead answers a long poll that times out with the current head.
 func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Request) error {
-	knownSize, err := transport.ParseQueryUint(request, httpapi.QueryKnownSize, 0)
+	knownSize, err := httpserver.ParseQueryUint(request, httpapi.QueryKnownSize, 0)
 	if err != nil {
 		return err
 	}
-	head, cacheControl := h.mirror.GetHead(), transport.CacheOneSecond
+	head, cacheControl := h.mirror.GetHead(), httpserver.CacheOneSecond
 	if request.URL.Query().Has(httpapi.QueryAfterRound) {
 		parameters := parameterParser{request: request}
 		afterRound, timeout := parameters.parseQueryUint(httpapi.QueryAfterRound, 0), parsePollTimeout(&parameters)
@@ -40,7 +40,7 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 			return err
 		}
 		if head = h.mirror.GetHead(); head.GetState().Round.Number <= afterRound {
-			cacheControl = transport.CacheNever // A cached timeout would end the next poll at once.
+			cacheControl = httpserver.CacheNever // A cached timeout would end the next poll at once.
 		}
 	}
 	if err := checkCovered(head, 1); err != nil {
@@ -53,7 +53,7 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 			return err
 		}
 	}
-	transport.WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, head.Encoded)
+	httpserver.WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, head.Encoded)
 	return nil
 }
 
@@ -61,11 +61,11 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 func (h *LedgerHandlers) waitForOpening(ctx context.Context, request *http.Request, afterRound uint64) error {
 	unit, isSampled := h.openings.authenticateUnit(h.mirror.GetSnapshot(), request.Header, afterRound)
 	if isSampled {
-		transport.ProtectConnection(request, unit)
+		httpserver.ProtectConnection(request, unit)
 	} else if ctx.Err() != nil || h.mirror.GetHead().GetState().Round.Number > afterRound {
 		return nil
 	}
-	return transport.RunLongPoll(request, func() {
+	return httpserver.RunLongPoll(request, func() {
 		if h.mirror.WaitForRound(ctx, afterRound); isSampled {
 			h.openings.waitForAdmission(ctx, unit, func() bool { return h.waitForOpenRound(ctx, unit) })
 		}
@@ -122,7 +122,7 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	}
 	provesAbsence := location == nil && head.GetState().Version >= protocol.Version4
 	if (location != nil || provesAbsence) && round+1 < head.GetState().Round.Number {
-		transport.ChargeUnsentBytes(request, oldReceiptSize)
+		httpserver.ChargeUnsentBytes(request, oldReceiptSize)
 	}
 	var response httpapi.ReceiptResponse
 	if location == nil {
@@ -140,7 +140,7 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 			return err
 		}
 	}
-	transport.WriteValue(writer, transport.CacheNever, &response)
+	httpserver.WriteValue(writer, httpserver.CacheNever, &response)
 	return nil
 }
 

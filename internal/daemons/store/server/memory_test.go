@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/stalledreaders"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -38,7 +38,7 @@ func TestUnfinishedRequestBodiesHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		actual := stalledreaders.CountHeldResponses(t, 40, func(_ http.ResponseWriter, request *http.Request, _ protocol.Hash) error {
 			request.Body = io.NopCloser(bytes.NewReader(make([]byte, 8<<20)))
-			body, release := transport.TrackRequestBody(request)
+			body, release := httpserver.TrackRequestBody(request)
 			defer release()
 			testutil.RequireValue(body.Read(make([]byte, 8<<20)))
 			<-request.Context().Done()

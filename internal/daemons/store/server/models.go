@@ -15,7 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -43,16 +43,16 @@ type ModelHandlers struct {
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
-func (h *ModelHandlers) RegisterRoutes(mux transport.Mux) {
+func (h *ModelHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET "+patternModel, flow.ClassBackground, newModelHandler(h.serveToReader))
-	mux.Handle("GET "+transport.PatternPatch, flow.ClassBackground, newModelHandler(h.servePatchPath))
+	mux.Handle("GET "+httpserver.PatternPatch, flow.ClassBackground, newModelHandler(h.servePatchPath))
 	mux.Handle("PUT "+patternModel, flow.ClassControl, newModelHandler(h.stageModel))
 	mux.Handle("GET "+modelsync.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
 }
 
-func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) transport.HandlerFunc {
+func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) httpserver.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		hash, err := transport.ParsePathHash(request, "hash")
+		hash, err := httpserver.ParsePathHash(request, "hash")
 		if err != nil {
 			return err
 		}
@@ -80,7 +80,7 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 	if request.URL.Query().Has(httpapi.QueryBase) {
 		return h.servePatch(writer, request, index, hash, isSampled || isPrefetch)
 	}
-	return h.serveFile(writer, request, hash, transport.CacheImmutable)
+	return h.serveFile(writer, request, hash, httpserver.CacheImmutable)
 }
 
 // waitForSummary returns the latest snapshot. A client may have seen the next round open at
@@ -99,7 +99,7 @@ func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Re
 	if _, isPublished := h.getIndex(h.Mirror.GetSnapshot()).published[hash]; isPublished {
 		setTrafficClass(writer, flow.ClassPublication)
 	}
-	return h.serveFile(writer, request, hash, transport.CacheImmutable)
+	return h.serveFile(writer, request, hash, httpserver.CacheImmutable)
 }
 
 // serveFile streams a verified file from the page cache.
@@ -127,10 +127,10 @@ func (h *ModelHandlers) serveFile(
 		if err != nil {
 			return err
 		}
-		return transport.ServeSegments(writer, request, chain, file)
+		return httpserver.ServeSegments(writer, request, chain, file)
 	}
 	header.Set("Etag", `"`+hash.String()+`"`)
-	transport.ServeContent(writer, request, "", file)
+	httpserver.ServeContent(writer, request, "", file)
 	return nil
 }
 

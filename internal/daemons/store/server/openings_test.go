@@ -12,6 +12,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -50,12 +52,12 @@ func TestOnlyASignedPollWaitsForTheLink(t *testing.T) {
 		openings := &Openings{Admission: admission.NewScheduler(nil)}
 		handlers := NewLedgerHandlers(f.mirror, nil, openings)
 		handlers.RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
-		f.StartServer(plainAddress, transport.ServerOptions{Handler: mux})
-		reader := f.Stack.NewClient(transport.ClientOptions{})
+		f.StartServer(plainAddress, httpserver.Options{Handler: mux})
+		reader := httpclient.New(f.Stack, httpclient.Options{})
 		defer reader.Close()
 		pollHead := func(header http.Header) {
-			request := transport.Request{Path: httpapi.PathHead + "?after_round=2", Header: header}
-			head, err := transport.FetchValue[protocol.Head](t.Context(), reader, transport.Target{URL: "http://" + plainAddress}, request, httpapi.MaxProofSize)
+			request := httpclient.Request{Path: httpapi.PathHead + "?after_round=2", Header: header}
+			head, err := httpclient.FetchValue[protocol.Head](t.Context(), reader, transport.Target{URL: "http://" + plainAddress}, request, httpapi.MaxProofSize)
 			if err != nil || head.Last.State.Round.Number != 3 || isLinkBusy.Load() != (header == nil) {
 				t.Errorf("poll with header %v returned error %v while isLinkBusy was %t", header, err, isLinkBusy.Load())
 			}

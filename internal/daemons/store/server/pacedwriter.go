@@ -15,11 +15,11 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// pacedMux implements transport.Mux. A handler gets no other writer than a pacedWriter, so no
+// pacedMux implements httpserver.Mux. A handler gets no other writer than a pacedWriter, so no
 // response bypasses the pacer.
 type pacedMux struct {
 	routes    *http.ServeMux
@@ -27,7 +27,7 @@ type pacedMux struct {
 	admission *admission.Scheduler
 }
 
-func (m pacedMux) Handle(pattern string, class flow.Class, handler transport.HandlerFunc) {
+func (m pacedMux) Handle(pattern string, class flow.Class, handler httpserver.HandlerFunc) {
 	m.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		paced := &pacedWriter{ResponseWriter: writer, request: request, mux: m, class: class, status: http.StatusOK}
 		paced.queueTimeout = queueTimeout
@@ -101,7 +101,7 @@ func waitForLink(writer http.ResponseWriter, size int) error {
 // chargePartialRead charges a request that omits parts of a body for which the handler loads all size bytes.
 func chargePartialRead(request *http.Request, size int) {
 	if request.Method == http.MethodHead || request.Header.Get("Range")+request.Header.Get("If-Match")+request.Header.Get("If-None-Match") != "" {
-		transport.ChargeUnsentBytes(request, size)
+		httpserver.ChargeUnsentBytes(request, size)
 	}
 }
 
@@ -111,7 +111,7 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 	if w.transfer != nil {
 		return w.transfer.WaitForWrite(ctx, writeSize)
 	}
-	spec := flow.TransferSpec{Class: class, DepotIndex: flow.Public, Address: transport.ParseAddressPrefix(w.request.RemoteAddr), Size: totalSize}
+	spec := flow.TransferSpec{Class: class, DepotIndex: flow.Public, Address: httpserver.ParseAddressPrefix(w.request.RemoteAddr), Size: totalSize}
 	if depotIndex, isDepot := peers.FindCallerDepot(ctx); isDepot {
 		spec.DepotIndex = depotIndex
 	}
@@ -124,7 +124,7 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 	// A sampled unit waits at several depots, and the others at only one.
 	if class == flow.ClassDownload {
 		work := flow.WorkDownload
-		if firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0); firstIndex > 0 { // The handler has checked it.
+		if firstIndex, _ := httpserver.ParseQueryUint(w.request, httpapi.QuerySegment, 0); firstIndex > 0 { // The handler has checked it.
 			work = flow.WorkResumedDownload
 		}
 		spec.IsPatch = w.Header().Get(httpapi.HeaderPatchBase) != ""
@@ -167,7 +167,7 @@ func (w *pacedWriter) sendHeader(bodySize int) error {
 	w.headerErr = err
 	w.Header().Del("Content-Range")
 	w.Header().Del("Etag")
-	transport.WriteError(w.ResponseWriter, w.headerErr)
+	httpserver.WriteError(w.ResponseWriter, w.headerErr)
 	return w.headerErr
 }
 
@@ -186,7 +186,7 @@ func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 			return writtenSize, err
 		}
 		if w.request.Method == http.MethodHead {
-			transport.ChargeUnsentBytes(w.request, len(part))
+			httpserver.ChargeUnsentBytes(w.request, len(part))
 		}
 		size, err := w.ResponseWriter.Write(part)
 		writtenSize, w.unsentSize = writtenSize+size, max(0, w.unsentSize-size)
@@ -205,7 +205,7 @@ func (w *pacedWriter) FlushError() error {
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
-// Hijack serves transport.ServeStream.
+// Hijack serves httpserver.ServeStream.
 func (w *pacedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	connection, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
 	w.isHijacked = err == nil

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -35,7 +35,7 @@ func TestResponsesArePacedOrRefusedBeforeTheirFirstByte(t *testing.T) {
 		body := make([]byte, 10e6)
 		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return 28 * time.Millisecond }, nil)}
 		mux.Handle("GET /", flow.ClassBackground, func(writer http.ResponseWriter, _ *http.Request) error {
-			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body)
+			httpserver.WriteBody(writer, contentTypeBinary, httpserver.CacheImmutable, body)
 			return nil
 		})
 		var requests sync.WaitGroup
@@ -49,7 +49,7 @@ func TestResponsesArePacedOrRefusedBeforeTheirFirstByte(t *testing.T) {
 		for _, response := range responses {
 			if response.Code == http.StatusOK && response.size == len(body) {
 				servedSize += response.size
-			} else if response.Code != http.StatusServiceUnavailable || response.Header().Get("Cache-Control") != transport.CacheNever {
+			} else if response.Code != http.StatusServiceUnavailable || response.Header().Get("Cache-Control") != httpserver.CacheNever {
 				t.Errorf("response has status %d, header %v and %d bytes", response.Code, response.Header(), response.size)
 			}
 		}
@@ -69,7 +69,7 @@ func TestOnlyAdmittedResponsesArePrepared(t *testing.T) {
 				return err
 			}
 			preparedCount.Add(1)
-			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body)
+			httpserver.WriteBody(writer, contentTypeBinary, httpserver.CacheImmutable, body)
 			return nil
 		})
 		var requests sync.WaitGroup
@@ -96,7 +96,7 @@ func TestResumedDownloadOfASampledUnitStartsFirst(t *testing.T) {
 		mux.Handle("GET /", flow.ClassDownload, func(writer http.ResponseWriter, request *http.Request) error {
 			err := waitForLink(writer, 2e6)
 			startedPaths <- request.RequestURI
-			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, make([]byte, 2e6))
+			httpserver.WriteBody(writer, contentTypeBinary, httpserver.CacheImmutable, make([]byte, 2e6))
 			return err
 		})
 		var requests sync.WaitGroup
@@ -160,7 +160,7 @@ func TestResponsesWithoutQueueTimeoutAreNeverRefused(t *testing.T) {
 		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)}
 		mux.Handle("GET /", flow.ClassBackground, func(writer http.ResponseWriter, _ *http.Request) error {
 			disableQueueTimeout(writer)
-			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body)
+			httpserver.WriteBody(writer, contentTypeBinary, httpserver.CacheImmutable, body)
 			return nil
 		})
 		var requests sync.WaitGroup

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -16,19 +16,19 @@ type parameterParser struct {
 }
 
 func (p *parameterParser) parsePathUint(name string) uint64 {
-	value, err := transport.ParsePathUint(p.request, name)
+	value, err := httpserver.ParsePathUint(p.request, name)
 	p.err = cmp.Or(p.err, err)
 	return value
 }
 
 func (p *parameterParser) parsePathKey(name string) protocol.PublicKey {
-	key, err := transport.ParsePathKey(p.request, name)
+	key, err := httpserver.ParsePathKey(p.request, name)
 	p.err = cmp.Or(p.err, err)
 	return key
 }
 
 func (p *parameterParser) parseQueryUint(name string, defaultValue uint64) uint64 {
-	value, err := transport.ParseQueryUint(p.request, name, defaultValue)
+	value, err := httpserver.ParseQueryUint(p.request, name, defaultValue)
 	p.err = cmp.Or(p.err, err)
 	return value
 }

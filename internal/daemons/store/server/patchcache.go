@@ -17,7 +17,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -77,7 +77,7 @@ type encodedPatch struct {
 	cacheLimit int
 	demand     patchDemand
 	// buffer bounds the memory or disk space that slow downloads hold after the eviction.
-	buffer *transport.CachedBuffer
+	buffer *httpserver.CachedBuffer
 }
 
 func comparePatchValues(a, b *encodedPatch) int {
@@ -158,7 +158,7 @@ func (c *patchCache) getPatch(
 			c.encodedKeys[demand.key] = true
 			return (*encodedPatch)(nil), nil
 		}
-		encoded.demand, encoded.buffer = demand, transport.NewCachedBuffer(encoded.body.GetSize())
+		encoded.demand, encoded.buffer = demand, httpserver.NewCachedBuffer(encoded.body.GetSize())
 		c.addPatch(encoded, models)
 		return encoded, nil
 	})

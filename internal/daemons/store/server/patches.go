@@ -8,7 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,7 +22,7 @@ const (
 )
 
 func (h *ModelHandlers) servePatchPath(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	transport.ConvertPatchRequest(request)
+	httpserver.ConvertPatchRequest(request)
 	return h.serveToReader(writer, request, hash)
 }
 
@@ -31,7 +31,7 @@ func (h *ModelHandlers) servePatchPath(writer http.ResponseWriter, request *http
 func selectCacheControl(request *http.Request, cacheControl string) string {
 	query := request.URL.Query()
 	if request.PathValue("base") == "" && (query.Has(httpapi.QuerySegment) || query.Has(httpapi.QueryBase) || query.Has(httpapi.QueryNewestFirst)) {
-		return transport.CacheNever
+		return httpserver.CacheNever
 	}
 	return cacheControl
 }
@@ -49,7 +49,7 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	used, isUsed := index.findCopy(target)
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
 		demand := index.assessDemand(key, h.findBaseRound(index, key), isSigned)
-		demand.address = transport.ParseAddressPrefix(request.RemoteAddr)
+		demand.address = httpserver.ParseAddressPrefix(request.RemoteAddr)
 		encoded = h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
 			return h.encodePatch(key, h.Models.OpenFile)
 		})
@@ -116,9 +116,9 @@ func (c *patchCache) writePatch(
 		body.File = file
 	}
 	writer.Header().Set("Content-Type", contentTypeBinary)
-	writer.Header().Set("Cache-Control", selectCacheControl(request, transport.CacheImmutable))
+	writer.Header().Set("Cache-Control", selectCacheControl(request, httpserver.CacheImmutable))
 	defer encoded.buffer.Track(request)()
-	return transport.ServePatch(writer, request, base, body, func() { c.discardPatch(encoded) })
+	return httpserver.ServePatch(writer, request, base, body, func() { c.discardPatch(encoded) })
 }
 
 // findPatchKey resolves name, the base in a request. An 8-bit copy may be patched from any variant.

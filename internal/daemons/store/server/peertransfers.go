@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -14,7 +14,7 @@ type peerTransferLimiter struct {
 	activeCounts [protocol.MaxDepotCount]atomic.Int32
 }
 
-func (l *peerTransferLimiter) limitHandler(handler transport.HandlerFunc) transport.HandlerFunc {
+func (l *peerTransferLimiter) limitHandler(handler httpserver.HandlerFunc) httpserver.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		activeCount := &l.activeCounts[peers.GetCallerDepot(request.Context())]
 		defer activeCount.Add(-1)

@@ -6,13 +6,14 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // proposalDecoder admits the proposals of anonymous clients one at a time, because a decoded one
 // takes several times the memory of its encoding. The zero value is ready.
-type proposalDecoder struct{ mutex transport.AddressMutex }
+type proposalDecoder struct{ mutex httpserver.AddressMutex }
 
 // decodeProposal returns the proposal in data. The caller calls release, any number of times, once it
 // has checked the signatures or has dropped the proposal.
@@ -26,9 +27,9 @@ func (d *proposalDecoder) decodeProposal(request *http.Request, data []byte) (_ 
 }
 
 func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *http.Request) error {
-	body, releaseBody := transport.TrackRequestBody(request)
+	body, releaseBody := httpserver.TrackRequestBody(request)
 	defer releaseBody()
-	data, err := transport.ReadLimited(body, protocol.MaxProposalSize)
+	data, err := httpclient.ReadLimited(body, protocol.MaxProposalSize)
 	if err != nil {
 		return err
 	}
@@ -48,7 +49,7 @@ func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *htt
 }
 
 func (h *LedgerHandlers) acceptEvaluation(writer http.ResponseWriter, request *http.Request) error {
-	data, err := transport.ReadLimited(request.Body, protocol.MaxEvaluationSize)
+	data, err := httpclient.ReadLimited(request.Body, protocol.MaxEvaluationSize)
 	if err != nil {
 		return err
 	}
@@ -69,7 +70,7 @@ func (h *LedgerHandlers) acceptEvaluation(writer http.ResponseWriter, request *h
 }
 
 func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	body, releaseBody := transport.TrackRequestBody(request)
+	body, releaseBody := httpserver.TrackRequestBody(request)
 	defer releaseBody()
 	frame, err := protocol.ReadFrame(body, protocol.MaxProposalSize)
 	if err != nil && protocol.GetErrorCode(err) == "" {
@@ -86,11 +87,11 @@ func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	releaseBody()
-	content, releaseContent := transport.TrackSignedBody(request)
+	content, releaseContent := httpserver.TrackSignedBody(request)
 	defer releaseContent()
 	attestation, err := h.ModelSyncer.StageModel(proposal, hash, stagedContent{content, request, hash})
 	if attestation != nil {
-		transport.WriteValue(writer, transport.CacheNever, attestation)
+		httpserver.WriteValue(writer, httpserver.CacheNever, attestation)
 	} else if err == nil {
 		writer.WriteHeader(http.StatusNoContent)
 	}
@@ -106,6 +107,6 @@ type stagedContent struct {
 }
 
 func (c stagedContent) Read(buffer []byte) (int, error) {
-	transport.ProtectConnection(c.request, protocol.PublicKey(c.hash))
+	httpserver.ProtectConnection(c.request, protocol.PublicKey(c.hash))
 	return c.body.Read(buffer)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -61,7 +61,7 @@ var ledgerQueries = map[string]ledgerQuery{
 }
 
 // RegisterRoutes adds the paths under httpapi.PathExplorerPrefix to mux.
-func (h QueryHandlers) RegisterRoutes(mux transport.Mux) {
+func (h QueryHandlers) RegisterRoutes(mux httpserver.Mux) {
 	const prefix = "GET " + httpapi.PathExplorerPrefix
 	for path, answer := range ledgerQueries {
 		mux.Handle(prefix+path, flow.ClassBackground, h.buildHandler(answer))
@@ -79,23 +79,23 @@ func (h QueryHandlers) serveOverview(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	return transport.WriteJSON(writer, transport.CacheOneSecond, ledger.GetOverview())
+	return httpserver.WriteJSON(writer, httpserver.CacheOneSecond, ledger.GetOverview())
 }
 
 func (h QueryHandlers) serveDepots(writer http.ResponseWriter, request *http.Request) error {
 	body, err := json.Marshal(h.Health.GetReport().Depots)
 	if err == nil {
-		writeTrackedBody(writer, request, "application/json", transport.CacheOneSecond, append(body, '\n'))
+		writeTrackedBody(writer, request, "application/json", httpserver.CacheOneSecond, append(body, '\n'))
 	}
 	return err
 }
 
 func (h QueryHandlers) serveHealth(writer http.ResponseWriter, _ *http.Request) error {
-	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Health.GetReport().NetworkHealth)
+	return httpserver.WriteJSON(writer, httpserver.CacheOneSecond, h.Health.GetReport().NetworkHealth)
 }
 
 // buildHandler writes the response after Execute returns, so a slow reader delays no other.
-func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
+func (h QueryHandlers) buildHandler(answer ledgerQuery) httpserver.HandlerFunc {
 	return bindQueryTask(func(writer http.ResponseWriter, request *http.Request, task protocol.TaskName) error {
 		body, err := query.Execute(request.Context(), h.Service, task, func(ledger *query.Ledger) ([]byte, error) {
 			parameters := &parameterParser{request: request}
@@ -109,13 +109,13 @@ func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
 		if err != nil {
 			return err
 		}
-		writeTrackedBody(writer, request, "application/json", transport.CacheOneSecond, body)
+		writeTrackedBody(writer, request, "application/json", httpserver.CacheOneSecond, body)
 		return nil
 	})
 }
 
 // bindQueryTask passes handler the query parameter task, or the default task without it.
-func bindQueryTask(handler func(http.ResponseWriter, *http.Request, protocol.TaskName) error) transport.HandlerFunc {
+func bindQueryTask(handler func(http.ResponseWriter, *http.Request, protocol.TaskName) error) httpserver.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		task, err := protocol.ParseTaskName(cmp.Or(request.URL.Query().Get("task"), protocol.DefaultTask.String()))
 		if err != nil {

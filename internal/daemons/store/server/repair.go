@@ -8,7 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // RepairHandlers serves the peer paths of retention and repair.
@@ -20,7 +20,7 @@ type RepairHandlers struct {
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
-func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
+func (h *RepairHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET "+repair.PathStoredRound, flow.ClassControl, h.serveStoredRound)
 	mux.Handle("GET "+repair.FormatStoredRoundPath("{task}"), flow.ClassControl, h.serveStoredRound)
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
@@ -30,25 +30,25 @@ func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
 func (h *RepairHandlers) serveStoredRound(writer http.ResponseWriter, request *http.Request) error {
 	task, err := selectPathTask(h.Mirror.GetSnapshot(), request)
 	if err == nil {
-		transport.WriteValue(writer, transport.CacheNever, h.ModelSyncer.GetStoredRound(task.State.Task))
+		httpserver.WriteValue(writer, httpserver.CacheNever, h.ModelSyncer.GetStoredRound(task.State.Task))
 	}
 	return err
 }
 
 func (h *RepairHandlers) serveInventory(writer http.ResponseWriter, request *http.Request) error {
-	round, err := transport.ParsePathUint(request, "round")
+	round, err := httpserver.ParsePathUint(request, "round")
 	if err != nil {
 		return err
 	}
 	inventory, err := h.Repairer.BuildInventory(round)
 	if err == nil {
-		transport.WriteBody(writer, "application/octet-stream", transport.CacheNever, inventory)
+		httpserver.WriteBody(writer, "application/octet-stream", httpserver.CacheNever, inventory)
 	}
 	return err
 }
 
 func (h *RepairHandlers) serveHandover(_ http.ResponseWriter, request *http.Request) error {
-	rosterHash, err := transport.ParsePathHash(request, "roster")
+	rosterHash, err := httpserver.ParsePathHash(request, "roster")
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -23,7 +23,7 @@ type ReplicaHandlers struct {
 }
 
 // RegisterRoutes adds the peer paths for replicas to mux.
-func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
+func (h ReplicaHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET "+replication.PathReplicas, flow.ClassControl, h.serveStream)
 	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", flow.ClassBackground, h.serveReplica)
 	mux.Handle("GET "+peers.PathProbe, flow.ClassControl, h.serveProbe)
@@ -37,15 +37,15 @@ func (h ReplicaHandlers) serveProbe(writer http.ResponseWriter, request *http.Re
 }
 
 func (h ReplicaHandlers) serveStream(writer http.ResponseWriter, request *http.Request) error {
-	key, _ := transport.GetPeerKey(request)
-	return transport.ServeStream(writer, request, func(stream io.ReadWriteCloser) {
+	key, _ := httpserver.GetPeerKey(request)
+	return httpserver.ServeStream(writer, request, func(stream io.ReadWriteCloser) {
 		h.Holder.ServeStream(request.Context(), peers.GetCallerDepot(request.Context()), key, stream)
 	})
 }
 
 // parseBlobKey parses the path wildcards round and name of a peer request.
 func parseBlobKey(request *http.Request) (blobfiles.Key, error) {
-	round, err := transport.ParsePathUint(request, "round")
+	round, err := httpserver.ParsePathUint(request, "round")
 	if err != nil {
 		return blobfiles.Key{}, err
 	}
@@ -65,7 +65,7 @@ func (h ReplicaHandlers) serveReplica(writer http.ResponseWriter, request *http.
 		return err
 	}
 	defer file.Close()
-	writeBlob(writer, request, transport.CacheNever, key, newVerifyingReader(file, file.Size(), key, h.OnDamagedBlob))
+	writeBlob(writer, request, httpserver.CacheNever, key, newVerifyingReader(file, file.Size(), key, h.OnDamagedBlob))
 	return nil
 }
 
@@ -75,5 +75,5 @@ func writeBlob(writer http.ResponseWriter, request *http.Request, cacheControl s
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Cache-Control", cacheControl)
 	header.Set("ETag", `"`+key.Blob.String()+`"`)
-	transport.ServeContent(writer, request, "", content)
+	httpserver.ServeContent(writer, request, "", content)
 }

@@ -15,13 +15,13 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // RouteGroup is a set of handlers.
 type RouteGroup interface {
-	RegisterRoutes(mux transport.Mux)
+	RegisterRoutes(mux httpserver.Mux)
 }
 
 // NewRouter returns the handler of a store. Paths under httpapi.PathPeerPrefix are reachable
@@ -79,11 +79,11 @@ type sender struct {
 
 func (s sender) Read(buffer []byte) (int, error) { return s.request.Body.Read(buffer) }
 
-func (s sender) Interrupt() { transport.InterruptBody(s.request) }
+func (s sender) Interrupt() { httpserver.InterruptBody(s.request) }
 
 func (s sender) ReportProgress(progress *httpapi.UploadProgress) {
 	if s.request.Header.Get("Expect") != "" {
 		s.writer.WriteHeader(http.StatusContinue) // A concurrent Read would otherwise write it.
 	}
-	transport.WriteProgress(s.writer, progress)
+	httpserver.WriteProgress(s.writer, progress)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -58,7 +58,7 @@ func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, writer http.Resp
 // countRequest protects the connection of request, and returns the bytes and the requests of unit in round.
 func (c *downloadCounter) countRequest(request *http.Request, round uint64, unit protocol.PublicKey,
 ) (size *atomic.Int64, requestCount int) {
-	transport.ProtectConnection(request, unit)
+	httpserver.ProtectConnection(request, unit)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.round < round {

@@ -14,7 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/admission"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -49,7 +49,7 @@ func (m pacedMux) serveDownload(ctx context.Context, unitSize *atomic.Int64, que
 		if setUnitDownload(writer, unitSize); len(body) == testPatchSize {
 			writer.Header().Set(httpapi.HeaderPatchBase, "base")
 		}
-		transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body)
+		httpserver.WriteBody(writer, contentTypeBinary, httpserver.CacheImmutable, body)
 		return nil
 	})
 	startTime := time.Now()

@@ -5,7 +5,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 )
 
 // Paths for a load balancer. PathHealth succeeds while the store runs, and PathReadiness
@@ -19,18 +19,18 @@ const (
 type StatusHandlers struct{ GetStatus func() httpapi.Status }
 
 // RegisterRoutes adds the status, health and readiness paths to mux.
-func (h StatusHandlers) RegisterRoutes(mux transport.Mux) {
+func (h StatusHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET "+httpapi.PathStatus, flow.ClassControl, h.serveStatus)
 	mux.Handle("GET "+PathHealth, flow.ClassControl, serveHealth)
 	mux.Handle("GET "+PathReadiness, flow.ClassControl, h.serveReadiness)
 }
 
 func (h StatusHandlers) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
-	return transport.WriteJSON(writer, transport.CacheNever, h.GetStatus())
+	return httpserver.WriteJSON(writer, httpserver.CacheNever, h.GetStatus())
 }
 
 func serveHealth(writer http.ResponseWriter, _ *http.Request) error {
-	transport.WriteBody(writer, "text/plain; charset=utf-8", transport.CacheNever, []byte("ok\n"))
+	httpserver.WriteBody(writer, "text/plain; charset=utf-8", httpserver.CacheNever, []byte("ok\n"))
 	return nil
 }
 

@@ -6,7 +6,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -16,7 +17,7 @@ type UnitReportHandlers struct {
 }
 
 // RegisterRoutes adds the paths of unit reports to mux.
-func (h UnitReportHandlers) RegisterRoutes(mux transport.Mux) {
+func (h UnitReportHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("POST "+httpapi.PathUnitReports, flow.ClassControl, h.acceptReport)
 	mux.Handle("GET "+httpapi.PathFleet, flow.ClassControl, h.serveFleet)
 	mux.Handle("GET "+httpapi.PathFleetArchitectures+"{architecture}", flow.ClassControl, h.serveArchitecture)
@@ -26,7 +27,7 @@ func (h UnitReportHandlers) RegisterRoutes(mux transport.Mux) {
 }
 
 func (h UnitReportHandlers) acceptReport(writer http.ResponseWriter, request *http.Request) error {
-	body, err := transport.ReadLimited(request.Body, protocol.MaxUnitReportSize)
+	body, err := httpclient.ReadLimited(request.Body, protocol.MaxUnitReportSize)
 	if err != nil {
 		return err
 	}
@@ -50,9 +51,9 @@ func (h UnitReportHandlers) serveFleet(writer http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	} else if request.PathValue("task") != "" {
-		return transport.WriteJSON(writer, transport.CacheNever, counts.GetTask(task))
+		return httpserver.WriteJSON(writer, httpserver.CacheNever, counts.GetTask(task))
 	}
-	return transport.WriteJSON(writer, transport.CacheNever, counts.Version)
+	return httpserver.WriteJSON(writer, httpserver.CacheNever, counts.Version)
 }
 
 func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, request *http.Request) error {
@@ -64,11 +65,11 @@ func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, reques
 	if err != nil {
 		return err
 	}
-	return transport.WriteJSON(writer, transport.CacheNever, counts.GetArchitecture(architecture))
+	return httpserver.WriteJSON(writer, httpserver.CacheNever, counts.GetArchitecture(architecture))
 }
 
 func (h UnitReportHandlers) serveTraffic(writer http.ResponseWriter, request *http.Request) error {
-	size, err := transport.ParsePathUint(request, "size")
+	size, err := httpserver.ParsePathUint(request, "size")
 	if err != nil {
 		return err
 	}
@@ -76,14 +77,14 @@ func (h UnitReportHandlers) serveTraffic(writer http.ResponseWriter, request *ht
 	if err != nil {
 		return err
 	}
-	return transport.WriteJSON(writer, transport.CacheNever, counts.GetTraffic(size))
+	return httpserver.WriteJSON(writer, httpserver.CacheNever, counts.GetTraffic(size))
 }
 
 func (h UnitReportHandlers) serveChanges(writer http.ResponseWriter, request *http.Request) error {
-	cursor, err := transport.ParsePathUint(request, "cursor")
+	cursor, err := httpserver.ParsePathUint(request, "cursor")
 	if err == nil {
 		page := h.Registry.GetPage(cursor, request.URL.Query().Has(unitreports.SensorKeysParameter))
-		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, transport.CacheNever, protocol.Encode(page))
+		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, httpserver.CacheNever, protocol.Encode(page))
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/upload"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -15,12 +15,12 @@ import (
 type UploadHandlers struct{ Service *upload.Service }
 
 // RegisterRoutes adds the upload path to mux.
-func (h UploadHandlers) RegisterRoutes(mux transport.Mux) {
+func (h UploadHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("PUT /v1/uploads/{round}/{unit}/{blob}", flow.ClassControl, h.serveUpload)
 }
 
 func (h UploadHandlers) serveUpload(writer http.ResponseWriter, request *http.Request) error {
-	writer.Header().Set("Cache-Control", transport.CacheNever)
+	writer.Header().Set("Cache-Control", httpserver.CacheNever)
 	uploadRequest, err := parseUploadRequest(writer, request)
 	if err == nil {
 		err = h.Service.HandleRequest(request.Context(), uploadRequest)
@@ -41,7 +41,7 @@ func parseUploadRequest(writer http.ResponseWriter, request *http.Request) (uplo
 		return upload.Request{}, protocol.Errorf(protocol.CodeMalformed, "path does not match the envelope, expected %s", expectedPath)
 	}
 	parsed := upload.Request{
-		Authorization: authorization, OnAuthenticated: func() { transport.ProtectConnection(request, envelope.Unit) },
+		Authorization: authorization, OnAuthenticated: func() { httpserver.ProtectConnection(request, envelope.Unit) },
 		BlobSize: -1, Sender: sender{writer, request},
 	}
 	witnesses := request.Header.Get(httpapi.HeaderWitnesses)

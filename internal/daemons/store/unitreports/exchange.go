@@ -10,7 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -85,7 +85,7 @@ func (r *Registry) fetchPages(ctx context.Context, peer peers.Peer, cursor uint6
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	for range maxPagesPerRound {
-		request := transport.Request{Path: fmt.Sprintf("%s%d?%s", PathChanges, cursor, SensorKeysParameter)}
+		request := httpclient.Request{Path: fmt.Sprintf("%s%d?%s", PathChanges, cursor, SensorKeysParameter)}
 		data, err := r.options.Peers.Fetch(ctx, peer, peers.Bulk, request, maxPageSize)
 		if err != nil {
 			break

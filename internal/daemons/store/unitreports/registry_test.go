@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -27,7 +28,7 @@ import (
 const nextVersion = protocol.LatestVersion + 1
 
 func submitReport(node *teststores.Node, signed *protocol.SignedUnitReport) error {
-	_, err := node.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(protocol.Encode(signed))})
+	_, err := node.Send(httpclient.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(protocol.Encode(signed))})
 	return err
 }
 
@@ -36,7 +37,7 @@ func waitForFleet(t *testing.T, node *teststores.Node, readyCount, seenCount uin
 	expected := httpapi.Fleet{ReadyCount: readyCount, SeenCount: seenCount, NextVersion: nextVersion}
 	testutil.WaitUntil(t, fmt.Sprintf("depot %d counts %+v", node.DepotIndex, expected), func() bool {
 		var actual httpapi.Fleet
-		body, err := node.Send(transport.Request{Path: httpapi.PathFleet})
+		body, err := node.Send(httpclient.Request{Path: httpapi.PathFleet})
 		return err == nil && json.Unmarshal(body, &actual) == nil && actual == expected
 	})
 }
@@ -147,10 +148,10 @@ func TestMissingSensorKeyReachesOnlyStoresThatRequestIt(t *testing.T) {
 		}
 		c.CloseRound()
 		waitForFleet(t, c.Nodes[6], 3, 3)
-		client := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[6]})
+		client := httpclient.New(c.Stack, httpclient.Options{Key: c.StoreKeys[6]})
 		defer client.Close()
 		target := transport.NewPinnedTarget(c.Nodes[0].Store.Address, c.StoreKeys[0].GetPublicKey())
-		request := transport.Request{Path: unitreports.PathChanges + "0"}
+		request := httpclient.Request{Path: unitreports.PathChanges + "0"}
 		body := testutil.RequireValue(client.Fetch(t.Context(), target, request, 1<<20))
 		var sensorKeys []string
 		for _, signed := range testutil.RequireValue(protocol.Decode[unitreports.Page](body)).Reports {

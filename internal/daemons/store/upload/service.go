@@ -18,7 +18,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -116,7 +116,7 @@ func (s *Service) processRequest(ctx context.Context, request Request) error {
 func declineSegments(ctx context.Context, round *replication.Round, sender replication.Sender) error {
 	defer context.AfterFunc(ctx, sender.Interrupt)()
 	sender.ReportProgress(&httpapi.UploadProgress{SegmentCount: uint32(round.SegmentCount)})
-	return transport.ReadSegments(sender, round.BlobSize, func(int, []byte) error { return nil })
+	return httpserver.ReadSegments(sender, round.BlobSize, func(int, []byte) error { return nil })
 }
 
 func (s *Service) receiveSegments(ctx context.Context, round *replication.Round, slot *slot, request Request) error {
