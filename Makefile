@@ -18,7 +18,7 @@ race-overlay:
 # Each package gets four cores and each network up to eight, because the detector makes daemons several times slower.
 race: race-overlay
 	GOMAXPROCS=4 go test $(race_flags) -tags external -run '^TestDueTimers' ./internal/testing/testutil
-	GOMAXPROCS=4 go test $(race_flags) -timeout 30m -p $$((($$(nproc) + 3) / 4)) -parallel 2 ./audit ./client ./internal/daemons/... ./internal/platform/... \
+	GOMAXPROCS=4 go test $(race_flags) -timeout 30m -p $$((($$(nproc) + 3) / 4)) -parallel 2 ./audit ./client ./internal/daemons/... ./internal/network/... ./internal/platform/... \
 		./internal/ledger/ledgersync ./internal/learning/suspect
 	reports=$$(mktemp -d) && \
 		GOMAXPROCS=4 GOFLAGS="$(race_flags)" GORACE="log_path=$$reports/e2e atexit_sleep_ms=0" go test -timeout 30m -parallel $$(($$(nproc) > 16 ? ($$(nproc) + 7) / 8 : 2)) ./internal/testing/e2e && \

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )

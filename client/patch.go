@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"net/url"
 	"os"
 
+	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 )
 
 // OpenStream returns the unverified body that the preferred source serves at path, for a file that is

@@ -14,11 +14,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/hedge"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/flow"
+	"github.com/ciderlane/fedledger/internal/network/hedge"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -47,7 +47,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | A slot is reused before the removed depot's release, its store is unreachable, and only that store has a blob. The other depots count the blob as lost and report a complete handover, so only the new depot of that slot delays the release. | `listRemovedStores` in `store/repair/status.go` | Read |
-| A hostile depot that answers probes blocks the release of a removed depot until it is replaced or removed. It never reports a complete handover, or omits `lost_depots`, so that the substitutes of a lost depot do not count. | `internal/platform/diagnosis/handover.go` | Known; the omission is read. |
+| A hostile depot that answers probes blocks the release of a removed depot until it is replaced or removed. It never reports a complete handover, or omits `lost_depots`, so that the substitutes of a lost depot do not count. | `internal/network/diagnosis/handover.go` | Known; the omission is read. |
 | Support for a change does not expire, so a removal that has waited long can take effect after a supporter has failed, and stall rounds. | `internal/ledger/governance/depots.go` | Read |
 | A client counts each known address as one depot. If the DNS names of several removed depots resolve to one hostile store, it supplies several of the f + 1 heads. The manual forbids that, but nothing checks it. | `client/discovery.go` | Read |
 | A unit with state that knows fewer than f + 1 running depots refuses to sync until it has `mirror_urls`. | `client/discovery.go` | Known |
@@ -115,7 +115,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A task that is overdue for very many rounds, or 16 samples of the maximum size, can exceed the 256 MB of a continuous archive's segment. | `internal/platform/archive/` | Known, untested |
 | A round after a task's removal is permanently "not finished", with the retryable exit status 3, also in the Python auditor. `status` shows the task's last idle round and deadline as current. | `cli/`, `audit/`, `python/fedledger_audit` | Reproduce with `model get` or `audit` and `--task REMOVED --round N`. |
 | Health judges `too_few_updates` for one task, and compares its `min_updates` with the updates of all tasks. Stores take the first active task, and `status` that of `--task`. `RoundVoid` and `status --wait` cover the others. | `store/query/health.go`, `cli/statuscmd/health.go` | Read |
-| The verdict `degraded` with `model_overdue` names no task, and takes precedence over `depot_faults` and `content_lost`. | `internal/platform/diagnosis/network.go` | Known |
+| The verdict `degraded` with `model_overdue` names no task, and takes precedence over `depot_faults` and `content_lost`. | `internal/network/diagnosis/network.go` | Known |
 | A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `internal/ledger/chain/sample.go` | Read |
 | If `FindSampledTask` fails until the deadline, the unit records no outcome for that round. | `contributeIfSampled` in `unit/round.go` | Read |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |

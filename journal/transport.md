@@ -28,7 +28,7 @@ address can make it reconnect. The limit does not bound the CPU that handshakes 
 ## Fewer system calls
 
 `crypto/tls` makes one system call per 16 KiB record. A client connection that collected eight records
-per call was built and measured with `go test ./internal/platform/transport/httpserver -bench Upload -cpu 4`, in six
+per call was built and measured with `go test ./internal/network/transport/httpserver -bench Upload -cpu 4`, in six
 alternating runs on a heavily loaded machine. Sender and receiver together used 1.67 to 1.89 CPU seconds
 per GB instead of 1.85 to 1.99; AES-GCM is a third of that, and the kernel 40%. The gain of 7% is about
 2 CPU seconds in a full round, and nothing where links bind, so the 80 lines were removed again. They are

@@ -12,8 +12,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/shaping"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/network/transport"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
 // LinkEvent records the rate at which the machine of a store sent plain TCP payload before the first round.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/flow"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 )
 
 func (s *Store) openSaturationMonitor() error {

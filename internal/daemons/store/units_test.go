@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"

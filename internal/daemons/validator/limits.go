@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/network/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

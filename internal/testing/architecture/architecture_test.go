@@ -20,7 +20,7 @@ const (
 	repositoryRoot = "../../.."
 )
 
-var groupPattern = regexp.MustCompile(`^internal/((ledger|learning|daemons|platform|commands)/)?`)
+var groupPattern = regexp.MustCompile(`^internal/((ledger|learning|daemons|network|platform|commands)/)?`)
 
 // layers lists the packages from the bottom up, without the prefix that groupPattern matches. A package
 // imports only its own and lower layers. An unlisted package has the layer of its parent.

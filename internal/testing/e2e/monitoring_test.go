@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/network/transport"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 

@@ -3,8 +3,8 @@ package testfeed
 import (
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/flow"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 )
 
 // UnpacedMux implements httpserver.Mux without a pacer.

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -1,7 +1,7 @@
 package transfersim
 
 import (
-	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/network/flow"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

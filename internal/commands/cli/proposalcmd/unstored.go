@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
-	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/diagnosis"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

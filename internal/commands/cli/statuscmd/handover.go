@@ -9,7 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/proposalcmd"
 	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
-	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
+	"github.com/ciderlane/fedledger/internal/network/diagnosis"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/cli/readcmd"
 	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
-	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
+	"github.com/ciderlane/fedledger/internal/network/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )

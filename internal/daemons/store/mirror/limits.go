@@ -3,7 +3,7 @@ package mirror
 import (
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/network/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/network/hedge"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/network/flow"
 )
 
 // roundRange holds the round numbers start to end-1.

@@ -3,7 +3,7 @@ package replication
 import (
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/network/flow"
 )
 
 // Package flow has the limits of the decisions about transfers.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 )
 
 // loadingCache holds values that are costly to compute. The zero value is ready, and it is safe for

@@ -4,8 +4,8 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 )
 
 // selectLedgerCacheControl returns the lifetime of a response that is immutable within one network, but whose path

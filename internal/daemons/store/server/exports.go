@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

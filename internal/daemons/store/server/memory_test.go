@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/stalledreaders"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"

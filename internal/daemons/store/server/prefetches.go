@@ -6,7 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/network/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpclient"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

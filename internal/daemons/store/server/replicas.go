@@ -9,8 +9,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/transport/httpserver"
+	"github.com/ciderlane/fedledger/internal/network/flow"
+	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
