@@ -6,6 +6,6 @@
 
 **Fix.** `repair/plan.go` is the one comparison of the disk with the ledger, for finished rounds and the open one. `GetStatus` makes it for the latest block instead of reading an earlier result, and checks a round that has just ended itself, so no unchecked round needs to be tolerated. A task of its own repairs the open round every second. After a start, the mirror is current only with a block from after that start, or once its three feeds are idle and it has applied what they sent.
 
-**Tests.** `TestRollingRebuildKeepsTheBlobsOfTheOpenRound`, `TestMissingBlobsOfTheOpenRoundAreCounted`, `TestStalledLedgerDoesNotExcuseMissingContent`, `TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk`.
+**Tests.** `TestRollingRebuildKeepsTheBlobsOfTheOpenRound`, `TestMissingBlobsOfTheOpenRoundAreCounted`, `TestStalledLedgerDoesNotExcuseMissingContent`, `TestLocalLedgerIsCatchingUpWhileReceivedBlocksWaitForTheDisk`.
 
 **Cost.** One listing of the open round per second, and at most one per block while the status is read. A restarted store is ready up to one block later.

@@ -6,6 +6,6 @@
 
 **Fix.** If a validator's address presents another key while the mirror is behind, the store reads that feed for 8 s and then tries the roster again. It verifies the blocks as always. Such a feed counts neither as the depot's validator nor as proof that the store is current.
 
-**Test.** `TestMirrorThatKnowsNoKeyOfAValidatorGetsItsBlocks` fails without the fix. No cost.
+**Test.** `TestLocalLedgerThatKnowsNoKeyOfAValidatorGetsItsBlocks` fails without the fix. No cost.
 
 If all genesis addresses are out of use too, `mirror_urls` must name a store that has the blocks.

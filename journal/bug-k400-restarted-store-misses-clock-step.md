@@ -8,6 +8,6 @@
 
 **Fix.** A validator's readiness response names the step that it ignores. A store without such a reading reports that step, if the last block is recent without it.
 
-**Tests.** `TestMirrorThatStartsAfterAClockStepReportsThatOfItsValidator` and `TestReadinessResponseNamesTheIgnoredClockStep` fail without the fix. With a step of 20 hours, the tester's script showed the bug before it and not after it (one run each).
+**Tests.** `TestLocalLedgerThatStartsAfterAClockStepReportsThatOfItsValidator` and `TestReadinessResponseNamesTheIgnoredClockStep` fail without the fix. With a step of 20 hours, the tester's script showed the bug before it and not after it (one run each).
 
 **Cost.** One header a second between the two daemons. A validator of 0.3.0 does not send it.

@@ -6,6 +6,6 @@
 
 **Fix.** A store without an earlier reading of its clock is current if the last block is recent without that step, and two feeds have recently confirmed its height. The feeds keep a step on another machine from validating an old block.
 
-**Test.** `TestMirrorThatStartsAfterAClockStepIsCurrentWhileBlocksArrive` fails without the fix.
+**Test.** `TestLocalLedgerThatStartsAfterAClockStepIsCurrentWhileBlocksArrive` fails without the fix.
 
 **Cost.** None.

@@ -43,7 +43,7 @@ Shared 32-core AMD EPYC machine under other load.
 | The same with commit certificates verified on all cores | 10,200 and 17,900 blocks/s |
 | New round on the feed until 8,000 long polls over TLS have the head; clients and server share 8 cores | 220 ms |
 
-Commands: `go test ./internal/daemons/store/mirror -bench CatchUp` and
+Commands: `go test ./internal/daemons/store/localledger -bench CatchUp` and
 `go test ./internal/daemons/store/server -bench LedgerRoundOpening -cpu 8`. The descriptor limit of the machine
 did not allow 20,000 polls with both ends in one process.
 

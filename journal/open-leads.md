@@ -178,7 +178,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A store answers probes but hangs on requests for sums. With only f + 1 depots running, the model's certificate takes 10 or 20 s, by the store's rank. With n − f running, it is not delayed. | `store/publication/siblings.go` | Reproduced in virtual time with 7 depots of 4 stores |
 | With about 15 uploads per store on thin links, units repeat transfers, and four stores are only 2.5 times as fast as one. | `flow/race.go`, not isolated | Reproduced; see [scale-out.md](scale-out.md). |
 | One publication took 4.55 s, although the store attested in 0.3 s. The reader finished during the next round's downloads; the suspects are its handshakes and pieces. | `client/stripes.go`, `flow/admission.go` | Seen once, not traced |
-| A persistently slow own validator delays a large depot's head by 250 ms once per 10 s. If all k stores leave standby because that validator's link is full, validators send (f + 1) × k copies again. | `store/mirror/standby.go` | Read |
+| A persistently slow own validator delays a large depot's head by 250 ms once per 10 s. If all k stores leave standby because that validator's link is full, validators send (f + 1) × k copies again. | `store/localledger/standby.go` | Read |
 | The failure of one store makes a unit avoid its whole depot for eight periods. | `penalizeSource` in `client/sources.go` | Read |
 | A store opens up to 12 replica streams to each other store: 1,152 at 16 stores per depot. The probes of health, stored rounds and blobs ask every store. | `store/replication/outbound.go`, `store/query/health.go`, `store/repair/` | Read |
 | Each store of a depot keeps all model files. | `store/modelsync/` | Known |

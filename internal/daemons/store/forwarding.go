@@ -46,14 +46,14 @@ func (f forwardingRoutes) Handle(pattern string, class flow.Class, handler https
 
 // findSuccessor finds none for the request of a store, which could otherwise be forwarded in a cycle.
 func (s *Store) findSuccessor(request *http.Request) (successor peers.Peer, isFound bool) {
-	if s.mirror.GetUnstoredLedger() == nil {
+	if s.ledger.GetUnstoredLedger() == nil {
 		return successor, false
 	}
 	if key, hasKey := httpserver.GetPeerKey(request); hasKey && s.peers.IsStoreKey(key) {
 		return successor, false
 	}
 	self, isMember := s.peers.GetSelf()
-	stored := peers.ConvertRoster(s.mirror.GetSnapshot().Roster)
+	stored := peers.ConvertRoster(s.ledger.GetSnapshot().Roster)
 	if index := slices.IndexFunc(stored, s.peers.IsSelf); index >= 0 { // A successor may have this name, or another key.
 		self = stored[index]
 	}

@@ -19,7 +19,7 @@ const tokenDelayDivisor = 10
 // successorCheckInterval also separates the attempts to save the successors after a failure.
 const successorCheckInterval = time.Second
 
-// ledgerFloorRatio divides the disk reserve to give the free space below which the mirror stores
+// ledgerFloorRatio divides the disk reserve to give the free space below which the local ledger stores
 // no block. The default of 32 MiB covers the logs and flushes of the memtables, also at a restart.
 const ledgerFloorRatio = 16
 

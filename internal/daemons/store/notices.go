@@ -16,7 +16,7 @@ func (s *Store) openNotices() error {
 	c := &s.config
 	takeRoom := func() bool { return httpserver.TakeRoomForUnits(notices.InvitationsPerAdmission) }
 	s.notices = notices.NewService(notices.Options{
-		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.mirror.GetDB(), GetHead: s.getNoticeHead,
+		NetworkID: c.Network.ID, Key: c.Key, Ledger: s.ledger.GetDB(), GetHead: s.getNoticeHead,
 		Admit: s.admission.WaitForNotices, Logger: c.Logger, Registerer: c.Registerer,
 		AdmitKeyExchanges: func(ctx context.Context) error {
 			return s.admission.Wait(ctx, flow.AdmissionRequest{Work: flow.WorkKeyExchange})
@@ -32,10 +32,10 @@ func (s *Store) openNotices() error {
 // getNoticeHead returns nil while the store knows that its stored head is old. Units then use TLS, over which
 // forwardingRoutes leads them to a successor.
 func (s *Store) getNoticeHead() *protocol.Head {
-	if s.mirror.GetUnstoredLedger() != nil {
+	if s.ledger.GetUnstoredLedger() != nil {
 		return nil
 	}
-	return s.mirror.GetHead().Value
+	return s.ledger.GetHead().Value
 }
 
 // serveDatagrams uses the address and port number of the TLS listener, so the roster needs no further address.
@@ -47,17 +47,17 @@ func (s *Store) serveDatagrams(ctx context.Context) error {
 // announceSamples tells s.notices of each opening and of each announced sample, until ctx is done.
 func (s *Store) announceSamples(ctx context.Context) error {
 	for ctx.Err() == nil {
-		state := s.mirror.GetHead().GetState()
+		state := s.ledger.GetHead().GetState()
 		roundContext, endRound := context.WithCancel(ctx)
 		var announcement sync.WaitGroup
 		announcement.Go(func() {
 			exchangeDelay := state.Round.GetDuration() / tokenDelayDivisor
 			// A snapshot of a later round announces another sample, and its head follows at once.
-			if snapshot := s.mirror.GetSnapshot(); snapshot.State.NextSeed == state.NextSeed {
+			if snapshot := s.ledger.GetSnapshot(); snapshot.State.NextSeed == state.NextSeed {
 				s.notices.AnnounceSample(roundContext, state.NextSeed, s.listNextSample(snapshot), exchangeDelay)
 			}
 		})
-		s.mirror.WaitForRound(ctx, state.Round.Number)
+		s.ledger.WaitForRound(ctx, state.Round.Number)
 		endRound()
 		announcement.Wait()
 		s.notices.OpenRound()

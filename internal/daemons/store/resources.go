@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
 	"github.com/ciderlane/fedledger/internal/network/flow"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
@@ -17,7 +17,7 @@ func (s *Store) openSaturationMonitor() error {
 	probes := saturation.Probes{httpapi.ResourceLink: s.isLinkSaturated, httpapi.ResourceDisk: s.blobs.IsBacklogged}
 	maps.Copy(probes, s.config.ProcessProbes)
 	s.saturation = saturation.NewMonitor(probes, func() time.Duration {
-		return s.mirror.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration()
+		return s.ledger.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration()
 	}, s.config.Registerer)
 	return nil
 }
@@ -28,9 +28,9 @@ type modelSize struct{ round, bytes uint64 }
 // getNextModelSize returns the disk space that the result of the open round and the patch cache have yet to take.
 // A speculative model already holds its part, and passes that on to its successor. Every upload asks for it.
 func (s *Store) getNextModelSize() uint64 {
-	snapshot, cached := s.mirror.GetSnapshot(), s.nextModelSize.Load()
+	snapshot, cached := s.ledger.GetSnapshot(), s.nextModelSize.Load()
 	if cached == nil || cached.round != snapshot.State.Round.Number {
-		cached = &modelSize{snapshot.State.Round.Number, mirror.GetNextModelSize(snapshot)}
+		cached = &modelSize{snapshot.State.Round.Number, localledger.GetNextModelSize(snapshot)}
 		s.nextModelSize.Store(cached)
 	}
 	return cached.bytes - min(cached.bytes, s.models.CountModelDraftBytes()) + s.modelHandlers.CountReservedPatchBytes()

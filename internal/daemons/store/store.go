@@ -1,4 +1,4 @@
-// Package store assembles the store daemon: the ledger mirror, the write path for updates,
+// Package store assembles the store daemon: the local ledger, the write path for updates,
 // publication, repair and the HTTP handlers.
 //
 // Call New, then Run once. The data directory holds:
@@ -28,7 +28,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/explorer"
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/notices"
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
@@ -74,8 +74,8 @@ type Store struct {
 	ballast    ballast
 	blobs      *blobfiles.Store
 	models     *modelfiles.Store
-	mirror     *mirror.Mirror
-	submitter  *mirror.Submitter
+	ledger     *localledger.Ledger
+	submitter  *localledger.Submitter
 	peers      *peers.Pool
 	pacer      *pacing.Pacer
 	admission  *admission.Scheduler
@@ -125,14 +125,14 @@ func (s *Store) openLedger() error {
 		return err
 	}
 	s.closers = append(s.closers, db)
-	s.mirror, err = mirror.New(mirror.Options{
+	s.ledger, err = localledger.New(localledger.Options{
 		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs, IsDiskFull: s.isLedgerDiskFull,
 		OnValidProposal: s.releaseBallastForProposal, SuccessorTargets: s.loadSuccessorTargets(),
 		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
 		Now:           c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err == nil {
-		s.submitter = mirror.NewSubmitter(s.mirror)
+		s.submitter = localledger.NewSubmitter(s.ledger)
 	}
 	return err
 }
@@ -160,19 +160,19 @@ func (s *Store) openWritePath() (err error) {
 		return err
 	}
 	s.peers = peers.NewPool(peers.Options{
-		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetLatestSnapshot().Roster },
-		GetPeerRoster:    func() *protocol.Roster { return s.mirror.GetLatestSnapshot().GetPeerRoster() },
+		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.ledger.GetLatestSnapshot().Roster },
+		GetPeerRoster:    func() *protocol.Roster { return s.ledger.GetLatestSnapshot().GetPeerRoster() },
 		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
-	s.mirror.Subscribe(s.recordAttesters)
+	s.ledger.Subscribe(s.recordAttesters)
 	s.pacer = pacing.NewPacer(s.peers.GetQueueingDelay, c.Registerer)
 	s.admission = httpserver.NewScheduler(c.Listener)
 	s.registerAdmissionMetrics()
 	s.holder = replication.NewHolder(replication.HolderOptions{
-		Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, FS: c.FS, TemporaryPath: s.getPath(segmentFileName), Logger: c.Logger,
+		Key: c.Key, Ledger: s.ledger, Blobs: s.blobs, FS: c.FS, TemporaryPath: s.getPath(segmentFileName), Logger: c.Logger,
 	})
 	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
-		Ledger: s.mirror, Submitter: s.submitter, Pacer: s.pacer, Admission: s.admission, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
+		Ledger: s.ledger, Submitter: s.submitter, Pacer: s.pacer, Admission: s.admission, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.uploads = upload.NewService(upload.Options{
 		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
@@ -180,19 +180,19 @@ func (s *Store) openWritePath() (err error) {
 	return nil
 }
 
-// recordAttesters ignores the old blocks of a mirror that is catching up.
+// recordAttesters ignores the old blocks of a local ledger that is catching up.
 func (s *Store) recordAttesters(result *chain.Result) {
 	var signers protocol.DepotSet
 	for _, update := range result.Updates {
 		signers |= update.Certificate.Attestations.Signers
 	}
-	if signers != 0 && !s.mirror.GetStatus().IsCatchingUp {
+	if signers != 0 && !s.ledger.GetStatus().IsCatchingUp {
 		s.peers.RecordAttesters(signers, 2*result.Snapshot.Config.Parameters.RoundPeriod.ToDuration())
 	}
 }
 
 func (s *Store) listFormerStores() (stores []peers.Peer) {
-	for _, former := range s.mirror.GetDB().ListFormerStores() {
+	for _, former := range s.ledger.GetDB().ListFormerStores() {
 		stores = append(stores, peers.Peer{DepotIndex: former.DepotIndex, Address: former.Address, Key: former.Key})
 	}
 	return stores
@@ -200,7 +200,7 @@ func (s *Store) listFormerStores() (stores []peers.Peer) {
 
 func (s *Store) openUnitReports() (err error) {
 	s.reports, err = unitreports.Open(unitreports.Options{
-		Mirror: s.mirror, Peers: s.peers, FS: s.config.FS, Path: s.getPath(UnitReportFileName), Logger: s.config.Logger,
+		Ledger: s.ledger, Peers: s.peers, FS: s.config.FS, Path: s.getPath(UnitReportFileName), Logger: s.config.Logger,
 	})
 	return err
 }
@@ -221,7 +221,7 @@ func (s *Store) openPublication() (err error) {
 		}
 	}
 	s.publisher, err = publication.New(publication.Config{
-		Key: c.Key, Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, SubmitEntry: s.submitter.Submit,
+		Key: c.Key, Ledger: s.ledger, Peers: s.peers, Blobs: s.blobs, Models: s.models, SubmitEntry: s.submitter.Submit,
 		OnDamagedBlob: func(key blobfiles.Key) { s.repairer.ReportDamagedBlob(key) },
 		OnModelComputed: func(snapshot *chain.Snapshot, files *modelfiles.ModelDraft) {
 			s.modelHandlers.AnnounceModel(snapshot, files)
@@ -232,7 +232,7 @@ func (s *Store) openPublication() (err error) {
 		return err
 	}
 	s.repairer = repair.New(repair.Config{
-		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, InstanceID: s.instanceID,
+		Ledger: s.ledger, Peers: s.peers, Blobs: s.blobs, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, InstanceID: s.instanceID,
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
 		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
@@ -240,14 +240,14 @@ func (s *Store) openPublication() (err error) {
 		return err
 	}
 	s.modelHandlers = &server.ModelHandlers{
-		Mirror: s.mirror, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: c.Key.GetPublicKey()},
+		Ledger: s.ledger, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: c.Key.GetPublicKey()},
 	}
 	return nil
 }
 
 func (s *Store) openQueries() error {
 	s.queries = server.QueryHandlers{
-		Service: query.NewService(s.mirror, s.reports), Health: query.NewHealthCollector(s.mirror, query.NewStatusFetcher(s.peers), s.config.Now),
+		Service: query.NewService(s.ledger, s.reports), Health: query.NewHealthCollector(s.ledger, query.NewStatusFetcher(s.peers), s.config.Now),
 	}
 	if s.config.Registerer == nil {
 		return nil
@@ -256,11 +256,11 @@ func (s *Store) openQueries() error {
 }
 
 // warnIfUnlisted reports a likely mistake in the configuration. It is no error: a proposal
-// that adds this store may follow, or may be in blocks that the mirror has yet to fetch.
+// that adds this store may follow, or may be in blocks that the local ledger has yet to fetch.
 func (s *Store) warnIfUnlisted() {
 	if self, _ := s.peers.GetSelf(); self.Address == "" {
 		s.config.Logger.Warn("stored roster has no store with this key and name; the store gets no uploads until it does",
-			"key", self.Key, "name", self.Name, "height", s.mirror.GetSnapshot().Header.Height)
+			"key", self.Key, "name", self.Name, "height", s.ledger.GetSnapshot().Header.Height)
 	}
 }
 
@@ -277,7 +277,7 @@ func (s *Store) closeStorage() error {
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
+		s.ledger.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
 		s.queries.Service.Run, s.saturation.Run, s.modelHandlers.Run,
 		s.renewAllowances, s.ballast.maintain, s.saveSuccessors, s.serveDatagrams, s.announceSamples,
 	} {
@@ -304,7 +304,7 @@ func (s *Store) Run(ctx context.Context) error {
 
 func (s *Store) buildRouteGroups() []server.RouteGroup {
 	return []server.RouteGroup{
-		forwardingRoutes{store: s, routes: server.NewLedgerHandlers(s.mirror, s.submitter, &server.Openings{StoreKey: s.config.Key.GetPublicKey(), Admission: s.admission})},
+		forwardingRoutes{store: s, routes: server.NewLedgerHandlers(s.ledger, s.submitter, &server.Openings{StoreKey: s.config.Key.GetPublicKey(), Admission: s.admission})},
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		server.UnitReportHandlers{Registry: s.reports},
 		explorer.Handlers{},
@@ -313,18 +313,18 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.UploadHandlers{Service: s.uploads},
 		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
 		server.NewBlobHandlers(server.BlobOptions{
-			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, OnDamagedBlob: s.repairer.ReportDamagedBlob,
+			Ledger: s.ledger, Blobs: s.blobs, Peers: s.peers, OnDamagedBlob: s.repairer.ReportDamagedBlob,
 		}),
 		s.modelHandlers,
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
-		&server.RepairHandlers{Mirror: s.mirror, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, Peers: s.peers},
+		&server.RepairHandlers{Ledger: s.ledger, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, Peers: s.peers},
 	}
 }
 
 // renewAllowances tells the pacer when rounds open and close, until ctx is done.
 func (s *Store) renewAllowances(ctx context.Context) error {
 	for ctx.Err() == nil {
-		snapshot := s.mirror.GetSnapshot()
+		snapshot := s.ledger.GetSnapshot()
 		var maxModelSize, sampledCount int
 		var hasExpiry bool
 		for _, task := range snapshot.ListTasks() {
@@ -342,10 +342,10 @@ func (s *Store) renewAllowances(ctx context.Context) error {
 		})
 		round := snapshot.State.Round.Number
 		// The waits fail only with ctx.
-		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.IsClosed(round) })
+		_, _ = s.ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.IsClosed(round) })
 		s.admission.CloseRound()
 		s.pacer.CloseRound()
-		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round })
+		_, _ = s.ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round })
 	}
 	return nil
 }
@@ -353,12 +353,12 @@ func (s *Store) renewAllowances(ctx context.Context) error {
 // GetStatus returns what the store serves at httpapi.PathStatus. DepotIndex is -1 while the
 // roster lacks the store's key.
 func (s *Store) GetStatus() httpapi.Status {
-	snapshot, ledger, content := s.mirror.GetSnapshot(), s.mirror.GetStatus(), s.repairer.GetStatus()
-	database := s.mirror.GetDB().GetHealth()
+	snapshot, ledger, content := s.ledger.GetSnapshot(), s.ledger.GetStatus(), s.repairer.GetStatus()
+	database := s.ledger.GetDB().GetHealth()
 	self, _ := s.peers.GetSelf()
 	usage, _ := s.config.FS.GetDiskUsage(s.config.Directory) // Zero if the filesystem cannot report it.
 	var unstored *httpapi.UnstoredLedger
-	if latest := s.mirror.GetLatestSnapshot(); latest.Header.Height > s.mirror.GetSnapshot().Header.Height {
+	if latest := s.ledger.GetLatestSnapshot(); latest.Header.Height > s.ledger.GetSnapshot().Header.Height {
 		unstored = &httpapi.UnstoredLedger{Round: latest.State.Round.Number, Sequence: latest.Governance.Sequence}
 		unstored.RoundPeriod = min(latest.Config.Parameters.RoundPeriod, latest.GetNextSettings().Config.Parameters.RoundPeriod)
 		for depotIndex := range latest.GetCommittee().All() {
@@ -385,7 +385,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		DiskReserveBytes: s.config.DiskReserveBytes,
 		DiskFreeBytes:    usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
 		SaturatedResources: s.saturation.ListSaturatedResources(),
-		IsDiskFull:         s.blobs.CheckSpace(mirror.GetMaxBlobSize(snapshot)) != nil,
+		IsDiskFull:         s.blobs.CheckSpace(localledger.GetMaxBlobSize(snapshot)) != nil,
 		ReplicationDelay:   protocol.NewMilliseconds(s.replicator.EstimateDelay()),
 	}
 }

@@ -39,11 +39,11 @@ func (s *Store) loadSuccessorTargets() (targets []transport.Target) {
 // saveSuccessors writes the file while blocks that are not stored remove or replace this store, until ctx is done.
 func (s *Store) saveSuccessors(ctx context.Context) error {
 	for saved := []byte(nil); notify.WaitForDuration(ctx, successorCheckInterval) == nil; {
-		unstored := s.mirror.GetUnstoredLedger()
+		unstored := s.ledger.GetUnstoredLedger()
 		if unstored == nil {
 			continue
 		}
-		stored, next := peers.ConvertRoster(s.mirror.GetSnapshot().Roster), unstored.Snapshot.GetNextSettings().Roster
+		stored, next := peers.ConvertRoster(s.ledger.GetSnapshot().Roster), unstored.Snapshot.GetNextSettings().Roster
 		index := slices.IndexFunc(stored, s.peers.IsSelf)
 		if index < 0 || slices.Contains(peers.ConvertRoster(next), stored[index]) {
 			continue

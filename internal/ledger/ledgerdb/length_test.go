@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -98,7 +98,7 @@ func (l *syntheticLedger) measureSync(b *testing.B, oldSize uint64) {
 	batch.PutCheckpoint(l.signCheckpoint(l.db.GetSize()))
 	testutil.RequireNoError(b, batch.Commit())
 	mux := http.NewServeMux()
-	server.NewLedgerHandlers(testutil.RequireValue(mirror.New(mirror.Options{Network: l.Network, DB: l.db, Key: l.StoreKeys[0]})), nil, &server.Openings{}).RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
+	server.NewLedgerHandlers(testutil.RequireValue(localledger.New(localledger.Options{Network: l.Network, DB: l.db, Key: l.StoreKeys[0]})), nil, &server.Openings{}).RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
 	oldHead := protocol.Encode(testutil.RequireValue(l.db.BuildHead(l.signCheckpoint(oldSize))))
 	var isServingOldHead atomic.Bool
 	store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

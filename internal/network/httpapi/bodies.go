@@ -88,7 +88,7 @@ type Status struct {
 	CheckpointSize uint64             `json:"checkpoint_size"`
 	Round          protocol.Round     `json:"round"`
 	UpdateCount    uint32             `json:"update_count"`
-	// IsCatchingUp is true while the mirror is behind, a round is unchecked, or content is missing that is not lost.
+	// IsCatchingUp is true while the local ledger is behind, a round is unchecked, or content is missing that is not lost.
 	IsCatchingUp bool `json:"catching_up"`
 	// IsValidatorReachable tells whether the depot's own validator feeds this store.
 	IsValidatorReachable bool   `json:"validator_reachable"`

@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"ledgersync"},
 	{"client", "audit"},
 	{"validator"},
-	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload",
+	{"store/pacing", "store/peers", "store/modelfiles", "store/localledger", "store/replication", "store/upload",
 		"store/runningsums", "store/sumexchange", "store/modelsync", "store/publication", "store/repair", "store/unitreports", "store/saturation", "store/query"},
 	{"explorer"},
 	{"store"},

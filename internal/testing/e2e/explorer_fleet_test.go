@@ -16,7 +16,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/daemons/explorer"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
@@ -34,7 +34,7 @@ const failingStopName = "St. Mary's Café"
 // fleetExplorer serves the explorer of a ledger with 20,000 units, to which the test appends each block.
 type fleetExplorer struct {
 	*testfeed.Network
-	mirror            *mirror.Mirror
+	ledger            *localledger.Ledger
 	port              int
 	url               string
 	failingUnit       protocol.PublicKey
@@ -45,7 +45,7 @@ func (f *fleetExplorer) FindReport(unit protocol.PublicKey) *protocol.UnitReport
 	if unit != f.failingUnit {
 		return nil
 	}
-	round := f.mirror.GetSnapshot().State.Round.Number
+	round := f.ledger.GetSnapshot().State.Round.Number
 	return &protocol.UnitReport{Round: round, Software: protocol.Software{Release: "0.2.0"}, LastFailure: protocol.UnitFailure{Round: round, Cause: protocol.CauseQuota}}
 }
 
@@ -53,7 +53,7 @@ func (f *fleetExplorer) fetchStatus(_ context.Context, store peers.Peer) ([]byte
 	if store.DepotIndex >= testcommittee.DepotCount-int(f.stoppedDepotCount.Load()) {
 		return nil, errors.New("connection refused")
 	}
-	snapshot := f.mirror.GetSnapshot()
+	snapshot := f.ledger.GetSnapshot()
 	return json.Marshal(httpapi.Status{
 		NetworkID: snapshot.NetworkID, Time: snapshot.Header.Time, BlockTime: snapshot.Header.Time, Height: snapshot.Header.Height,
 		Round: snapshot.State.Round, IsValidatorReachable: true,
@@ -107,14 +107,14 @@ func startFleetExplorer(t *testing.T) *fleetExplorer {
 	f := &fleetExplorer{Network: testfeed.NewNetwork(t, testchain.Options{UnitCount: 19_999, Config: config})}
 	f.buildHistory()
 	f.StartValidators(testchain.FirstQuorum)
-	f.mirror = f.NewMirror(crashfs.New())
-	testutil.RunUntilCleanup(t, f.mirror.Run)
-	f.PublishTo(f.mirror)
+	f.ledger = f.NewLocalLedger(crashfs.New())
+	testutil.RunUntilCleanup(t, f.ledger.Run)
+	f.PublishTo(f.ledger)
 
 	mux := testfeed.UnpacedMux{ServeMux: http.NewServeMux()}
 	explorer.Handlers{}.RegisterRoutes(mux)
 	server.QueryHandlers{
-		Service: query.NewService(f.mirror, f), Health: query.NewHealthCollector(f.mirror, f.fetchStatus, f.mirror.GetLedgerTime),
+		Service: query.NewService(f.ledger, f), Health: query.NewHealthCollector(f.ledger, f.fetchStatus, f.ledger.GetLedgerTime),
 	}.RegisterRoutes(mux)
 	webServer := httptest.NewServer(mux.ServeMux)
 	t.Cleanup(webServer.Close)
@@ -127,7 +127,7 @@ func startFleetExplorer(t *testing.T) *fleetExplorer {
 func (f *fleetExplorer) finishRound() string {
 	round := f.Chain.GetSnapshot().State.Round.Number
 	f.AppendRound(2)
-	f.PublishTo(f.mirror)
+	f.PublishTo(f.ledger)
 	return fmt.Sprintf(`td > [href="#/rounds/%d"]`, round)
 }
 

@@ -25,7 +25,7 @@ func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
 	for range 6 {
 		f.AppendRound(300)
 	}
-	f.PublishTo(f.mirror)
+	f.PublishTo(f.ledger)
 	b.followLink("Task: default")
 	b.waitForText("main", "variant-b", "25% of the fleet", "0 of 500", "Compare default with", "Dotted: variant-b, 60% in round", "Round 54Round 59")
 	b.waitUntil(`document.querySelector(".plot svg + svg polyline")`)
@@ -38,7 +38,7 @@ func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
 	b.waitForText(".command", fmt.Sprintf("audit --round %d --task variant-b", round))
 	unit := f.SelectTask("variant-b").ListSampledKeys()[0].GetPublicKey()
 	f.AppendRound(2)
-	f.PublishTo(f.mirror)
+	f.PublishTo(f.ledger)
 	b.openPage(fmt.Sprintf("%s/units/%s?filter=saved", f.url, unit))
 	b.waitForText("main table", fmt.Sprintf("%d (variant-b)", round+1))
 
@@ -61,7 +61,7 @@ func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
 		models = append(models, task.CertifyModel(testchain.DeriveModel(round)))
 	}
 	f.AppendNext(models...)
-	f.PublishTo(f.mirror)
+	f.PublishTo(f.ledger)
 	b.openPage(f.url + "/")
 	b.waitForText("main", "Median accuracy", "Quartiles 0.05 and 0.45, mean 0.3, 5 values")
 	b.showPath("/tasks")
@@ -74,7 +74,7 @@ func TestExternalExplorerShowsAndComparesTasks(t *testing.T) {
 	f.AppendRound(2)
 	f.AppendNext(variant.SignTaskStatus(protocol.TaskRemoved))
 	f.AppendRound(2)
-	f.PublishTo(f.mirror)
+	f.PublishTo(f.ledger)
 	b.openPage(strings.Replace(f.url, "#", "?task=variant-b#/", 1))
 	b.waitForText("main", fmt.Sprint("This task was removed after round ", round+2), "Idle")
 	b.showPath(fmt.Sprint("/rounds/", round+2))

@@ -1,5 +1,5 @@
 // Package testfeed serves a testchain ledger through seven scripted validators, for tests
-// of the mirror and of what is built on it.
+// of the local ledger and of what is built on it.
 //
 // The test goroutine appends to the ledger and then publishes. The validators keep the
 // unresolvable addresses of the fixture. All connections are in memory, so that a test can run in
@@ -20,7 +20,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/network/transport"
@@ -125,12 +125,12 @@ func (n *Network) StopValidators(depots protocol.DepotSet) {
 	}
 }
 
-// NewMirror returns a mirror of depot 0 on fs, which is not yet running.
-func (n *Network) NewMirror(fs vfs.FS, mirrorURLs ...string) *mirror.Mirror {
+// NewLocalLedger returns a local ledger of depot 0 on fs, which is not yet running.
+func (n *Network) NewLocalLedger(fs vfs.FS, mirrorURLs ...string) *localledger.Ledger {
 	db, err := ledgerdb.Open(fs, "ledger", n.Network, nil)
 	testutil.RequireNoError(n.test, err)
 	n.test.Cleanup(func() { _ = db.Close() }) // Fails if the test has injected disk errors.
-	created, err := mirror.New(mirror.Options{
+	created, err := localledger.New(localledger.Options{
 		Network: n.Network, DB: db, Key: n.StoreKeys[0], Stack: n.Stack, MirrorURLs: mirrorURLs,
 		Now:           testchain.StartTime.ToTime,
 		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(fs, name, data) },
@@ -169,7 +169,7 @@ func (n *Network) Publish() uint64 {
 }
 
 // PublishTo calls Publish and waits until follower serves the checkpoint.
-func (n *Network) PublishTo(follower *mirror.Mirror) uint64 {
+func (n *Network) PublishTo(follower *localledger.Ledger) uint64 {
 	n.test.Helper()
 	size := n.Publish()
 	testutil.WaitUntil(n.test, "the head has size "+strconv.FormatUint(size, 10), func() bool { return follower.GetHead().GetSize() == size })

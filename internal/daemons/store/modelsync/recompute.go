@@ -13,7 +13,7 @@ import (
 // recomputeModel derives model from blobs. model is the result of one of the first
 // summaryCount summaries of task. If no peer serves its base model either, that is recomputed first.
 func (s *Syncer) recomputeModel(ctx context.Context, task protocol.TaskName, summaryCount uint64, model protocol.ModelHashes) error {
-	db := s.config.Mirror.GetDB()
+	db := s.config.Ledger.GetDB()
 	summary, err := s.findProducingSummary(ctx, task, summaryCount, model)
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (s *Syncer) recomputeModel(ctx context.Context, task protocol.TaskName, sum
 // summaries have kept since. A model that operators installed has no such round.
 func (s *Syncer) findProducingSummary(ctx context.Context, task protocol.TaskName, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
 	for end := summaryCount; end > 0 && ctx.Err() == nil; end-- {
-		summaries, err := s.config.Mirror.GetDB().SelectTask(task).ListSummaries(end-1, end)
+		summaries, err := s.config.Ledger.GetDB().SelectTask(task).ListSummaries(end-1, end)
 		if err != nil {
 			return nil, err
 		}

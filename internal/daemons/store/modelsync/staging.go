@@ -23,7 +23,7 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	if model == nil || model.Model != hash && (model.FrozenBase != hash || hash == protocol.Hash{}) {
 		return nil, protocol.Errorf(protocol.CodeInvalidValue, "proposal does not install the model %s", hash)
 	}
-	snapshot := s.config.Mirror.GetSnapshot()
+	snapshot := s.config.Ledger.GetSnapshot()
 	// A committed proposal gets no attestation, but its request can restore files that were lost.
 	refusal := snapshot.CheckStaging(signed)
 	var schema *protocol.Schema
@@ -142,9 +142,9 @@ func checkModelHashes(actual, expected protocol.ModelHashes) error {
 
 // StoreInitialModel checks the file in every case, and stores it unless it has expired.
 func (s *Syncer) StoreInitialModel(safetensors tensor.Content) error {
-	genesis, state := &s.config.Mirror.GetNetwork().Genesis, &s.config.Mirror.GetSnapshot().State
+	genesis, state := &s.config.Ledger.GetNetwork().Genesis, &s.config.Ledger.GetSnapshot().State
 	write := newInitialModelWriter(&genesis.Config.Schema, safetensors)
-	hasExpired := s.config.Mirror.GetRetention()[protocol.DefaultTask].ModelsFrom > 0 &&
+	hasExpired := s.config.Ledger.GetRetention()[protocol.DefaultTask].ModelsFrom > 0 &&
 		state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model
 	if !hasExpired && !s.config.Models.HasModel(genesis.Model) {
 		return s.storeModel(&genesis.Config, genesis.Model, write)

@@ -51,7 +51,7 @@ func (s *Syncer) recordStoredModel(task protocol.TaskName, found *storedModel) {
 // a store without space for the current model must still attest the older ones, or nobody could
 // delete their blobs.
 func (s *Syncer) findStoredModel(ctx context.Context, task protocol.TaskName, summaryCount uint64) error {
-	db, stored := s.config.Mirror.GetDB(), s.getStoredModel(task)
+	db, stored := s.config.Ledger.GetDB(), s.getStoredModel(task)
 	var firstIndex uint64
 	if gap := db.GetGap(); gap != nil {
 		first, err := db.SelectTask(task).FindSummary(gap.SummariesFrom)

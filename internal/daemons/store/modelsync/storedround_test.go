@@ -38,12 +38,12 @@ func TestLateTaskOfAnEarlierRoundKeepsTheStoredRound(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster, logger := teststores.NewCluster(t, teststores.Options{}), slog.New(slog.DiscardHandler)
-		follower, disk := cluster.NewMirror(crashfs.New()), &blockingFS{FS: crashfs.New(), released: make(chan struct{})}
+		follower, disk := cluster.NewLocalLedger(crashfs.New()), &blockingFS{FS: crashfs.New(), released: make(chan struct{})}
 		testutil.RunUntilCleanup(t, follower.Run)
 		cluster.PublishTo(follower)
 		models := testutil.RequireValue(modelfiles.Open(disk, "models", 0, logger))
 		syncer := modelsync.New(modelsync.Config{
-			Mirror: follower, Models: models,
+			Ledger: follower, Models: models,
 			WaitForComputation: func(context.Context, protocol.TaskName, uint64) {}, Logger: logger,
 		})
 		testutil.RequireNoError(t, syncer.StoreInitialModel(bytes.NewReader(cluster.Model.Model)))

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
@@ -41,7 +41,7 @@ func FormatModelFilePath(hash protocol.Hash) string { return modelFilePrefix + h
 type Config struct {
 	// Key is the depot's store key.
 	Key      *protocol.PrivateKey
-	Mirror   *mirror.Mirror
+	Ledger   *localledger.Ledger
 	Peers    *peers.Pool
 	Models   *modelfiles.Store
 	Blobs    *runningsums.BlobSource
@@ -57,7 +57,7 @@ type Syncer struct {
 	config Config
 	// storedModelMutex orders the writers of storedModels.
 	storedModelMutex sync.Mutex
-	storedModels     mirror.TaskMap[atomic.Pointer[storedModel]]
+	storedModels     localledger.TaskMap[atomic.Pointer[storedModel]]
 	stagingCount     atomic.Int32
 	// baseDownloads admits one download of a frozen base, so that tasks with the same base share it.
 	baseDownloads *semaphore.Weighted
@@ -71,10 +71,12 @@ func New(config Config) *Syncer {
 // Run follows the ledger until ctx ends, and then returns nil.
 func (s *Syncer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, mirror.GetRoundNumber, s.keepBaseModel) })
-	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, getPendingModel, s.keepPendingModel) })
-	tasks.Go(func() { mirror.RestartOnChange(ctx, s.config.Mirror, getAddedTaskKey, s.keepAddedModels) })
-	tasks.Go(func() { mirror.RestartForEachTask(ctx, s.config.Mirror, getFrozenBase, s.keepFrozenBase) })
+	tasks.Go(func() {
+		localledger.RestartForEachTask(ctx, s.config.Ledger, localledger.GetRoundNumber, s.keepBaseModel)
+	})
+	tasks.Go(func() { localledger.RestartForEachTask(ctx, s.config.Ledger, getPendingModel, s.keepPendingModel) })
+	tasks.Go(func() { localledger.RestartOnChange(ctx, s.config.Ledger, getAddedTaskKey, s.keepAddedModels) })
+	tasks.Go(func() { localledger.RestartForEachTask(ctx, s.config.Ledger, getFrozenBase, s.keepFrozenBase) })
 	tasks.Wait()
 	return nil
 }
@@ -155,7 +157,7 @@ func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 		err := hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the current model", func() error {
 			err := s.fetchModelFiles(ctx, files, signers)
 			if err != nil && !hasSearchedDisk {
-				hasSearchedDisk = s.findStoredModel(ctx, task, snapshot.State.SummaryCount) == nil && s.config.Mirror.GetDB().GetGap() == nil
+				hasSearchedDisk = s.findStoredModel(ctx, task, snapshot.State.SummaryCount) == nil && s.config.Ledger.GetDB().GetGap() == nil
 			}
 			if protocol.GetErrorCode(err) == protocol.CodeDiskFull || vfs.IsNoSpaceError(err) {
 				startTime = time.Now() // The peers may well serve the model.
@@ -202,7 +204,7 @@ func (s *Syncer) keepAddedModels(ctx context.Context, snapshot *chain.Snapshot) 
 func (s *Syncer) keepModelFiles(ctx context.Context, files []ModelFile) {
 	for ctx.Err() == nil {
 		_ = hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the pending model", func() error { // Fails only with ctx.
-			return s.fetchModelFiles(ctx, files, s.config.Mirror.GetSnapshot().GetCommittee().GetMembers())
+			return s.fetchModelFiles(ctx, files, s.config.Ledger.GetSnapshot().GetCommittee().GetMembers())
 		})
 		s.waitForLostFile(ctx, files)
 	}
@@ -228,14 +230,14 @@ func (s *Syncer) waitForLostFile(ctx context.Context, files []ModelFile) {
 // findModelSigners returns the depots that attested the base model in the block that opened round. They
 // have its files, while other depots may still be fetching them.
 func (s *Syncer) findModelSigners(round *protocol.Round) protocol.DepotSet {
-	if committed, err := s.config.Mirror.GetDB().GetBlock(round.OpenHeight); err == nil {
+	if committed, err := s.config.Ledger.GetDB().GetBlock(round.OpenHeight); err == nil {
 		for _, entry := range committed.Block.Entries {
 			if entry.Model != nil && entry.Model.Statement.Model == round.BaseModel {
 				return entry.Model.Attestations.Signers
 			}
 		}
 	}
-	return s.config.Mirror.GetSnapshot().GetCommittee().GetMembers()
+	return s.config.Ledger.GetSnapshot().GetCommittee().GetMembers()
 }
 
 // OpenBaseModel returns the verified inputs of the optimizer. It waits for missing files,

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
@@ -114,7 +114,7 @@ func (a *aggregation) applyInput(input func(*sumexchange.Exchange)) {
 // run works until ctx, that of newAggregation, ends. roundContext ends with the round.
 func (a *aggregation) run(ctx, roundContext context.Context) {
 	// A change of addresses takes effect at once, and may be what lets this round finish.
-	a.tasks.Go(func() { mirror.RestartOnChange(ctx, a.config.Mirror, getRosterHash, a.receiveAllAttestations) })
+	a.tasks.Go(func() { localledger.RestartOnChange(ctx, a.config.Ledger, getRosterHash, a.receiveAllAttestations) })
 	a.tasks.Go(func() {
 		defer close(a.computationEnded)
 		_ = a.retryUntilSuccess(roundContext, "compute model", func() error { return a.publishModel(ctx, roundContext) }) // Fails only with its context.
@@ -180,7 +180,7 @@ func (a *aggregation) executeStep(ready *sumexchange.Ready, foreignCount int) {
 	}
 	if ready.Certificate != nil {
 		if err := a.config.SubmitEntry(protocol.Entry{Model: ready.Certificate}); err != nil &&
-			mirror.GetRoundNumber(a.config.Mirror.GetSnapshot().SelectTask(a.manifest.Task)) == a.manifest.Round {
+			localledger.GetRoundNumber(a.config.Ledger.GetSnapshot().SelectTask(a.manifest.Task)) == a.manifest.Round {
 			a.config.Logger.Error("model certificate was not submitted", "task", a.manifest.Task, "round", a.manifest.Round, "error", err)
 		}
 	}

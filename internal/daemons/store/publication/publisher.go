@@ -32,7 +32,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -49,7 +49,7 @@ import (
 type Config struct {
 	// Key is the depot's store key.
 	Key    *protocol.PrivateKey
-	Mirror *mirror.Mirror
+	Ledger *localledger.Ledger
 	Peers  *peers.Pool
 	Blobs  *blobfiles.Store
 	Models *modelfiles.Store
@@ -79,7 +79,7 @@ type Publisher struct {
 
 	// passMemory bounds the running sums that all tasks extend at once.
 	passMemory         *semaphore.Weighted
-	taskStates         mirror.TaskMap[taskState]
+	taskStates         localledger.TaskMap[taskState]
 	aggregationChanges notify.Signal
 }
 
@@ -113,7 +113,7 @@ func New(config Config) (*Publisher, error) {
 	}
 	p.blobs = &runningsums.BlobSource{Blobs: config.Blobs, Peers: config.Peers, OnDamagedBlob: config.OnDamagedBlob, Observer: p.metrics, Logger: config.Logger}
 	p.ModelSyncer = modelsync.New(modelsync.Config{
-		Key: config.Key, Mirror: config.Mirror, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,
+		Key: config.Key, Ledger: config.Ledger, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,
 		WaitForComputation: p.waitForComputation, Logger: config.Logger,
 	})
 	if config.InitialModel != nil {
@@ -127,7 +127,7 @@ func New(config Config) (*Publisher, error) {
 
 // checkSpoolSpace keeps the space of the next models free, and that of a blob for each sampled unit.
 func (p *Publisher) checkSpoolSpace(size int) error {
-	snapshot, requiredSize := p.config.Mirror.GetSnapshot(), int64(size)
+	snapshot, requiredSize := p.config.Ledger.GetSnapshot(), int64(size)
 	for _, task := range snapshot.ListTaskNames() {
 		config := snapshot.SelectTask(task).Config
 		requiredSize += int64(config.Parameters.SampleSize) * int64(config.Schema.GetBlobSize())
@@ -137,7 +137,7 @@ func (p *Publisher) checkSpoolSpace(size int) error {
 
 // Run follows the ledger until ctx ends, and then returns nil.
 func (p *Publisher) Run(ctx context.Context) error {
-	mirror.RestartForEachTask(ctx, p.config.Mirror, getRoundKey, func(roundContext context.Context, snapshot *chain.Snapshot) {
+	localledger.RestartForEachTask(ctx, p.config.Ledger, getRoundKey, func(roundContext context.Context, snapshot *chain.Snapshot) {
 		retentionContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		context.AfterFunc(roundContext, func() { time.AfterFunc(offerRetention, cancel) })
@@ -171,7 +171,7 @@ func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *ch
 	ctx, cancel := context.WithCancel(ctx)
 	work := &roundWork{task: snapshot.State.Task, key: getRoundKey(snapshot), self: self, writer: modelWriter{ctx: ctx}}
 	work.accumulator = runningsums.NewAccumulator(runningsums.Config{
-		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex,
+		Ledger: p.config.Ledger, Source: p.blobs, DepotIndex: self.DepotIndex,
 		StoreCount: max(1, len(p.config.Peers.ListStores(self.DepotIndex))),
 		Task:       work.task, Round: work.key.number, Schema: &snapshot.Config.Schema, Memory: p.passMemory,
 		DueTime: getSpeculationTime(&snapshot.State.Round), OnAddedBlob: p.metrics.accumulatedBlobs.Inc,

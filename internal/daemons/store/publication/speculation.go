@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
@@ -23,7 +23,7 @@ func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (
 	var previous *aggregation
 	idleDelay := speculationIdleDelay
 	for {
-		view, _ := p.config.Mirror.WatchTask(work.task)
+		view, _ := p.config.Ledger.WatchTask(work.task)
 		snapshot := view.Snapshot
 		if ctx.Err() != nil || getRoundKey(snapshot) != work.key {
 			return nil, nil
@@ -60,9 +60,9 @@ func countIncludedUpdates(updates []chain.Update) (count int) {
 }
 
 // waitForUpdateOrCutoff also returns when the round of view or ctx ends.
-func (p *Publisher) waitForUpdateOrCutoff(ctx context.Context, view *mirror.View) {
+func (p *Publisher) waitForUpdateOrCutoff(ctx context.Context, view *localledger.View) {
 	for {
-		next, changed := p.config.Mirror.WatchTask(view.Snapshot.State.Task)
+		next, changed := p.config.Ledger.WatchTask(view.Snapshot.State.Task)
 		if len(next.Updates) != len(view.Updates) || next.Snapshot.Manifest != nil || notify.WaitForChannel(ctx, changed) != nil {
 			return
 		}
@@ -76,7 +76,7 @@ func getSpeculationTime(open *protocol.Round) time.Time {
 }
 
 func (p *Publisher) computeSpeculationDelay(snapshot *chain.Snapshot, idleDelay time.Duration) time.Duration {
-	return max(idleDelay, getSpeculationTime(&snapshot.State.Round).Sub(p.config.Mirror.GetLedgerTime()))
+	return max(idleDelay, getSpeculationTime(&snapshot.State.Round).Sub(p.config.Ledger.GetLedgerTime()))
 }
 
 // reuseResults takes over what previous, an earlier aggregation of the round or nil, has resolved

@@ -90,7 +90,7 @@ var roundColumns = []string{
 // WriteRounds writes the last length summaries as CSV, oldest first. Each batch is a separate query,
 // so a long ledger delays no other reader.
 func (s *Service) WriteRounds(ctx context.Context, task protocol.TaskName, writer io.Writer, length uint64) (err error) {
-	if s.mirror.GetDB().GetGap() != nil {
+	if s.ledger.GetDB().GetGap() != nil {
 		return ledgerdb.ErrIncomplete
 	}
 	current, err := s.GetLedger(task)

@@ -103,7 +103,7 @@ func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 		testutil.RequireEqual(t, "discarded rounds", strings.Count(output.String(), ",true\n"), 7)
 
 		registry, actual := prometheus.NewPedanticRegistry(), map[string]float64{}
-		registry.MustRegister(Metrics{Service: ledger.Service, Health: NewHealthCollector(ledger.mirror,
+		registry.MustRegister(Metrics{Service: ledger.Service, Health: NewHealthCollector(ledger.ledger,
 			func(context.Context, peers.Peer) ([]byte, error) { return nil, errors.New("connection refused") }, ledger.snapshot.Header.Time.ToTime)})
 		for _, family := range testutil.RequireValue(registry.Gather()) {
 			for _, metric := range family.GetMetric() {

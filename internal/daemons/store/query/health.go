@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/network/diagnosis"
@@ -54,7 +54,7 @@ func NewStatusFetcher(pool *peers.Pool) StatusFetcher {
 // HealthCollector requests the status of every store for the metrics and for browsers, which cannot
 // pin the stores' keys. It sends no request while nobody reads, and is safe for concurrent use.
 type HealthCollector struct {
-	mirror      *mirror.Mirror
+	ledger      *localledger.Ledger
 	fetchStatus StatusFetcher
 	getWallTime func() time.Time
 	// arrivalTime is the monotonic time at which the last block arrived, or the store started.
@@ -66,8 +66,8 @@ type HealthCollector struct {
 }
 
 // NewHealthCollector returns the collector of the network in source.
-func NewHealthCollector(source *mirror.Mirror, fetchStatus StatusFetcher, getWallTime func() time.Time) *HealthCollector {
-	c := &HealthCollector{mirror: source, fetchStatus: fetchStatus, getWallTime: getWallTime}
+func NewHealthCollector(source *localledger.Ledger, fetchStatus StatusFetcher, getWallTime func() time.Time) *HealthCollector {
+	c := &HealthCollector{ledger: source, fetchStatus: fetchStatus, getWallTime: getWallTime}
 	c.arrivalTime.Store(new(time.Now()))
 	source.Subscribe(func(*chain.Result) { c.arrivalTime.Store(new(time.Now())) })
 	return c
@@ -93,7 +93,7 @@ func (c *HealthCollector) GetReport() *HealthReport {
 // observeLedger omits what a damaged or incomplete database cannot read. The store's own status
 // reports those faults.
 func (c *HealthCollector) observeLedger() *diagnosis.Observation {
-	snapshot, db := c.mirror.GetSnapshot(), c.mirror.GetDB()
+	snapshot, db := c.ledger.GetSnapshot(), c.ledger.GetDB()
 	observation := &diagnosis.Observation{
 		Header: &snapshot.Header, State: &snapshot.State, Parameters: &snapshot.Config.Parameters, Roster: snapshot.Roster,
 		ReportAge: protocol.NewMilliseconds(time.Since(c.requestTime)), IdleDuration: protocol.NewMilliseconds(time.Since(*c.arrivalTime.Load())),
@@ -115,7 +115,7 @@ func (c *HealthCollector) observeLedger() *diagnosis.Observation {
 func (c *HealthCollector) collectHealth() []DepotHealth {
 	ctx, cancel := notify.WithActiveTimeout(context.Background(), healthTimeout)
 	defer cancel()
-	snapshot := c.mirror.GetSnapshot()
+	snapshot := c.ledger.GetSnapshot()
 	var depots []DepotHealth
 	var requests sync.WaitGroup
 	for depotIndex, depot := range snapshot.Roster.All() {

@@ -16,7 +16,7 @@ import (
 
 func TestOwnSuspensionMakesNoStoreUnreachable(t *testing.T) {
 	source, suspendProcess := newOpenRound(), sync.OnceFunc(testutil.PrepareSuspension(t, healthTimeout))
-	collector := NewHealthCollector(openLedger(t, source).mirror, func(ctx context.Context, _ peers.Peer) ([]byte, error) {
+	collector := NewHealthCollector(openLedger(t, source).ledger, func(ctx context.Context, _ peers.Peer) ([]byte, error) {
 		suspendProcess()
 		status := fmt.Appendf(nil, `{"network_id":%q,"block_time_ms":%d,"validator_reachable":true}`, source.Network.ID, testchain.StartTime)
 		return status, notify.WaitForDuration(ctx, 10*time.Millisecond)

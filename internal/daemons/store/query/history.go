@@ -204,12 +204,12 @@ func (h *history) addSummaries(db *ledgerdb.DB, count uint64) error {
 // Run extends the history in each round, so that no reader waits for it after a start or a rebuild.
 func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		view, _ := s.mirror.Watch()
+		view, _ := s.ledger.Watch()
 		for _, ledger := range s.listLedgers(view) {
 			_, _ = ledger.getHistory() // A reader gets the same error.
 		}
 		round := view.Snapshot.State.Round.Number
-		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
+		_, _ = s.ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
@@ -26,7 +26,7 @@ func openSnapshot(t *testing.T, source *testchain.Ledger, summaries ...protocol.
 	batch := db.NewBatch()
 	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), summaries)
 	testutil.RequireNoError(t, batch.Commit())
-	return NewService(testutil.RequireValue(mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0]})), reportMap{}).getDefaultLedger()
+	return NewService(testutil.RequireValue(localledger.New(localledger.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0]})), reportMap{}).getDefaultLedger()
 }
 
 func TestMissingHistoryIsNeverReportedAsAbsent(t *testing.T) {

@@ -45,7 +45,7 @@ func (m Metrics) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("network_health", "1, with the verdict on the network as labels.", 1, prometheus.Labels{"state": string(health.State), "cause": string(health.Cause)})
 	sink.addGauge("network_validators", "Depots that report a running validator.", float64(health.ValidatorCount), nil)
 	sink.addGauge("network_stores", "Depots with a store that takes uploads.", float64(health.StoreCount), nil)
-	view, _ := m.Service.mirror.Watch()
+	view, _ := m.Service.ledger.Watch()
 	isPending := view.Snapshot.Governance.DepotChange != nil
 	sink.addGauge("network_depot_change_pending", "1 while a committed change of depots waits.", toFlag(isPending), nil)
 	for _, ledger := range m.Service.listLedgers(view) {

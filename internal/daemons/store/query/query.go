@@ -1,4 +1,4 @@
-// Package query answers the JSON queries of the ledger explorer from a store's mirror. The
+// Package query answers the JSON queries of the ledger explorer from a store's local ledger. The
 // results carry no proofs; a reader verifies them with the commands that the explorer shows.
 //
 // A query reads a number of summaries, manifests and blocks that limits.go bounds, and sees
@@ -12,7 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
@@ -21,21 +21,21 @@ import (
 
 // Service executes queries.
 type Service struct {
-	mirror    *mirror.Mirror
+	ledger    *localledger.Ledger
 	reports   UnitReports
-	histories mirror.TaskMap[historyIndex]
+	histories localledger.TaskMap[historyIndex]
 	// core admits one query at a time, so readers cannot starve the rounds of CPU. It guards the
 	// fields below.
 	core       httpserver.AddressMutex
 	manifests  *lru.Cache[protocol.Hash, *protocol.Manifest]
 	faultLists *lru.Cache[faultListID, []UnitHealth]
 	names      nameIndex
-	activities mirror.TaskMap[activityIndex]
+	activities localledger.TaskMap[activityIndex]
 }
 
 // NewService returns the service of the ledger in source.
-func NewService(source *mirror.Mirror, reports UnitReports) *Service {
-	s := &Service{mirror: source, reports: reports}
+func NewService(source *localledger.Ledger, reports UnitReports) *Service {
+	s := &Service{ledger: source, reports: reports}
 	s.manifests, _ = lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
 	s.faultLists, _ = lru.New[faultListID, []UnitHealth](maxCachedFaultLists)
 	s.histories.GetValue(protocol.DefaultTask).current.installedModels = []installedModel{{model: source.GetNetwork().Genesis.Model}}
@@ -45,7 +45,7 @@ func NewService(source *mirror.Mirror, reports UnitReports) *Service {
 // Ledger is the ledger of one task at one height. Its methods are the queries.
 type Ledger struct {
 	*Service
-	view *mirror.View
+	view *localledger.View
 	db   *ledgerdb.DB
 	// The other fields belong to task.
 	task      protocol.TaskName
@@ -53,7 +53,7 @@ type Ledger struct {
 	activity  *activityIndex
 	snapshot  *chain.Snapshot
 	updates   []chain.Update
-	retained  mirror.RetainedRounds
+	retained  localledger.RetainedRounds
 }
 
 // Execute calls query with the current ledger of task, one query of service at a time and in turn for each address.
@@ -76,22 +76,22 @@ func Execute[T any](ctx context.Context, service *Service, task protocol.TaskNam
 
 // GetLedger fails with protocol.CodeNotFound if the ledger lacks task.
 func (s *Service) GetLedger(task protocol.TaskName) (*Ledger, error) {
-	view, _ := s.mirror.Watch()
+	view, _ := s.ledger.Watch()
 	if view.SelectTask(task) == nil {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "the ledger has no task %s", task)
 	}
 	return s.selectLedger(view, task), nil
 }
 
-func (s *Service) selectLedger(view *mirror.View, task protocol.TaskName) *Ledger {
-	db, selected := s.mirror.GetDB(), view.SelectTask(task)
+func (s *Service) selectLedger(view *localledger.View, task protocol.TaskName) *Ledger {
+	db, selected := s.ledger.GetDB(), view.SelectTask(task)
 	return &Ledger{
 		Service: s, view: view, db: db, task: task, summaries: db.SelectTask(task), activity: s.activities.GetValue(task),
-		snapshot: selected.Snapshot, updates: selected.Updates, retained: s.mirror.GetRetention()[task],
+		snapshot: selected.Snapshot, updates: selected.Updates, retained: s.ledger.GetRetention()[task],
 	}
 }
 
-func (s *Service) listLedgers(view *mirror.View) (ledgers []*Ledger) {
+func (s *Service) listLedgers(view *localledger.View) (ledgers []*Ledger) {
 	for _, task := range view.Snapshot.ListTaskNames() {
 		ledgers = append(ledgers, s.selectLedger(view, task))
 	}
@@ -159,8 +159,8 @@ func (l *Ledger) GetOverview() *Overview {
 	s, snapshot := l.Service, l.snapshot
 	overview := &Overview{
 		NetworkID:       snapshot.NetworkID,
-		NetworkName:     s.mirror.GetNetwork().Genesis.Name,
-		Time:            protocol.NewTimestamp(s.mirror.GetLedgerTime()),
+		NetworkName:     s.ledger.GetNetwork().Genesis.Name,
+		Time:            protocol.NewTimestamp(s.ledger.GetLedgerTime()),
 		Header:          snapshot.Header,
 		Round:           snapshot.State.Round,
 		RoundPeriod:     snapshot.Config.Parameters.RoundPeriod,
@@ -171,7 +171,7 @@ func (l *Ledger) GetOverview() *Overview {
 		Released:        snapshot.State.Release.Released,
 		IsHeld:          snapshot.State.Release.IsHeld,
 		HasPendingModel: snapshot.PendingModel != nil,
-		IsIncomplete:    s.mirror.GetDB().GetGap() != nil,
+		IsIncomplete:    s.ledger.GetDB().GetGap() != nil,
 	}
 	if l.view.Snapshot.State.HasTasks() {
 		overview.Task = new(l.describeTask())

@@ -14,7 +14,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/network/diagnosis"
@@ -41,7 +41,7 @@ func openService(t testing.TB, source *testchain.Ledger, fs vfs.FS, directory st
 		}
 		testutil.RequireNoError(t, batch.Commit())
 	}
-	follower, err := mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0], Now: time.Now})
+	follower, err := localledger.New(localledger.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0], Now: time.Now})
 	testutil.RequireNoError(t, err)
 	return NewService(follower, reportMap{})
 }
@@ -221,7 +221,7 @@ func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newOpenRound()
 		var requestCount atomic.Int32
-		collector := NewHealthCollector(openLedger(t, source).mirror, func(_ context.Context, store peers.Peer) ([]byte, error) {
+		collector := NewHealthCollector(openLedger(t, source).ledger, func(_ context.Context, store peers.Peer) ([]byte, error) {
 			requestCount.Add(1)
 			switch store.DepotIndex {
 			case 1:

@@ -40,7 +40,7 @@ func (l *Ledger) ListUnitRounds(key protocol.PublicKey, position Position) (*Uni
 	}
 	details := &UnitRounds{
 		Unit: unit, CurrentRound: current.Number, IsSampled: l.snapshot.IsSampled(key),
-		IsSaved: l.mirror.FindUpdate(current.Number, key) != nil,
+		IsSaved: l.ledger.FindUpdate(current.Number, key) != nil,
 	}
 	var healthErr, roundsErr error
 	details.Health, healthErr = omitIfIncomplete(l.describeUnitHealth(key))

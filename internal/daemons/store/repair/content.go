@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -18,16 +18,16 @@ const keptModelsRound = 0
 
 // getFirstRetainedRound returns the first round that has retained blobs or a retained model.
 func (r *Repairer) getFirstRetainedRound() uint64 {
-	firstRound, retention := uint64(math.MaxUint64), r.config.Mirror.GetRetention()
-	for _, snapshot := range r.config.Mirror.GetSnapshot().ListTasks() {
+	firstRound, retention := uint64(math.MaxUint64), r.config.Ledger.GetRetention()
+	for _, snapshot := range r.config.Ledger.GetSnapshot().ListTasks() {
 		task := snapshot.State.Task
 		taskRound := max(min(retention[task].BlobsFrom, retention[task].ModelsFrom), 1)
-		if mirror.HasEnded(snapshot) && taskRound >= snapshot.State.Round.Number {
+		if localledger.HasEnded(snapshot) && taskRound >= snapshot.State.Round.Number {
 			continue
 		}
 		// The first summary of an added task skips the rounds before it existed.
 		if task != protocol.DefaultTask && taskRound < firstRound {
-			if first, err := r.config.Mirror.GetDB().SelectTask(task).FindSummary(1); err == nil {
+			if first, err := r.config.Ledger.GetDB().SelectTask(task).FindSummary(1); err == nil {
 				taskRound = max(taskRound, first.Round)
 			}
 		}
@@ -38,15 +38,15 @@ func (r *Repairer) getFirstRetainedRound() uint64 {
 
 // loadClosedRound omits the tasks of which deletable keeps nothing in round, so it reads no manifest of theirs.
 // Its result ends at round, because such a task may have content in the next.
-func (r *Repairer) loadClosedRound(round uint64, deletable mirror.Retention) (*mirror.ClosedRound, error) {
-	tasks := slices.DeleteFunc(slices.Clone(r.config.Mirror.GetSnapshot().ListTasks()), func(task *chain.Snapshot) bool {
+func (r *Repairer) loadClosedRound(round uint64, deletable localledger.Retention) (*localledger.ClosedRound, error) {
+	tasks := slices.DeleteFunc(slices.Clone(r.config.Ledger.GetSnapshot().ListTasks()), func(task *chain.Snapshot) bool {
 		kept := deletable[task.State.Task]
 		return round < min(kept.BlobsFrom, kept.ModelsFrom, task.State.Round.Number)
 	})
 	if len(tasks) == 0 {
-		return &mirror.ClosedRound{First: 1, Last: round}, nil
+		return &localledger.ClosedRound{First: 1, Last: round}, nil
 	}
-	closed, err := r.config.Mirror.LoadTaskRounds(round, tasks...)
+	closed, err := r.config.Ledger.LoadTaskRounds(round, tasks...)
 	if err == nil {
 		closed.Last = round
 	}
@@ -54,9 +54,9 @@ func (r *Repairer) loadClosedRound(round uint64, deletable mirror.Retention) (*m
 }
 
 // listContent returns the retained model files of closed, and the committed blobs that deletable keeps.
-func (r *Repairer) listContent(closed *mirror.ClosedRound, deletable mirror.Retention) *roundContent {
+func (r *Repairer) listContent(closed *localledger.ClosedRound, deletable localledger.Retention) *roundContent {
 	content, round := &roundContent{first: closed.First, round: closed.Last}, closed.Last
-	retention := r.config.Mirror.GetRetention()
+	retention := r.config.Ledger.GetRetention()
 	for _, task := range closed.Tasks {
 		retained := retention[task.Name]
 		if task.Summary != nil && round >= min(retained.BlobsFrom, retained.ModelsFrom) {
@@ -109,7 +109,7 @@ func newBlobItem(certificate *protocol.AvailabilityCertificate, config *protocol
 
 // findCommittedBlob fails with protocol.CodeNotFound unless key is on the ledger.
 func (r *Repairer) findCommittedBlob(key blobfiles.Key) (blob item, _ error) {
-	root, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
+	root, db := r.config.Ledger.GetSnapshot(), r.config.Ledger.GetDB()
 	location, err := db.FindUpdate(key.Round, key.Unit)
 	if err != nil {
 		return blob, err
@@ -138,7 +138,7 @@ func (r *Repairer) findCommittedBlob(key blobfiles.Key) (blob item, _ error) {
 // hasExpired reports whether the stored ledger shows that content is no longer retained.
 func (r *Repairer) hasExpired(content item) bool {
 	if content.isBlob() {
-		return r.config.Mirror.HasExpiredBlobs(content.task, content.blob.Round)
+		return r.config.Ledger.HasExpiredBlobs(content.task, content.blob.Round)
 	}
 	status, err := r.GetModelStatus(content.modelFile)
 	return err == nil && status == ModelExpired
@@ -170,7 +170,7 @@ func (r *Repairer) loadKeptModels(snapshot *chain.Snapshot, shouldSkip func(prot
 	content := &roundContent{round: keptModelsRound, isOpen: true}
 	for _, kept := range listKeptModels(snapshot) {
 		if !shouldSkip(kept.Model) {
-			config, err := ledgerdb.LoadObject[protocol.Config](r.config.Mirror.GetDB(), kept.Config)
+			config, err := ledgerdb.LoadObject[protocol.Config](r.config.Ledger.GetDB(), kept.Config)
 			if err != nil {
 				return nil, err
 			}
@@ -203,7 +203,7 @@ func (r *Repairer) isComputingModel(snapshot *chain.Snapshot, model protocol.Mod
 
 // isFetchedBySyncer reports whether the file belongs to a current or a pending model.
 func (r *Repairer) isFetchedBySyncer(hash protocol.Hash) bool {
-	return slices.ContainsFunc(r.config.Mirror.GetSnapshot().ListTasks(), func(task *chain.Snapshot) bool {
+	return slices.ContainsFunc(r.config.Ledger.GetSnapshot().ListTasks(), func(task *chain.Snapshot) bool {
 		return containsFile(&task.State.Round.BaseModel, hash) || containsFile(task.PendingModel, hash)
 	})
 }

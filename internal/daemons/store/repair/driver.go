@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -24,7 +24,7 @@ type openRound struct {
 	// missingItems holds what the last comparison, which covered updateCount updates, has left.
 	missingItems  []item
 	updateCount   int
-	missingModels mirror.TaskMap[missingModel]
+	missingModels localledger.TaskMap[missingModel]
 }
 
 // inventorySource is nil for a comparison that sends no request.
@@ -35,11 +35,11 @@ type inventorySource func() siblingInventory
 func (r *Repairer) refreshQueue() *layout {
 	r.openRound.mutex.Lock()
 	defer r.openRound.mutex.Unlock()
-	l, end := r.getLayout(), r.config.Mirror.GetSnapshot().State.Round.Number
+	l, end := r.getLayout(), r.config.Ledger.GetSnapshot().State.Round.Number
 	if l == nil {
 		return nil
 	}
-	retention, first := r.config.Mirror.GetRetention(), r.getFirstRetainedRound()
+	retention, first := r.config.Ledger.GetRetention(), r.getFirstRetainedRound()
 	var previousEnd, round uint64
 	r.updateQueue(func(q *queue) {
 		previousEnd = q.end
@@ -123,7 +123,7 @@ func (r *Repairer) compareClosedRound(l *layout, round uint64, fetchInventories 
 
 // compareKeptModels requires r.openRound.mutex.
 func (r *Repairer) compareKeptModels(l *layout) (*plan, error) {
-	snapshot := r.config.Mirror.GetSnapshot()
+	snapshot := r.config.Ledger.GetSnapshot()
 	content, err := r.loadKeptModels(snapshot, func(model protocol.ModelHashes) bool {
 		isComplete := !slices.ContainsFunc(model.ListFiles(), func(hash protocol.Hash) bool {
 			return !r.config.Models.HasFile(hash)
@@ -138,7 +138,7 @@ func (r *Repairer) compareKeptModels(l *layout) (*plan, error) {
 
 // compareOpenRound compares the new updates and the missing ones. It requires r.openRound.mutex.
 func (r *Repairer) compareOpenRound(l *layout, fetchInventories inventorySource) (*plan, error) {
-	view, _ := r.config.Mirror.Watch()
+	view, _ := r.config.Ledger.Watch()
 	open, round := &r.openRound, view.Snapshot.State.Round.Number
 	if round == keptModelsRound { // The ledger has only its genesis.
 		return &plan{}, nil
@@ -176,7 +176,7 @@ func (r *Repairer) compareOpenRound(l *layout, fetchInventories inventorySource)
 func (r *Repairer) compareRound(ctx context.Context, round uint64) (l *layout, _ *plan, _ error) {
 	r.accessQueue(func(q *queue) { l = q.layout })
 	fetchInventories := func() siblingInventory { return r.fetchInventories(ctx, l, round) }
-	if round != keptModelsRound && round < r.config.Mirror.GetSnapshot().State.Round.Number {
+	if round != keptModelsRound && round < r.config.Ledger.GetSnapshot().State.Round.Number {
 		result, err := r.compareClosedRound(l, round, fetchInventories)
 		return l, result, err
 	}
@@ -203,7 +203,7 @@ func (r *Repairer) runQueue(ctx context.Context) {
 	var isMember bool
 	for ctx.Err() == nil {
 		if !time.Now().Before(refreshTime) {
-			_, viewChanged = r.config.Mirror.Watch()
+			_, viewChanged = r.config.Ledger.Watch()
 			isMember, refreshTime = r.refreshQueue() != nil, time.Now().Add(maxRefreshInterval)
 		}
 		changed, delay := r.changes.Watch(), time.Until(refreshTime)

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -15,18 +15,18 @@ import (
 
 // getLatestRetention includes the blocks for which the disk has no space, and then also returns their result.
 // Otherwise a full store could never store the retention proposal that frees it.
-func (r *Repairer) getLatestRetention() (mirror.Retention, *mirror.UnstoredLedger) {
-	if unstored := r.config.Mirror.GetUnstoredLedger(); unstored != nil {
+func (r *Repairer) getLatestRetention() (localledger.Retention, *localledger.UnstoredLedger) {
+	if unstored := r.config.Ledger.GetUnstoredLedger(); unstored != nil {
 		return unstored.Retained, unstored
 	}
-	return r.config.Mirror.GetRetention(), nil
+	return r.config.Ledger.GetRetention(), nil
 }
 
 // getDeletableRetention is getLatestRetention, except that it keeps the blobs from which n - f depots lack a model.
 // Void rounds do not wait for that, because no model derives from their blobs.
-func (r *Repairer) getDeletableRetention() (mirror.Retention, *mirror.UnstoredLedger) {
+func (r *Repairer) getDeletableRetention() (localledger.Retention, *localledger.UnstoredLedger) {
 	retention, unstored := r.getLatestRetention()
-	deletable := mirror.Retention{}
+	deletable := localledger.Retention{}
 	for task, retained := range retention {
 		retained.BlobsFrom = min(retained.BlobsFrom, r.attestedRounds.GetValue(task).Load()+1)
 		deletable[task] = retained
@@ -35,7 +35,7 @@ func (r *Repairer) getDeletableRetention() (mirror.Retention, *mirror.UnstoredLe
 }
 
 // getFirstBlobRound returns the first round of which a task retains blobs, or zero if retention is empty.
-func getFirstBlobRound(retention mirror.Retention) uint64 {
+func getFirstBlobRound(retention localledger.Retention) uint64 {
 	first := retention[protocol.DefaultTask].BlobsFrom
 	for _, retained := range retention {
 		first = min(first, retained.BlobsFrom)
@@ -48,17 +48,17 @@ type deletionCursor struct {
 	// The rounds below prunedBelow hold no uncommitted blob, or get a job that deletes it.
 	prunedBelow uint64
 	// The content that expires under these has been deleted.
-	blobs, models mirror.Retention
+	blobs, models localledger.Retention
 	keptModels    []protocol.RoundModel
 	// initial is the retention at the start. The first check of a round deletes what one task has expired long before.
-	initial mirror.Retention
+	initial localledger.Retention
 }
 
 // deleteContent runs beside the jobs, so that no repair delays a deletion. It writes nothing that it needs space for.
 func (r *Repairer) deleteContent(ctx context.Context) {
-	cursor := deletionCursor{initial: r.config.Mirror.GetRetention()}
+	cursor := deletionCursor{initial: r.config.Ledger.GetRetention()}
 	for ctx.Err() == nil {
-		snapshot := r.config.Mirror.GetSnapshot()
+		snapshot := r.config.Ledger.GetSnapshot()
 		current := &snapshot.State.Round
 		end := max(current.Number, 1)
 		if current.Phase == protocol.PhaseAggregating {
@@ -75,7 +75,7 @@ func (r *Repairer) deleteContent(ctx context.Context) {
 		}
 		r.deleteExpiredContent(ctx, &cursor)
 		waitContext, cancel := context.WithTimeout(ctx, expiryInterval)
-		_, _ = r.config.Mirror.WaitForSnapshot(waitContext, func(next *chain.Snapshot) bool { // A timeout is expected.
+		_, _ = r.config.Ledger.WaitForSnapshot(waitContext, func(next *chain.Snapshot) bool { // A timeout is expected.
 			return next.State.Round.Number != current.Number || next.State.Round.Phase != current.Phase
 		})
 		cancel()
@@ -96,10 +96,10 @@ func (r *Repairer) deleteExpiredContent(ctx context.Context, cursor *deletionCur
 		cursor.blobs = deletable
 	}
 	// A block that this store lacks may refer to an expired model file again.
-	if r.config.Mirror.GetDB().GetGap() != nil || unstored == nil && r.config.Mirror.GetStatus().IsCatchingUp {
+	if r.config.Ledger.GetDB().GetGap() != nil || unstored == nil && r.config.Ledger.GetStatus().IsCatchingUp {
 		return
 	}
-	keptModels := listKeptModels(r.config.Mirror.GetSnapshot())
+	keptModels := listKeptModels(r.config.Ledger.GetSnapshot())
 	hashes, err := r.listExpiringModelFiles(cursor.models, deletable, unstored != nil)
 	for _, former := range cursor.keptModels { // It may have outlasted its round as the release or the candidate.
 		if !slices.Contains(keptModels, former) {
@@ -116,7 +116,7 @@ func (r *Repairer) deleteExpiredContent(ctx context.Context, cursor *deletionCur
 
 // pruneRounds calls pruneRound for the rounds start to end-1, and reports false after a lack of resources. One
 // undeletable file thus stops no cursor. Scrubbing repeats its deletion.
-func (r *Repairer) pruneRounds(ctx context.Context, start, end uint64, deletable mirror.Retention) (isDone bool) {
+func (r *Repairer) pruneRounds(ctx context.Context, start, end uint64, deletable localledger.Retention) (isDone bool) {
 	var rounds []uint64
 	var err error
 	if start = max(start, 1); start+recentRoundCount < end {
@@ -139,12 +139,12 @@ func (r *Repairer) pruneRounds(ctx context.Context, start, end uint64, deletable
 
 // pruneRound deletes the blobs that are uncommitted, or that expire under deletable. Only the durable manifests of all
 // tasks decide what is uncommitted. It needs none if round has expired for every task.
-func (r *Repairer) pruneRound(round uint64, deletable mirror.Retention) error {
+func (r *Repairer) pruneRound(round uint64, deletable localledger.Retention) error {
 	var manifests []*protocol.Manifest
-	hasExpiredTask := !slices.ContainsFunc(r.config.Mirror.GetLatestSnapshot().ListTaskNames(),
+	hasExpiredTask := !slices.ContainsFunc(r.config.Ledger.GetLatestSnapshot().ListTaskNames(),
 		func(task protocol.TaskName) bool { return round >= deletable[task].BlobsFrom })
 	if !hasExpiredTask {
-		closed, err := r.config.Mirror.LoadClosedRound(round)
+		closed, err := r.config.Ledger.LoadClosedRound(round)
 		if err != nil {
 			return err
 		}
@@ -168,7 +168,7 @@ func (r *Repairer) pruneRound(round uint64, deletable mirror.Retention) error {
 }
 
 // listExpiringModelFiles returns at least the files that expire under deletable and not under deleted.
-func (r *Repairer) listExpiringModelFiles(deleted, deletable mirror.Retention, isUnstored bool,
+func (r *Repairer) listExpiringModelFiles(deleted, deletable localledger.Retention, isUnstored bool,
 ) (hashes []protocol.Hash, _ error) {
 	if maps.Equal(deleted, deletable) {
 		return nil, nil
@@ -177,11 +177,11 @@ func (r *Repairer) listExpiringModelFiles(deleted, deletable mirror.Retention, i
 		// The base model of the round at end may expire before its result.
 		start, end := min(deleted[task].BlobsFrom, deleted[task].ModelsFrom), min(kept.BlobsFrom, kept.ModelsFrom)
 		for round := max(start, 1); round <= end && kept != deleted[task]; round++ {
-			snapshot := r.config.Mirror.GetSnapshot().SelectTask(task)
+			snapshot := r.config.Ledger.GetSnapshot().SelectTask(task)
 			if isUnstored || snapshot == nil || start+maxVisitedRounds < end {
 				return r.config.Models.ListFiles()
 			}
-			closed, err := r.config.Mirror.LoadTaskRounds(round, snapshot)
+			closed, err := r.config.Ledger.LoadTaskRounds(round, snapshot)
 			if err != nil { // The retention is published before its view.
 				return r.config.Models.ListFiles()
 			}
@@ -194,7 +194,7 @@ func (r *Repairer) listExpiringModelFiles(deleted, deletable mirror.Retention, i
 }
 
 // listModelFiles returns the results and base models of closed, whether or not they are retained.
-func (r *Repairer) listModelFiles(closed *mirror.ClosedRound) []item {
+func (r *Repairer) listModelFiles(closed *localledger.ClosedRound) []item {
 	var content roundContent
 	for _, task := range closed.Tasks {
 		if r.addModelFiles(&content, task.Manifest.BaseModel, task.Schema); task.Summary != nil {
@@ -216,7 +216,7 @@ func (r *Repairer) deleteModelFileIfExpired(hash protocol.Hash) error {
 	for _, kept := range deletable {
 		firstRound = min(firstRound, kept.ModelsFrom)
 	}
-	for model, lastRound := range cmp.Or(unstored, &mirror.UnstoredLedger{}).ReusedModels {
+	for model, lastRound := range cmp.Or(unstored, &localledger.UnstoredLedger{}).ReusedModels {
 		if containsFile(&model, hash) && lastRound >= firstRound {
 			return nil
 		}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -45,7 +45,7 @@ func (r *Repairer) checkFetch(content item) error {
 		return fmt.Errorf("model file %s has not been fetched or computed yet", content.modelFile)
 	}
 	// An earlier model must not take the space of the next one.
-	return r.config.Models.CheckSpace(uint64(content.size) + mirror.GetNextModelSize(r.config.Mirror.GetSnapshot()))
+	return r.config.Models.CheckSpace(uint64(content.size) + localledger.GetNextModelSize(r.config.Ledger.GetSnapshot()))
 }
 
 func (r *Repairer) fetchModelFile(ctx context.Context, file item) error {

@@ -15,7 +15,7 @@ import (
 // makes rounds void, which must not look like an end of the growth.
 func (r *Repairer) recordRoundSize(l *layout, content *roundContent) {
 	sizes := map[protocol.TaskName]uint64{}
-	isRecent := content.round+recentRoundCount >= r.config.Mirror.GetSnapshot().State.Round.Number
+	isRecent := content.round+recentRoundCount >= r.config.Ledger.GetSnapshot().State.Round.Number
 	for _, next := range content.items {
 		if next.isBlob() && (isRecent || r.blobBytesPerRound.GetValue(next.task).Load() == 0) &&
 			l.isRequired(next) && l.findOwner(next) == nil {
@@ -72,9 +72,9 @@ func (r *Repairer) estimateDiskDaysLeft() *float64 {
 	if err != nil {
 		return nil
 	}
-	snapshot := r.config.Mirror.GetSnapshot()
+	snapshot := r.config.Ledger.GetSnapshot()
 	// The ledger never expires, and the validator usually keeps its copy on the same disk.
-	kinds := []growth{{2 * r.config.Mirror.EstimateBytesPerRound(), math.Inf(1)}}
+	kinds := []growth{{2 * r.config.Ledger.EstimateBytesPerRound(), math.Inf(1)}}
 	for _, task := range snapshot.ListTasks() {
 		if task.GetTaskSpec().Status == protocol.TaskActive {
 			kinds = append(kinds, r.listGrowth(task)...)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -37,7 +37,7 @@ type layout struct {
 	removalHeight uint64
 	// hasSpace is true if the disk takes further blobs.
 	hasSpace bool
-	// isCurrent is true if the mirror had caught up before it gave the roster.
+	// isCurrent is true if the local ledger had caught up before it gave the roster.
 	isCurrent bool
 	// awaitsOpenRound is true until this process has found all blobs of an open round in the depot.
 	awaitsOpenRound bool
@@ -49,8 +49,8 @@ type layout struct {
 
 // getLayout returns nil while the roster lacks this store's key.
 func (r *Repairer) getLayout() *layout {
-	isCurrent := !r.config.Mirror.GetStatus().IsCatchingUp
-	snapshot := r.config.Mirror.GetLatestSnapshot() // A store without space for the ledger must still hand blobs over.
+	isCurrent := !r.config.Ledger.GetStatus().IsCatchingUp
+	snapshot := r.config.Ledger.GetLatestSnapshot() // A store without space for the ledger must still hand blobs over.
 	self, isMember := r.config.Peers.GetSelf()
 	if !isMember || snapshot.Roster[self.DepotIndex].StoreKey != self.Key {
 		return nil
@@ -58,8 +58,8 @@ func (r *Repairer) getLayout() *layout {
 	l := &layout{
 		roster: snapshot.Roster, rosterHash: snapshot.State.Roster, placement: snapshot.GetPlacement(),
 		self: storeID{self.DepotIndex, self.Name}, lostStores: map[storeID]bool{}, isCurrent: isCurrent,
-		removalHeight: r.config.Mirror.GetDB().GetRemovalHeight(self.DepotIndex),
-		hasSpace:      r.config.Blobs.CheckSpace(mirror.GetMaxBlobSize(snapshot)) == nil,
+		removalHeight: r.config.Ledger.GetDB().GetRemovalHeight(self.DepotIndex),
+		hasSpace:      r.config.Blobs.CheckSpace(localledger.GetMaxBlobSize(snapshot)) == nil,
 	}
 	r.mutex.Lock()
 	suspects := l.transferSuspects(r.progress.Suspects) // The roster may be newer than the last probe.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -77,7 +77,7 @@ func (r *Repairer) searchContent(ctx context.Context, l *layout, state *roundSta
 		return false
 	}
 	// A silent store may have the content, and a ledger that is behind may not show yet that it has expired.
-	if r.config.Mirror.GetStatus().IsCatchingUp || l.liveStoreCount < len(stores) {
+	if r.config.Ledger.GetStatus().IsCatchingUp || l.liveStoreCount < len(stores) {
 		r.queryPresence(ctx, slices.DeleteFunc(stores, func(store peers.Peer) bool { // It is only a report.
 			return store.DepotIndex != l.self.depotIndex || !r.config.Peers.IsLive(store)
 		}), id)
@@ -133,10 +133,10 @@ func (r *Repairer) isRetainedAfterDenials(ctx context.Context, stores []peers.Pe
 			}
 			return math.MaxUint64
 		})
-	snapshot, err := r.config.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
+	snapshot, err := r.config.Ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
 		return next.Header.Height >= height
 	})
-	if err == nil && !content.isBlob() && r.config.Mirror.GetDB().GetGap() != nil {
+	if err == nil && !content.isBlob() && r.config.Ledger.GetDB().GetGap() != nil {
 		return r.isKept(snapshot, content.modelFile) // GetModelStatus then takes every older model for retained.
 	}
 	return err == nil && !r.hasExpired(content)
@@ -145,12 +145,12 @@ func (r *Repairer) isRetainedAfterDenials(ctx context.Context, stores []peers.Pe
 // isDeletedByEarlierReleases reports whether the fields of the state have expired content, by which releases before 0.3
 // deleted. For a blob, this store must also lack its whole round, since that is what those releases deleted.
 func (r *Repairer) isDeletedByEarlierReleases(content item) bool {
-	retention := mirror.ReadRetention(r.config.Mirror.GetSnapshot())
+	retention := localledger.ReadRetention(r.config.Ledger.GetSnapshot())
 	if !content.isBlob() {
 		status, err := r.applyModelRetention(content.modelFile, retention)
 		return err == nil && status == ModelExpired
 	}
-	summary, err := r.config.Mirror.GetDB().FindSummary(content.blob.Round)
+	summary, err := r.config.Ledger.GetDB().FindSummary(content.blob.Round)
 	if err != nil || content.task != protocol.DefaultTask || !retention[content.task].HasExpiredBlobs(summary) {
 		return false
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -24,19 +24,19 @@ const (
 
 // GetModelStatus applies the retention rules to the model file with hash.
 func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
-	return r.applyModelRetention(hash, r.config.Mirror.GetRetention())
+	return r.applyModelRetention(hash, r.config.Ledger.GetRetention())
 }
 
 // applyModelRetention expires a file only if it has expired for every task that refers to it.
-func (r *Repairer) applyModelRetention(hash protocol.Hash, retention mirror.Retention) (status ModelStatus, _ error) {
+func (r *Repairer) applyModelRetention(hash protocol.Hash, retention localledger.Retention) (status ModelStatus, _ error) {
 	// The snapshot precedes the index. A pending model that it lacks has already opened its round,
 	// and the index then has it.
-	snapshot := r.config.Mirror.GetSnapshot()
+	snapshot := r.config.Ledger.GetSnapshot()
 	if r.isKept(snapshot, hash) {
 		return ModelRetained, nil
 	}
 	for _, task := range snapshot.ListTaskNames() {
-		taskStatus, err := applyTaskRetention(r.config.Mirror.GetDB().SelectTask(task), hash, retention[task])
+		taskStatus, err := applyTaskRetention(r.config.Ledger.GetDB().SelectTask(task), hash, retention[task])
 		if err != nil || taskStatus == ModelRetained {
 			return taskStatus, err
 		}
@@ -46,7 +46,7 @@ func (r *Repairer) applyModelRetention(hash protocol.Hash, retention mirror.Rete
 }
 
 // applyTaskRetention keeps the results of the rounds from ModelsFrom, and the base models of the rounds from BlobsFrom.
-func applyTaskRetention(db ledgerdb.TaskDB, hash protocol.Hash, retained mirror.RetainedRounds) (ModelStatus, error) {
+func applyTaskRetention(db ledgerdb.TaskDB, hash protocol.Hash, retained localledger.RetainedRounds) (ModelStatus, error) {
 	modelsFrom, blobsFrom := retained.ModelsFrom, retained.BlobsFrom
 	// lastRound has the file as its base model or its result.
 	lastRound, isFound, err := db.GetModelRound(hash)

@@ -78,8 +78,8 @@ func (l *layout) transferSuspects(suspects []suspect) []suspect {
 // sampleBlobs selects a finished round, and from it one random blob for each store that must
 // hold one. Half of the time it takes a round near the newest, to find a new fault early.
 func (r *Repairer) sampleBlobs(l *layout) (map[storeID]*blobfiles.Key, error) {
-	retention := r.config.Mirror.GetRetention()
-	tasks := slices.DeleteFunc(slices.Clone(r.config.Mirror.GetSnapshot().ListTasks()), func(task *chain.Snapshot) bool {
+	retention := r.config.Ledger.GetRetention()
+	tasks := slices.DeleteFunc(slices.Clone(r.config.Ledger.GetSnapshot().ListTasks()), func(task *chain.Snapshot) bool {
 		return task.GetTaskSpec().Status == protocol.TaskRemoved || max(retention[task.State.Task].BlobsFrom, 1) >= task.State.Round.Number
 	})
 	if len(tasks) == 0 {
@@ -88,7 +88,7 @@ func (r *Repairer) sampleBlobs(l *layout) (map[storeID]*blobfiles.Key, error) {
 	state := &tasks[rand.IntN(len(tasks))].State
 	firstRound := max(retention[state.Task].BlobsFrom, 1)
 	// It draws a summary, because most round numbers may be skipped ones.
-	db := r.config.Mirror.GetDB().SelectTask(state.Task)
+	db := r.config.Ledger.GetDB().SelectTask(state.Task)
 	first, err := db.FindSummary(firstRound)
 	if err != nil {
 		return nil, err
@@ -168,7 +168,7 @@ func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfil
 
 func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) {
 	now := protocol.NewTimestamp(r.config.Now())
-	repairDelay := r.config.Mirror.GetSnapshot().Config.Parameters.RepairDelay
+	repairDelay := r.config.Ledger.GetSnapshot().Config.Parameters.RepairDelay
 	isNewlyLost := false
 	r.accessQueue(func(*queue) {
 		index := findSuspect(r.progress.Suspects, store)

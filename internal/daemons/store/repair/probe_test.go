@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
@@ -24,7 +24,7 @@ func newIdleRepairer(t *testing.T, suspects ...suspect) (*Repairer, *testfeed.Ne
 	db, err := ledgerdb.Open(crashfs.New(), "ledger", network.Network, logger)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-	ledger, err := mirror.New(mirror.Options{Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack, Now: time.Now, Logger: logger})
+	ledger, err := localledger.New(localledger.Options{Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack, Now: time.Now, Logger: logger})
 	testutil.RequireNoError(t, err)
 	pool := peers.NewPool(peers.Options{
 		Key: network.StoreKeys[0], Name: "store-0", Stack: network.Stack, Logger: logger,
@@ -32,7 +32,7 @@ func newIdleRepairer(t *testing.T, suspects ...suspect) (*Repairer, *testfeed.Ne
 	})
 	t.Cleanup(pool.Close)
 	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: crashfs.New(), Directory: "blobs"}))
-	config := Config{Mirror: ledger, Peers: pool, Blobs: blobs, Now: time.Now, Logger: logger}
+	config := Config{Ledger: ledger, Peers: pool, Blobs: blobs, Now: time.Now, Logger: logger}
 	return &Repairer{config: config, progress: progress{Suspects: suspects}}, network
 }
 

@@ -111,7 +111,7 @@ func (r *Repairer) saveProgressPeriodically(ctx context.Context) {
 		isRunning = notify.WaitForDuration(ctx, saveInterval) == nil
 		l, verdict := r.refreshQueue(), &httpapi.Handover{}
 		if l != nil {
-			verdict, _ = r.assessContent(l, max(r.config.Mirror.GetSnapshot().State.Round.Number, 1)-1)
+			verdict, _ = r.assessContent(l, max(r.config.Ledger.GetSnapshot().State.Round.Number, 1)-1)
 		}
 		r.accessQueue(func(q *queue) {
 			if verdict.IsComplete {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/network/flow"
 )
 
@@ -63,7 +63,7 @@ func (j *job) precedes(other *job) bool {
 // Each retained round below end is in unchecked, in states, or was complete under the key of layout.
 type queue struct {
 	layout    *layout
-	retention mirror.Retention
+	retention localledger.Retention
 	// end is the open round.
 	end uint64
 	// unchecked and states are in ascending order.
@@ -106,7 +106,7 @@ func newQueue(saved *progress) queue {
 }
 
 // followLedger queues the rounds from first to end-1 that have not been compared under l.
-func (q *queue) followLedger(l *layout, retention mirror.Retention, first, end uint64) {
+func (q *queue) followLedger(l *layout, retention localledger.Retention, first, end uint64) {
 	previous := cmp.Or(q.layout, l)
 	precedesCommittee := 0 < q.resumedBelow && q.resumedBelow <= l.placement.ChangeRound
 	// The disk may be a snapshot from before such a handover.

@@ -32,7 +32,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -45,7 +45,7 @@ import (
 
 // Config holds the dependencies and settings of a Repairer.
 type Config struct {
-	Mirror      *mirror.Mirror
+	Ledger      *localledger.Ledger
 	Peers       *peers.Pool
 	Blobs       *blobfiles.Store
 	Models      *modelfiles.Store
@@ -77,9 +77,9 @@ type Repairer struct {
 	// pendingHandovers holds the blobfiles.Key of each running handOverBlob, until this store confirms that blob.
 	pendingHandovers sync.Map
 	// blobBytesPerRound is the size of this store's blobs of a recent round of each task.
-	blobBytesPerRound mirror.TaskMap[atomic.Uint64]
+	blobBytesPerRound localledger.TaskMap[atomic.Uint64]
 	// attestedRounds holds, for each task, the greatest round whose model n - f depots have attested.
-	attestedRounds mirror.TaskMap[atomic.Uint64]
+	attestedRounds localledger.TaskMap[atomic.Uint64]
 	// excusedContent holds the contentID of what no store has because isDeletedByEarlierReleases.
 	excusedContent sync.Map
 	openRound      openRound
@@ -133,8 +133,8 @@ func (r *Repairer) ReportDamagedBlob(key blobfiles.Key) {
 
 // ReportMissingModelFile asks for the repair of a retained model file. It does not block.
 func (r *Repairer) ReportMissingModelFile(hash protocol.Hash) {
-	for _, task := range r.config.Mirror.GetSnapshot().ListTasks() {
-		round, isFound, err := r.config.Mirror.GetDB().SelectTask(task.State.Task).GetModelRound(hash)
+	for _, task := range r.config.Ledger.GetSnapshot().ListTasks() {
+		round, isFound, err := r.config.Ledger.GetDB().SelectTask(task.State.Task).GetModelRound(hash)
 		if err == nil && isFound && round < task.State.Round.Number {
 			r.updateQueue(func(q *queue) { q.reportDamage(max(round, 1)) })
 		}
@@ -174,14 +174,14 @@ func waitForRate(ctx context.Context, limiter *rate.Limiter, size int) (err erro
 func (r *Repairer) yieldToRound(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxPause)
 	defer cancel()
-	_, _ = r.config.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
+	_, _ = r.config.Ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
 		return next.State.Round.Phase != protocol.PhaseAggregating
 	})
 	_ = r.config.Blobs.WaitForSpareCapacity(ctx)
 }
 
 func (r *Repairer) getProbeInterval() time.Duration {
-	repairDelay := r.config.Mirror.GetSnapshot().Config.Parameters.RepairDelay.ToDuration()
+	repairDelay := r.config.Ledger.GetSnapshot().Config.Parameters.RepairDelay.ToDuration()
 	return min(max(repairDelay/probesPerRepairDelay, minProbeInterval), maxProbeInterval)
 }
 

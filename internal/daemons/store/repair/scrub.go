@@ -17,7 +17,7 @@ import (
 func (r *Repairer) scrubContent(ctx context.Context) {
 	var cursor uint64
 	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
-		snapshot, first := r.config.Mirror.GetSnapshot(), r.getFirstRetainedRound()
+		snapshot, first := r.config.Ledger.GetSnapshot(), r.getFirstRetainedRound()
 		verifiedFiles := map[contentID]bool{}
 		kept, err := r.loadKeptModels(snapshot, func(protocol.ModelHashes) bool { return false })
 		if err == nil {
@@ -88,26 +88,26 @@ func (r *Repairer) scrubItems(ctx context.Context, items []item, verifiedFiles m
 // failed, or was undone by a power loss.
 func (r *Repairer) deleteLeftoverFiles(ctx context.Context) error {
 	deletable, _ := r.getDeletableRetention()
-	snapshot := r.config.Mirror.GetSnapshot()
+	snapshot := r.config.Ledger.GetSnapshot()
 	end := max(getFirstBlobRound(deletable), min(r.getFirstRetainedRound(), snapshot.State.Round.Number))
 	r.pruneRounds(ctx, 1, end, deletable)
 	hashes, err := r.config.Models.ListFiles()
 	for _, hash := range hashes {
 		// A block that this store lacks, or the summary of the running aggregation, may refer to the file again.
-		isAggregating := r.config.Mirror.GetSnapshot().State.Round.Phase == protocol.PhaseAggregating
-		if !isAggregating && !r.config.Mirror.GetStatus().IsCatchingUp {
+		isAggregating := r.config.Ledger.GetSnapshot().State.Round.Phase == protocol.PhaseAggregating
+		if !isAggregating && !r.config.Ledger.GetStatus().IsCatchingUp {
 			err = errors.Join(err, r.deleteModelFileIfExpired(hash))
 		}
 	}
 	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file, as may the
-	// summary of a manifest. The age includes a step of the clock that the mirror ignores, as that of the files does.
+	// summary of a manifest. The age includes a step of the clock that the local ledger ignores, as that of the files does.
 	endTime := snapshot.Header.Time
 	for _, task := range snapshot.ListTasks() {
 		if task.Manifest != nil {
 			endTime = min(endTime, task.Manifest.CutoffTime)
 		}
 	}
-	ledgerTime := protocol.NewTimestamp(r.config.Now()).Add(r.config.Mirror.GetLatestSnapshot().State.TimeOffset)
+	ledgerTime := protocol.NewTimestamp(r.config.Now()).Add(r.config.Ledger.GetLatestSnapshot().State.TimeOffset)
 	minAge := unreferencedModelLifetime + max(ledgerTime.ToTime().Sub(endTime.ToTime()), 0)
 	return errors.Join(err, r.config.Models.DeleteUnreferencedFiles(minAge, func(hash protocol.Hash) bool {
 		status, err := r.applyModelRetention(hash, deletable)

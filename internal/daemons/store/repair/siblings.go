@@ -75,7 +75,7 @@ func (r *Repairer) handOverBlob(ctx context.Context, l *layout, blob item) error
 	r.handoverMutex.Lock()
 	defer r.handoverMutex.Unlock()
 	_, isPending := r.pendingHandovers.Load(blob.blob)
-	if !isPending || r.config.Mirror.GetLatestSnapshot().State.Roster != l.rosterHash {
+	if !isPending || r.config.Ledger.GetLatestSnapshot().State.Roster != l.rosterHash {
 		return fmt.Errorf("roster %s was replaced during a handover", l.rosterHash)
 	}
 	r.metrics.handedOverBlobs.Inc()

@@ -75,7 +75,7 @@ func (r *Repairer) GetStatus() Status {
 // listRemovedStores returns the former stores of this depot and of removed depots, newest first. It omits those whose
 // handover was no longer reported at the last removal. The handover of any other may have been incomplete then.
 func (r *Repairer) listRemovedStores(l *layout) []ledgerdb.FormerStore {
-	stores := slices.DeleteFunc(r.config.Mirror.GetDB().ListFormerStores(), func(former ledgerdb.FormerStore) bool {
+	stores := slices.DeleteFunc(r.config.Ledger.GetDB().ListFormerStores(), func(former ledgerdb.FormerStore) bool {
 		return former.DepotIndex != l.self.depotIndex && l.placement.Committee.GetMembers().Contains(former.DepotIndex)
 	})
 	if index := slices.IndexFunc(stores, func(former ledgerdb.FormerStore) bool {
@@ -90,11 +90,11 @@ func (r *Repairer) listRemovedStores(l *layout) []ledgerdb.FormerStore {
 // depot or change of the committee. It returns nil if there was none, or only long ago.
 func (r *Repairer) assessHandover(l *layout) *httpapi.Handover {
 	// A former store may have attested any update of the round in which it was removed.
-	snapshot, stores, lastRound := r.config.Mirror.GetSnapshot(), r.listRemovedStores(l), l.placement.ChangeRound
+	snapshot, stores, lastRound := r.config.Ledger.GetSnapshot(), r.listRemovedStores(l), l.placement.ChangeRound
 	var changeTime protocol.Timestamp
 	if lastRound > 0 {
 		changeTime = snapshot.Header.Time
-		if summary, err := r.config.Mirror.GetDB().FindSummary(lastRound); err == nil {
+		if summary, err := r.config.Ledger.GetDB().FindSummary(lastRound); err == nil {
 			changeTime = summary.Time
 		}
 	}
@@ -121,7 +121,7 @@ func (r *Repairer) assessHandover(l *layout) *httpapi.Handover {
 func (r *Repairer) assessContent(l *layout, lastRound uint64) (_ *httpapi.Handover, hasShortfall bool) {
 	verdict, formerStores := &httpapi.Handover{Roster: l.rosterHash}, hashFormerStores(r.listRemovedStores(l))
 	// The database lacks the removals of the blocks for which the disk has no space, and of those in a gap.
-	isStored, hasGap := r.config.Mirror.GetSnapshot().State.Roster == l.rosterHash, r.config.Mirror.GetDB().GetGap() != nil
+	isStored, hasGap := r.config.Ledger.GetSnapshot().State.Roster == l.rosterHash, r.config.Ledger.GetDB().GetGap() != nil
 	r.accessQueue(func(q *queue) {
 		verdict.IsComplete, hasShortfall = q.isCompleteThrough(lastRound, formerStores)
 		verdict.IsComplete = verdict.IsComplete && isStored && !hasGap && q.layout.key == l.key

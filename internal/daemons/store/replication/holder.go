@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -65,7 +65,7 @@ func (h *Holder) IsCommitted(envelope *protocol.Envelope) (bool, error) {
 
 // IsDiskFull reports whether the holder refuses new blobs for lack of space.
 func (h *Holder) IsDiskFull() bool {
-	return h.options.Blobs.CheckSpace(mirror.GetMaxBlobSize(h.options.Ledger.GetSnapshot())) != nil
+	return h.options.Blobs.CheckSpace(localledger.GetMaxBlobSize(h.options.Ledger.GetSnapshot())) != nil
 }
 
 func (h *Holder) checkUncommitted(envelope *protocol.Envelope) error {

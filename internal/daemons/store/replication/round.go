@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -81,7 +81,7 @@ func newRound(snapshot *chain.Snapshot, depotIndex int) *sharedRound {
 // the next round too, which a peer may see first.
 func countSampleSize(snapshot *chain.Snapshot) (sampleSize int) {
 	for _, task := range snapshot.ListTasks() {
-		if !mirror.HasEnded(task) {
+		if !localledger.HasEnded(task) {
 			sampleSize += int(task.Config.Parameters.SampleSize)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -24,7 +24,7 @@ import (
 
 // Config holds the dependencies of an Accumulator.
 type Config struct {
-	Mirror     *mirror.Mirror
+	Ledger     *localledger.Ledger
 	Source     *BlobSource
 	DepotIndex int
 	// StoreCount stores of the depot divide its blobs.
@@ -92,7 +92,7 @@ func NewAccumulator(config Config) *Accumulator {
 // remains when the sums are due. It returns after the cutoff, or when ctx ends.
 func (a *Accumulator) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		view, changed := a.config.Mirror.WatchTask(a.config.Task)
+		view, changed := a.config.Ledger.WatchTask(a.config.Task)
 		round := &view.Snapshot.State.Round
 		if round.Number != a.config.Round {
 			return
@@ -102,7 +102,7 @@ func (a *Accumulator) Run(ctx context.Context) {
 			a.listManifest(view.Snapshot.Config, view.Snapshot.Manifest)
 			return
 		}
-		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime()))
+		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Ledger.GetLedgerTime()))
 		if delay <= 0 {
 			// Fails with ctx, with the scheduler, which ends after ctx, or once for an unreadable sum.
 			_, _ = a.runPass(ctx, largestSet, len(view.Updates))
@@ -152,7 +152,7 @@ func (a *Accumulator) listUpdates(config *protocol.Config, updates []chain.Updat
 	return largestSet, pendingBytes
 }
 
-// listManifest queues the updates that the mirror no longer lists, because the task is overdue. manifest may be nil.
+// listManifest queues the updates that the local ledger no longer lists, because the task is overdue. manifest may be nil.
 func (a *Accumulator) listManifest(config *protocol.Config, manifest *protocol.Manifest) {
 	defer a.progress.Broadcast()
 	a.mutex.Lock()

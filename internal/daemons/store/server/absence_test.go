@@ -40,7 +40,7 @@ func TestProofsOfAbsenceAreCompleteAndSound(t *testing.T) {
 			for index := range roundCount {
 				f.appendRandomRound(random, index == roundCount-1)
 			}
-			f.size = f.PublishTo(f.mirror)
+			f.size = f.PublishTo(f.ledger)
 			head := f.GetHead(f.size)
 			openRound := head.Last.State.Round.Number + 1
 			if head.Last.State.Round.Phase == protocol.PhaseOpen {

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/network/flow"
 	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
@@ -19,7 +19,7 @@ import (
 
 // BlobOptions configures BlobHandlers.
 type BlobOptions struct {
-	Mirror *mirror.Mirror
+	Ledger *localledger.Ledger
 	Blobs  *blobfiles.Store
 	Peers  *peers.Pool
 	// OnDamagedBlob reports a replica that is missing or unreadable, whether or not this
@@ -31,7 +31,7 @@ type BlobOptions struct {
 // replica relays a verified copy, so an auditor needs access to only one store.
 type BlobHandlers struct {
 	options     BlobOptions
-	rounds      loadingCache[uint64, *mirror.ClosedRound]
+	rounds      loadingCache[uint64, *localledger.ClosedRound]
 	relayMemory *semaphore.Weighted
 }
 
@@ -55,7 +55,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	}
 	disableQueueTimeout(writer) // The other depots are probably as busy.
 	key, blobSize := blobfiles.NewUpdateKey(task.Manifest.Round, update), task.Schema.GetBlobSize()
-	cacheControl := selectLedgerCacheControl(request, h.options.Mirror)
+	cacheControl := selectLedgerCacheControl(request, h.options.Ledger)
 	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, cacheControl, key, content) }
 	chargePartialRead(request, blobSize) // The whole blob is verified or fetched.
 	if file, err := h.options.Blobs.OpenSizedBlob(key, blobSize); err == nil {
@@ -74,13 +74,13 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 
 // findRequestedUpdate fails with protocol.CodeNotFound only if the ledger proves that the
 // unit has no update in the round.
-func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*mirror.TaskRound, *protocol.CommittedUpdate, error) {
+func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*localledger.TaskRound, *protocol.CommittedUpdate, error) {
 	parameters := parameterParser{request: request}
 	roundNumber, unit := parameters.parsePathUint("round"), parameters.parsePathKey("unit")
 	if parameters.err != nil {
 		return nil, nil, parameters.err
 	}
-	state := &h.options.Mirror.GetSnapshot().State
+	state := &h.options.Ledger.GetSnapshot().State
 	if !state.Round.IsClosed(roundNumber) {
 		return nil, nil, protocol.Errorf(protocol.CodeNotYetAvailable, "blobs of round %d become public at its cutoff", roundNumber)
 	}
@@ -90,8 +90,8 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*mirror.TaskR
 		}
 	}
 	if roundNumber > 0 {
-		round, err := h.rounds.getValue(request.Context(), roundNumber, maxCachedManifests, func() (*mirror.ClosedRound, error) {
-			return h.options.Mirror.LoadClosedRound(roundNumber)
+		round, err := h.rounds.getValue(request.Context(), roundNumber, maxCachedManifests, func() (*localledger.ClosedRound, error) {
+			return h.options.Ledger.LoadClosedRound(roundNumber)
 		})
 		if err != nil {
 			return nil, nil, convertNotFound(err)
@@ -106,9 +106,9 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*mirror.TaskR
 }
 
 func (h *BlobHandlers) checkRetention(task protocol.TaskName, round uint64) error {
-	if firstRound := h.options.Mirror.GetRetention()[task].BlobsFrom; round < firstRound {
+	if firstRound := h.options.Ledger.GetRetention()[task].BlobsFrom; round < firstRound {
 		return protocol.Errorf(protocol.CodeExpired, "blobs of round %d have expired; the first retained round is %d", round, firstRound)
-	} else if h.options.Mirror.HasExpiredBlobs(task, round) {
+	} else if h.options.Ledger.HasExpiredBlobs(task, round) {
 		return protocol.Errorf(protocol.CodeExpired, "blobs of the void round %d have expired", round)
 	}
 	return nil

@@ -17,7 +17,7 @@ const usedCopyCount = 3 * (1 + protocol.DitheredCopyCount)
 // waitForFile returns nil once the store can serve hash. A reader may have seen the summary before
 // this store, or before it has the file.
 func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) error {
-	used, _ := h.getIndex(h.Mirror.GetSnapshot()).findCopy(hash)
+	used, _ := h.getIndex(h.Ledger.GetSnapshot()).findCopy(hash)
 	if h.Models.HasFile(used.source) {
 		return nil
 	} else if err := h.explainMissingFile(used.source); protocol.GetErrorCode(err) == protocol.CodeExpired {
@@ -28,13 +28,13 @@ func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) err
 	untilDithered, stopWaiting := context.WithCancel(ctx)
 	go func() {
 		defer stopWaiting()
-		_, _ = h.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { // It fails only with ctx.
+		_, _ = h.Ledger.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { // It fails only with ctx.
 			latest, _ := h.getIndex(snapshot).findCopy(hash)
 			return latest.variant != protocol.PlainCopy
 		})
 	}()
 	_ = h.Models.WaitForPresence(untilDithered, hash, true) // The next wait reports a timeout.
-	used, _ = h.getIndex(h.Mirror.GetSnapshot()).findCopy(hash)
+	used, _ = h.getIndex(h.Ledger.GetSnapshot()).findCopy(hash)
 	if h.Models.WaitForPresence(ctx, used.source, true) != nil {
 		return h.explainMissingFile(used.source)
 	}
@@ -60,7 +60,7 @@ func (h *ModelHandlers) openCopy(ctx context.Context, used usedCopy, openFile fi
 		return nil, nil, err
 	}
 	format, err := h.copyFormats.getValue(ctx, used, usedCopyCount*protocol.MaxTaskCount, func() (copyFormat, error) {
-		config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), used.config)
+		config, err := ledgerdb.LoadObject[protocol.Config](h.Ledger.GetDB(), used.config)
 		if err != nil {
 			return copyFormat{}, err
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/network/flow"
@@ -18,14 +18,14 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// LedgerHandlers serves the ledger to readers, up to the mirror's signed checkpoint. A
+// LedgerHandlers serves the ledger to readers, up to the local ledger's signed checkpoint. A
 // request beyond it fails with the retryable protocol.CodeNotYetAvailable.
 type LedgerHandlers struct {
 	openings *Openings
 
-	mirror            *mirror.Mirror
+	ledger            *localledger.Ledger
 	db                *ledgerdb.DB
-	submitter         *mirror.Submitter
+	submitter         *localledger.Submitter
 	formatGenesisFile func() ([]byte, error)
 	extensions        *lru.Cache[extensionKey, string]
 	transitions       loadingCache[uint64, *protocol.Transition]
@@ -35,10 +35,10 @@ type LedgerHandlers struct {
 }
 
 // NewLedgerHandlers returns the handlers of the ledger in source.
-func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter, openings *Openings) *LedgerHandlers {
+func NewLedgerHandlers(source *localledger.Ledger, submitter *localledger.Submitter, openings *Openings) *LedgerHandlers {
 	extensions, _ := lru.New[extensionKey, string](maxCachedExtensions) // Fails only for a size below 1.
 	return &LedgerHandlers{openings: openings,
-		mirror:            source,
+		ledger:            source,
 		db:                source.GetDB(),
 		submitter:         submitter,
 		formatGenesisFile: sync.OnceValues(source.GetNetwork().FormatFile),
@@ -72,7 +72,7 @@ func (h *LedgerHandlers) RegisterRoutes(mux httpserver.Mux) {
 }
 
 // checkCovered checks that the signed checkpoint has at least size blocks.
-func checkCovered(head *mirror.Head, size uint64) error {
+func checkCovered(head *localledger.Head, size uint64) error {
 	if size > head.GetSize() {
 		return protocol.Errorf(protocol.CodeNotYetAvailable,
 			"request requires a checkpoint of size %d, but this store has size %d", size, head.GetSize())
@@ -107,11 +107,11 @@ func (h *LedgerHandlers) parseCoveredRange(request *http.Request, startName, end
 	minLength, maxLength uint64,
 ) (start, end uint64, err error) {
 	start, end, err = parseLedgerRange(request, startName, endName, minLength, maxLength)
-	return start, end, cmp.Or(err, checkCovered(h.mirror.GetHead(), end))
+	return start, end, cmp.Or(err, checkCovered(h.ledger.GetHead(), end))
 }
 
 func (h *LedgerHandlers) serveCheckpoint(writer http.ResponseWriter, _ *http.Request) error {
-	head := h.mirror.GetHead()
+	head := h.ledger.GetHead()
 	if err := checkCovered(head, 1); err != nil {
 		return err
 	}
@@ -124,14 +124,14 @@ func (h *LedgerHandlers) serveTile(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	if err := checkCovered(h.mirror.GetHead(), tile.GetRequiredSize()); err != nil {
+	if err := checkCovered(h.ledger.GetHead(), tile.GetRequiredSize()); err != nil {
 		return err
 	}
 	data, err := h.db.ReadTile(tile)
 	if err != nil {
 		return err
 	}
-	writeTrackedBody(writer, request, contentTypeBinary, selectLedgerCacheControl(request, h.mirror), data)
+	writeTrackedBody(writer, request, contentTypeBinary, selectLedgerCacheControl(request, h.ledger), data)
 	return nil
 }
 
@@ -140,7 +140,7 @@ func (h *LedgerHandlers) serveGenesis(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	httpserver.WriteBody(writer, "application/json", selectLedgerCacheControl(request, h.mirror), data)
+	httpserver.WriteBody(writer, "application/json", selectLedgerCacheControl(request, h.ledger), data)
 	return nil
 }
 
@@ -218,7 +218,7 @@ func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	return h.writeBlocks(writer, request, selectLedgerCacheControl(request, h.mirror), start, end)
+	return h.writeBlocks(writer, request, selectLedgerCacheControl(request, h.ledger), start, end)
 }
 
 // serveCommits does not wait for a checkpoint, which validators that have lost these blocks cannot sign.
@@ -266,7 +266,7 @@ func writeTrackedBody(writer http.ResponseWriter, request *http.Request, content
 func (h *LedgerHandlers) writeImmutableValue(writer http.ResponseWriter, request *http.Request, value any, err error,
 ) error {
 	if err == nil {
-		httpserver.WriteValue(writer, selectLedgerCacheControl(request, h.mirror), value)
+		httpserver.WriteValue(writer, selectLedgerCacheControl(request, h.ledger), value)
 	}
 	return err
 }

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/network/transport"
@@ -37,7 +37,7 @@ const plainAddress = "store.invalid:80"
 // ledgerFixture serves two finished rounds. Round 3 is open.
 type ledgerFixture struct {
 	*testfeed.Network
-	mirror *mirror.Mirror
+	ledger *localledger.Ledger
 	mux    *http.ServeMux
 	size   uint64
 }
@@ -49,16 +49,16 @@ func newLedgerFixture(t testing.TB) *ledgerFixture {
 func newLedgerFixtureWithOptions(t testing.TB, options testchain.Options) *ledgerFixture {
 	f := &ledgerFixture{Network: testfeed.NewNetwork(t, options), mux: http.NewServeMux()}
 	f.StartValidators(testcommittee.AllDepots)
-	f.mirror = f.NewMirror(crashfs.New())
-	submitter := mirror.NewSubmitter(f.mirror)
-	testutil.RunUntilCleanup(t, f.mirror.Run)
+	f.ledger = f.NewLocalLedger(crashfs.New())
+	submitter := localledger.NewSubmitter(f.ledger)
+	testutil.RunUntilCleanup(t, f.ledger.Run)
 	testutil.RunUntilCleanup(t, submitter.Run)
-	NewLedgerHandlers(f.mirror, submitter, &Openings{}).RegisterRoutes(testfeed.UnpacedMux{ServeMux: f.mux})
+	NewLedgerHandlers(f.ledger, submitter, &Openings{}).RegisterRoutes(testfeed.UnpacedMux{ServeMux: f.mux})
 	f.AppendNext()
 	f.AppendNext(f.SignDepotReplacement(6, "replacement"))
 	f.AppendRound(3)
 	f.AppendRound(3)
-	f.size = f.PublishTo(f.mirror)
+	f.size = f.PublishTo(f.ledger)
 	return f
 }
 
@@ -135,7 +135,7 @@ func TestHeadExtensionFollowsTheHead(t *testing.T) {
 				testutil.RequireEqual(t, "extension", response.Header().Get(httpapi.HeaderHeadExtension), expected)
 			}
 			f.AppendRound(3)
-			f.size = f.PublishTo(f.mirror)
+			f.size = f.PublishTo(f.ledger)
 		}
 	})
 }
@@ -145,7 +145,7 @@ func TestLedgerRefusesInvalidRequestsAndBlocksBeyondTheCheckpoint(t *testing.T) 
 		f := newLedgerFixture(t)
 		f.AppendRound(3)
 		f.PublishBlocks()
-		testutil.WaitUntil(t, "round 4 is open", func() bool { return f.mirror.GetSnapshot().State.Round.Number == 4 })
+		testutil.WaitUntil(t, "round 4 is open", func() bool { return f.ledger.GetSnapshot().State.Round.Number == 4 })
 		for expected, paths := range map[protocol.ErrorCode][]string{
 			protocol.CodeNotYetAvailable: {
 				fmt.Sprint("/tile/entries/000.p/", f.size+1), httpapi.FormatHeaderProofPath(0, f.size+1),
@@ -230,13 +230,13 @@ func TestStalledProposalsAreEvictedAtTheMemoryLimit(t *testing.T) {
 	})
 }
 
-func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
+func TestNewLocalLedgerBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newLedgerFixture(t)
 		for len(f.Blocks) < httpapi.MaxBlocksPerRequest+10 {
 			f.AppendNext()
 		}
-		size := f.PublishTo(f.mirror)
+		size := f.PublishTo(f.ledger)
 		isolated := testfeed.NewNetwork(t, testchain.Options{})
 		isolated.StartServer("corrupt.invalid:80", httpserver.Options{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body := f.sendRequest(http.MethodGet, request.URL.Path, nil).Body.Bytes()
@@ -245,9 +245,9 @@ func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
 		})})
 		isolated.StartServer(f.Ledger.Network.Genesis.Depots[0].Endpoints.Stores[0].Address,
 			httpserver.Options{Handler: f.mux, Key: testchain.DeriveKey("rotated", 0)})
-		follower := isolated.NewMirror(crashfs.New(), "http://corrupt.invalid")
+		follower := isolated.NewLocalLedger(crashfs.New(), "http://corrupt.invalid")
 		testutil.RunUntilCleanup(t, follower.Run)
-		testutil.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
+		testutil.WaitUntil(t, "the new local ledger has the head and the transition", func() bool {
 			_, err := follower.GetDB().BuildTransition(1)
 			return follower.GetHead().GetSize() == size && err == nil
 		})
@@ -311,7 +311,7 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 func TestObjectDownloadCanBeResumed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newLedgerFixture(t)
-		hash, response := f.mirror.GetHead().GetState().Config, httptest.NewRecorder()
+		hash, response := f.ledger.GetHead().GetState().Config, httptest.NewRecorder()
 		request := httptest.NewRequest(http.MethodGet, httpapi.FormatObjectPath(hash), nil)
 		request.Header.Set("Range", "bytes=10-")
 		if f.mux.ServeHTTP(response, request); response.Code != http.StatusPartialContent || !bytes.Equal(response.Body.Bytes(), f.Objects[hash][10:]) {

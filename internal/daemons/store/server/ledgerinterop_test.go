@@ -54,7 +54,7 @@ func TestTesseraVerifiesTheServedLog(t *testing.T) {
 		for len(f.Blocks) < 2*256+5 {
 			f.AppendNext()
 		}
-		f.PublishTo(f.mirror)
+		f.PublishTo(f.ledger)
 		testutil.RequireNoError(t, f.runFsck(t, ""))
 		for _, path := range []string{"/checkpoint", "/tile/entries/001", "/tile/0/000", "/tile/0/002.p/5", "/tile/1/000.p/2"} {
 			if f.runFsck(t, path) == nil {

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -27,7 +27,7 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	head, cacheControl := h.mirror.GetHead(), httpserver.CacheOneSecond
+	head, cacheControl := h.ledger.GetHead(), httpserver.CacheOneSecond
 	if request.URL.Query().Has(httpapi.QueryAfterRound) {
 		parameters := parameterParser{request: request}
 		afterRound, timeout := parameters.parseQueryUint(httpapi.QueryAfterRound, 0), parsePollTimeout(&parameters)
@@ -39,7 +39,7 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 		if err := h.waitForOpening(ctx, request, afterRound); err != nil {
 			return err
 		}
-		if head = h.mirror.GetHead(); head.GetState().Round.Number <= afterRound {
+		if head = h.ledger.GetHead(); head.GetState().Round.Number <= afterRound {
 			cacheControl = httpserver.CacheNever // A cached timeout would end the next poll at once.
 		}
 	}
@@ -59,14 +59,14 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 
 // waitForOpening returns once ctx has ended, or a round after afterRound has opened and the store admits request.
 func (h *LedgerHandlers) waitForOpening(ctx context.Context, request *http.Request, afterRound uint64) error {
-	unit, isSampled := h.openings.authenticateUnit(h.mirror.GetSnapshot(), request.Header, afterRound)
+	unit, isSampled := h.openings.authenticateUnit(h.ledger.GetSnapshot(), request.Header, afterRound)
 	if isSampled {
 		httpserver.ProtectConnection(request, unit)
-	} else if ctx.Err() != nil || h.mirror.GetHead().GetState().Round.Number > afterRound {
+	} else if ctx.Err() != nil || h.ledger.GetHead().GetState().Round.Number > afterRound {
 		return nil
 	}
 	return httpserver.RunLongPoll(request, func() {
-		if h.mirror.WaitForRound(ctx, afterRound); isSampled {
+		if h.ledger.WaitForRound(ctx, afterRound); isSampled {
 			h.openings.waitForAdmission(ctx, unit, func() bool { return h.waitForOpenRound(ctx, unit) })
 		}
 	})
@@ -74,20 +74,20 @@ func (h *LedgerHandlers) waitForOpening(ctx context.Context, request *http.Reque
 
 // waitForOpenRound returns once the head has an open round or ctx has ended, and reports whether that samples unit.
 func (h *LedgerHandlers) waitForOpenRound(ctx context.Context, unit protocol.PublicKey) (isSampled bool) {
-	snapshot, err := h.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
+	snapshot, err := h.ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
 		return !next.State.Round.IsClosed(next.State.Round.Number)
 	})
 	if err != nil {
 		return false
 	}
-	h.mirror.WaitForRound(ctx, snapshot.State.Round.Number-1)
+	h.ledger.WaitForRound(ctx, snapshot.State.Round.Number-1)
 	return snapshot.IsSampled(unit)
 }
 
 type extensionKey struct{ knownSize, headSize uint64 }
 
 // formatHeadExtension caches its result, because most units have the same knownSize.
-func (h *LedgerHandlers) formatHeadExtension(head *mirror.Head, knownSize uint64) (string, error) {
+func (h *LedgerHandlers) formatHeadExtension(head *localledger.Head, knownSize uint64) (string, error) {
 	key := extensionKey{knownSize, head.GetSize()}
 	if formatted, isFound := h.extensions.Get(key); isFound {
 		return formatted, nil
@@ -116,7 +116,7 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	head, location, err := h.mirror.WaitForUpdate(ctx, round, unit)
+	head, location, err := h.ledger.WaitForUpdate(ctx, round, unit)
 	if err != nil {
 		return err
 	}
@@ -144,7 +144,7 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	return nil
 }
 
-func (h *LedgerHandlers) proveAbsence(ctx context.Context, head *mirror.Head, round uint64, unit protocol.PublicKey) (*protocol.AbsenceProof, error) {
+func (h *LedgerHandlers) proveAbsence(ctx context.Context, head *localledger.Head, round uint64, unit protocol.PublicKey) (*protocol.AbsenceProof, error) {
 	closing, err := h.closings.getValue(ctx, round, maxCachedClosings, func() (ledgerdb.Closing, error) { return h.db.FindClosing(round, head.GetState()) })
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func (h *ModelHandlers) getIndex(snapshot *chain.Snapshot) *modelIndex {
 	}
 	index := newModelIndex(snapshot, func(state *protocol.State) []protocol.Summary {
 		// Without the summary, as during a rebuild, its model only has a lower priority.
-		last, _ := h.Mirror.GetDB().SelectTask(state.Task).ListSummaries(max(state.SummaryCount, 1)-1, state.SummaryCount)
+		last, _ := h.Ledger.GetDB().SelectTask(state.Task).ListSummaries(max(state.SummaryCount, 1)-1, state.SummaryCount)
 		return last
 	})
 	h.index.Store(index)

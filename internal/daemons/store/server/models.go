@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
@@ -27,7 +27,7 @@ const (
 
 // ModelHandlers serves model files to readers and peers, and stages replacement models.
 type ModelHandlers struct {
-	Mirror       *mirror.Mirror
+	Ledger       *localledger.Ledger
 	Models       *modelfiles.Store
 	ModelSyncer  *modelsync.Syncer
 	Repairer     *repair.Repairer
@@ -38,7 +38,7 @@ type ModelHandlers struct {
 	chains        loadingCache[protocol.Hash, protocol.SegmentChain]
 	copyFormats   loadingCache[usedCopy, copyFormat]
 	patches       patchCache
-	nextModels    mirror.TaskMap[modelSlot]
+	nextModels    localledger.TaskMap[modelSlot]
 	proposals     proposalDecoder
 }
 
@@ -89,14 +89,14 @@ func (h *ModelHandlers) waitForSummary(ctx context.Context) *chain.Snapshot {
 	ctx, cancel := context.WithTimeout(ctx, modelWaitTimeout)
 	defer cancel()
 	// After a timeout, the request gets the class that the latest snapshot gives it.
-	_, _ = h.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool {
+	_, _ = h.Ledger.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool {
 		return snapshot.State.Round.Phase != protocol.PhaseAggregating
 	})
-	return h.Mirror.GetSnapshot()
+	return h.Ledger.GetSnapshot()
 }
 
 func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	if _, isPublished := h.getIndex(h.Mirror.GetSnapshot()).published[hash]; isPublished {
+	if _, isPublished := h.getIndex(h.Ledger.GetSnapshot()).published[hash]; isPublished {
 		setTrafficClass(writer, flow.ClassPublication)
 	}
 	return h.serveFile(writer, request, hash, httpserver.CacheImmutable)
@@ -107,7 +107,7 @@ func (h *ModelHandlers) serveFile(
 	writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string,
 ) (err error) {
 	var file *vfs.Reader
-	used, _ := h.getIndex(h.Mirror.GetSnapshot()).findCopy(hash)
+	used, _ := h.getIndex(h.Ledger.GetSnapshot()).findCopy(hash)
 	if used.variant == protocol.PlainCopy {
 		file, err = h.Models.OpenFile(hash)
 	} else {
@@ -158,7 +158,7 @@ func (h *ModelHandlers) explainMissingFile(hash protocol.Hash) error {
 	case status == repair.ModelRetained:
 		h.Repairer.ReportMissingModelFile(hash)
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is still fetching model file %s", hash)
-	case h.Mirror.GetStatus().IsCatchingUp || mirror.HasUnrecordedManifest(h.Mirror.GetSnapshot()):
+	case h.Ledger.GetStatus().IsCatchingUp || localledger.HasUnrecordedManifest(h.Ledger.GetSnapshot()):
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "store has not seen a block that refers to model file %s", hash)
 	default:
 		return protocol.Errorf(protocol.CodeNotFound, "ledger does not refer to model file %s", hash)

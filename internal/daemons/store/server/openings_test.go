@@ -50,7 +50,7 @@ func TestOnlyASignedPollWaitsForTheLink(t *testing.T) {
 		f, mux := newLedgerFixture(t), http.NewServeMux()
 		var isLinkBusy atomic.Bool
 		openings := &Openings{Admission: admission.NewScheduler(nil)}
-		handlers := NewLedgerHandlers(f.mirror, nil, openings)
+		handlers := NewLedgerHandlers(f.ledger, nil, openings)
 		handlers.RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
 		f.StartServer(plainAddress, httpserver.Options{Handler: mux})
 		reader := httpclient.New(f.Stack, httpclient.Options{})

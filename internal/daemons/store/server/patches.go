@@ -68,7 +68,7 @@ func (h *ModelHandlers) findBaseRound(index *modelIndex, key patchKey) (baseRoun
 		return openRound
 	}
 	for _, task := range index.snapshot.ListTaskNames() {
-		if lastRound, isFound, err := h.Mirror.GetDB().SelectTask(task).GetModelRound(key.base.hash); isFound || err != nil {
+		if lastRound, isFound, err := h.Ledger.GetDB().SelectTask(task).GetModelRound(key.base.hash); isFound || err != nil {
 			if isKnown = true; task == key.target.task {
 				return min(lastRound, openRound)
 			}
@@ -163,6 +163,6 @@ func (h *ModelHandlers) encodePatch(key patchKey, openTarget fileOpener) (*encod
 		return nil, err
 	}
 	records, err := base.EncodeFile(target, segmentChain)
-	cacheLimit := h.getIndex(h.Mirror.GetSnapshot()).patchCacheLimit
+	cacheLimit := h.getIndex(h.Ledger.GetSnapshot()).patchCacheLimit
 	return &encodedPatch{body: patch.JoinRecords(int(target.Size()), records), cacheLimit: cacheLimit}, err
 }

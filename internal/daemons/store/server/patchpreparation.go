@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -46,16 +46,16 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 	var retention sync.WaitGroup
 	defer retention.Wait()
 	retention.Go(func() { // A store that downloads a model has announced none.
-		mirror.RestartForEachTask(ctx, h.Mirror, mirror.GetRoundNumber, func(_ context.Context, task *chain.Snapshot) {
+		localledger.RestartForEachTask(ctx, h.Ledger, localledger.GetRoundNumber, func(_ context.Context, task *chain.Snapshot) {
 			h.patches.retainTargets(&task.State, task.State.Round.BaseModel.Quantized)
 		})
 	})
-	mirror.RunForEachTask(ctx, h.Mirror, func(ctx context.Context, task protocol.TaskName) {
+	localledger.RunForEachTask(ctx, h.Ledger, func(ctx context.Context, task protocol.TaskName) {
 		slot := h.nextModels.GetValue(task)
 		hasModel := func() bool { return slot.latest.Load() != nil }
 		for slot.changed.WaitUntil(ctx, hasModel) == nil {
 			next := slot.latest.Swap(nil)
-			delay := next.snapshot.State.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime()) - preparationLeadTime
+			delay := next.snapshot.State.Round.Deadline.ToTime().Sub(h.Ledger.GetLedgerTime()) - preparationLeadTime
 			leadContext, cancel := context.WithTimeout(ctx, delay)
 			if next.snapshot.Manifest != nil || slot.changed.WaitUntil(leadContext, hasModel) != nil && ctx.Err() == nil {
 				h.prepareModel(next)

@@ -38,7 +38,7 @@ func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return err
 	}
-	if err := h.mirror.CheckProposal(proposal); err != nil {
+	if err := h.ledger.CheckProposal(proposal); err != nil {
 		return err
 	}
 	if err := h.submitter.Submit(protocol.Entry{Proposal: proposal}); err != nil {
@@ -57,7 +57,7 @@ func (h *LedgerHandlers) acceptEvaluation(writer http.ResponseWriter, request *h
 	if err != nil {
 		return err
 	}
-	snapshot := h.mirror.GetLatestSnapshot()
+	snapshot := h.ledger.GetLatestSnapshot()
 	err = cmp.Or(snapshot.CheckEvaluation(&signed.Evaluation), signed.VerifySignature(snapshot.NetworkID))
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Req
 	proposal, release, err := h.proposals.decodeProposal(request, frame)
 	defer release()
 	if err == nil {
-		err = h.Mirror.GetSnapshot().CheckStagingSignatures(proposal)
+		err = h.Ledger.GetSnapshot().CheckStagingSignatures(proposal)
 	}
 	if release(); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 func TestQueriesApplyTheirParameters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newLedgerFixture(t)
-		QueryHandlers{Service: query.NewService(f.mirror, &unitreports.Registry{})}.RegisterRoutes(testfeed.UnpacedMux{ServeMux: f.mux})
+		QueryHandlers{Service: query.NewService(f.ledger, &unitreports.Registry{})}.RegisterRoutes(testfeed.UnpacedMux{ServeMux: f.mux})
 		unitPath := "units/" + f.UnitKeys[0].GetPublicKey().String()
 		for path, expected := range map[string]string{
 			"overview":                    `"summary_count":2,`,

@@ -3,7 +3,7 @@ package server
 import (
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
@@ -13,7 +13,7 @@ import (
 
 // RepairHandlers serves the peer paths of retention and repair.
 type RepairHandlers struct {
-	Mirror      *mirror.Mirror
+	Ledger      *localledger.Ledger
 	ModelSyncer *modelsync.Syncer
 	Repairer    *repair.Repairer
 	Peers       *peers.Pool
@@ -28,7 +28,7 @@ func (h *RepairHandlers) RegisterRoutes(mux httpserver.Mux) {
 }
 
 func (h *RepairHandlers) serveStoredRound(writer http.ResponseWriter, request *http.Request) error {
-	task, err := selectPathTask(h.Mirror.GetSnapshot(), request)
+	task, err := selectPathTask(h.Ledger.GetSnapshot(), request)
 	if err == nil {
 		httpserver.WriteValue(writer, httpserver.CacheNever, h.ModelSyncer.GetStoredRound(task.State.Task))
 	}

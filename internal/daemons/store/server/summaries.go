@@ -63,7 +63,7 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 			paced.queueTimeout = catchUpQueueTimeout
 		}
 	}
-	cacheControl := selectCacheControl(request, selectLedgerCacheControl(request, h.mirror))
+	cacheControl := selectCacheControl(request, selectLedgerCacheControl(request, h.ledger))
 	writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, cacheControl, body)
 	return nil
 }

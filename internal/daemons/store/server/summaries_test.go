@@ -23,11 +23,11 @@ func TestRangesOfCachedSummariesMatchTheDatabase(t *testing.T) {
 			for range 50 {
 				f.AppendRound(3)
 			}
-			f.PublishTo(f.mirror)
-			count := f.mirror.GetHead().GetState().SummaryCount
+			f.PublishTo(f.ledger)
+			count := f.ledger.GetHead().GetState().SummaryCount
 			for start := uint64(0); start <= count; start += 8 {
 				for _, end := range []uint64{start, min(start+24, count), min(start+64, count), count} {
-					expected, path := testutil.RequireValue(f.mirror.GetDB().ListSummaries(start, end)), httpapi.FormatSummariesPath(start, end)
+					expected, path := testutil.RequireValue(f.ledger.GetDB().ListSummaries(start, end)), httpapi.FormatSummariesPath(start, end)
 					testutil.RequireEqual(t, path, f.sendRequest(http.MethodGet, path, nil).Body.Bytes(), protocol.Encode(expected))
 					slices.Reverse(expected)
 					path += "?" + httpapi.QueryNewestFirst
@@ -44,7 +44,7 @@ func TestSummariesOfAReturningUnitYieldToTheRound(t *testing.T) {
 		for range 50 {
 			f.AppendRound(3)
 		}
-		f.PublishTo(f.mirror)
+		f.PublishTo(f.ledger)
 		mux := pacedMux{pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)}
 		serveSummaries := func(end uint64) []any {
 			request := httptest.NewRequest(http.MethodGet, "/", nil)
@@ -53,7 +53,7 @@ func TestSummariesOfAReturningUnitYieldToTheRound(t *testing.T) {
 			request.Close = true
 			writer := &pacedWriter{ResponseWriter: httptest.NewRecorder(), request: request, mux: mux, class: flow.ClassControl, status: http.StatusOK}
 			defer writer.closeTransfer()
-			testutil.RequireNoError(t, NewLedgerHandlers(f.mirror, nil, &Openings{}).serveSummaries(writer, request))
+			testutil.RequireNoError(t, NewLedgerHandlers(f.ledger, nil, &Openings{}).serveSummaries(writer, request))
 			return []any{writer.class, writer.queueTimeout}
 		}
 		testutil.RequireEqual(t, "2 summaries", serveSummaries(2), []any{flow.ClassControl, time.Duration(0)})

@@ -28,7 +28,7 @@ func selectPathTask(snapshot *chain.Snapshot, request *http.Request) (*chain.Sna
 func (h *LedgerHandlers) loadTaskState(request *http.Request) (state *protocol.State, _ error) {
 	name, err := parsePathTask(request)
 	if err == nil {
-		state, err = h.mirror.GetHead().GetState().LoadTask(name, h.db.GetObject)
+		state, err = h.ledger.GetHead().GetState().LoadTask(name, h.db.GetObject)
 	}
 	if protocol.GetErrorCode(err) == protocol.CodeNotFound {
 		err = protocol.Errorf(protocol.CodeNotYetAvailable, "the checkpoint of this store has no task %s", name)
@@ -38,7 +38,7 @@ func (h *LedgerHandlers) loadTaskState(request *http.Request) (state *protocol.S
 
 // isCurrentObject reports whether a unit needs the object with hash before it can train.
 func (h *LedgerHandlers) isCurrentObject(hash protocol.Hash) bool {
-	snapshot := h.mirror.GetSnapshot()
+	snapshot := h.ledger.GetSnapshot()
 	hashes := []protocol.Hash{snapshot.State.Roster, snapshot.State.Tasks.Directory, snapshot.State.Tasks.States}
 	for _, task := range snapshot.ListTasks() {
 		hashes = append(hashes, task.State.Config)

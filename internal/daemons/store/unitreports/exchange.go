@@ -58,10 +58,10 @@ func (r *Registry) listChanges(cursor uint64, maxLength int, includesSensorKeys 
 func (r *Registry) Run(ctx context.Context) error {
 	defer r.saveFile()
 	for cursors := map[peers.Peer]*uint64{}; ctx.Err() == nil; {
-		round := r.options.Mirror.GetSnapshot().State.Round.Number
+		round := r.options.Ledger.GetSnapshot().State.Round.Number
 		cursors = r.fetchFromPeers(ctx, cursors)
 		r.saveFile()
-		_, _ = r.options.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
+		_, _ = r.options.Ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
 	}
 	return nil
 }
@@ -101,7 +101,7 @@ func (r *Registry) fetchPages(ctx context.Context, peer peers.Peer, cursor uint6
 	return cursor
 }
 
-// applyPage stops at a forged report, and at one of a round that the mirror has yet to reach.
+// applyPage stops at a forged report, and at one of a round that the local ledger has yet to reach.
 func (r *Registry) applyPage(page *Page) (isComplete bool) {
 	for _, signed := range page.Reports {
 		if code := protocol.GetErrorCode(r.AddReport(&signed)); code == protocol.CodeInvalidSignature || code == protocol.CodeRoundNotOpen {

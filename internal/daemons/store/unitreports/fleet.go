@@ -92,6 +92,6 @@ func (r *Registry) GetFleetCounts() (*FleetCounts, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.fleet.counts, r.fleet.expiryTime = CountFleet(statuses, &r.options.Mirror.GetSnapshot().State), time.Now().Add(fleetCacheDuration)
+	r.fleet.counts, r.fleet.expiryTime = CountFleet(statuses, &r.options.Ledger.GetSnapshot().State), time.Now().Add(fleetCacheDuration)
 	return r.fleet.counts, nil
 }

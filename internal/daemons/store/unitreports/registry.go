@@ -11,7 +11,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -19,7 +19,7 @@ import (
 
 // Options configures a Registry.
 type Options struct {
-	Mirror *mirror.Mirror
+	Ledger *localledger.Ledger
 	Peers  *peers.Pool
 	FS     vfs.FS
 	Path   string
@@ -66,7 +66,7 @@ func (r *Registry) FindReport(unit protocol.PublicKey) *protocol.UnitReport {
 // AddReport keeps signed if it is the valid report of an active unit, for a later round than its
 // last one. It verifies no signature of a report that it would not keep.
 func (r *Registry) AddReport(signed *protocol.SignedUnitReport) error {
-	report, snapshot := &signed.Report, r.options.Mirror.GetSnapshot()
+	report, snapshot := &signed.Report, r.options.Ledger.GetSnapshot()
 	switch known := r.FindReport(report.Unit); {
 	case known != nil && *known == *report:
 		return nil

@@ -58,12 +58,12 @@ func (r *Registry) ListUnits() ([]UnitStatus, error) {
 	cache := &r.activity
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if latest := r.options.Mirror.GetSnapshot(); cache.snapshot == nil || cache.snapshot.State.Round.Number != latest.State.Round.Number {
+	if latest := r.options.Ledger.GetSnapshot(); cache.snapshot == nil || cache.snapshot.State.Round.Number != latest.State.Round.Number {
 		cache.snapshot, cache.lastUpdateRounds = latest, nil
 	}
 	units := cache.snapshot.Units.Active
 	for _, unit := range units[len(cache.lastUpdateRounds):] {
-		locations, err := r.options.Mirror.GetDB().ListUnitUpdates(unit.Key, cache.snapshot.State.Round.Number, 1)
+		locations, err := r.options.Ledger.GetDB().ListUnitUpdates(unit.Key, cache.snapshot.State.Round.Number, 1)
 		if err != nil {
 			return nil, err
 		}

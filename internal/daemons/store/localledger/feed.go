@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -38,14 +38,14 @@ type feedState struct {
 	damagedCount  atomic.Int32
 	software      atomic.Pointer[protocol.Software]
 	// lastEnd is a heartbeat or a checkpoint, which a validator sends only after its last block. It is
-	// replaced once the mirror has reached its height, and then becomes appliedEnd.
+	// replaced once the local ledger has reached its height, and then becomes appliedEnd.
 	lastEnd, appliedEnd atomic.Pointer[heartbeat]
 }
 
-// recordEnd requires that the mirror is at mirrorHeight.
-func (s *feedState) recordEnd(end *heartbeat, mirrorHeight uint64) {
+// recordEnd requires that the local ledger is at localHeight.
+func (s *feedState) recordEnd(end *heartbeat, localHeight uint64) {
 	previous := s.lastEnd.Load()
-	if previous == nil || previous.height <= mirrorHeight {
+	if previous == nil || previous.height <= localHeight {
 		s.appliedEnd.Store(previous)
 	} else if end.time.Sub(previous.time) <= maxBlockAge { // Its blocks may have been rejected.
 		return
@@ -53,16 +53,16 @@ func (s *feedState) recordEnd(end *heartbeat, mirrorHeight uint64) {
 	s.lastEnd.Store(end)
 }
 
-// heartbeat records when a feed had nothing to send, and the height of the mirror then, or that of the
-// feed's last block if the mirror had not applied it yet.
+// heartbeat records when a feed had nothing to send, and the height of the local ledger then, or that of the
+// feed's last block if the local ledger had not applied it yet.
 type heartbeat struct {
 	time   time.Time
 	height uint64
 }
 
-func (m *Mirror) countConnectedFeeds() (count int) {
-	for feedIndex := range m.feeds {
-		if m.feeds[feedIndex].isConnected.Load() {
+func (l *Ledger) countConnectedFeeds() (count int) {
+	for feedIndex := range l.feeds {
+		if l.feeds[feedIndex].isConnected.Load() {
 			count++
 		}
 	}
@@ -86,12 +86,12 @@ func getValidatorTarget(depot *protocol.Depot) transport.Target {
 }
 
 // selectFeedTarget returns the validator that a feed follows after snapshot, or the zero value for an unused feed.
-func (m *Mirror) selectFeedTarget(snapshot *chain.Snapshot, feedIndex, attempt int) transport.Target {
+func (l *Ledger) selectFeedTarget(snapshot *chain.Snapshot, feedIndex, attempt int) transport.Target {
 	committee, roster := snapshot.GetCommittee(), snapshot.GetPeerRoster()
 	if feedIndex >= committee.GetWeakQuorum() {
 		return transport.Target{}
 	}
-	ownDepotIndex, isListed := roster.GetStoreKeys().FindDepot(m.options.Key.GetPublicKey())
+	ownDepotIndex, isListed := roster.GetStoreKeys().FindDepot(l.options.Key.GetPublicKey())
 	if !isListed { // A new store key is absent from the early rosters; any depot then serves as the first.
 		ownDepotIndex = committee.GetSuccessor(ownDepotIndex, 1)
 	}
@@ -99,27 +99,27 @@ func (m *Mirror) selectFeedTarget(snapshot *chain.Snapshot, feedIndex, attempt i
 }
 
 // followFeeds keeps one feed connected until ctx is done.
-func (m *Mirror) followFeeds(ctx context.Context, client *httpclient.Client, feedIndex int) {
+func (l *Ledger) followFeeds(ctx context.Context, client *httpclient.Client, feedIndex int) {
 	for attempt := 0; ; attempt++ {
-		target := m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt)
+		target := l.selectFeedTarget(l.GetLatestSnapshot(), feedIndex, attempt)
 		if target.URL == "" {
 			if notify.WaitForDuration(ctx, readinessInterval) != nil {
 				return
 			}
 			continue
 		}
-		if m.waitInStandby(ctx, client, feedIndex, target) {
-			m.feeds[feedIndex].isConnected.Store(false)
+		if l.waitInStandby(ctx, client, feedIndex, target) {
+			l.feeds[feedIndex].isConnected.Store(false)
 			continue
 		}
 		standbyTime := time.Now().Add(standbyDelay)
-		err := m.followFeed(ctx, client, &m.feeds[feedIndex], target, func() bool {
-			return m.selectFeedTarget(m.GetLatestSnapshot(), feedIndex, attempt).Key != target.Key ||
-				time.Now().After(standbyTime) && m.canUseStandby(feedIndex)
+		err := l.followFeed(ctx, client, &l.feeds[feedIndex], target, func() bool {
+			return l.selectFeedTarget(l.GetLatestSnapshot(), feedIndex, attempt).Key != target.Key ||
+				time.Now().After(standbyTime) && l.canUseStandby(feedIndex)
 		})
-		wasConnected := m.feeds[feedIndex].isConnected.Swap(false)
-		if mismatch, isMismatch := errors.AsType[*httpclient.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !m.isCurrent() {
-			m.followUnknownValidator(ctx, client, transport.Target{URL: target.URL, Key: mismatch.Actual})
+		wasConnected := l.feeds[feedIndex].isConnected.Swap(false)
+		if mismatch, isMismatch := errors.AsType[*httpclient.KeyMismatchError](err); isMismatch && mismatch.Actual != (protocol.PublicKey{}) && !l.isCurrent() {
+			l.followUnknownValidator(ctx, client, transport.Target{URL: target.URL, Key: mismatch.Actual})
 		}
 		if ctx.Err() != nil {
 			return
@@ -129,9 +129,9 @@ func (m *Mirror) followFeeds(ctx context.Context, client *httpclient.Client, fee
 		}
 		isReachable := errors.Is(err, errNoCheckpoint) || errors.Is(err, errReassigned)
 		if wasConnected && feedIndex == ownFeedIndex && !isReachable {
-			m.options.Logger.Warn("feed of the depot's validator ended", "source", target.URL, "error", err)
+			l.options.Logger.Warn("feed of the depot's validator ended", "source", target.URL, "error", err)
 		} else {
-			m.options.Logger.Debug("feed ended", "source", target.URL, "error", err)
+			l.options.Logger.Debug("feed ended", "source", target.URL, "error", err)
 		}
 		if !isReachable && notify.WaitForDuration(ctx, reconnectDelay) != nil {
 			return
@@ -139,21 +139,21 @@ func (m *Mirror) followFeeds(ctx context.Context, client *httpclient.Client, fee
 	}
 }
 
-// followUnknownValidator briefly reads the feed of a server whose key the stored roster lacks. A mirror that is
+// followUnknownValidator briefly reads the feed of a server whose key the stored roster lacks. A local ledger that is
 // behind may know only retired keys. It verifies the blocks, and relies on nothing else of that server.
-func (m *Mirror) followUnknownValidator(ctx context.Context, client *httpclient.Client, target transport.Target) {
-	err := m.followFeed(ctx, client, &feedState{isTemporary: true}, target, func() bool { return false })
-	m.options.Logger.Debug("feed of a validator with an unknown key ended", "source", target.URL, "error", err)
+func (l *Ledger) followUnknownValidator(ctx context.Context, client *httpclient.Client, target transport.Target) {
+	err := l.followFeed(ctx, client, &feedState{isTemporary: true}, target, func() bool { return false })
+	l.options.Logger.Debug("feed of a validator with an unknown key ended", "source", target.URL, "error", err)
 }
 
 // followFeed delivers the items of one connection, and returns why it ended.
-func (m *Mirror) followFeed(ctx context.Context, client *httpclient.Client, state *feedState, target transport.Target,
+func (l *Ledger) followFeed(ctx context.Context, client *httpclient.Client, state *feedState, target transport.Target,
 	isReassigned func() bool,
 ) error {
-	connectionContext, origin := m.newSource(ctx, target)
+	connectionContext, origin := l.newSource(ctx, target)
 	defer origin.disconnect(nil)
 	connection := &feedConnection{
-		source: origin, state: state, nextHeight: m.getNextHeight(), isReassigned: isReassigned,
+		source: origin, state: state, nextHeight: l.getNextHeight(), isReassigned: isReassigned,
 		checkpointTimer: time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) }),
 	}
 	defer connection.checkpointTimer.Stop()
@@ -168,7 +168,7 @@ func (m *Mirror) followFeed(ctx context.Context, client *httpclient.Client, stat
 	defer connection.state.software.Store(nil)
 	damagedCount, _ := strconv.ParseUint(response.Header.Get(httpapi.HeaderDamagedDatabases), 10, 16) // Zero if it is malformed.
 	connection.state.damagedCount.Store(int32(damagedCount))
-	err = m.readFeed(connectionContext, connection, response.Body)
+	err = l.readFeed(connectionContext, connection, response.Body)
 	if connectionContext.Err() != nil {
 		err = context.Cause(connectionContext)
 	}
@@ -196,7 +196,7 @@ func newRedundancyLimiter() *rate.Limiter {
 
 // readFeed limits the rate of the items that bring no progress, so that a hostile validator
 // cannot occupy the link or a core with them.
-func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body io.Reader) error {
+func (l *Ledger) readFeed(ctx context.Context, connection *feedConnection, body io.Reader) error {
 	limiter := newRedundancyLimiter()
 	for !connection.isReassigned() {
 		item, size, err := httpapi.ReadValueFrame[httpapi.FeedItem](body, maxFeedItemSize)
@@ -204,7 +204,7 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 			return err
 		}
 		connection.state.isConnected.Store(true)
-		isProgress, err := connection.advancePosition(item, m.GetHead().GetSize())
+		isProgress, err := connection.advancePosition(item, l.GetHead().GetSize())
 		if err == nil && !isProgress {
 			err = limiter.WaitN(ctx, size)
 		}
@@ -212,11 +212,11 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 			return err
 		}
 		if item.Block == nil {
-			connection.state.recordEnd(&heartbeat{time: m.options.Now(), height: connection.nextHeight - 1}, m.GetSnapshot().Header.Height)
+			connection.state.recordEnd(&heartbeat{time: l.options.Now(), height: connection.nextHeight - 1}, l.GetSnapshot().Header.Height)
 		}
 		if item.Block == nil && item.Checkpoint == nil {
-			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: max(m.GetSnapshot().Header.Height, connection.nextHeight-1)})
-		} else if err := m.deliverItem(ctx, connection.source, *item, size); err != nil {
+			connection.state.lastHeartbeat.Store(&heartbeat{time: l.options.Now(), height: max(l.GetSnapshot().Header.Height, connection.nextHeight-1)})
+		} else if err := l.deliverItem(ctx, connection.source, *item, size); err != nil {
 			return err
 		}
 	}

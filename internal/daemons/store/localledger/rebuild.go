@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -11,11 +11,11 @@ import (
 )
 
 // deliverLocalBlocks applies blocks of a damaged copy as those of any other source.
-func (m *Mirror) deliverLocalBlocks(ctx context.Context, blocks []*protocol.CommittedBlock) error {
-	ctx, origin := m.newSource(ctx, transport.Target{URL: "damaged copy of the ledger database"})
+func (l *Ledger) deliverLocalBlocks(ctx context.Context, blocks []*protocol.CommittedBlock) error {
+	ctx, origin := l.newSource(ctx, transport.Target{URL: "damaged copy of the ledger database"})
 	defer origin.disconnect(nil)
 	for _, block := range blocks {
-		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, len(protocol.Encode(block))); err != nil {
+		if err := l.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, len(protocol.Encode(block))); err != nil {
 			return err
 		}
 	}
@@ -23,26 +23,26 @@ func (m *Mirror) deliverLocalBlocks(ctx context.Context, blocks []*protocol.Comm
 }
 
 // executeWrite runs a write of the syncer, and continues from the new last block if there is one.
-func (m *Mirror) executeWrite(write ledgersync.Write) error {
+func (l *Ledger) executeWrite(write ledgersync.Write) error {
 	if hasAdvanced, err := write(); err != nil || !hasAdvanced {
 		return err
 	}
-	if err := m.loadChain(); err != nil {
+	if err := l.loadChain(); err != nil {
 		return err
 	}
-	m.publishSkippedView()
-	m.skips.Broadcast()
-	return m.publishHead()
+	l.publishSkippedView()
+	l.skips.Broadcast()
+	return l.publishHead()
 }
 
 // publishSkippedView announces the chain as if one block had opened its round and another had
 // committed all its updates.
-func (m *Mirror) publishSkippedView() {
-	previous, snapshot := m.view.Load(), m.chain.GetSnapshot()
-	updates := m.chain.ListUpdates()
+func (l *Ledger) publishSkippedView() {
+	previous, snapshot := l.view.Load(), l.chain.GetSnapshot()
+	updates := l.chain.ListUpdates()
 	isNewRound := snapshot.State.Round.Number != previous.Snapshot.State.Round.Number
 	if !isNewRound {
 		updates = updates[len(previous.Updates):]
 	}
-	m.publishView([]*chain.Result{{Snapshot: snapshot, HasOpenedRound: isNewRound}, {Snapshot: snapshot, Updates: updates}})
+	l.publishView([]*chain.Result{{Snapshot: snapshot, HasOpenedRound: isNewRound}, {Snapshot: snapshot, Updates: updates}})
 }

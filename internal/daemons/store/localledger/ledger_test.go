@@ -1,4 +1,4 @@
-package mirror_test
+package localledger_test
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -38,13 +38,13 @@ func startNetwork(t *testing.T, liveDepots protocol.DepotSet) *testfeed.Network 
 	return network
 }
 
-func startMirror(t *testing.T, network *testfeed.Network, fs vfs.FS) *mirror.Mirror {
-	follower := network.NewMirror(fs)
+func startLedger(t *testing.T, network *testfeed.Network, fs vfs.FS) *localledger.Ledger {
+	follower := network.NewLocalLedger(fs)
 	testutil.RunUntilCleanup(t, follower.Run)
 	return follower
 }
 
-func requireCurrentHead(t *testing.T, network *testfeed.Network, follower *mirror.Mirror) {
+func requireCurrentHead(t *testing.T, network *testfeed.Network, follower *localledger.Ledger) {
 	t.Helper()
 	expected := network.GetHead(network.PublishTo(follower))
 	if actual := follower.GetHead(); !slices.Equal(actual.Encoded, protocol.Encode(expected)) {
@@ -56,7 +56,7 @@ func TestSubscriberReceivesEachBlockOnceInOrder(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, testcommittee.AllDepots)
-		follower := network.NewMirror(crashfs.New())
+		follower := network.NewLocalLedger(crashfs.New())
 		var heights []uint64
 		follower.Subscribe(func(result *chain.Result) { heights = append(heights, result.Block.Header.Height) })
 		testutil.RunUntilCleanup(t, follower.Run)
@@ -77,21 +77,21 @@ func TestViewHoldsTheUpdatesOfTheCurrentRoundAcrossACrash(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network, fs := startNetwork(t, testcommittee.AllDepots), crashfs.New()
-		follower := startMirror(t, network, fs)
+		follower := startLedger(t, network, fs)
 		network.AppendRound(5)
 		updates := network.CertifyUpdates(3)
 		network.AppendNext(updates[:2]...)
 		network.AppendNext(updates[2:]...)
 		network.PublishTo(follower)
 		unit := updates[2].Update.Envelope.Envelope.Unit
-		for _, checked := range []*mirror.Mirror{follower, network.NewMirror(crashfs.Crash(fs))} {
+		for _, checked := range []*localledger.Ledger{follower, network.NewLocalLedger(crashfs.Crash(fs))} {
 			view, _ := checked.Watch()
 			if len(view.Updates) != 3 || checked.FindUpdate(2, unit) == nil || checked.FindUpdate(1, unit) != nil {
 				t.Fatalf("view has updates %+v, expected only the three of round 2", view.Updates)
 			}
 		}
 		network.AppendCutoff()
-		requireCurrentHead(t, network, startMirror(t, network, crashfs.Crash(fs)))
+		requireCurrentHead(t, network, startLedger(t, network, crashfs.Crash(fs)))
 	})
 }
 
@@ -138,7 +138,7 @@ func TestFaultyFeedsChangeNothing(t *testing.T) {
 				network.SetFilter(0b0000011, filter)
 				network.AppendRound(4)
 				network.Publish()
-				follower := startMirror(t, network, crashfs.New())
+				follower := startLedger(t, network, crashfs.New())
 				testutil.WaitUntil(t, "a faulty feed is connected", func() bool { return network.CountFeeds(0) > 0 })
 				network.StartValidators(0b1111100)
 				requireCurrentHead(t, network, follower)
@@ -157,7 +157,7 @@ func TestWithholdingFeedsAreReplacedWhileTheOwnValidatorIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, testcommittee.AllDepots.Remove(0))
 		network.SetFilter(0b0000110, listFaults()["only heartbeats"])
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		requireCurrentHead(t, network, follower)
 		if follower.GetStatus().IsValidatorReachable {
 			t.Fatal("stopped validator is reported as reachable")
@@ -165,18 +165,18 @@ func TestWithholdingFeedsAreReplacedWhileTheOwnValidatorIsDown(t *testing.T) {
 	})
 }
 
-func TestMirrorThatKnowsNoKeyOfAValidatorGetsItsBlocks(t *testing.T) {
+func TestLocalLedgerThatKnowsNoKeyOfAValidatorGetsItsBlocks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0)
 		network.AppendRound(2)
 		keys := slices.Clone(network.ValidatorKeys)
-		for depotIndex := range network.ValidatorKeys { // Only the servers have the new keys, so the mirror never learns them.
+		for depotIndex := range network.ValidatorKeys { // Only the servers have the new keys, so the local ledger never learns them.
 			network.ValidatorKeys[depotIndex] = testchain.DeriveKey("rotated", depotIndex)
 		}
 		network.StartValidators(testcommittee.AllDepots)
 		network.ValidatorKeys = keys
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		requireCurrentHead(t, network, follower)
 		testutil.RequireEqual(t, "reachability of the validator", follower.GetStatus().IsValidatorReachable, false)
 	})
@@ -195,8 +195,8 @@ func TestSignedCheckpointOfAnotherHistoryIsNotServed(t *testing.T) {
 			}
 		})
 		network.Publish()
-		follower := startMirror(t, network, crashfs.New())
-		testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
+		follower := startLedger(t, network, crashfs.New())
+		testutil.WaitUntil(t, "the local ledger has reconnected", func() bool { return network.CountFeeds(0) > 1 })
 		if size, height := follower.GetHead().GetSize(), follower.GetSnapshot().Header.Height; size != 0 || height != 1 {
 			t.Fatalf("head size is %d and height is %d, expected 0 and 1", size, height)
 		}
@@ -211,7 +211,7 @@ func TestConflictingCheckpointIsSavedAsEvidence(t *testing.T) {
 				network, fs := startNetwork(t, 1), crashfs.New()
 				fork := testchain.NewLedger(network.Fixture)
 				fork.Append(testchain.StartTime + 1)
-				forged, follower := fork.SignCheckpoint(2), startMirror(t, network, fs)
+				forged, follower := fork.SignCheckpoint(2), startLedger(t, network, fs)
 				if !isForgedFirst {
 					network.AppendNext(network.SignDepotReplacement(4, "replacement"))
 					network.AppendRound(2)
@@ -253,8 +253,8 @@ func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
 		certificate := &network.Blocks[changeHeight+1].Certificate
 		certificate.Signatures = testchain.SignMessage(network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
 		network.PublishBlocks()
-		follower := startMirror(t, network, crashfs.New())
-		testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
+		follower := startLedger(t, network, crashfs.New())
+		testutil.WaitUntil(t, "the local ledger has reconnected", func() bool { return network.CountFeeds(0) > 1 })
 		if actual := follower.GetSnapshot().Header.Height; actual != changeHeight {
 			t.Fatalf("height is %d, expected %d", actual, changeHeight)
 		}
@@ -276,19 +276,19 @@ func TestKeyChangeOfVersion1IsProvedWithoutItsCheckpoint(t *testing.T) {
 				item.Checkpoint = nil
 			}
 		})
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		requireCurrentHead(t, network, follower)
 		_, err := checkpoint.NewValidatorHistory(network.Network).Extend(network.Network.ID, testutil.RequireValue(follower.GetDB().BuildTransition(1)))
 		testutil.RequireNoError(t, err)
 	})
 }
 
-func TestFailedSyncStopsTheMirrorBeforeItPublishes(t *testing.T) {
+func TestFailedSyncStopsTheLocalLedgerBeforeItPublishes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, testcommittee.AllDepots)
 		failure := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
-		follower := network.NewMirror(errorfs.Wrap(crashfs.New(), failure))
+		follower := network.NewLocalLedger(errorfs.Wrap(crashfs.New(), failure))
 		failure.On()
 		defer failure.Off()
 		network.Publish()
@@ -302,7 +302,7 @@ func TestUpdateIsDecidedOnlyByASignedCheckpoint(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, testcommittee.AllDepots)
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		var waiters sync.WaitGroup
 		defer waiters.Wait()
 		for index, key := range network.ListSampledKeys() {
@@ -335,7 +335,7 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := testfeed.NewNetwork(t, testchain.Options{})
 		network.Append(testchain.StartTime - 3_600_000)
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		network.StartValidators(0b11)
 		network.PublishTo(follower)
 		if !follower.GetStatus().IsCatchingUp {
@@ -360,7 +360,7 @@ func checkIdleFeedOfStartingValidator(t *testing.T, mode string) {
 		network.StartingMode = mode
 		network.StartingDepots.Store(0b1)
 		network.StartValidators(0b111) // The other two may be hostile.
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		network.PublishTo(follower)
 		for range 50 {
 			time.Sleep(100 * time.Millisecond)
@@ -371,7 +371,7 @@ func checkIdleFeedOfStartingValidator(t *testing.T, mode string) {
 	})
 }
 
-func TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
+func TestLocalLedgerIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network, released := testfeed.NewNetwork(t, testchain.Options{}), make(chan struct{})
@@ -380,7 +380,7 @@ func TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
 		network.StartValidators(testcommittee.AllDepots)
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-		follower := testutil.RequireValue(mirror.New(mirror.Options{
+		follower := testutil.RequireValue(localledger.New(localledger.Options{
 			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack, Now: testchain.StartTime.ToTime,
 			IsDiskFull: func() bool { <-released; return false },
 		}))
@@ -390,7 +390,7 @@ func TestMirrorIsCatchingUpWhileReceivedBlocksWaitForTheDisk(t *testing.T) {
 			t.Error("heartbeats after an unapplied block confirmed the stored block as the last")
 		}
 		close(released)
-		testutil.WaitUntil(t, "the mirror is current", func() bool { return !follower.GetStatus().IsCatchingUp })
+		testutil.WaitUntil(t, "the local ledger is current", func() bool { return !follower.GetStatus().IsCatchingUp })
 	})
 }
 
@@ -402,7 +402,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	for b.Loop() {
 		b.Chdir(b.TempDir())
-		follower := network.NewMirror(vfs.Default)
+		follower := network.NewLocalLedger(vfs.Default)
 		stop := testutil.RunUntilCleanup(b, follower.Run)
 		network.PublishTo(follower)
 		stop()

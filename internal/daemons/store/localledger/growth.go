@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"sync"
@@ -13,7 +13,7 @@ type growthWindow struct {
 	duration time.Duration
 }
 
-// growthMeter measures by block time, so that a mirror that replays blocks measures the same rate.
+// growthMeter measures by block time, so that a local ledger that replays blocks measures the same rate.
 type growthMeter struct {
 	mutex             sync.Mutex
 	previous, current growthWindow
@@ -32,11 +32,11 @@ func (g *growthMeter) addBlock(encodedSize int64, interval protocol.Milliseconds
 
 // EstimateBytesPerRound returns the recent growth of one ledger database in a round period. It is at
 // least that of an idle network.
-func (m *Mirror) EstimateBytesPerRound() float64 {
-	period := m.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration()
-	m.growth.mutex.Lock()
-	defer m.growth.mutex.Unlock()
-	size, duration := m.growth.previous.size+m.growth.current.size, m.growth.previous.duration+m.growth.current.duration
+func (l *Ledger) EstimateBytesPerRound() float64 {
+	period := l.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration()
+	l.growth.mutex.Lock()
+	defer l.growth.mutex.Unlock()
+	size, duration := l.growth.previous.size+l.growth.current.size, l.growth.previous.duration+l.growth.current.duration
 	// The updates of a round arrive in a part of it, so a shorter measurement counts as a whole period.
 	return max(size/max(duration, period).Seconds(), minBytesPerSecond) * period.Seconds()
 }

@@ -1,4 +1,4 @@
-package mirror_test
+package localledger_test
 
 import (
 	"net/http"

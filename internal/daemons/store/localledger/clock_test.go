@@ -1,4 +1,4 @@
-package mirror_test
+package localledger_test
 
 import (
 	"sync/atomic"
@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -23,7 +23,7 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		var step atomic.Int64
 		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
-		follower := testutil.RequireValue(mirror.New(mirror.Options{
+		follower := testutil.RequireValue(localledger.New(localledger.Options{
 			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
 			Now: func() time.Time { return getTrueTime().Add(time.Duration(step.Load())) },
 		}))
@@ -57,14 +57,14 @@ func TestForwardClockStepIsIgnoredWhileNewBlocksContradictIt(t *testing.T) {
 	})
 }
 
-func TestMirrorThatStartsAfterAClockStepReportsThatOfItsValidator(t *testing.T) {
+func TestLocalLedgerThatStartsAfterAClockStepReportsThatOfItsValidator(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network, startTime := startNetwork(t, testcommittee.AllDepots), time.Now()
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
-		follower := testutil.RequireValue(mirror.New(mirror.Options{
+		follower := testutil.RequireValue(localledger.New(localledger.Options{
 			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
 			Now: func() time.Time { return getTrueTime().Add(time.Hour) },
 		}))
@@ -89,14 +89,14 @@ func TestMirrorThatStartsAfterAClockStepReportsThatOfItsValidator(t *testing.T) 
 	})
 }
 
-func TestMirrorThatStartsAfterAClockStepIsCurrentWhileBlocksArrive(t *testing.T) {
+func TestLocalLedgerThatStartsAfterAClockStepIsCurrentWhileBlocksArrive(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network, startTime := startNetwork(t, testcommittee.AllDepots), time.Now()
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		getTrueTime := func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime)) }
-		follower := testutil.RequireValue(mirror.New(mirror.Options{
+		follower := testutil.RequireValue(localledger.New(localledger.Options{
 			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
 			Now: func() time.Time { return getTrueTime().Add(time.Hour) },
 		}))
@@ -121,7 +121,7 @@ func TestBlockAheadOfTheClockIsCurrentOnlyIfFeedsConfirmIt(t *testing.T) {
 		network, startTime := startNetwork(t, testcommittee.AllDepots), time.Now()
 		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", network.Network, nil))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-		follower := testutil.RequireValue(mirror.New(mirror.Options{
+		follower := testutil.RequireValue(localledger.New(localledger.Options{
 			Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack,
 			Now: func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(startTime) - time.Hour) },
 		}))

@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"slices"
@@ -46,24 +46,24 @@ func ReadRetention(snapshot *chain.Snapshot) Retention {
 
 // computeRetention returns that of the last verified block. Only the default task has rounds of the protocol
 // versions whose states expire too much.
-func (m *Mirror) computeRetention() Retention {
-	retention := ReadRetention(m.chain.GetSnapshot())
-	retention[protocol.DefaultTask] = m.retention.RetainedRounds
+func (l *Ledger) computeRetention() Retention {
+	retention := ReadRetention(l.chain.GetSnapshot())
+	retention[protocol.DefaultTask] = l.retention.RetainedRounds
 	return retention
 }
 
 // HasExpiredBlobs reports whether the stored ledger shows that the blobs of task in round have expired.
-func (m *Mirror) HasExpiredBlobs(task protocol.TaskName, round uint64) bool {
-	retained := m.GetRetention()[task]
+func (l *Ledger) HasExpiredBlobs(task protocol.TaskName, round uint64) bool {
+	retained := l.GetRetention()[task]
 	if round < retained.BlobsFrom || round >= retained.VoidBlobsFrom {
 		return round < retained.BlobsFrom
 	}
-	summary, err := m.options.DB.SelectTask(task).FindSummary(round)
+	summary, err := l.options.DB.SelectTask(task).FindSummary(round)
 	return err == nil && retained.HasExpiredBlobs(summary)
 }
 
 // GetRetention returns the retained rounds of the stored ledger, which never decrease. The map is read-only.
-func (m *Mirror) GetRetention() Retention { return *m.retainedRounds.Load() }
+func (l *Ledger) GetRetention() Retention { return *l.retainedRounds.Load() }
 
 // retentionTracker derives RetainedRounds from consecutive blocks.
 type retentionTracker struct {
@@ -204,13 +204,13 @@ func appendCountedRounds(aggregatedRounds, voidRounds []uint64, summaries []prot
 }
 
 // loadChain returns to the last stored block.
-func (m *Mirror) loadChain() (err error) {
-	if m.chain, err = m.options.DB.LoadChain(); err != nil {
+func (l *Ledger) loadChain() (err error) {
+	if l.chain, err = l.options.DB.LoadChain(); err != nil {
 		return err
 	}
-	if m.retention, err = loadRetentionTracker(m.options.DB, &m.chain.GetSnapshot().State, m.options.Network.Genesis.Version); err != nil {
+	if l.retention, err = loadRetentionTracker(l.options.DB, &l.chain.GetSnapshot().State, l.options.Network.Genesis.Version); err != nil {
 		return err
 	}
-	m.retainedRounds.Store(new(m.computeRetention()))
+	l.retainedRounds.Store(new(l.computeRetention()))
 	return nil
 }

@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"cmp"
@@ -18,26 +18,26 @@ type metrics struct {
 	commitSeconds          prometheus.Histogram
 }
 
-func newMetrics(m *Mirror) *metrics {
-	factory := promauto.With(m.options.Registerer)
+func newMetrics(l *Ledger) *metrics {
+	factory := promauto.With(l.options.Registerer)
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fedledger_mirror_" + name, Help: help}, getValue)
 	}
 	addGauge("height", "Height of the last durable block.",
-		func() float64 { return float64(m.GetSnapshot().Header.Height) })
+		func() float64 { return float64(l.GetSnapshot().Header.Height) })
 	addGauge("block_timestamp_seconds", "Time of the last durable block.",
-		func() float64 { return m.toUnixSeconds(m.GetSnapshot().Header.Time) })
+		func() float64 { return l.toUnixSeconds(l.GetSnapshot().Header.Time) })
 	addGauge("checkpoint_size", "Size of the served checkpoint.",
-		func() float64 { return float64(m.GetHead().GetSize()) })
+		func() float64 { return float64(l.GetHead().GetSize()) })
 	addGauge("connected_feeds", "Number of connected validator feeds, normally f + 1.",
-		func() float64 { return float64(m.countConnectedFeeds()) })
+		func() float64 { return float64(l.countConnectedFeeds()) })
 	addGauge("round", "Number of the current round.",
-		func() float64 { return float64(m.GetSnapshot().State.Round.Number) })
+		func() float64 { return float64(l.GetSnapshot().State.Round.Number) })
 	addGauge("round_deadline_timestamp_seconds", "Deadline of the current round, or 0 before the first block.",
-		func() float64 { return m.toUnixSeconds(m.GetSnapshot().State.Round.Deadline) })
+		func() float64 { return l.toUnixSeconds(l.GetSnapshot().State.Round.Deadline) })
 	addGauge("round_period_seconds", "The round_period in force.",
-		func() float64 { return m.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration().Seconds() })
-	observeVoidRounds(m, factory)
+		func() float64 { return l.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration().Seconds() })
+	observeVoidRounds(l, factory)
 	return &metrics{
 		rejectedItems: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_mirror_rejected_items_total", Help: "Blocks and checkpoints that failed verification.",
@@ -52,17 +52,17 @@ func newMetrics(m *Mirror) *metrics {
 }
 
 // toUnixSeconds converts to wall time, which alert rules compare with their clock.
-func (m *Mirror) toUnixSeconds(ledgerTime protocol.Timestamp) float64 {
-	return float64(m.GetSnapshot().State.ToWallTime(ledgerTime)) / 1000
+func (l *Ledger) toUnixSeconds(ledgerTime protocol.Timestamp) float64 {
+	return float64(l.GetSnapshot().State.ToWallTime(ledgerTime)) / 1000
 }
 
 // observeVoidRounds exports block times and no counter, so that a store that replays old blocks
 // raises no alert.
-func observeVoidRounds(m *Mirror, factory promauto.Factory) {
+func observeVoidRounds(l *Ledger, factory promauto.Factory) {
 	var stored []protocol.Summary
-	for _, task := range m.GetSnapshot().ListTasks() {
+	for _, task := range l.GetSnapshot().ListTasks() {
 		count := task.State.SummaryCount
-		summaries, _ := m.options.DB.SelectTask(task.State.Task).ListSummaries(count-min(count, startupSummaryCount), count) // A rebuild may still lack them.
+		summaries, _ := l.options.DB.SelectTask(task.State.Task).ListSummaries(count-min(count, startupSummaryCount), count) // A rebuild may still lack them.
 		stored = append(stored, summaries...)
 	}
 	slices.SortStableFunc(stored, func(a, b protocol.Summary) int { return cmp.Compare(a.Height, b.Height) })
@@ -77,7 +77,7 @@ func observeVoidRounds(m *Mirror, factory promauto.Factory) {
 				return 0
 			}
 			// A later time offset shows that the clocks were ahead when the round ended.
-			return min(float64(summary.GetWallTime())/1000, m.toUnixSeconds(summary.Time))
+			return min(float64(summary.GetWallTime())/1000, l.toUnixSeconds(summary.Time))
 		})
 		recordSummaries := func(state *protocol.State, summaries []protocol.Summary) {
 			// A task also skips the rounds in which it is idle or overdue.
@@ -90,7 +90,7 @@ func observeVoidRounds(m *Mirror, factory promauto.Factory) {
 				}
 			}
 		}
-		recordSummaries(&m.GetSnapshot().State, stored)
-		m.Subscribe(func(result *chain.Result) { recordSummaries(&result.Snapshot.State, result.AllSummaries) })
+		recordSummaries(&l.GetSnapshot().State, stored)
+		l.Subscribe(func(result *chain.Result) { recordSummaries(&result.Snapshot.State, result.AllSummaries) })
 	}
 }

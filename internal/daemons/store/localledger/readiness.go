@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -16,14 +16,14 @@ import (
 
 // pollValidatorReadiness asks the depot's own validator until ctx is done. A validator that does not
 // vote, or that nobody hears, still feeds its store.
-func (m *Mirror) pollValidatorReadiness(ctx context.Context) {
-	client := m.newClient()
+func (l *Ledger) pollValidatorReadiness(ctx context.Context) {
+	client := l.newClient()
 	defer client.Close()
 	for ; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, readinessInterval) {
-		fault, clockStep, hasAnswered := m.fetchValidatorReadiness(ctx, client)
-		m.validatorClockStep.Store(clockStep)
-		m.validatorFault.Store(&fault)
-		m.hasValidatorStarted.Store(hasAnswered && hasCaughtUp(fault))
+		fault, clockStep, hasAnswered := l.fetchValidatorReadiness(ctx, client)
+		l.validatorClockStep.Store(clockStep)
+		l.validatorFault.Store(&fault)
+		l.hasValidatorStarted.Store(hasAnswered && hasCaughtUp(fault))
 	}
 }
 
@@ -36,9 +36,9 @@ func hasCaughtUp(fault string) bool {
 
 // fetchValidatorReadiness returns the reason that the validator gives, or "" and the clock step that it ignores. The
 // feed shows whether it is reachable.
-func (m *Mirror) fetchValidatorReadiness(ctx context.Context, client *httpclient.Client) (fault string, clockStep int64, hasAnswered bool) {
-	snapshot := m.GetLatestSnapshot()
-	depotIndex, isMember := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
+func (l *Ledger) fetchValidatorReadiness(ctx context.Context, client *httpclient.Client) (fault string, clockStep int64, hasAnswered bool) {
+	snapshot := l.GetLatestSnapshot()
+	depotIndex, isMember := snapshot.StoreKeys.FindDepot(l.options.Key.GetPublicKey())
 	if !isMember {
 		return "", 0, true
 	}

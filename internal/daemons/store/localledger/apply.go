@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"cmp"
@@ -34,9 +34,9 @@ type source struct {
 }
 
 // newSource returns a source that also ends when the database skips the blocks that it would deliver.
-func (m *Mirror) newSource(ctx context.Context, target transport.Target) (context.Context, *source) {
+func (l *Ledger) newSource(ctx context.Context, target transport.Target) (context.Context, *source) {
 	ctx, disconnect := context.WithCancelCause(ctx)
-	skipped := m.skips.Watch()
+	skipped := l.skips.Watch()
 	go func() { disconnect(notify.WaitForChannel(ctx, skipped)) }()
 	return ctx, &source{target: target, disconnect: disconnect, queuedSize: semaphore.NewWeighted(maxQueuedSize)}
 }
@@ -51,12 +51,12 @@ type delivery struct {
 }
 
 // deliverItem queues item, whose encoding has size bytes.
-func (m *Mirror) deliverItem(ctx context.Context, origin *source, item httpapi.FeedItem, size int) error {
+func (l *Ledger) deliverItem(ctx context.Context, origin *source, item httpapi.FeedItem, size int) error {
 	if err := origin.queuedSize.Acquire(ctx, int64(size)); err != nil {
 		return err
 	}
 	select {
-	case m.deliveries <- delivery{FeedItem: item, source: origin, size: int64(size)}:
+	case l.deliveries <- delivery{FeedItem: item, source: origin, size: int64(size)}:
 		return nil
 	case <-ctx.Done():
 		origin.queuedSize.Release(int64(size))
@@ -73,19 +73,19 @@ func (s *source) waitUntilApplied(ctx context.Context) error {
 	return nil
 }
 
-// applyDeliveries applies all queued items as one group, so that a mirror that is catching
+// applyDeliveries applies all queued items as one group, so that a local ledger that is catching
 // up shares each fsync among many blocks, and one that is current adds no delay.
-func (m *Mirror) applyDeliveries(ctx context.Context) error {
+func (l *Ledger) applyDeliveries(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case write := <-m.syncer.GetWrites():
-			if err := m.executeWrite(write); err != nil {
+		case write := <-l.syncer.GetWrites():
+			if err := l.executeWrite(write); err != nil {
 				return err
 			}
-		case first := <-m.deliveries:
-			if err := m.applyGroup(ctx, m.collectGroup(first)); err != nil || ctx.Err() != nil {
+		case first := <-l.deliveries:
+			if err := l.applyGroup(ctx, l.collectGroup(first)); err != nil || ctx.Err() != nil {
 				return err
 			}
 		}
@@ -93,17 +93,17 @@ func (m *Mirror) applyDeliveries(ctx context.Context) error {
 }
 
 // collectGroup returns first and the queued items.
-func (m *Mirror) collectGroup(first delivery) []delivery {
+func (l *Ledger) collectGroup(first delivery) []delivery {
 	group := []delivery{first}
-	for range len(m.deliveries) {
-		group = append(group, <-m.deliveries)
+	for range len(l.deliveries) {
+		group = append(group, <-l.deliveries)
 	}
 	return group
 }
 
-func (m *Mirror) applyGroup(ctx context.Context, group []delivery) error {
-	if m.options.IsDiskFull() {
-		return m.followWithoutStoring(ctx, group)
+func (l *Ledger) applyGroup(ctx context.Context, group []delivery) error {
+	if l.options.IsDiskFull() {
+		return l.followWithoutStoring(ctx, group)
 	}
 	defer releaseGroup(group)
 	for _, item := range group {
@@ -111,10 +111,10 @@ func (m *Mirror) applyGroup(ctx context.Context, group []delivery) error {
 			item.source.restart()
 		}
 	}
-	if err := m.applyBlocks(group); err != nil {
+	if err := l.applyBlocks(group); err != nil {
 		return err
 	}
-	return m.applyCheckpoints(group)
+	return l.applyCheckpoints(group)
 }
 
 func releaseGroup(group []delivery) {
@@ -123,18 +123,18 @@ func releaseGroup(group []delivery) {
 	}
 }
 
-func (m *Mirror) rejectSource(origin *source, err error) {
+func (l *Ledger) rejectSource(origin *source, err error) {
 	origin.isRejected = true
 	origin.disconnect(err)
-	m.metrics.rejectedItems.Inc()
-	m.options.Logger.Warn("ledger source sent an invalid item", "source", origin.target.URL, "error", err)
+	l.metrics.rejectedItems.Inc()
+	l.options.Logger.Warn("ledger source sent an invalid item", "source", origin.target.URL, "error", err)
 }
 
 // verifyCertificates verifies the first copy of each expected block on all cores, because
 // signatures dominate the time to catch up. verifyBlock repeats a check that failed, or
 // that used the keys from before a validator change.
-func (m *Mirror) verifyCertificates(group []delivery) {
-	snapshot := m.chain.GetSnapshot()
+func (l *Ledger) verifyCertificates(group []delivery) {
+	snapshot := l.chain.GetSnapshot()
 	nextHeight := snapshot.Header.Height + 1
 	var verifications sync.WaitGroup
 	defer verifications.Wait()
@@ -152,76 +152,76 @@ func (m *Mirror) verifyCertificates(group []delivery) {
 
 // verifyBlock trusts the signatures of the entries: the commit certificate includes honest
 // validators, who verified them.
-func (m *Mirror) verifyBlock(item *delivery) (*chain.Result, error) {
-	if item.certifiedBy != nil && *item.certifiedBy == m.chain.GetSnapshot().Validators {
-		return m.chain.Verify(&item.Block.Block, chain.TrustEntrySignatures)
+func (l *Ledger) verifyBlock(item *delivery) (*chain.Result, error) {
+	if item.certifiedBy != nil && *item.certifiedBy == l.chain.GetSnapshot().Validators {
+		return l.chain.Verify(&item.Block.Block, chain.TrustEntrySignatures)
 	}
-	return m.chain.VerifyCommitted(item.Block, chain.TrustEntrySignatures)
+	return l.chain.VerifyCommitted(item.Block, chain.TrustEntrySignatures)
 }
 
 // advanceChain commits the valid new blocks of group in memory, and passes each to onCommit.
-func (m *Mirror) advanceChain(group []delivery, onCommit func(*chain.Result, *protocol.CommittedBlock)) {
-	m.verifyCertificates(group)
+func (l *Ledger) advanceChain(group []delivery, onCommit func(*chain.Result, *protocol.CommittedBlock)) {
+	l.verifyCertificates(group)
 	for _, item := range group {
-		if item.Block == nil || item.source.isRejected || item.Block.Block.Header.Height <= m.chain.GetSnapshot().Header.Height {
+		if item.Block == nil || item.source.isRejected || item.Block.Block.Header.Height <= l.chain.GetSnapshot().Header.Height {
 			continue
 		}
-		result, err := m.verifyBlock(&item)
+		result, err := l.verifyBlock(&item)
 		if err != nil {
-			m.rejectSource(item.source, err)
+			l.rejectSource(item.source, err)
 			continue
 		}
-		previous := m.chain.GetSnapshot()
-		m.growth.addBlock(item.size, protocol.Milliseconds(result.Snapshot.Header.Time-previous.Header.Time), previous.Config.Parameters.RoundPeriod.ToDuration())
-		m.chain.Commit(result)
+		previous := l.chain.GetSnapshot()
+		l.growth.addBlock(item.size, protocol.Milliseconds(result.Snapshot.Header.Time-previous.Header.Time), previous.Config.Parameters.RoundPeriod.ToDuration())
+		l.chain.Commit(result)
 		if result.PrepareSample != nil {
 			go result.PrepareSample()
 		}
-		if err := m.retention.addBlock(result); err != nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
-			m.options.Logger.Warn("expiry of content is deferred", "error", err)
+		if err := l.retention.addBlock(result); err != nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
+			l.options.Logger.Warn("expiry of content is deferred", "error", err)
 		}
 		onCommit(result, item.Block)
 	}
 }
 
-func (m *Mirror) applyBlocks(group []delivery) error {
-	batch := m.options.DB.NewBatch()
+func (l *Ledger) applyBlocks(group []delivery) error {
+	batch := l.options.DB.NewBatch()
 	var results []*chain.Result
-	m.advanceChain(group, func(result *chain.Result, block *protocol.CommittedBlock) {
+	l.advanceChain(group, func(result *chain.Result, block *protocol.CommittedBlock) {
 		batch.AppendBlock(result, &block.Certificate)
 		results = append(results, result)
 	})
-	retained := m.retention.RetainedRounds
+	retained := l.retention.RetainedRounds
 	if len(results) > 0 {
 		batch.PutMetadata(retainedRoundsName, protocol.Encode(&retained))
 	}
-	timer := prometheus.NewTimer(m.metrics.commitSeconds)
+	timer := prometheus.NewTimer(l.metrics.commitSeconds)
 	if err := batch.Commit(); err != nil || len(results) == 0 {
 		return err
 	}
 	timer.ObserveDuration()
-	m.retainedRounds.Store(new(m.computeRetention()))
-	m.publishView(results)
+	l.retainedRounds.Store(new(l.computeRetention()))
+	l.publishView(results)
 	return nil
 }
 
 // applyCheckpoints verifies only the checkpoints that the database would keep, and those of
 // another history. It needs no fsync: their blocks are durable, and any feed repeats a lost one.
-func (m *Mirror) applyCheckpoints(group []delivery) error {
-	db, latestSize := m.options.DB, m.GetHead().GetSize()
+func (l *Ledger) applyCheckpoints(group []delivery) error {
+	db, latestSize := l.options.DB, l.GetHead().GetSize()
 	candidates := slices.DeleteFunc(slices.Clone(group), func(item delivery) bool { return item.Checkpoint == nil })
 	slices.SortStableFunc(candidates, func(a, b delivery) int {
 		return cmp.Compare(b.Checkpoint.Checkpoint.Size, a.Checkpoint.Checkpoint.Size)
 	})
 	for _, item := range candidates {
 		size := item.Checkpoint.Checkpoint.Size
-		if item.source.isRejected || size <= latestSize && m.isPrefix(item.Checkpoint.Checkpoint) {
+		if item.source.isRejected || size <= latestSize && l.isPrefix(item.Checkpoint.Checkpoint) {
 			continue
 		}
-		if err := m.verifyCheckpoint(item.Checkpoint); errors.Is(err, ledgerdb.ErrIncomplete) {
+		if err := l.verifyCheckpoint(item.Checkpoint); errors.Is(err, ledgerdb.ErrIncomplete) {
 			continue
 		} else if err != nil {
-			m.rejectSource(item.source, err)
+			l.rejectSource(item.source, err)
 			continue
 		}
 		batch := db.NewBatch()
@@ -231,26 +231,26 @@ func (m *Mirror) applyCheckpoints(group []delivery) error {
 		}
 		latestSize = max(latestSize, size)
 	}
-	err := m.publishHead()
-	m.saveEvidence()
+	err := l.publishHead()
+	l.saveEvidence()
 	return err
 }
 
 // isPrefix reports whether log is a part of the committed blocks.
-func (m *Mirror) isPrefix(log protocol.Checkpoint) bool {
-	if head := m.GetHead().Value; head != nil && head.Checkpoint.Checkpoint == log {
+func (l *Ledger) isPrefix(log protocol.Checkpoint) bool {
+	if head := l.GetHead().Value; head != nil && head.Checkpoint.Checkpoint == log {
 		return true
 	}
-	root, err := checkpoint.ComputeRoot(log.Size, m.options.DB)
+	root, err := checkpoint.ComputeRoot(log.Size, l.options.DB)
 	return err == nil && root == log.Root
 }
 
-func (m *Mirror) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
-	db, size := m.options.DB, signed.Checkpoint.Size
+func (l *Ledger) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
+	db, size := l.options.DB, signed.Checkpoint.Size
 	if size > db.GetSize() {
 		return fmt.Errorf("checkpoint of size %d arrived before the block at height %d", size, db.GetSize())
 	}
-	if err := db.GetValidatorHistory().VerifyCheckpoint(m.options.Network.ID, signed); err != nil {
+	if err := db.GetValidatorHistory().VerifyCheckpoint(l.options.Network.ID, signed); err != nil {
 		return err
 	}
 	root, err := checkpoint.ComputeRoot(size, db)
@@ -258,9 +258,9 @@ func (m *Mirror) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
 		return err
 	}
 	if root != signed.Checkpoint.Root {
-		m.metrics.conflictingCheckpoints.Inc()
-		m.conflict = cmp.Or(m.conflict, signed)
-		m.options.Logger.Error("validators signed a checkpoint that conflicts with the committed blocks",
+		l.metrics.conflictingCheckpoints.Inc()
+		l.conflict = cmp.Or(l.conflict, signed)
+		l.options.Logger.Error("validators signed a checkpoint that conflicts with the committed blocks",
 			"size", size, "signed_checkpoint", fmt.Sprintf("%x", protocol.Encode(signed)))
 		return fmt.Errorf("checkpoint of size %d has root %s, expected %s", size, signed.Checkpoint.Root, root)
 	}

@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -22,8 +22,8 @@ func (v *View) SelectTask(task protocol.TaskName) *View {
 }
 
 // WatchTask is Watch for a task that an earlier view had. The ledger never forgets a task.
-func (m *Mirror) WatchTask(task protocol.TaskName) (*View, <-chan struct{}) {
-	view, replaced := m.Watch()
+func (l *Ledger) WatchTask(task protocol.TaskName) (*View, <-chan struct{}) {
+	view, replaced := l.Watch()
 	return view.SelectTask(task), replaced
 }
 
@@ -39,7 +39,7 @@ func (v *View) appendUpdates(updates []chain.Update) {
 
 // RunForEachTask calls run concurrently for each task that the ledger has or gains, and returns when ctx and all
 // calls have ended.
-func RunForEachTask(ctx context.Context, ledger *Mirror, run func(context.Context, protocol.TaskName)) {
+func RunForEachTask(ctx context.Context, ledger *Ledger, run func(context.Context, protocol.TaskName)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for startedCount := 0; ; {
@@ -57,7 +57,7 @@ func RunForEachTask(ctx context.Context, ledger *Mirror, run func(context.Contex
 }
 
 // RestartForEachTask is RestartOnChange for each task, whose snapshots getKey and run receive.
-func RestartForEachTask[K comparable](ctx context.Context, ledger *Mirror, getKey func(*chain.Snapshot) K,
+func RestartForEachTask[K comparable](ctx context.Context, ledger *Ledger, getKey func(*chain.Snapshot) K,
 	run func(context.Context, *chain.Snapshot),
 ) {
 	RunForEachTask(ctx, ledger, func(ctx context.Context, task protocol.TaskName) {

@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -30,29 +30,29 @@ func getUpdateID(certificate *protocol.AvailabilityCertificate) updateID {
 }
 
 // GetSnapshot returns the snapshot of the current view.
-func (m *Mirror) GetSnapshot() *chain.Snapshot { return m.view.Load().Snapshot }
+func (l *Ledger) GetSnapshot() *chain.Snapshot { return l.view.Load().Snapshot }
 
 // Watch returns the current view, and a channel that is closed when it is replaced. While
-// the mirror catches up, consecutive views may be several rounds apart.
-func (m *Mirror) Watch() (*View, <-chan struct{}) {
-	view := m.view.Load()
+// the local ledger catches up, consecutive views may be several rounds apart.
+func (l *Ledger) Watch() (*View, <-chan struct{}) {
+	view := l.view.Load()
 	return view, view.replaced
 }
 
 // Subscribe calls onBlock, in order, for every block after the returned view. The view that
 // includes the block is published first. onBlock must not block or call Subscribe.
 // The results that stand for a skip to a snapshot have no Block, Manifest or Summaries.
-func (m *Mirror) Subscribe(onBlock func(*chain.Result)) *View {
-	m.publishMutex.Lock()
-	defer m.publishMutex.Unlock()
-	m.subscribers = append(m.subscribers, onBlock)
-	return m.view.Load()
+func (l *Ledger) Subscribe(onBlock func(*chain.Result)) *View {
+	l.publishMutex.Lock()
+	defer l.publishMutex.Unlock()
+	l.subscribers = append(l.subscribers, onBlock)
+	return l.view.Load()
 }
 
 // WaitForSnapshot returns the first observed snapshot that satisfies isReady.
-func (m *Mirror) WaitForSnapshot(ctx context.Context, isReady func(*chain.Snapshot) bool) (*chain.Snapshot, error) {
+func (l *Ledger) WaitForSnapshot(ctx context.Context, isReady func(*chain.Snapshot) bool) (*chain.Snapshot, error) {
 	for {
-		view, replaced := m.Watch()
+		view, replaced := l.Watch()
 		if isReady(view.Snapshot) {
 			return view.Snapshot, nil
 		}
@@ -63,58 +63,58 @@ func (m *Mirror) WaitForSnapshot(ctx context.Context, isReady func(*chain.Snapsh
 }
 
 // FindUpdate returns the committed update of unit if round is the current round, else nil.
-func (m *Mirror) FindUpdate(round uint64, unit protocol.PublicKey) *chain.Update {
-	m.updatesMutex.RLock()
-	defer m.updatesMutex.RUnlock()
-	return m.updates[updateID{round: round, unit: unit}]
+func (l *Ledger) FindUpdate(round uint64, unit protocol.PublicKey) *chain.Update {
+	l.updatesMutex.RLock()
+	defer l.updatesMutex.RUnlock()
+	return l.updates[updateID{round: round, unit: unit}]
 }
 
-func (m *Mirror) logUnsupportedUpgrade(snapshot *chain.Snapshot) {
+func (l *Ledger) logUnsupportedUpgrade(snapshot *chain.Snapshot) {
 	if err := snapshot.Governance.Upgrade.CheckSupport(); err != nil {
-		m.options.Logger.Error("this store needs a newer release", "error", err)
+		l.options.Logger.Error("this store needs a newer release", "error", err)
 	}
 }
 
-func (m *Mirror) restoreView() {
-	m.logUnsupportedUpgrade(m.chain.GetSnapshot())
-	updates := slices.Clone(m.chain.ListUpdates())
+func (l *Ledger) restoreView() {
+	l.logUnsupportedUpgrade(l.chain.GetSnapshot())
+	updates := slices.Clone(l.chain.ListUpdates())
 	for index := range updates {
-		m.updates[getUpdateID(updates[index].Certificate)] = &updates[index]
+		l.updates[getUpdateID(updates[index].Certificate)] = &updates[index]
 	}
-	view := &View{Snapshot: m.chain.GetSnapshot(), replaced: make(chan struct{})}
+	view := &View{Snapshot: l.chain.GetSnapshot(), replaced: make(chan struct{})}
 	view.appendUpdates(updates)
-	m.view.Store(view)
+	l.view.Store(view)
 }
 
 // publishView announces durable blocks.
-func (m *Mirror) publishView(results []*chain.Result) {
-	m.publishMutex.Lock()
-	defer m.publishMutex.Unlock()
-	previous := m.view.Load()
+func (l *Ledger) publishView(results []*chain.Result) {
+	l.publishMutex.Lock()
+	defer l.publishMutex.Unlock()
+	previous := l.view.Load()
 	view := &View{Updates: previous.Updates, updatesByTask: previous.updatesByTask, replaced: make(chan struct{})}
-	m.updatesMutex.Lock()
+	l.updatesMutex.Lock()
 	for _, result := range results {
 		view.Snapshot = result.Snapshot
 		view.appendUpdates(result.Updates)
 		for index := range result.Updates {
 			id := getUpdateID(result.Updates[index].Certificate)
-			m.updates[id] = &result.Updates[index]
-			m.wakeUpdateWaiter(id)
+			l.updates[id] = &result.Updates[index]
+			l.wakeUpdateWaiter(id)
 		}
 		if result.HasOpenedRound {
 			view.Updates, view.updatesByTask = nil, nil
-			clear(m.updates)
+			clear(l.updates)
 		}
 	}
-	m.compareClocks(view.Snapshot)
-	m.view.Store(view)
-	m.updatesMutex.Unlock()
+	l.compareClocks(view.Snapshot)
+	l.view.Store(view)
+	l.updatesMutex.Unlock()
 	close(previous.replaced)
 	if view.Snapshot.Governance.Upgrade != previous.Snapshot.Governance.Upgrade {
-		m.logUnsupportedUpgrade(view.Snapshot)
+		l.logUnsupportedUpgrade(view.Snapshot)
 	}
 	for _, result := range results {
-		for _, onBlock := range m.subscribers {
+		for _, onBlock := range l.subscribers {
 			onBlock(result)
 		}
 	}

@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 
 // RestartOnChange runs task with the latest snapshot, and cancels and replaces it whenever
 // getKey changes. The replacement does not wait for the cancelled task to return.
-func RestartOnChange[K comparable](ctx context.Context, ledger *Mirror, getKey func(*chain.Snapshot) K,
+func RestartOnChange[K comparable](ctx context.Context, ledger *Ledger, getKey func(*chain.Snapshot) K,
 	task func(context.Context, *chain.Snapshot),
 ) {
 	var tasks sync.WaitGroup

@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"time"
@@ -24,7 +24,7 @@ const (
 	// network commits a block every 5 s.
 	checkpointTimeout = 8 * time.Second
 	// From minStandbyStoreCount stores in a depot, a feed returns to standby after standbyDelay. It leaves that when
-	// one of its checkpoints has been ahead of the mirror for maxStandbyLag.
+	// one of its checkpoints has been ahead of the local ledger for maxStandbyLag.
 	minStandbyStoreCount = 3
 	standbyDelay         = 10 * time.Second
 	maxStandbyLag        = 250 * time.Millisecond
@@ -34,7 +34,7 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// headComparisonInterval is that time while the feeds work.
 	headComparisonInterval = 2 * time.Second
-	// pollTimeout limits one poll, so that a slow store cannot hold the mirror back.
+	// pollTimeout limits one poll, so that a slow store cannot hold the local ledger back.
 	pollTimeout = 20 * time.Second
 	// readinessInterval is the time between two requests for the readiness of the own validator.
 	readinessInterval = time.Second
@@ -42,7 +42,7 @@ const (
 	spaceCheckInterval = time.Second
 	// minClockStep exceeds the drift of a clock between two blocks.
 	minClockStep protocol.Milliseconds = 1000
-	// maxBlockAge is the age of the last block above which the mirror may be behind.
+	// maxBlockAge is the age of the last block above which the local ledger may be behind.
 	maxBlockAge = 15 * time.Second
 )
 

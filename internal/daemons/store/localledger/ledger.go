@@ -1,7 +1,7 @@
-// Package mirror keeps a store's verified copy of the ledger, and submits entries to the
+// Package localledger keeps a store's verified copy of the ledger, and submits entries to the
 // validators.
 //
-// A Mirror follows f + 1 validator feeds at once, its own depot's and f others, and
+// A Ledger follows f + 1 validator feeds at once, its own depot's and f others, and
 // applies whichever copy of a block arrives first. One of three depots is honest, so a
 // dead, stale or withholding validator delays nothing and need not be detected in time.
 // When no feed makes progress, it polls other stores and the configured mirror URLs.
@@ -11,7 +11,7 @@
 // signatures, and bounds what readers are served.
 //
 // All methods are safe for concurrent use, and published values are immutable.
-package mirror
+package localledger
 
 import (
 	"cmp"
@@ -33,10 +33,10 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Options configures a Mirror.
+// Options configures a Ledger.
 type Options struct {
 	Network *protocol.Network
-	// DB is written only by the mirror. The caller closes it after Run has returned.
+	// DB is written only by the local ledger. The caller closes it after Run has returned.
 	DB *ledgerdb.DB
 	// Key is the store key of the depot.
 	Key   *protocol.PrivateKey
@@ -58,8 +58,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Mirror follows the ledger.
-type Mirror struct {
+// Ledger follows the ledger.
+type Ledger struct {
 	options       Options
 	mirrorTargets []transport.Target
 	metrics       *metrics
@@ -103,8 +103,8 @@ type Mirror struct {
 	updateWaiters map[updateID]*updateWaiter
 }
 
-// New loads the stored ledger. The mirror serves it at once, and advances during Run.
-func New(options Options) (*Mirror, error) {
+// New loads the stored ledger. The local ledger serves it at once, and advances during Run.
+func New(options Options) (*Ledger, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
@@ -112,7 +112,7 @@ func New(options Options) (*Mirror, error) {
 		options.IsDiskFull = func() bool { return false }
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	m := &Mirror{
+	l := &Ledger{
 		options:       options,
 		startTime:     time.Now(),
 		deliveries:    make(chan delivery, maxGroupLength),
@@ -124,56 +124,56 @@ func New(options Options) (*Mirror, error) {
 		if err != nil {
 			return nil, err
 		}
-		m.mirrorTargets = append(m.mirrorTargets, target)
+		l.mirrorTargets = append(l.mirrorTargets, target)
 	}
-	if err := m.loadChain(); err != nil {
+	if err := l.loadChain(); err != nil {
 		return nil, err
 	}
-	m.restoreView()
-	m.validatorFault.Store(new(""))
-	m.head.Store(newEmptyHead())
-	if err := m.publishHead(); err != nil {
+	l.restoreView()
+	l.validatorFault.Store(new(""))
+	l.head.Store(newEmptyHead())
+	if err := l.publishHead(); err != nil {
 		return nil, err
 	}
-	m.metrics = newMetrics(m)
-	m.syncer = ledgersync.New(ledgersync.Options{
-		Network: options.Network, DB: options.DB, Key: options.Key, Stack: options.Stack, Mirrors: m.mirrorTargets,
-		DeliverBlocks: m.deliverLocalBlocks,
+	l.metrics = newMetrics(l)
+	l.syncer = ledgersync.New(ledgersync.Options{
+		Network: options.Network, DB: options.DB, Key: options.Key, Stack: options.Stack, Mirrors: l.mirrorTargets,
+		DeliverBlocks: l.deliverLocalBlocks,
 		Now:           options.Now, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	return m, nil
+	return l, nil
 }
 
 // Run follows the ledger until ctx is done. It fails only if the database does.
-func (m *Mirror) Run(ctx context.Context) error {
-	client := m.newClient()
+func (l *Ledger) Run(ctx context.Context) error {
+	client := l.newClient()
 	defer client.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.applyDeliveries(ctx) })
+	group.Go(func() error { return l.applyDeliveries(ctx) })
 	var sources sync.WaitGroup
 	defer sources.Wait()
-	for feedIndex := range len(m.feeds) {
-		sources.Go(func() { m.followFeeds(ctx, client, feedIndex) })
+	for feedIndex := range len(l.feeds) {
+		sources.Go(func() { l.followFeeds(ctx, client, feedIndex) })
 	}
-	sources.Go(func() { m.pollStores(ctx, client) })
-	sources.Go(func() { m.syncer.Run(ctx) })
-	sources.Go(func() { m.pollValidatorReadiness(ctx) })
+	sources.Go(func() { l.pollStores(ctx, client) })
+	sources.Go(func() { l.syncer.Run(ctx) })
+	sources.Go(func() { l.pollValidatorReadiness(ctx) })
 	return group.Wait()
 }
 
-func (m *Mirror) newClient() *httpclient.Client {
-	return httpclient.New(m.options.Stack, httpclient.Options{Key: m.options.Key, MaxConnectionsPerHost: len(m.feeds), StallTimeout: stallTimeout})
+func (l *Ledger) newClient() *httpclient.Client {
+	return httpclient.New(l.options.Stack, httpclient.Options{Key: l.options.Key, MaxConnectionsPerHost: len(l.feeds), StallTimeout: stallTimeout})
 }
 
 // GetNetwork returns the genesis file.
-func (m *Mirror) GetNetwork() *protocol.Network { return m.options.Network }
+func (l *Ledger) GetNetwork() *protocol.Network { return l.options.Network }
 
 // GetDB returns the database, for reading.
-func (m *Mirror) GetDB() *ledgerdb.DB { return m.options.DB }
+func (l *Ledger) GetDB() *ledgerdb.DB { return l.options.DB }
 
-// Status describes the progress of a mirror.
+// Status describes the progress of a local ledger.
 type Status struct {
-	// IsCatchingUp is true unless the last block is recent and from after the start of the mirror,
+	// IsCatchingUp is true unless the last block is recent and from after the start of the local ledger,
 	// or the feeds have recently reported that they have no later one.
 	IsCatchingUp bool
 	// IsValidatorReachable tells whether the feed of the depot's own validator is connected.
@@ -190,15 +190,15 @@ type Status struct {
 }
 
 // isCurrent reports whether the stored ledger is known to be at most maxBlockAge behind.
-func (m *Mirror) isCurrent() bool {
-	header, now := &m.GetSnapshot().Header, m.options.Now()
+func (l *Ledger) isCurrent() bool {
+	header, now := &l.GetSnapshot().Header, l.options.Now()
 	var idleCount, endCount int
-	feedCount := m.GetLatestSnapshot().GetCommittee().GetWeakQuorum()
+	feedCount := l.GetLatestSnapshot().GetCommittee().GetWeakQuorum()
 	for feedIndex := range feedCount {
 		isRecent := func(event *heartbeat) bool {
-			return event != nil && event.height <= header.Height && now.Sub(event.time) <= maxBlockAge && m.GetUnstoredLedger() == nil
+			return event != nil && event.height <= header.Height && now.Sub(event.time) <= maxBlockAge && l.GetUnstoredLedger() == nil
 		}
-		feed := &m.feeds[feedIndex]
+		feed := &l.feeds[feedIndex]
 		if idle := feed.lastHeartbeat.Load(); isRecent(idle) && idle.height == header.Height {
 			idleCount++
 		}
@@ -206,31 +206,31 @@ func (m *Mirror) isCurrent() bool {
 			endCount++
 		}
 	}
-	latest := m.GetLatestSnapshot()
-	wallTime, step := m.readClock(latest)
+	latest := l.GetLatestSnapshot()
+	wallTime, step := l.readClock(latest)
 	if header.Time > wallTime.Add(latest.State.TimeOffset-step+protocol.NewMilliseconds(maxBlockAge)) {
 		return endCount >= feedCount-1 // The clock is behind, so it tells nothing about the block's age.
 	}
-	if m.clockMatch.Load() == nil && m.measureClockStep() > 0 && endCount >= feedCount-1 {
-		return true // The mirror started after a clock step, and only its validator tells that the block is recent.
+	if l.clockMatch.Load() == nil && l.measureClockStep() > 0 && endCount >= feedCount-1 {
+		return true // The local ledger started after a clock step, and only its validator tells that the block is recent.
 	}
-	return idleCount == feedCount && m.hasValidatorStarted.Load() || m.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(m.startTime))
+	return idleCount == feedCount && l.hasValidatorStarted.Load() || l.GetLedgerTime().Sub(header.Time.ToTime()) <= min(maxBlockAge, time.Since(l.startTime))
 }
 
 // GetStatus returns the current status.
-func (m *Mirror) GetStatus() Status {
-	_, isMember := m.GetSnapshot().StoreKeys.FindDepot(m.options.Key.GetPublicKey())
+func (l *Ledger) GetStatus() Status {
+	_, isMember := l.GetSnapshot().StoreKeys.FindDepot(l.options.Key.GetPublicKey())
 	var damagedCount int
 	if isMember {
-		damagedCount = int(m.feeds[ownFeedIndex].damagedCount.Load())
+		damagedCount = int(l.feeds[ownFeedIndex].damagedCount.Load())
 	}
 	return Status{
-		ValidatorDamagedDatabaseCount: damagedCount, IgnoredClockStep: m.measureClockStep(),
+		ValidatorDamagedDatabaseCount: damagedCount, IgnoredClockStep: l.measureClockStep(),
 
-		IsCatchingUp:         !m.isCurrent(),
-		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
-		ValidatorFault:       *m.validatorFault.Load(),
-		CheckpointSize:       m.GetHead().GetSize(),
-		Validator:            m.feeds[ownFeedIndex].software.Load(),
+		IsCatchingUp:         !l.isCurrent(),
+		IsValidatorReachable: isMember && l.feeds[ownFeedIndex].isConnected.Load(),
+		ValidatorFault:       *l.validatorFault.Load(),
+		CheckpointSize:       l.GetHead().GetSize(),
+		Validator:            l.feeds[ownFeedIndex].software.Load(),
 	}
 }

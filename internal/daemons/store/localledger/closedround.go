@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -26,12 +26,12 @@ type TaskRound struct {
 
 // LoadClosedRound returns the parts of all tasks in round, which is at least 1 and past its cutoff. Together, they
 // list every committed update of the round.
-func (m *Mirror) LoadClosedRound(round uint64) (*ClosedRound, error) {
-	return m.LoadTaskRounds(round, m.GetSnapshot().ListTasks()...)
+func (l *Ledger) LoadClosedRound(round uint64) (*ClosedRound, error) {
+	return l.LoadTaskRounds(round, l.GetSnapshot().ListTasks()...)
 }
 
 // LoadTaskRounds is LoadClosedRound for only the tasks with the given snapshots, which have one height.
-func (m *Mirror) LoadTaskRounds(round uint64, tasks ...*chain.Snapshot) (*ClosedRound, error) {
+func (l *Ledger) LoadTaskRounds(round uint64, tasks ...*chain.Snapshot) (*ClosedRound, error) {
 	network := &tasks[0].GetRoot().State.Round
 	if !network.IsClosed(round) {
 		return nil, protocol.Errorf(protocol.CodeNotYetAvailable, "round %d has not reached its cutoff", round)
@@ -44,7 +44,7 @@ func (m *Mirror) LoadTaskRounds(round uint64, tasks ...*chain.Snapshot) (*Closed
 			closed.First = max(closed.First, current.Number+1)
 			continue
 		} else if round < current.Number {
-			if err := part.loadSummary(m.options.DB, round); err != nil {
+			if err := part.loadSummary(l.options.DB, round); err != nil {
 				return nil, err
 			}
 			first, last = part.Summary.FirstRound, part.Summary.Round

@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"bytes"
@@ -20,14 +20,14 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Submitter sends entries to all validators until the mirror shows them committed or
+// Submitter sends entries to all validators until the local ledger shows them committed or
 // obsolete. Each validator has its own queue and connection, so a slow one delays no other.
 // Batches to a validator are a fraction of min_block_interval apart, so they grow with the load.
 //
 // A validator whose request failed gets its entries again at once. The others drop an entry only
 // if they lag, so repetitions for them are limited to a small part of the thinnest link.
 type Submitter struct {
-	mirror *Mirror
+	ledger *Ledger
 	// wakeups signals the sender of each depot that its queue may have entries.
 	wakeups   [protocol.MaxDepotCount]chan struct{}
 	additions notify.Signal
@@ -53,13 +53,13 @@ type pendingEntry struct {
 	sendCount              int
 }
 
-// NewSubmitter returns a submitter that sends with the key and the stack of mirror.
-func NewSubmitter(mirror *Mirror) *Submitter {
-	s := &Submitter{mirror: mirror, pending: map[protocol.Hash]*pendingEntry{}, repeatLimiter: rate.NewLimiter(repeatBytesPerSecond, repeatBurstSize)}
+// NewSubmitter returns a submitter that sends with the key and the stack of ledger.
+func NewSubmitter(ledger *Ledger) *Submitter {
+	s := &Submitter{ledger: ledger, pending: map[protocol.Hash]*pendingEntry{}, repeatLimiter: rate.NewLimiter(repeatBytesPerSecond, repeatBurstSize)}
 	for depotIndex := range s.wakeups {
 		s.wakeups[depotIndex] = make(chan struct{}, 1)
 	}
-	promauto.With(mirror.options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+	promauto.With(ledger.options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fedledger_mirror_pending_entries", Help: "Submitted entries that are not yet committed.",
 	}, func() float64 { return float64(s.CountPending()) })
 	return s
@@ -94,7 +94,7 @@ func (s *Submitter) Submit(entry protocol.Entry) error {
 	if err := entry.Validate(); err != nil {
 		return err
 	}
-	if key := s.mirror.options.Key.GetPublicKey(); entry.Proposal != nil && !slices.Contains(s.mirror.GetLatestSnapshot().StoreKeys.ListKeys(), key) {
+	if key := s.ledger.options.Key.GetPublicKey(); entry.Proposal != nil && !slices.Contains(s.ledger.GetLatestSnapshot().StoreKeys.ListKeys(), key) {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "validators accept no proposal from this store, because the roster lacks its key %s", key)
 	}
 	added := &pendingEntry{id: computeEntryID(&entry), entry: entry, encoded: protocol.Encode(&entry)}
@@ -134,10 +134,10 @@ func (s *Submitter) countCompetingProposals(added *protocol.SignedProposal) (cou
 
 // enqueueEntry requires the mutex. Delays use the monotonic clock, not the clock of the daemon.
 func (s *Submitter) enqueueEntry(pending *pendingEntry) {
-	batchDuration := engine.ComputeMaxBatchDuration(&s.mirror.GetSnapshot().Config.Parameters)
+	batchDuration := engine.ComputeMaxBatchDuration(&s.ledger.GetSnapshot().Config.Parameters)
 	pending.resendTime = time.Now().Add(batchDuration + resendBackoff.GetDelay(pending.sendCount))
 	pending.sendCount++
-	recipients := s.mirror.GetLatestSnapshot().GetCommittee().GetMembers() &^ pending.queuedFor
+	recipients := s.ledger.GetLatestSnapshot().GetCommittee().GetMembers() &^ pending.queuedFor
 	// repeatTime alone spaces the copies of a large proposal, which would otherwise never fit the burst.
 	if recipients&pending.deliveredTo != 0 && (time.Now().Before(pending.repeatTime) ||
 		!s.repeatLimiter.AllowN(time.Now(), min(len(pending.encoded), engine.MaxSmallMessageSize))) {
@@ -163,7 +163,7 @@ func (s *Submitter) forgetDeliveries(depotIndex int) {
 
 // Run sends entries until ctx is done.
 func (s *Submitter) Run(ctx context.Context) error {
-	client := s.mirror.newClient()
+	client := s.ledger.newClient()
 	defer client.Close()
 	var senders sync.WaitGroup
 	defer senders.Wait()
@@ -215,27 +215,27 @@ func (s *Submitter) listDueEntries() (due []*pendingEntry) {
 
 // isObsolete reports whether entry is committed or can no longer commit.
 func (s *Submitter) isObsolete(entry *protocol.Entry) bool {
-	snapshot := s.mirror.GetSnapshot()
+	snapshot := s.ledger.GetSnapshot()
 	switch {
 	case entry.Update != nil:
 		id := getUpdateID(entry.Update)
-		return snapshot.State.Round.IsClosed(id.round) || s.mirror.FindUpdate(id.round, id.unit) != nil
+		return snapshot.State.Round.IsClosed(id.round) || s.ledger.FindUpdate(id.round, id.unit) != nil
 	case entry.Model != nil:
 		round := &snapshot.SelectTask(entry.Model.Statement.Task).State.Round // This store has computed the model.
 		return entry.Model.Statement.Round < round.Number || round.Phase == protocol.PhaseFinished ||
 			entry.Model.VerifySignatures(snapshot.NetworkID, snapshot.StoreKeys) != nil
 	case entry.Evaluation != nil:
-		return s.mirror.GetLatestSnapshot().CheckEvaluation(&entry.Evaluation.Evaluation) != nil
+		return s.ledger.GetLatestSnapshot().CheckEvaluation(&entry.Evaluation.Evaluation) != nil
 	default:
-		return s.mirror.CheckProposal(entry.Proposal) != nil
+		return s.ledger.CheckProposal(entry.Proposal) != nil
 	}
 }
 
 // CheckProposal checks that proposal could commit in the next block.
-func (m *Mirror) CheckProposal(proposal *protocol.SignedProposal) error {
-	err := m.GetLatestSnapshot().CheckProposal(proposal, protocol.NewTimestamp(m.GetLedgerTime()))
-	if err == nil && m.options.OnValidProposal != nil {
-		m.options.OnValidProposal(&proposal.Proposal.Action)
+func (l *Ledger) CheckProposal(proposal *protocol.SignedProposal) error {
+	err := l.GetLatestSnapshot().CheckProposal(proposal, protocol.NewTimestamp(l.GetLedgerTime()))
+	if err == nil && l.options.OnValidProposal != nil {
+		l.options.OnValidProposal(&proposal.Proposal.Action)
 	}
 	return err
 }
@@ -249,9 +249,9 @@ func (s *Submitter) sendQueue(ctx context.Context, client *httpclient.Client, de
 		body := &submissionBody{submitter: s, depotIndex: depotIndex, ctx: bodyContext}
 		notify.Wake(s.wakeups[depotIndex])
 		request := httpclient.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: body}
-		_, err := client.Fetch(requestContext, getValidatorTarget(&s.mirror.GetLatestSnapshot().Roster[depotIndex]), request, httpapi.MaxProofSize)
+		_, err := client.Fetch(requestContext, getValidatorTarget(&s.ledger.GetLatestSnapshot().Roster[depotIndex]), request, httpapi.MaxProofSize)
 		if err != nil || bodyContext.Err() == nil {
-			s.mirror.options.Logger.Debug("submission failed or ended early", "depot", depotIndex, "error", err)
+			s.ledger.options.Logger.Debug("submission failed or ended early", "depot", depotIndex, "error", err)
 			s.takeBatch(depotIndex) // The queue of a dead validator would grow.
 			s.forgetDeliveries(depotIndex)
 			nextTime = time.Now().Add(reconnectDelay)
@@ -277,7 +277,7 @@ func (b *submissionBody) Read(buffer []byte) (int, error) {
 			return 0, io.EOF
 		}
 		b.unread.Reset(s.takeBatch(b.depotIndex))
-		b.nextTime = time.Now().Add(s.mirror.GetSnapshot().Config.Parameters.MinBlockInterval.ToDuration() / batchesPerBlockInterval)
+		b.nextTime = time.Now().Add(s.ledger.GetSnapshot().Config.Parameters.MinBlockInterval.ToDuration() / batchesPerBlockInterval)
 	}
 	return b.unread.Read(buffer)
 }

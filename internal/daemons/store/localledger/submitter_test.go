@@ -1,4 +1,4 @@
-package mirror_test
+package localledger_test
 
 import (
 	"fmt"
@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/network/transport/httpserver"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -29,9 +29,9 @@ func TestSubmitterRepeatsEntriesUntilTheyAreCommittedOrObsolete(t *testing.T) {
 				<-request.Context().Done() // Depot 5 never responds.
 			}),
 		})
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		network.PublishTo(follower)
-		submitter := mirror.NewSubmitter(follower)
+		submitter := localledger.NewSubmitter(follower)
 		testutil.RunUntilCleanup(t, submitter.Run)
 		submitAndWait := func(depotIndex, count int, entries ...protocol.Entry) {
 			for _, entry := range entries {
@@ -55,7 +55,7 @@ func TestSubmitterRepeatsEntriesUntilTheyAreCommittedOrObsolete(t *testing.T) {
 
 		network.AppendCutoff()
 		model := network.CertifyModel(testchain.DeriveModel(1))
-		submitAndWait(0, 2, model) // The mirror has not seen the cutoff yet.
+		submitAndWait(0, 2, model) // The local ledger has not seen the cutoff yet.
 		network.AppendNext(model)
 		publishAndWait(0)
 	})
@@ -65,7 +65,7 @@ func TestOneOperatorCannotFillTheProposalQueue(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0)
-		submitter := mirror.NewSubmitter(network.NewMirror(crashfs.New()))
+		submitter := localledger.NewSubmitter(network.NewLocalLedger(crashfs.New()))
 		var err error
 		for port := 1; port < 100 && err == nil; port++ {
 			endpoints := network.Network.Genesis.Depots[0].Endpoints
@@ -95,9 +95,9 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 				}
 			}),
 		})
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		network.PublishTo(follower)
-		submitter := mirror.NewSubmitter(follower)
+		submitter := localledger.NewSubmitter(follower)
 		testutil.RunUntilCleanup(t, submitter.Run)
 		interval, expectedSize := follower.GetSnapshot().Config.Parameters.MinBlockInterval.ToDuration(), 0
 		for _, entry := range network.CertifyUpdates(8) {
@@ -125,11 +125,11 @@ func TestRepetitionsOfDeliveredEntriesUseLittleOfAThinLink(t *testing.T) {
 				receivedSize.Add(size)
 			}),
 		})
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		network.PublishTo(follower)
-		submitter := mirror.NewSubmitter(follower)
+		submitter := localledger.NewSubmitter(follower)
 		testutil.RunUntilCleanup(t, submitter.Run)
-		// The mirror has not seen the round of these updates, so they stay pending.
+		// The local ledger has not seen the round of these updates, so they stay pending.
 		for index := range 2000 {
 			update := &protocol.AvailabilityCertificate{SquaredNorms: make([]uint64, 300)}
 			update.Envelope.Envelope.Round, update.Envelope.Envelope.Unit = 1000, protocol.PublicKey(protocol.HashValue(index))
@@ -149,11 +149,11 @@ func TestLargeEntryIsRepeatedSoonAfterAValidatorRestarts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0b11)
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		network.PublishTo(follower)
-		submitter := mirror.NewSubmitter(follower)
+		submitter := localledger.NewSubmitter(follower)
 		testutil.RunUntilCleanup(t, submitter.Run)
-		// The mirror has not seen its round, so the entry of 280 KB stays pending.
+		// The local ledger has not seen its round, so the entry of 280 KB stays pending.
 		entry := protocol.Entry{Update: &protocol.AvailabilityCertificate{SquaredNorms: slices.Repeat([]uint64{math.MaxUint64}, 31_000)}}
 		entry.Update.Envelope.Envelope.Round = 1000
 		testutil.RequireNoError(t, submitter.Submit(entry))
@@ -171,12 +171,12 @@ func TestModelCertificateWithNewStoreKeysReplacesThePendingOne(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0b1111111)
-		follower := startMirror(t, network, crashfs.New())
+		follower := startLedger(t, network, crashfs.New())
 		openingTime := network.AppendAwaitedRound()
 		rotation, _ := network.SignStoreKeyRotation(1)
 		network.AppendNext(rotation)
 		network.PublishTo(follower)
-		submitter := mirror.NewSubmitter(follower)
+		submitter := localledger.NewSubmitter(follower)
 		testutil.RunUntilCleanup(t, submitter.Run)
 		retired := network.CertifyModel(testchain.DeriveModel(2))
 		testutil.RequireNoError(t, submitter.Submit(retired))

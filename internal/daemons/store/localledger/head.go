@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 
 // Head is the largest checkpoint with five signatures, encoded once for all readers.
 type Head struct {
-	// Value is nil until the mirror has a checkpoint.
+	// Value is nil until the local ledger has a checkpoint.
 	Value *protocol.Head
 	// Encoded is the encoding of Value, and Note its checkpoint as a C2SP signed note.
 	Encoded, Note []byte
@@ -43,11 +43,11 @@ func (h *Head) GetState() *protocol.State {
 }
 
 // GetHead returns the current head, which is never nil.
-func (m *Mirror) GetHead() *Head { return m.head.Load() }
+func (l *Ledger) GetHead() *Head { return l.head.Load() }
 
 // publishHead announces the checkpoint of the database if it is new.
-func (m *Mirror) publishHead() error {
-	db, previous := m.options.DB, m.GetHead()
+func (l *Ledger) publishHead() error {
+	db, previous := l.options.DB, l.GetHead()
 	signed := db.GetCheckpoint()
 	if signed == nil || signed.Checkpoint.Size <= previous.GetSize() {
 		return nil
@@ -61,7 +61,7 @@ func (m *Mirror) publishHead() error {
 	signers := db.GetValidatorHistory().GetSigners(value.Last.Header.Height)
 	head := *previous
 	head.Value, head.Encoded = value, protocol.Encode(value)
-	head.Note = checkpoint.FormatNote(m.options.Network.ID, signed, &signers.Keys)
+	head.Note = checkpoint.FormatNote(l.options.Network.ID, signed, &signers.Keys)
 	round, previousRound := &head.GetState().Round, &previous.GetState().Round
 	changes := []*chan struct{}{&head.replaced}
 	if round.Number != previousRound.Number {
@@ -73,20 +73,20 @@ func (m *Mirror) publishHead() error {
 		defer close(*channel) // Runs after the new head is visible.
 		*channel = make(chan struct{})
 	}
-	m.head.Store(&head)
+	l.head.Store(&head)
 	return nil
 }
 
 // WaitForRound returns the first head with a round number above afterRound, or the current
 // head when ctx is done.
-func (m *Mirror) WaitForRound(ctx context.Context, afterRound uint64) *Head {
+func (l *Ledger) WaitForRound(ctx context.Context, afterRound uint64) *Head {
 	for {
-		head := m.GetHead()
+		head := l.GetHead()
 		if head.GetState().Round.Number > afterRound {
 			return head
 		}
 		if notify.WaitForChannel(ctx, head.roundChanged) != nil {
-			return m.GetHead()
+			return l.GetHead()
 		}
 	}
 }
@@ -94,14 +94,14 @@ func (m *Mirror) WaitForRound(ctx context.Context, afterRound uint64) *Head {
 // WaitForUpdate waits for a head that decides the update of unit in round. The location is
 // nil if the head proves that the round closed without it. If ctx ends first, the error has
 // protocol.CodeNotYetAvailable.
-func (m *Mirror) WaitForUpdate(ctx context.Context, round uint64, unit protocol.PublicKey) (*Head, *ledgerdb.UpdateLocation, error) {
+func (l *Ledger) WaitForUpdate(ctx context.Context, round uint64, unit protocol.PublicKey) (*Head, *ledgerdb.UpdateLocation, error) {
 	id := updateID{round: round, unit: unit}
-	committed := m.addUpdateWaiter(id)
-	defer m.removeUpdateWaiter(id)
+	committed := l.addUpdateWaiter(id)
+	defer l.removeUpdateWaiter(id)
 	for {
 		// The head is read first, so the database is at least as recent.
-		head := m.GetHead()
-		location, err := m.options.DB.FindUpdate(round, unit)
+		head := l.GetHead()
+		location, err := l.options.DB.FindUpdate(round, unit)
 		headChanged := head.phaseChanged
 		switch {
 		case err == nil && location.Height < head.GetSize():
@@ -129,31 +129,31 @@ type updateWaiter struct {
 	referenceCount int
 }
 
-func (m *Mirror) addUpdateWaiter(id updateID) <-chan struct{} {
-	m.updatesMutex.Lock()
-	defer m.updatesMutex.Unlock()
-	waiter := m.updateWaiters[id]
+func (l *Ledger) addUpdateWaiter(id updateID) <-chan struct{} {
+	l.updatesMutex.Lock()
+	defer l.updatesMutex.Unlock()
+	waiter := l.updateWaiters[id]
 	if waiter == nil {
 		waiter = &updateWaiter{committed: make(chan struct{})}
-		m.updateWaiters[id] = waiter
+		l.updateWaiters[id] = waiter
 	}
 	waiter.referenceCount++
 	return waiter.committed
 }
 
-func (m *Mirror) removeUpdateWaiter(id updateID) {
-	m.updatesMutex.Lock()
-	defer m.updatesMutex.Unlock()
-	waiter := m.updateWaiters[id]
+func (l *Ledger) removeUpdateWaiter(id updateID) {
+	l.updatesMutex.Lock()
+	defer l.updatesMutex.Unlock()
+	waiter := l.updateWaiters[id]
 	waiter.referenceCount--
 	if waiter.referenceCount == 0 {
-		delete(m.updateWaiters, id)
+		delete(l.updateWaiters, id)
 	}
 }
 
 // wakeUpdateWaiter requires updatesMutex. The chain commits each update once.
-func (m *Mirror) wakeUpdateWaiter(id updateID) {
-	if waiter := m.updateWaiters[id]; waiter != nil {
+func (l *Ledger) wakeUpdateWaiter(id updateID) {
+	if waiter := l.updateWaiters[id]; waiter != nil {
 		close(waiter.committed)
 	}
 }

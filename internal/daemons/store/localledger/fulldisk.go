@@ -1,4 +1,4 @@
-package mirror
+package localledger
 
 import (
 	"context"
@@ -22,13 +22,13 @@ type UnstoredLedger struct {
 }
 
 // GetUnstoredLedger returns nil while the disk has space for the committed blocks.
-func (m *Mirror) GetUnstoredLedger() *UnstoredLedger { return m.unstored.Load() }
+func (l *Ledger) GetUnstoredLedger() *UnstoredLedger { return l.unstored.Load() }
 
-// GetLatestSnapshot returns the snapshot of the highest committed block that the mirror has verified,
+// GetLatestSnapshot returns the snapshot of the highest committed block that the local ledger has verified,
 // whether or not it is stored.
-func (m *Mirror) GetLatestSnapshot() *chain.Snapshot {
-	snapshot := m.GetSnapshot()
-	if unstored := m.lastUnstored.Load(); unstored != nil && unstored.Header.Height > snapshot.Header.Height {
+func (l *Ledger) GetLatestSnapshot() *chain.Snapshot {
+	snapshot := l.GetSnapshot()
+	if unstored := l.lastUnstored.Load(); unstored != nil && unstored.Header.Height > snapshot.Header.Height {
 		return unstored
 	}
 	return snapshot
@@ -50,29 +50,29 @@ func (l *UnstoredLedger) recordBaseModel(root *chain.Result, _ *protocol.Committ
 	}
 }
 
-// getNextHeight returns the height of the first block that the mirror needs.
-func (m *Mirror) getNextHeight() uint64 {
-	if unstored := m.GetUnstoredLedger(); unstored != nil {
+// getNextHeight returns the height of the first block that the local ledger needs.
+func (l *Ledger) getNextHeight() uint64 {
+	if unstored := l.GetUnstoredLedger(); unstored != nil {
 		return unstored.Snapshot.Header.Height + 1
 	}
-	return m.options.DB.GetSize()
+	return l.options.DB.GetSize()
 }
 
 // followWithoutStoring verifies blocks in memory only, beginning with the nonempty group, until
 // the disk has space. It then returns to the stored ledger. The view and the head do not advance.
-func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) error {
-	m.options.Logger.Error("disk has no space for the ledger; blocks are verified but not stored", "height", m.GetSnapshot().Header.Height)
+func (l *Ledger) followWithoutStoring(ctx context.Context, group []delivery) error {
+	l.options.Logger.Error("disk has no space for the ledger; blocks are verified but not stored", "height", l.GetSnapshot().Header.Height)
 	spaceChecks := time.NewTicker(spaceCheckInterval)
 	defer spaceChecks.Stop()
 	var lastSource *source
 	unstored := UnstoredLedger{ReusedModels: map[protocol.ModelHashes]uint64{}}
-	for isDiskFull := true; isDiskFull; isDiskFull = m.options.IsDiskFull() {
-		m.advanceChain(group, unstored.recordBaseModel)
-		unstored.Snapshot, unstored.Retained = m.chain.GetSnapshot(), m.computeRetention()
-		if unstored.Snapshot.Header.Height > m.GetLatestSnapshot().Header.Height {
-			m.lastUnstored.Store(unstored.Snapshot)
+	for isDiskFull := true; isDiskFull; isDiskFull = l.options.IsDiskFull() {
+		l.advanceChain(group, unstored.recordBaseModel)
+		unstored.Snapshot, unstored.Retained = l.chain.GetSnapshot(), l.computeRetention()
+		if unstored.Snapshot.Header.Height > l.GetLatestSnapshot().Header.Height {
+			l.lastUnstored.Store(unstored.Snapshot)
 		}
-		m.unstored.Store(new(unstored))
+		l.unstored.Store(new(unstored))
 		for _, item := range group {
 			item.source.isAhead, lastSource = true, item.source
 		}
@@ -82,18 +82,18 @@ func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) err
 			return nil
 		case <-spaceChecks.C:
 			group = nil
-		case first := <-m.deliveries:
-			group = m.collectGroup(first)
+		case first := <-l.deliveries:
+			group = l.collectGroup(first)
 		}
 	}
-	m.options.Logger.Info("disk has space for the ledger again")
-	m.unstored.Store(nil)
+	l.options.Logger.Info("disk has space for the ledger again")
+	l.unstored.Store(nil)
 	lastSource.restart() // The other sources restart with their next item.
 	for _, item := range group {
 		item.source.restart()
 	}
 	releaseGroup(group)
-	return m.loadChain()
+	return l.loadChain()
 }
 
 // restart ends the connection without recording a failure, so that the next one begins at the stored height.
