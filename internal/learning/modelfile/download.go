@@ -24,8 +24,8 @@ func Download(
 	if err != nil {
 		return 0, err
 	}
-	if base := config.Schema.FrozenBase; base != nil && includesBase {
-		return downloadCheckpoint(ctx, reader, file, base, path)
+	if config.Schema.FrozenBase != nil && includesBase {
+		return downloadCheckpoint(ctx, reader, file, &config.Schema, path)
 	}
 	// No file of a model is larger than this one, so a corrupt source leaves nothing to truncate.
 	writeErr := durable.WriteAtomicAt(durable.OS, path, func(output io.WriterAt) error {
@@ -36,8 +36,9 @@ func Download(
 }
 
 func downloadCheckpoint(
-	ctx context.Context, reader *client.Task, file client.ModelFile, base *protocol.FrozenBase, path string,
+	ctx context.Context, reader *client.Task, file client.ModelFile, schema *protocol.Schema, path string,
 ) (size int64, _ error) {
+	base := schema.FrozenBase
 	model, err := reader.GetModel(ctx, file)
 	if err != nil {
 		return 0, err
@@ -56,7 +57,7 @@ func downloadCheckpoint(
 	if err != nil {
 		return 0, err
 	}
-	content := checkpoint.GetFile()
+	content := checkpoint.GetFile(schema)
 	return content.Size(), durable.WriteAtomic(durable.OS, path, func(output io.Writer) error {
 		_, err := io.Copy(output, io.NewSectionReader(content, 0, content.Size()))
 		return err

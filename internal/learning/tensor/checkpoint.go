@@ -57,18 +57,48 @@ func (c *Checkpoint) addEntries(file Content, isFrozen bool) error {
 	return nil
 }
 
-// GetFile returns one safetensors file with all tensors of c. It marks the frozen ones, so it splits like c.
-func (c *Checkpoint) GetFile() Content {
-	var frozenNames []string
+// GetFile returns one safetensors file with all tensors of c. It marks the frozen ones, so it splits like c, and the
+// lookup tables of schema.
+func (c *Checkpoint) GetFile(schema *protocol.Schema) Content {
+	frozenNames, tableNames := []string{}, []string{}
 	for _, entry := range c.entries {
 		if entry.isFrozen {
 			frozenNames = append(frozenNames, entry.name)
+		} else if spec := findEqualTensor(schema, &entry); spec != nil && spec.IsLookupTable {
+			tableNames = append(tableNames, entry.name)
 		}
 	}
-	names, _ := json.Marshal(frozenNames) // Strings always encode.
+	frozen, _ := json.Marshal(frozenNames) // Strings always encode.
+	tables, _ := json.Marshal(tableNames)
 	// Transformers refuses a file whose metadata lacks the format.
-	metadata, _ := json.Marshal(map[string]string{"format": "pt", "fedledger_frozen": string(names)})
+	metadata, _ := json.Marshal(map[string]string{
+		"format": "pt", "fedledger_frozen": string(frozen), "fedledger_lookup_tables": string(tables),
+	})
 	return joinEntries(c.entries, fmt.Sprintf(`"%s":%s`, metadataKey, metadata))
+}
+
+// findEqualTensor returns the tensor of schema with the name and the shape of entry, or nil.
+func findEqualTensor(schema *protocol.Schema, entry *headerEntry) *protocol.TensorSpec {
+	index, isFound := slices.BinarySearchFunc(schema.Tensors, entry.name, func(spec protocol.TensorSpec, name string) int {
+		return strings.Compare(spec.Name, name)
+	})
+	if !isFound || !slices.Equal(schema.Tensors[index].Shape, entry.Shape) {
+		return nil
+	}
+	return &schema.Tensors[index]
+}
+
+// inheritMarks fills in what the files of c do not declare from options.Replaced. The file of a network's model
+// declares nothing, because its hash is fixed. A schema from before version 5 has no marks, and is not aligned.
+func (c *Checkpoint) inheritMarks(options *SchemaOptions) {
+	for index := 0; index < len(c.entries) && options.Replaced != nil && options.Replaced.Groups[0].IsAligned; index++ {
+		entry := &c.entries[index]
+		if spec := findEqualTensor(options.Replaced, entry); spec != nil && spec.Group != protocol.FrozenGroup {
+			entry.isLookupTable = cmp.Or(entry.isLookupTable, new(spec.IsLookupTable))
+		} else if spec != nil && !entry.hasFrozenList && len(options.FrozenPatterns) == 0 {
+			entry.isFrozen = true
+		}
+	}
 }
 
 // Split returns the model with the tensors that isInModel accepts, and the file of a frozen base with the others,
@@ -94,6 +124,7 @@ func (c *Checkpoint) Split(isInModel func(name string) bool) (_ *Model, base Con
 // InferSchema is the function of that name for a checkpoint. From protocol version 5, frozen tensors
 // become a base unless a model can hold them at little cost.
 func (c *Checkpoint) InferSchema(options SchemaOptions) (_ *protocol.Schema, _ *Model, base Content, _ error) {
+	c.inheritMarks(&options)
 	specs := openEntries(c.entries).ListSpecs()
 	isFrozen, err := options.selectFrozen(specs, func(index int) bool { return c.entries[index].isFrozen })
 	if err != nil {

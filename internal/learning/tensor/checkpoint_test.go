@@ -72,7 +72,7 @@ func TestFrozenBaseKeepsTheBytesOfEveryDataType(t *testing.T) {
 	testutil.RequireNoError(t, parts.AddFile(bytes.NewReader(model.Encode())))
 	testutil.RequireEqual(t, "base that the model file names", parts.FrozenBase, schema.FrozenBase.Hash)
 	testutil.RequireNoError(t, parts.AddFrozenBase(base))
-	testutil.RequireNoError(t, complete.AddFile(parts.GetFile()))
+	testutil.RequireNoError(t, complete.AddFile(parts.GetFile(&protocol.Schema{})))
 	testutil.RequireEqual(t, "tensors of the complete file", describeEntries(&complete), describeEntries(original))
 	for _, entry := range complete.entries {
 		_, offset, _ := entry.data.Outer()
@@ -123,6 +123,12 @@ func TestDeclaredLookupTablesOverrideNamesAndShapes(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "marks", []bool{schema.Tensors[0].IsLookupTable, schema.Tensors[1].IsLookupTable},
 		[]bool{false, true})
+
+	var downloaded Checkpoint
+	testutil.RequireNoError(t, downloaded.AddFile(checkpoint.GetFile(schema)))
+	actual, _, _, err := downloaded.InferSchema(SchemaOptions{Version: protocol.Version5})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "schema of the rewritten file", actual, schema)
 }
 
 // sparseFile is a header that size bytes of zeros follow.
@@ -217,7 +223,7 @@ func FuzzCheckpoint(f *testing.F) {
 			return
 		}
 		_, _, _, _ = checkpoint.InferSchema(SchemaOptions{Version: protocol.Version5})
-		testutil.RequireNoError(t, rewritten.AddFile(checkpoint.GetFile()))
+		testutil.RequireNoError(t, rewritten.AddFile(checkpoint.GetFile(&protocol.Schema{})))
 		testutil.RequireEqual(t, "tensors", describeEntries(&rewritten), describeEntries(&checkpoint))
 	})
 }

@@ -34,6 +34,8 @@ type SchemaOptions struct {
 	LookupPatterns []string
 	// Version is the protocol version of the network. The schema has no default that needs a later one.
 	Version uint64
+	// Replaced, unless nil, is the schema of the model that a Checkpoint replaces.
+	Replaced *protocol.Schema
 
 	// entries holds the marks of a checkpoint by tensor name.
 	entries map[string]headerEntry

@@ -25,6 +25,8 @@ type headerEntry struct {
 	// isFrozen and isLookupTable are what the metadata of the file declares. The latter is nil without a declaration.
 	isFrozen      bool
 	isLookupTable *bool
+	// hasFrozenList is true if the file lists its frozen tensors, even if there are none.
+	hasFrozenList bool
 }
 
 // countElements is exact for every tensor that fits a file, and cannot overflow.
@@ -130,7 +132,8 @@ func parseHeader(text []byte, limits fileLimits) (header *fileHeader, err error)
 	}
 	for _, name := range slices.Sorted(maps.Keys(namedEntries)) {
 		entry := namedEntries[name]
-		if entry.isFrozen = header.Frozen[name]; header.LookupTables != nil {
+		entry.isFrozen, entry.hasFrozenList = header.Frozen[name], header.Frozen != nil
+		if header.LookupTables != nil {
 			entry.isLookupTable = new(header.LookupTables[name])
 		}
 		header.entries = append(header.entries, entry)

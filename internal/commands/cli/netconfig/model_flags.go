@@ -19,15 +19,15 @@ import (
 // ModelFlags holds the flags that turn a safetensors file into a ledger configuration.
 type ModelFlags struct {
 	Parameters    ParameterFlags
-	schemaOptions tensor.SchemaOptions
+	SchemaOptions tensor.SchemaOptions
 	EncodingName  string
 	// Source is set by BuildConfig.
 	Source *modelfile.Source
 }
 
 func (f *ModelFlags) Register(flags *pflag.FlagSet) {
-	AddSchemaFlags(flags, &f.schemaOptions.FrozenPatterns, &f.schemaOptions.TrainedPatterns,
-		&f.schemaOptions.LookupPatterns)
+	AddSchemaFlags(flags, &f.SchemaOptions.FrozenPatterns, &f.SchemaOptions.TrainedPatterns,
+		&f.SchemaOptions.LookupPatterns)
 	AddEncodingFlag(flags, &f.EncodingName)
 	f.Parameters.Register(flags)
 }
@@ -47,7 +47,7 @@ func AddSchemaFlags(flags *pflag.FlagSet, frozenPatterns, trainedPatterns, looku
 func (f *ModelFlags) BuildConfig(modelPath string, committee protocol.Committee, base protocol.Parameters,
 	version uint64, unitCount int,
 ) (*protocol.Config, *aggregate.Files, error) {
-	source, err := ReadSource(modelPath, f.schemaOptions, version)
+	source, err := ReadSource(modelPath, f.SchemaOptions, version)
 	if err != nil {
 		return nil, nil, err
 	}
