@@ -237,13 +237,13 @@ type WaitingUnit struct {
 	RemainingRounds uint8 `json:"remaining_rounds"`
 }
 
-// FindWaitingUnit returns the unit of the element of WaitingUnits with key.
-func (g *Governance) FindWaitingUnit(key PublicKey) (unit Unit, isFound bool) {
+// FindWaitingUnit returns the element of WaitingUnits with key.
+func (g *Governance) FindWaitingUnit(key PublicKey) (_ WaitingUnit, isFound bool) {
 	index := slices.IndexFunc(g.WaitingUnits, func(waiting WaitingUnit) bool { return waiting.Unit.Key == key })
 	if index < 0 {
-		return Unit{}, false
+		return WaitingUnit{}, false
 	}
-	return g.WaitingUnits[index].Unit, true
+	return g.WaitingUnits[index], true
 }
 
 // FindDelegate returns the element of Delegates with key, or nil.

@@ -15,7 +15,7 @@ func (s *State) FindUnit(key protocol.PublicKey) (protocol.Unit, error) {
 		return unit, err
 	}
 	if waiting, isWaiting := s.Record.FindWaitingUnit(key); isWaiting {
-		return waiting, nil
+		return waiting.Unit, nil
 	}
 	return unit, err
 }

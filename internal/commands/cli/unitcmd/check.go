@@ -156,8 +156,8 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 			return "", err
 		}
 		if waiting, isWaiting := record.FindWaitingUnit(c.key); isWaiting {
-			roundCount := 1 + c.client.GetCommittee().GetSwapWaitingRounds() + view.GetState().GetExtraSwapRounds()
-			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, roundCount), nil
+			return fmt.Sprintf("enrolled as %q by a swap; active within %s", waiting.Unit.Name,
+				cmdutil.FormatCount(1+int(waiting.RemainingRounds), "round")), nil
 		}
 	}
 	name, isSampled, sampleErr := view.GetState().FindSampledTask(c.key, c.client.NewObjectSource(ctx))
