@@ -32,6 +32,7 @@ func TestRootCommandExitCodes(t *testing.T) {
 		{[]string{"sync", "--json"}, cmdutil.ExitUsage, `{"error":{"exit_code":2,"message":"flag --state is required"}}`},
 		{[]string{"model", "get", "--output", "-"}, cmdutil.ExitUsage, "expected the path of a file"},
 		{[]string{"model", "get", "--output", "missing/model"}, cmdutil.ExitUsage, "directory of --output"},
+		{[]string{"genesis", "create", "a.json", "b.json", "c.json"}, cmdutil.ExitUsage, "a network needs 4 to 16 depots"},
 		{[]string{"version", "extra"}, cmdutil.ExitUsage, "fedledger version --help"},
 		{[]string{"version", "--unknown"}, cmdutil.ExitUsage, "unknown flag"},
 	} {
@@ -39,6 +40,14 @@ func TestRootCommandExitCodes(t *testing.T) {
 		if actual.ExitCode != testCase.expectedExitCode || !strings.Contains(actual.Stdout+actual.Stderr, testCase.expectedOutput) {
 			t.Errorf("arguments %q: result is %+v, expected exit code %d and output with %q",
 				testCase.arguments, actual, testCase.expectedExitCode, testCase.expectedOutput)
+		}
+	}
+}
+
+func TestNoHelpRepeatsTheWordDefault(t *testing.T) {
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		if strings.Contains(commands[0].UsageString(), "(default default)") {
+			t.Errorf("help of %q has the text (default default)", commands[0].CommandPath())
 		}
 	}
 }

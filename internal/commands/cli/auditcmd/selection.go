@@ -7,7 +7,6 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // selectionFlags holds the flags with which audit and archive select rounds.
@@ -19,7 +18,7 @@ type selectionFlags struct {
 
 func (f *selectionFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.TextVar(&f.options.Task, "task", protocol.DefaultTask, "select the rounds of the task `NAME`")
+	cmdutil.AddTaskFlag(command, &f.options.Task, "task", cmdutil.TaskUsage)
 	flags.BoolVar(&f.options.IsLedgerOnly, "ledger-only", false, "skip blobs and model files")
 	flags.Uint64Var(&f.round, "round", 0, "select only round `R`")
 	flags.Uint64Var(&f.options.FirstRound, "first-round", 0, "select the rounds from `R`")

@@ -56,3 +56,12 @@ func RejectUnknownSubcommand(command *cobra.Command, arguments []string) error {
 	}
 	return NewUsageError("unknown command %q", arguments[0])
 }
+
+// AddTaskFlag adds a flag that names a task. usage states any default, which pflag would print as "(default default)".
+func AddTaskFlag(command *cobra.Command, target *protocol.TaskName, name, usage string) {
+	command.Flags().TextVar(target, name, protocol.DefaultTask, usage)
+	command.Flags().Lookup(name).DefValue = ""
+}
+
+// TaskUsage describes the flag --task.
+const TaskUsage = "select the task `NAME` instead of the task \"default\""

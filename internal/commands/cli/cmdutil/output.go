@@ -152,11 +152,15 @@ func DescribeSummary(summary *protocol.Summary) string {
 }
 
 func describeOutcome(summary *protocol.Summary) string {
+	rounds := fmt.Sprint("round ", summary.Round)
+	if summary.FirstRound != summary.Round {
+		rounds = fmt.Sprintf("rounds %d to %d", summary.FirstRound, summary.Round)
+	}
 	switch {
-	case summary.FirstRound != summary.Round:
-		return fmt.Sprintf("rounds %d to %d: void (%s)", summary.FirstRound, summary.Round, summary.Reason)
+	case summary.IsIdle():
+		return rounds + ": idle (the task was not due)"
 	case summary.Reason == protocol.ReasonSkipped:
-		return fmt.Sprintf("round %d: void (%s)", summary.Round, summary.Reason)
+		return rounds + ": void (skipped)"
 	case summary.Outcome == protocol.OutcomeVoid:
 		return fmt.Sprintf("round %d: void (%s), %d saved, model %s",
 			summary.Round, summary.Reason, summary.CommittedCount, FormatShortHash(summary.Model.Model))

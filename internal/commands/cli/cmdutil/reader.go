@@ -53,7 +53,7 @@ func (f *ReaderFlags) Register(command *cobra.Command) {
 
 // RegisterTask adds the flag of a command that concerns one model.
 func (f *ReaderFlags) RegisterTask(command *cobra.Command) {
-	command.Flags().TextVar(&f.Task, "task", protocol.DefaultTask, "`NAME` of the task")
+	AddTaskFlag(command, &f.Task, "task", TaskUsage)
 }
 
 // OpenTask is OpenClient without stored state, for the task of RegisterTask.

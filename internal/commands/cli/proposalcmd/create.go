@@ -30,7 +30,7 @@ func newProposalCreateCommand() *cobra.Command {
 		newActionCommand("abandon ROUND", "Record the current round as void", 1, buildAbandonment),
 	}
 	for _, command := range perTaskCommands {
-		command.Flags().TextVar(new(protocol.TaskName), "task", protocol.DefaultTask, "`NAME` of the task")
+		cmdutil.AddTaskFlag(command, new(protocol.TaskName), "task", cmdutil.TaskUsage)
 	}
 	group := cmdutil.NewGroupCommand("create", "Write an unsigned proposal, checked against the ledger",
 		newActionCommand("enroll UNITS.csv", "Enroll the units of a CSV file with the columns key and name", 1, buildEnrollment),
@@ -213,6 +213,7 @@ func newModelActionCommand() *cobra.Command {
 	command := newActionCommand("replace-model MODEL.safetensors", "Replace the model and its schema", 1,
 		func(_ *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
 			next := &ledger.State.Next
+			flags.SchemaOptions.Replaced = &next.Config.Schema
 			config, files, err := flags.BuildConfig(arguments[0], next.Roster.GetCommittee(), next.Config.Parameters,
 				ledger.View.GetState().Version, ledger.countEligibleUnits(ledger.proposalTask))
 			if err != nil {

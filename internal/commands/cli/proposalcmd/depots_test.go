@@ -84,6 +84,8 @@ func TestRemovedDepotIsReleasedOnceItsContentIsAttested(t *testing.T) {
 				}
 			})
 			requireCommandOutput(t, cmdutil.ExitSuccess, "removed depot depot-0 "+test.expected, "status")
+			requireCommandOutput(t, cmdutil.ExitSuccess, "removed depot depot-0 may still be needed: no depot was asked",
+				"status --store "+network.Stores[1].GetURL())
 			if isComplete := clitest.RunCommand(t, "status", "--wait", "1s").ExitCode == cmdutil.ExitSuccess; isComplete != (test.name == "complete") {
 				t.Errorf("%s: success of status --wait is %t", test.name, isComplete)
 			}

@@ -39,8 +39,7 @@ func newAddTaskCommand() *cobra.Command {
 	command.Long = addTaskDescription
 	flags := command.Flags()
 	flags.StringVar(&f.modelPath, "model", "", "initial model, a safetensors `FILE`")
-	flags.TextVar(&f.source, "from-task", protocol.DefaultTask, "start from the model, parameters and trainer of the task `NAME`")
-	flags.Lookup("from-task").DefValue = ""
+	cmdutil.AddTaskFlag(command, &f.source, "from-task", "start from the model, parameters and trainer of the task `NAME`")
 	flags.Uint64Var(&f.sourceRound, "round", 0, "with --from-task, start from its model after round `R` (default: its released model)")
 	flags.Float64Var(&f.fraction, "fraction", 0, "reserve this `FRACTION` of the units, which no other fraction shares (default: all units are eligible)")
 	flags.StringVar(&f.unitsPath, "units", "", "sample only the units of a CSV `FILE` with the column key")

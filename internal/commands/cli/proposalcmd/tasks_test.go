@@ -76,6 +76,14 @@ func TestExperimentFromItsProposalsToItsRemoval(t *testing.T) {
 			t.Errorf("status lists a removed task:\n%s", output)
 		}
 		run(cmdutil.ExitSuccess, "task b: set the status to removed", "proposal list")
+		run(cmdutil.ExitSuccess, "round 8: idle (", "status")
+		run(cmdutil.ExitSuccess, "round 8: idle (", "audit --round 8")
+		if output := run(cmdutil.ExitSuccess, "task b was removed after round 6", "status --task b").Stdout; strings.Contains(output, "7 idle") ||
+			strings.Contains(output, "round 7: idle") {
+			t.Errorf("status shows a current round of a removed task:\n%s", output)
+		}
+		run(cmdutil.ExitUsage, "removed after round 6", "model get --task b --round 7 --output b.safetensors")
+		run(cmdutil.ExitUsage, "removed after round 6", "audit --task b --round 7")
 		run(cmdutil.ExitSuccess, "wrote the model", "model get --task b --training --output b.safetensors")
 		commitCreatedProposal(t, f, `the task is "active"`, "resume-task default")
 	})

@@ -26,6 +26,8 @@ type HeadOutput struct {
 	TimeOffset protocol.Milliseconds `json:"time_offset_ms,omitzero"`
 	// hasTasks tells that UpdateCount covers more than Round.
 	hasTasks bool
+	// Removal is set if the task has ended, so that Round is only the number after its last round.
+	Removal string `json:"removal,omitempty"`
 }
 
 func NewHeadOutput(view *client.View) *HeadOutput {
@@ -47,7 +49,9 @@ func (h *HeadOutput) PrintHead(writer io.Writer) {
 	if h.LastSummary != nil {
 		cmdutil.PrintLine(writer, "%s", cmdutil.DescribeSummary(h.LastSummary))
 	}
-	if round := &h.Round; h.hasTasks {
+	if round := &h.Round; h.Removal != "" {
+		cmdutil.PrintLine(writer, "%s", h.Removal)
+	} else if h.hasTasks {
 		cmdutil.PrintLine(writer, "round %d: %s, %d sampled units, deadline %s; %s saved in all tasks", round.Number, round.Phase,
 			round.SampledCount, cmdutil.FormatTime(round.Deadline.Add(-h.TimeOffset)), cmdutil.FormatCount(int(h.UpdateCount), "update"))
 	} else if round.Phase != protocol.PhaseGenesis {

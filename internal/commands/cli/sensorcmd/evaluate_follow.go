@@ -31,6 +31,9 @@ func (f *evaluateFlags) followRounds(command *cobra.Command, paths []string) err
 	for err == nil {
 		err = client.RetryWhileUnavailable(ctx, func() error {
 			if view := task.GetView(); round >= view.GetRound().Number {
+				if err := task.CheckRound(ctx, view, round); err != nil {
+					return err
+				}
 				_, err := task.WaitForRound(ctx, view.GetNetworkRound().Number)
 				return err
 			}

@@ -33,7 +33,13 @@ func newGenesisCreateCommand() *cobra.Command {
 		Short: "Assemble an unsigned genesis file from the descriptors of 4 to 16 depots",
 		Long: "Assemble an unsigned genesis file from the descriptors of 4 to 16 depots, and write the initial model " +
 			"beside it as " + initialModelFileName + ". The command needs no key, so anyone can run it.",
-		Args: cobra.RangeArgs(protocol.MinDepotCount, protocol.MaxDepotCount),
+		Args: func(_ *cobra.Command, paths []string) error {
+			if len(paths) < protocol.MinDepotCount || len(paths) > protocol.MaxDepotCount {
+				return cmdutil.NewUsageError("the arguments name %s, but a network needs %d to %d depots",
+					cmdutil.FormatCount(len(paths), "depot descriptor"), protocol.MinDepotCount, protocol.MaxDepotCount)
+			}
+			return nil
+		},
 	}
 	cmdutil.AddRequiredFlag(command, &genesis.Name, "name", "`NAME` of the network")
 	cmdutil.AddRequiredFlag(command, &unitsPath, "units", "CSV `FILE` of the initial units, with the columns key and name")

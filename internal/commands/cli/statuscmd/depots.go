@@ -28,6 +28,8 @@ type committeeOutput struct {
 	// result of diagnosis.ListAwaitedDepots after a change.
 	Removed []string `json:"removed,omitempty"`
 	Awaited []string `json:"awaited,omitempty"`
+	// IsUnasked is true if only mirrors were asked for their status, so that Awaited holds every depot.
+	IsUnasked bool `json:"unasked,omitzero"`
 	// Unrotated lists the depots that have kept a validator or store key from a committee with a lower f.
 	Unrotated []string `json:"unrotated,omitempty"`
 
@@ -56,11 +58,7 @@ func collectCommittee(ctx context.Context, lightClient *client.Client, view *cli
 		if !isRemoval && !isLastRise {
 			continue
 		}
-		parent, err := lightClient.GetHeader(ctx, transition.Validators.ChangeHeight-1)
-		if err != nil {
-			return nil, err
-		}
-		previous, err := client.GetTypedObject[protocol.Roster](ctx, lightClient, parent.State.Roster)
+		previous, err := fetchParentRoster(ctx, lightClient, transition.Validators.ChangeHeight)
 		if err != nil {
 			return nil, err
 		}
@@ -77,6 +75,7 @@ func collectCommittee(ctx context.Context, lightClient *client.Client, view *cli
 	if output.hasRecentChange { // After that, only a depot with an incomplete handover reports it.
 		awaited := diagnosis.ListAwaitedDepots(&view.Roster, storestatus.ListReports(stores))
 		output.Awaited = cmdutil.ListDepotNames(&view.Roster, awaited)
+		output.IsUnasked = !slices.ContainsFunc(stores, func(store storestatus.Output) bool { return store.DepotIndex >= 0 })
 	}
 	return output, nil
 }
@@ -120,8 +119,11 @@ func (c *committeeOutput) checkCompletion() error {
 		return fmt.Errorf("%w: depot %s joins %s", client.ErrUnavailable, c.Joining, c.pendingCause)
 	case c.Leaving != "":
 		return fmt.Errorf("%w: depot %s leaves %s", client.ErrUnavailable, c.Leaving, c.pendingCause)
+	case c.IsUnasked:
+		return fmt.Errorf("%w: the depots have changed recently; omit --store, or add --wait, to ask for their replicas",
+			client.ErrUnavailable)
 	case len(c.Awaited) > 0:
-		return fmt.Errorf("%w: these depots lack replicas of earlier rounds, or have not checked them: %s",
+		return fmt.Errorf("%w: these depots lack replicas of earlier rounds, or have not confirmed them: %s",
 			client.ErrUnavailable, strings.Join(c.Awaited, ", "))
 	default:
 		return nil
@@ -133,7 +135,9 @@ func (c *committeeOutput) printChanges(writer io.Writer) {
 		cmdutil.PrintLine(writer, "%s", strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": "))
 	}
 	for _, name := range c.Removed {
-		if len(c.Awaited) > 0 {
+		if c.IsUnasked {
+			cmdutil.PrintLine(writer, "removed depot %s may still be needed: no depot was asked", name)
+		} else if len(c.Awaited) > 0 {
 			cmdutil.PrintLine(writer, "removed depot %s is not released: keep its stores running, with their disks", name)
 		} else {
 			cmdutil.PrintLine(writer, "removed depot %s is released, and can be switched off", name)

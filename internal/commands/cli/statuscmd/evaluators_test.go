@@ -29,5 +29,6 @@ func TestStatusNamesVerdictsAndMissingEvaluators(t *testing.T) {
 		network.ReplaceDepot(t, 4, "successor", true)
 		finishRounds(1)
 		clitest.RequireOutput(t, cmdutil.ExitSuccess, "warning: fewer than 5 depots have an evaluator", "status")
+		clitest.RequireOutput(t, cmdutil.ExitSuccess, "warning: the last candidate had too few approvals: "+verdicts, "status")
 	})
 }

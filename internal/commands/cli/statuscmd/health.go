@@ -17,8 +17,10 @@ func (s *statusOutput) loadLastRounds(ctx context.Context, task *client.Task, vi
 	if view.GetState().HasTasks() {
 		if s.Tasks, err = collectTasks(ctx, task.Client, view, task.GetName()); err == nil {
 			selected, _ := findTask(s.Tasks, task.GetName()) // collectTasks includes it.
-			if selected.Status == protocol.TaskActive {      // The last round of another one says nothing about the network.
+			if selected.Status == protocol.TaskActive {
 				s.lastOpenedSummary = selected.getLastRound()
+			} else if selected.removal != nil { // Its candidate never gets a verdict.
+				s.Removal, s.Release.Candidate, s.Release.Review = selected.removal.Error(), protocol.Candidate{}, protocol.Review{}
 			}
 		}
 	} else if s.lastOpenedSummary = view.LastSummary; view.LastSummary != nil && view.LastSummary.Reason == protocol.ReasonSkipped {

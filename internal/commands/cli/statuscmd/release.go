@@ -1,9 +1,13 @@
 package statuscmd
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/protocol"
@@ -14,15 +18,52 @@ type evaluatorsOutput struct {
 	// Depots holds those of the roster that have an evaluator.
 	Depots            protocol.DepotSet `json:"depots"`
 	RequiredApprovals int               `json:"required_approvals"`
-	roster            *protocol.Roster
+	// roster is that of the head. reviewRoster names the slots of Release.Review, or is nil if that decided nothing.
+	roster, reviewRoster *protocol.Roster
 }
 
-func newEvaluatorsOutput(parameters *protocol.Parameters, roster *protocol.Roster) *evaluatorsOutput {
+// collectEvaluators returns nil if the task of view, which has parameters, has no evaluators.
+func collectEvaluators(ctx context.Context, lightClient *client.Client, view *client.View,
+	parameters *protocol.Parameters,
+) (output *evaluatorsOutput, err error) {
 	if len(parameters.Evaluators) == 0 {
-		return nil
+		return nil, nil
 	}
+	roster, state := &view.Roster, &view.GetState().Release
 	depots := parameters.GetEvaluatorKeys(roster).GetCommittee().GetMembers()
-	return &evaluatorsOutput{depots, roster.GetCommittee().GetWeakQuorum(), roster}
+	output = &evaluatorsOutput{depots, roster.GetCommittee().GetWeakQuorum(), roster, roster}
+	if !state.HasCandidate() && state.Review != (protocol.Review{}) {
+		output.reviewRoster, err = fetchReviewRoster(ctx, lightClient, view)
+	}
+	return output, err
+}
+
+// fetchReviewRoster returns the roster under which Release.Review of view led to a decision, or nil if a proposal has
+// dropped that candidate or the decision is older than the summaries that the client lists.
+func fetchReviewRoster(ctx context.Context, lightClient *client.Client, view *client.View) (*protocol.Roster, error) {
+	for _, count := range []int{recentSummaryCount, math.MaxInt} {
+		summaries, err := lightClient.ListLastSummaries(ctx, view, count)
+		if err != nil {
+			return nil, err
+		}
+		for _, summary := range slices.Backward(summaries) {
+			if summary.Review == view.GetState().Release.Review {
+				return fetchParentRoster(ctx, lightClient, summary.Height)
+			} else if summary.Decision.Verdict != "" {
+				return nil, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// fetchParentRoster returns the roster that committed the block at height.
+func fetchParentRoster(ctx context.Context, lightClient *client.Client, height uint64) (*protocol.Roster, error) {
+	parent, err := lightClient.GetHeader(ctx, height-1)
+	if err != nil {
+		return nil, err
+	}
+	return client.GetTypedObject[protocol.Roster](ctx, lightClient, parent.State.Roster)
 }
 
 func (o *evaluatorsOutput) printEvaluators(writer io.Writer, state *protocol.Release) {
@@ -31,11 +72,14 @@ func (o *evaluatorsOutput) printEvaluators(writer io.Writer, state *protocol.Rel
 		cmdutil.PrintLine(writer, "warning: fewer than %d depots have an evaluator, so faulty ones can block releases; "+
 			"propose parameters --evaluators", expected)
 	}
-	switch description := release.DescribeReview(state.Review, o.roster); {
+	if o.reviewRoster == nil {
+		return
+	}
+	switch description := release.DescribeReview(state.Review, o.reviewRoster); {
 	case description == "":
 	case state.HasCandidate():
 		cmdutil.PrintLine(writer, "the candidate so far: %s", description)
-	case release.IsApproved(state.Review, o.roster.GetCommittee()):
+	case release.IsApproved(state.Review, o.reviewRoster.GetCommittee()):
 		cmdutil.PrintLine(writer, "the last candidate: %s", description)
 	default:
 		cmdutil.PrintLine(writer, "warning: the last candidate had too few approvals: %s", description)

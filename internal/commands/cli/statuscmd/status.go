@@ -80,8 +80,7 @@ The command succeeds if it verifies a head, also if depots are down.`,
 	}
 	flags.Register(command)
 	flags.RegisterTask(command)
-	command.Flags().TextVar(&comparedTask, "compare", protocol.DefaultTask, "print the recent rounds of --task beside those of the task `NAME`")
-	command.Flags().Lookup("compare").DefValue = ""
+	cmdutil.AddTaskFlag(command, &comparedTask, "compare", "print the recent rounds of --task beside those of the task `NAME`")
 	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every change of depots is in force, every handover is complete, the network is not stalled and the last round of --task, or else of each active task, is aggregated, else exit with code 3; --store then only serves to find the depots")
 	return command
 }
@@ -178,13 +177,15 @@ func collectStatus(ctx context.Context, task *client.Task) (*statusOutput, error
 	if err != nil {
 		return output, err
 	}
-	output.Evaluators = newEvaluatorsOutput(&config.Parameters, &result.View.Roster)
 	lastSummaryErr := output.loadLastRounds(ctx, task, result.View)
 	output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output)
 	if err = cmp.Or(lastSummaryErr, err); err != nil {
 		return output, err
 	}
 	if output.Protocol, err = fetchProtocolOutput(ctx, lightClient, result.View); err != nil {
+		return output, err
+	}
+	if output.Evaluators, err = collectEvaluators(ctx, lightClient, result.View, &config.Parameters); err != nil {
 		return output, err
 	}
 	output.QuantizedFrozenTensors = config.Schema.ListQuantizedFrozenTensors()

@@ -30,6 +30,8 @@ type taskOutput struct {
 	RecentRounds []protocol.Summary `json:"recent_rounds"`
 
 	bucketCount uint32
+	// removal is the result of protocol.TaskSpec.CheckRound for Round.
+	removal error
 }
 
 // collectTasks returns the task with name selected, and every other that is not removed.
@@ -47,12 +49,12 @@ func collectTasks(ctx context.Context, lightClient *client.Client, view *client.
 			Name: spec.Name, Status: spec.Status, Source: spec.Source, ListedUnitCount: spec.UnitCount,
 			Fraction: float64(spec.BucketCount) / protocol.BucketCount, bucketCount: spec.BucketCount,
 		}
-		err := output.loadRounds(ctx, lightClient.SelectTask(spec.Name), view)
+		err := output.loadRounds(ctx, lightClient.SelectTask(spec.Name), &spec, view)
 		return output, err
 	})
 }
 
-func (o *taskOutput) loadRounds(ctx context.Context, task *client.Task, view *client.View) error {
+func (o *taskOutput) loadRounds(ctx context.Context, task *client.Task, spec *protocol.TaskSpec, view *client.View) error {
 	view, err := task.LoadView(ctx, view)
 	if err != nil {
 		return err
@@ -62,6 +64,7 @@ func (o *taskOutput) loadRounds(ctx context.Context, task *client.Task, view *cl
 		return err
 	}
 	o.Round, o.ReleasedRound = *view.GetRound(), view.GetReleasedModel().Round
+	o.removal = spec.CheckRound(view.GetState(), o.Round.Number)
 	summaries, err := task.ListLastSummaries(ctx, view, max(recentSummaryCount, 2*int(config.Parameters.RoundInterval)))
 	o.RecentRounds = slices.DeleteFunc(summaries, func(summary protocol.Summary) bool { return summary.Reason == protocol.ReasonSkipped })
 	return err
@@ -92,8 +95,12 @@ func printTasks(writer io.Writer, tasks []taskOutput) error {
 	rows := cmdutil.NewTable(writer, "TASK", "STATUS", "ELIGIBLE", "ROUND", "LAST SAVED", "LAST LOSS", "RELEASED ROUND")
 	for _, task := range tasks {
 		saved, loss := formatOutcome(task.getLastRound())
+		round := fmt.Sprint(task.Round.Number, " ", task.Round.Phase)
+		if task.removal != nil {
+			round = "-"
+		}
 		rows.AddRow(task.Name, task.Status, cmdutil.FormatEligibleUnits(task.bucketCount, int(task.ListedUnitCount)),
-			fmt.Sprint(task.Round.Number, " ", task.Round.Phase), saved, loss, task.ReleasedRound)
+			round, saved, loss, task.ReleasedRound)
 	}
 	return rows.Flush()
 }
