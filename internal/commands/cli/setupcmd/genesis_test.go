@@ -163,7 +163,7 @@ func TestGenesisTakesFourToSixteenDepots(t *testing.T) {
 			"depot init --name d%[1]d --host d%[1]d.invalid --directory d%[1]d --operator-key %s", count, operatorKey))
 		create += fmt.Sprintf(" d%d/depot.json", count)
 		if count < 4 || count > 16 {
-			clitest.RequireOutput(t, cmdutil.ExitUsage, "between 4 and 16", create)
+			clitest.RequireOutput(t, cmdutil.ExitUsage, "a network needs 4 to 16 depots", create)
 		} else if expectedText := expectedTexts[count]; expectedText != "" {
 			path := t.TempDir() + "/genesis.json"
 			clitest.RequireOutput(t, cmdutil.ExitUsage, "write_quorum is 12", create+" --write-quorum 12")
