@@ -17,11 +17,11 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 	if view := a.source.view; summaries.count > math.MaxInt32 { // A position among them is an int.
 		return nil, location{view.GetRound().Number, view.GetHeight()}.newFailure("state has %d summaries, limit is %d", summaries.count, math.MaxInt32)
 	}
-	candidates, err := a.listCandidates(ctx, summaries.count)
+	available, err := a.listAvailableIndexes(ctx, summaries.count)
 	if err != nil {
 		return nil, err
 	}
-	indexes, err := findRange(ctx, summaries, candidates, selection)
+	indexes, err := findRange(ctx, summaries, available, selection)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 	}
 	if a.source.archivedIndexes == nil {
 		err = a.findKeptRounds(ctx, summaries, selected)
-	} else if len(selected) > 0 && selected[0].Index == candidates[0].Start {
+	} else if len(selected) > 0 && selected[0].Index == available[0].Start {
 		_, err = summaries.getSummary(ctx, 0) // This checks the earlier pages, which a later rollback may need.
 	}
 	if err != nil {
@@ -76,8 +76,8 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 	return selected, nil
 }
 
-// listCandidates returns the indexes of the summaries that the source can provide.
-func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (indexSet, error) {
+// listAvailableIndexes returns the indexes of the summaries that the source can provide.
+func (a *auditor) listAvailableIndexes(ctx context.Context, summaryCount uint64) (indexSet, error) {
 	if !a.options.IsArchive {
 		return indexSet{{End: summaryCount}}, nil
 	}
@@ -101,16 +101,16 @@ func (a *auditor) isWholeLedger(selection *Options) bool {
 	return !selection.hasSelection() && !a.isPartialArchive
 }
 
-// findRange returns the candidates in the round and time range of selection, by binary search.
-func findRange(ctx context.Context, summaries *summaryLog, candidates indexSet, selection *Options) ([]uint64, error) {
+// findRange returns the available indexes in the round and time range of selection, by binary search.
+func findRange(ctx context.Context, summaries *summaryLog, available indexSet, selection *Options) ([]uint64, error) {
 	var searchErr error
 	getSummary := func(position int) (summary *protocol.Summary) {
 		if searchErr == nil {
-			summary, searchErr = summaries.getSummary(ctx, candidates.getIndex(position))
+			summary, searchErr = summaries.getSummary(ctx, available.getIndex(position))
 		}
 		return cmp.Or(summary, &protocol.Summary{})
 	}
-	count := candidates.countIndexes()
+	count := available.countIndexes()
 	findFirst := func(isMatch func(*protocol.Summary) bool) int {
 		return sort.Search(count, func(position int) bool { return isMatch(getSummary(position)) })
 	}
@@ -133,7 +133,7 @@ func findRange(ctx context.Context, summaries *summaryLog, candidates indexSet, 
 	if end-start > maxSelectedRounds {
 		return nil, fmt.Errorf("%w: the range has more than %d rounds; select a shorter one", ErrInvalidOptions, maxSelectedRounds)
 	}
-	return candidates.listIndexes(start, end), nil
+	return available.listIndexes(start, end), nil
 }
 
 // sampleRounds draws the sample from the summaries that have content to verify.

@@ -33,7 +33,7 @@ type claim struct {
 	source source
 	log    protocol.Checkpoint
 	// head is nil until validators are known to have signed log, or an extension of it that this depot serves.
-	head *candidate
+	head *signedHead
 }
 
 // isCounted reports whether c proves the answer of a depot that is not behind base.
@@ -47,7 +47,7 @@ func (m *comparison) compareWithoutTLS(ctx context.Context, routes ...route) (er
 	if m.base != nil {
 		err = m.compareAttestations(ctx, routes)
 	}
-	m.heads = slices.DeleteFunc(m.heads, func(head *candidate) bool { return head.isAnonymous })
+	m.heads = slices.DeleteFunc(m.heads, func(head *signedHead) bool { return head.isAnonymous })
 	if errors.Is(err, errNeedsTLS) {
 		return nil
 	}
@@ -137,7 +137,7 @@ func (m *comparison) recordMissingAttestations(result *hedge.Result[routedSource
 
 // fetchCoveringHead returns a head with its roots at the sizes of claims, which are sorted by descending size. It asks
 // the depot with the largest log first, and sends no request if all depots have a head that the client has too.
-func (m *comparison) fetchCoveringHead(ctx context.Context, claims []*claim, routes []route) (*candidate, error) {
+func (m *comparison) fetchCoveringHead(ctx context.Context, claims []*claim, routes []route) (*signedHead, error) {
 	c := m.client
 	var sizes []uint64
 	var stores []source
@@ -150,7 +150,7 @@ func (m *comparison) fetchCoveringHead(ctx context.Context, claims []*claim, rou
 		return m.heads[0], nil
 	}
 	result := askWithoutTLS(ctx, c, stores, routes, 1,
-		func(ctx context.Context, asked routedSource) (*candidate, error) {
+		func(ctx context.Context, asked routedSource) (*signedHead, error) {
 			head, err := c.fetchNotice(ctx, asked, m.base, sizes...)
 			// With an old notice, a hostile depot could make honest ones prove their attestations over TLS.
 			own := claims[slices.IndexFunc(claims, func(listed *claim) bool { return listed.source == asked.source })]
@@ -167,7 +167,7 @@ func (m *comparison) fetchCoveringHead(ctx context.Context, claims []*claim, rou
 
 // examineClaims returns the claims that are prefixes of head, and the larger ones that validators have signed.
 // If they have signed one that conflicts with head, it looks for evidence, and leaves the rest to TLS.
-func (m *comparison) examineClaims(ctx context.Context, head *candidate, claims []*claim) (kept []*claim, _ error) {
+func (m *comparison) examineClaims(ctx context.Context, head *signedHead, claims []*claim) (kept []*claim, _ error) {
 	for _, examined := range claims {
 		if !head.hasPrefix(examined.log) && examined.head == nil {
 			var err error
@@ -186,7 +186,7 @@ func (m *comparison) examineClaims(ctx context.Context, head *candidate, claims 
 
 // fetchAttestedHead makes the store of examined prove over TLS that validators have signed its attested log. It waits
 // twice as long as a comparison over TLS does before it asks other depots instead.
-func (m *comparison) fetchAttestedHead(ctx context.Context, examined *claim) (*candidate, error) {
+func (m *comparison) fetchAttestedHead(ctx context.Context, examined *claim) (*signedHead, error) {
 	c := m.client
 	ctx, cancel := notify.WithActiveTimeout(ctx, 2*c.getDelayedRaceConfig().HedgeDelay)
 	defer cancel()
@@ -202,7 +202,7 @@ func (m *comparison) fetchAttestedHead(ctx context.Context, examined *claim) (*c
 }
 
 // replaceHeads links heads to each other and to the stored checkpoint. The error is fatal.
-func (m *comparison) replaceHeads(ctx context.Context, heads ...*candidate) error {
+func (m *comparison) replaceHeads(ctx context.Context, heads ...*signedHead) error {
 	m.heads = nil
 	for _, head := range heads {
 		if err := m.addHead(ctx, head); err != nil {
@@ -213,7 +213,7 @@ func (m *comparison) replaceHeads(ctx context.Context, heads ...*candidate) erro
 }
 
 // acceptHead counts head once for each of claims, which it extends.
-func (m *comparison) acceptHead(ctx context.Context, head *candidate, claims []*claim) error {
+func (m *comparison) acceptHead(ctx context.Context, head *signedHead, claims []*claim) error {
 	if err := m.replaceHeads(ctx, head); err != nil || len(m.heads) == 0 {
 		return cmp.Or(err, errNeedsTLS)
 	}

@@ -23,7 +23,7 @@ type checkInKey struct{}
 // postponeSummaries lets a unit that returns into its own round train first. It returns the position up to which the
 // summaries are verified, or nil if the sync must verify them all now. The position is stored with the view, and no
 // later head is adopted before the chain has reached it, so the check is late by one round at most and is never lost.
-func (c *Client) postponeSummaries(ctx context.Context, head *candidate, result *SyncResult) *summaryPosition {
+func (c *Client) postponeSummaries(ctx context.Context, head *signedHead, result *SyncResult) *summaryPosition {
 	state, summaries := result.View.GetState(), head.extension.Summaries
 	if ctx.Value(checkInKey{}) == nil || c.unitKey == nil || result.Previous == nil ||
 		state.Round.Phase != protocol.PhaseOpen || !c.mayBeSampled(state, (*protocol.State).FindSampledTask) ||

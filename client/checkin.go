@@ -103,7 +103,7 @@ func drawCheckInOffset(period protocol.Milliseconds) protocol.Milliseconds {
 
 // startCheckInClock spares a restarted unit the long poll that would set its checkInClock. The head of a running
 // network is at most maxCurrentHeadAge old, so that needs a period in which such a delay misses no check-in.
-func (c *Client) startCheckInClock(head *candidate) {
+func (c *Client) startCheckInClock(head *signedHead) {
 	_, isSet := c.checkInClock.estimateTime(time.Now())
 	if !isSet && (1-lastCheckInFraction)*c.getRoundPeriod().Seconds() >= maxCurrentHeadAge.Seconds() {
 		c.isCheckInClockProvisional.Store(true)
@@ -130,9 +130,9 @@ func (c *Client) listCheckInSources(isInOutage bool) []routedSource {
 
 // fetchCheckInHead returns the first head of any source. It fails if the stores are down, silent or overloaded, and
 // returns nil after other failures, which Sync classifies or overcomes.
-func (c *Client) fetchCheckInHead(ctx context.Context, isInOutage bool) (*candidate, error) {
+func (c *Client) fetchCheckInHead(ctx context.Context, isInOutage bool) (*signedHead, error) {
 	m := &comparison{client: c, limits: &timeouts{stall: idleConnectionTimeout}, base: c.GetView()}
-	fetch := func(ctx context.Context, asked routedSource) (*candidate, error) {
+	fetch := func(ctx context.Context, asked routedSource) (*signedHead, error) {
 		// A unit may retry for days, and pays for each padded request. The small one shows whether anyone answers.
 		if asked.route == routeDatagram && isInOutage {
 			if _, err := c.fetchAttestation(ctx, asked); err != nil {
@@ -166,7 +166,7 @@ func (c *Client) fetchCheckInHead(ctx context.Context, isInOutage bool) (*candid
 
 // adoptCheckInHead advances the view. Only a comparison of depots shows that no round after afterRound has opened.
 // head may be nil.
-func (c *Client) adoptCheckInHead(ctx context.Context, head *candidate, afterRound uint64) (*SyncResult, error) {
+func (c *Client) adoptCheckInHead(ctx context.Context, head *signedHead, afterRound uint64) (*SyncResult, error) {
 	if head == nil {
 		return c.Sync(ctx)
 	}

@@ -22,9 +22,9 @@ type comparison struct {
 	// base is the stored view, or nil.
 	base *View
 	// heads is sorted by descending size, and the first one provably extends base and all others.
-	heads []*candidate
+	heads []*signedHead
 	// staleHeads are older than base. They do not count, but may prove a conflict.
-	staleHeads []*candidate
+	staleHeads []*signedHead
 	failures   []error
 	// isAttested tells that heads is the result of compareAttestations.
 	isAttested bool
@@ -68,8 +68,8 @@ func (m *comparison) collectHeads(ctx context.Context, sources []source, targetC
 const maxSlowStoreCount = 2
 
 type (
-	headOutcome = hedge.Outcome[source, *candidate]
-	headResult  = hedge.Result[source, *candidate]
+	headOutcome = hedge.Outcome[source, *signedHead]
+	headResult  = hedge.Result[source, *signedHead]
 )
 
 // fetchHeads requests as many heads as are missing, and returns the sources that have not answered.
@@ -87,10 +87,10 @@ func (m *comparison) fetchHeads(ctx context.Context, sources []source, targetCou
 	preference, slowFailureCounts := append(m.listHeadSources(), sources...), map[source]int{}
 	hasHead := func(store source) bool { return slices.ContainsFunc(m.listHeadSources(), store.hasGroupOf) }
 	var mutex sync.Mutex // It orders the reads of m in Ask and its changes.
-	result := hedge.Quorum[source, *candidate]{
+	result := hedge.Quorum[source, *signedHead]{
 		Sources: sources, AnswerCount: missingCount, SpareCount: c.GetCommittee().GetMaxFaultyCount(),
 		AreSiblings: source.hasGroupOf,
-		Ask: func(ctx context.Context, asked source) (*candidate, error) {
+		Ask: func(ctx context.Context, asked source) (*signedHead, error) {
 			mutex.Lock()
 			ctx, limits := c.deferHandshakes(ctx, m.heads), *m.limits
 			mutex.Unlock()
@@ -105,7 +105,7 @@ func (m *comparison) fetchHeads(ctx context.Context, sources []source, targetCou
 			}
 			// The other depots are probably as overloaded, so compareSources asks them after a pause.
 			isDeferred := refusalCount >= weakQuorum && targetCount == weakQuorum && c.isDeferrable(ctx, m.heads) &&
-				len(m.listOverloadCandidates()) > 0
+				len(m.listSourcesToRetry()) > 0
 			return hasRoom && !hasHead(next) && !isDeferred
 		},
 		GetHedgeDelay: func(_ source, result *headResult) time.Duration {
@@ -135,7 +135,7 @@ func (m *comparison) fetchHeads(ctx context.Context, sources []source, targetCou
 			}
 		},
 	}.Run(ctx)
-	slices.SortFunc(m.heads, func(a, b *candidate) int {
+	slices.SortFunc(m.heads, func(a, b *signedHead) int {
 		return slices.Index(preference, a.source) - slices.Index(preference, b.source)
 	})
 	for _, overtaken := range slices.DeleteFunc(slices.Clone(result.Open), hasHead) {
@@ -155,7 +155,7 @@ func (m *comparison) newHeadRequest(asked source, targetCount int) httpclient.Re
 
 func (m *comparison) listHeadSources() []source { return listSources(m.heads) }
 
-func listSources(heads []*candidate) (sources []source) {
+func listSources(heads []*signedHead) (sources []source) {
 	for _, head := range heads {
 		sources = append(sources, head.source)
 	}
@@ -163,7 +163,7 @@ func listSources(heads []*candidate) (sources []source) {
 }
 
 // addHead inserts head, which breaks the invariant of heads until linkHeads is called.
-func (m *comparison) addHead(ctx context.Context, head *candidate) error {
+func (m *comparison) addHead(ctx context.Context, head *signedHead) error {
 	err := m.client.checkFreshness(head, m.base)
 	if recovered := m.client.recoveredStatement; m.base == nil && recovered != nil && head.getSize() < recovered.Checkpoint.Checkpoint.Size {
 		err = fmt.Errorf("%w: size is %d, but the last receipt has size %d", ErrStale, head.getSize(), recovered.Checkpoint.Checkpoint.Size)
@@ -183,7 +183,7 @@ func (m *comparison) addHead(ctx context.Context, head *candidate) error {
 // linkHeads drops the largest head until its source proves that it extends all others. Only
 // that source is known to have the log, so only its head is dropped.
 func (m *comparison) linkHeads(ctx context.Context) error {
-	slices.SortStableFunc(m.heads, func(a, b *candidate) int { return cmp.Compare(b.getSize(), a.getSize()) })
+	slices.SortStableFunc(m.heads, func(a, b *signedHead) int { return cmp.Compare(b.getSize(), a.getSize()) })
 	for len(m.heads) > 0 {
 		err := m.linkLargestHead(ctx)
 		if err == nil || isFatal(err) {

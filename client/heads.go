@@ -16,8 +16,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// candidate is a validly signed head that is not yet tied to the stored checkpoint.
-type candidate struct {
+// signedHead is a validly signed head that is not yet tied to the stored checkpoint.
+type signedHead struct {
 	source      source
 	head        *protocol.Head
 	transitions []protocol.Transition
@@ -32,21 +32,21 @@ type candidate struct {
 	isAnonymous bool
 }
 
-func (h *candidate) getLog() protocol.Checkpoint { return h.head.Checkpoint.Checkpoint }
+func (h *signedHead) getLog() protocol.Checkpoint { return h.head.Checkpoint.Checkpoint }
 
-func (h *candidate) getRound() uint64 { return h.head.Last.State.Round.Number }
+func (h *signedHead) getRound() uint64 { return h.head.Last.State.Round.Number }
 
-func (h *candidate) hasPrefix(log protocol.Checkpoint) bool {
+func (h *signedHead) hasPrefix(log protocol.Checkpoint) bool {
 	return log == h.getLog() || slices.Contains(h.prefixes, log)
 }
 
-func (h *candidate) getSize() uint64 { return h.head.Checkpoint.Checkpoint.Size }
+func (h *signedHead) getSize() uint64 { return h.head.Checkpoint.Checkpoint.Size }
 
 func newHeadStatement(head *protocol.Head, transitions []protocol.Transition) *Statement {
 	return &Statement{Checkpoint: head.Checkpoint, Transitions: transitions, Header: &head.Last}
 }
 
-func (h *candidate) getStatement() *Statement { return newHeadStatement(h.head, h.transitions) }
+func (h *signedHead) getStatement() *Statement { return newHeadStatement(h.head, h.transitions) }
 
 // getStatement returns the largest checkpoint of v.
 func (v *View) getStatement() *Statement {
@@ -86,7 +86,7 @@ func (c *Client) CompareViews(ctx context.Context, first, second *View) error {
 }
 
 // fetchHead requests a head from source and verifies it.
-func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts, request httpclient.Request) (*candidate, error) {
+func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts, request httpclient.Request) (*signedHead, error) {
 	body, header, err := c.requestResponse(ctx, source, limits, request, httpapi.MaxProofSize)
 	if err != nil {
 		return nil, err
@@ -102,8 +102,8 @@ func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts,
 
 // verifyHead checks the signatures and the last header of head, after it has fetched the unknown
 // validator changes from the same source.
-func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts, head *protocol.Head, extension httpapi.HeadExtension) (*candidate, error) {
-	result := &candidate{source: source, head: head, extension: extension, arrivalTime: time.Now()}
+func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts, head *protocol.Head, extension httpapi.HeadExtension) (*signedHead, error) {
+	result := &signedHead{source: source, head: head, extension: extension, arrivalTime: time.Now()}
 	if view := c.GetView(); view != nil {
 		result.transitions = slices.Clip(view.Transitions)
 	}
@@ -131,7 +131,7 @@ func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts
 
 // checkFreshness returns an error that matches ErrStale if head is older than the checkpoint of
 // base, which may be nil, or a conflict if its time shows that it is not a part of that log.
-func (c *Client) checkFreshness(head *candidate, base *View) error {
+func (c *Client) checkFreshness(head *signedHead, base *View) error {
 	if base == nil || head.getSize() >= base.Checkpoint.Checkpoint.Size {
 		return nil
 	}
@@ -207,7 +207,7 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 }
 
 // provePrefix makes provers, first the source of head, show that head extends older, unless it already has.
-func (c *Client) provePrefix(ctx context.Context, provers []source, limits *timeouts, older *Statement, head *candidate) error {
+func (c *Client) provePrefix(ctx context.Context, provers []source, limits *timeouts, older *Statement, head *signedHead) error {
 	if head.hasPrefix(older.Checkpoint.Checkpoint) {
 		return c.checkConflict(older, head.getStatement())
 	}

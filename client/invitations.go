@@ -68,7 +68,7 @@ func (s *pollSet) isDecided() bool { return notify.IsClosed(s.decided) }
 
 // runPoll returns the result of poll. Anyone on the path can drop a datagram, so every failure without
 // TLS leads to a long poll, which alone can count against the store. Release 0.4.0 answers no datagram.
-func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, error) {
+func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*signedHead, error) {
 	c, seed := s.client, s.seed.Load()
 	if seed == nil {
 		return c.pollSource(ctx, poll.source, s.afterRound)
@@ -85,7 +85,7 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*candidate, erro
 		} else if err != nil || status == notice.StatusConnect {
 			break
 		}
-		var head *candidate
+		var head *signedHead
 		if head, err = s.fetchOpeningNotice(ctx, poll); err == nil && head.getRound() > s.afterRound {
 			return head, nil
 		} else if err == nil && head.head.Last.State.NextSeed == seed.hash {
@@ -126,7 +126,7 @@ type announcedSeed struct {
 }
 
 // fetchOpeningNotice has a short timeout at a store that has room for a handshake.
-func (s *pollSet) fetchOpeningNotice(ctx context.Context, poll *longPoll) (*candidate, error) {
+func (s *pollSet) fetchOpeningNotice(ctx context.Context, poll *longPoll) (*signedHead, error) {
 	c, timeout := s.client, s.client.getFailoverTimeout()
 	if len(c.listRoutes([]source{poll.source}, routeDatagram)) == 0 {
 		return nil, errNoDatagrams

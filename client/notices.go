@@ -75,7 +75,7 @@ func (c *Client) fetchAttestation(ctx context.Context, asked routedSource) (log 
 // fetchNotice returns the validly signed head of asked. Its prefixes hold its roots at the size of the checkpoint of
 // base and at otherSizes, as far as those are smaller. They may differ from the roots that the client knows.
 func (c *Client) fetchNotice(ctx context.Context, asked routedSource, base *View, otherSizes ...uint64,
-) (*candidate, error) {
+) (*signedHead, error) {
 	dictionary := notice.NewDictionary(&base.Head.Last)
 	query := notice.Query{
 		BaseSize: base.Head.Checkpoint.Checkpoint.Size, BaseDigest: dictionary.ComputeDigest(),

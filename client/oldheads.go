@@ -19,7 +19,7 @@ const maxCurrentHeadAge = 10 * time.Second
 const minClockYear = 2020
 
 // isOld is also true for a head from the future, whose age is unknown. It is false while the local clock is unset.
-func (h *candidate) isOld() bool {
+func (h *signedHead) isOld() bool {
 	last := &h.head.Last
 	return h.arrivalTime.Year() >= minClockYear && h.arrivalTime.Sub(last.State.ToWallTime(last.Header.Time).ToTime()).Abs() > maxCurrentHeadAge
 }
@@ -45,7 +45,7 @@ func (m *comparison) findCurrentHead(ctx context.Context) error {
 		if time.Since(startTime) > 2*hedgeDelay { // The ledger may have advanced during the wait for a silent store.
 			heads = append(heads, m.fetchAllHeads(ctx, listSources(slices.Concat(m.heads, heads)), 2*hedgeDelay)...)
 		}
-		heads = slices.DeleteFunc(heads, func(head *candidate) bool { return head.getSize() <= m.heads[0].getSize() })
+		heads = slices.DeleteFunc(heads, func(head *signedHead) bool { return head.getSize() <= m.heads[0].getSize() })
 		m.heads = append(m.heads, selectLargestHeads(heads)...)
 		if err := m.linkHeads(ctx); err != nil {
 			return err
@@ -60,10 +60,10 @@ func (m *comparison) findCurrentHead(ctx context.Context) error {
 }
 
 // selectLargestHeads keeps the largest head of each depot or mirror, in descending order of size.
-func selectLargestHeads(heads []*candidate) []*candidate {
-	slices.SortStableFunc(heads, func(a, b *candidate) int { return cmp.Compare(b.getSize(), a.getSize()) })
+func selectLargestHeads(heads []*signedHead) []*signedHead {
+	slices.SortStableFunc(heads, func(a, b *signedHead) int { return cmp.Compare(b.getSize(), a.getSize()) })
 	groups := map[source]bool{}
-	return slices.DeleteFunc(heads, func(head *candidate) bool {
+	return slices.DeleteFunc(heads, func(head *signedHead) bool {
 		isCounted := groups[head.source.getGroup()]
 		groups[head.source.getGroup()] = true
 		return isCounted
@@ -72,7 +72,7 @@ func selectLargestHeads(heads []*candidate) []*candidate {
 
 // hasAnswered reports whether store has a head or a failure, other than one under an outdated key.
 func (m *comparison) hasAnswered(store source) bool {
-	return slices.ContainsFunc(m.heads, func(head *candidate) bool { return head.source.target.URL == store.target.URL }) ||
+	return slices.ContainsFunc(m.heads, func(head *signedHead) bool { return head.source.target.URL == store.target.URL }) ||
 		slices.ContainsFunc(m.failures, func(failure error) bool {
 			sourceError, _ := errors.AsType[*SourceError](failure)
 			return sourceError.URL == store.target.URL && !isKeyMismatch(failure)
@@ -80,13 +80,13 @@ func (m *comparison) hasAnswered(store source) bool {
 }
 
 // fetchAllHeads asks all sources at once, so that silent ones cost one timeout together, and returns the valid heads.
-func (m *comparison) fetchAllHeads(ctx context.Context, sources []source, timeout time.Duration) (heads []*candidate) {
+func (m *comparison) fetchAllHeads(ctx context.Context, sources []source, timeout time.Duration) (heads []*signedHead) {
 	ctx, cancel := notify.WithActiveTimeout(ctx, timeout)
 	defer cancel()
 	limits := *m.limits
-	heads, _ = hedge.Quorum[source, *candidate]{
+	heads, _ = hedge.Quorum[source, *signedHead]{
 		Sources: sources, AnswerCount: len(sources),
-		Ask: func(ctx context.Context, asked source) (*candidate, error) {
+		Ask: func(ctx context.Context, asked source) (*signedHead, error) {
 			return m.client.fetchHead(ctx, asked, &limits, m.newHeadRequest(asked, allSourcesCount))
 		},
 		OnOutcome: func(ended *headOutcome) { m.recordFailure(ctx, ended.Source, ended.Err) },

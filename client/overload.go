@@ -27,45 +27,45 @@ const (
 type sampledKey struct{}
 
 // isDeferrable reports whether the client is a unit that neither heads nor a current view sample.
-func (c *Client) isDeferrable(ctx context.Context, heads []*candidate) bool {
+func (c *Client) isDeferrable(ctx context.Context, heads []*signedHead) bool {
 	view := c.GetView()
 	return c.unitKey != nil && ctx.Value(sampledKey{}) == nil && (view == nil || !c.isFollowingLedger(view) || !c.isSampledBy(view.GetState())) &&
-		!slices.ContainsFunc(heads, func(head *candidate) bool { return c.isSampledBy(&head.head.Last.State) })
+		!slices.ContainsFunc(heads, func(head *signedHead) bool { return c.isSampledBy(&head.head.Last.State) })
 }
 
 // deferHandshakes returns the context for a request of a head, after heads have arrived.
-func (c *Client) deferHandshakes(ctx context.Context, heads []*candidate) context.Context {
+func (c *Client) deferHandshakes(ctx context.Context, heads []*signedHead) context.Context {
 	if pauseEnd := c.deferralPauseEnd.Load(); c.isDeferrable(ctx, heads) && (pauseEnd == nil || time.Now().After(*pauseEnd)) {
 		return httpclient.WithDeferrableHandshakes(ctx)
 	}
 	return ctx
 }
 
-// listOverloadCandidates returns the stores of the depots without a head, if an honest one of those is
+// listSourcesToRetry returns the stores of the depots without a head, if an honest one of those is
 // overloaded. It returns nil for a client that is no unit, whose user waits for a result or an error.
-func (m *comparison) listOverloadCandidates() []source {
+func (m *comparison) listSourcesToRetry() []source {
 	if m.client.unitKey == nil {
 		return nil
 	}
 	var overloaded protocol.DepotSet
-	candidates := slices.DeleteFunc(slices.Clone(m.askedSources), func(other source) bool {
+	sources := slices.DeleteFunc(slices.Clone(m.askedSources), func(other source) bool {
 		return other.depotIndex < 0 || slices.ContainsFunc(m.listHeadSources(), other.hasGroupOf)
 	})
-	for _, candidate := range candidates {
-		if m.overloadCounts[candidate.depotIndex] > 0 {
-			overloaded = overloaded.Add(candidate.depotIndex)
+	for _, store := range sources {
+		if m.overloadCounts[store.depotIndex] > 0 {
+			overloaded = overloaded.Add(store.depotIndex)
 		}
 	}
 	if overloaded.Len() < m.client.GetCommittee().GetWeakQuorum() {
 		return nil
 	}
-	return candidates
+	return sources
 }
 
 // prepareOverloadPass returns the sources of the next pass, after a pause unless the last one hasProgress. A
 // deferrable unit asks one store, each in turn, and starts with those that its first pass has omitted.
 func (m *comparison) prepareOverloadPass(ctx context.Context, hasProgress bool) []source {
-	c, sources, needsPause := m.client, m.listOverloadCandidates(), !hasProgress
+	c, sources, needsPause := m.client, m.listSourcesToRetry(), !hasProgress
 	backoff := flow.Backoff{Min: minBackoff, Max: c.getMaxOutageBackoff()}
 	if c.isDeferrable(ctx, m.heads) {
 		backoff = flow.Backoff{Min: c.getFailoverTimeout(), Max: c.getFailoverTimeout()}

@@ -30,7 +30,7 @@ type longPoll struct {
 	cancel    context.CancelFunc
 	// ended is closed once head and err are final. Both are nil after an invitation that follows the first head.
 	ended chan struct{}
-	head  *candidate
+	head  *signedHead
 	err   error
 	// hasRoom is unset if the store has not queued the unit, which has fetched head as a notice.
 	hasRoom bool
@@ -62,7 +62,7 @@ type pollSet struct {
 // While that round is overdue, it adds a long poll after each failover
 // timeout and keeps the latest three, of which at least one goes to an honest depot. A unit of the
 // next sample, and a client that is no unit, starts those three before the round is due.
-func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
+func (c *Client) pollSources(ctx context.Context, afterRound uint64) *signedHead {
 	set := &pollSet{
 		client: c, afterRound: afterRound, results: make(chan *longPoll), decided: make(chan struct{}),
 		idleSources: c.listSourcesForRound(afterRound + 1), hedgeInterval: c.getFailoverTimeout(),
@@ -93,7 +93,7 @@ func (s *pollSet) stopPolls() {
 	s.requests.Wait()
 }
 
-func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidate {
+func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *signedHead {
 	c, failures, sources := s.client, map[source]error{}, slices.Clone(s.idleSources)
 	roundDelay, timeout := c.estimateTimeUntilRound(s.afterRound), c.getFailoverTimeout()
 	hedgeDelay := roundDelay + timeout
@@ -224,7 +224,7 @@ func (c *Client) estimateTimeUntilRound(afterRound uint64) time.Duration {
 //
 // A carrier may drop an idle connection without notice. So a long wait gets a new connection shortly
 // before the round is due, and the loss of the old one is no failure of source.
-func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
+func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*signedHead, error) {
 	limits, header := c.newTimeouts(), http.Header{}
 	// A busy store queues the handshake. After a timeout, every unit would wait in the queues of all depots.
 	var handshakeTimeout time.Duration

@@ -21,7 +21,7 @@ type postponement struct {
 
 // adoptUnlessPostponed is adoptCheckInHead, but returns nil without an error if that can wait until nextTime.
 // isAfterOutage tells that the previous check-in failed, and this one took checkInDuration.
-func (p *postponement) adoptUnlessPostponed(ctx context.Context, c *Client, head *candidate, afterRound uint64,
+func (p *postponement) adoptUnlessPostponed(ctx context.Context, c *Client, head *signedHead, afterRound uint64,
 	nextTime protocol.Timestamp, isAfterOutage bool, checkInDuration time.Duration,
 ) (*SyncResult, error) {
 	if head == nil || head.isAnonymous || head.source.depotIndex < 0 || !c.isIdleUntil(&head.head.Last, nextTime) ||

@@ -57,7 +57,7 @@ func (c *Client) SyncAll(ctx context.Context) (*SyncResult, error) {
 
 // synchronize advances the view to the largest of at least targetCount heads, if so many are
 // available. The first of them is knownHead, unless that is nil.
-func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCount int) (*SyncResult, error) {
+func (c *Client) synchronize(ctx context.Context, knownHead *signedHead, targetCount int) (*SyncResult, error) {
 	if err := c.viewLock.Acquire(ctx, 1); err != nil {
 		return nil, newCancellationError(ctx, "sync")
 	}
@@ -145,7 +145,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			sources = append(unaskedSources, m.retrySources...)
 		case len(m.heads) >= quorum || len(m.heads) > 0 && !c.needsComparison(m.base, m.heads[0].head):
 			return nil
-		case len(m.listOverloadCandidates()) > 0:
+		case len(m.listSourcesToRetry()) > 0:
 			sources, wasOverloaded = m.prepareOverloadPass(ctx, len(m.heads) > headCount && wasOverloaded), true
 			// Datagrams recover first, and then spare the stores these handshakes.
 			if targetCount == c.GetCommittee().GetWeakQuorum() {
@@ -203,9 +203,9 @@ func (c *Client) compareAddedSources(ctx context.Context, m *comparison) error {
 
 // listSourcesForHeads returns the sources for reading. It starts with those of heads that have the
 // summaries of the first and no penalty, because their connections are open. Late ones follow prompt ones.
-func (c *Client) listSourcesForHeads(heads []*candidate) []source {
+func (c *Client) listSourcesForHeads(heads []*signedHead) []source {
 	sources, ranked, hedgeDelay := c.sources.listForRead(), slices.Clone(heads), c.getDelayedRaceConfig().HedgeDelay
-	slices.SortStableFunc(ranked, func(a, b *candidate) int { return int(a.requestDuration/hedgeDelay - b.requestDuration/hedgeDelay) })
+	slices.SortStableFunc(ranked, func(a, b *signedHead) int { return int(a.requestDuration/hedgeDelay - b.requestDuration/hedgeDelay) })
 	for _, head := range slices.Backward(ranked) {
 		if head.head.Last.State.SummaryCount == heads[0].head.Last.State.SummaryCount {
 			sources = slices.Insert(slices.DeleteFunc(sources, func(other source) bool { return other == head.source }), 0, head.source)

@@ -52,13 +52,13 @@ func (t *timeouts) recordFailure(committee protocol.Committee, err error) {
 func isTimeout(err error) bool { return errors.Is(err, transport.ErrStalled) }
 
 // getRaceConfig returns the timing of a transfer for which a change of the source costs few bytes. It has the
-// first known rate of candidates, each of which may be nil.
-func (c *Client) getRaceConfig(candidates ...*flow.LinkRates) flow.RaceConfig {
+// first known rate of measuredRates, each of which may be nil.
+func (c *Client) getRaceConfig(measuredRates ...*flow.LinkRates) flow.RaceConfig {
 	config := flow.NewRaceConfig(c.getRoundPeriod())
 	if timeout := c.failoverTimeout; timeout > 0 {
 		config = flow.RaceConfig{HedgeDelay: timeout / hedgesPerFailoverTimeout, ResultDelay: timeout, TargetDuration: timeout}
 	}
-	for _, rates := range candidates {
+	for _, rates := range measuredRates {
 		if rates != nil && config.KnownRate == 0 {
 			config.LinkRates = *rates
 		}

@@ -83,7 +83,7 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64) (*SyncRes
 }
 
 // adoptNewRound advances the view to head, or further if head may be stale.
-func (c *Client) adoptNewRound(ctx context.Context, head *candidate) (*SyncResult, error) {
+func (c *Client) adoptNewRound(ctx context.Context, head *signedHead) (*SyncResult, error) {
 	if c.mayBeStale(head) {
 		return c.synchronize(ctx, head, c.GetCommittee().GetWeakQuorum())
 	}
@@ -92,7 +92,7 @@ func (c *Client) adoptNewRound(ctx context.Context, head *candidate) (*SyncResul
 
 // mayBeStale reports whether head arrived much later than its block, so that its round may not be the latest.
 // If it is, the ledger time has stood still, as before a new time offset, and a comparison corrects the clock.
-func (c *Client) mayBeStale(head *candidate) bool {
+func (c *Client) mayBeStale(head *signedHead) bool {
 	last := &head.head.Last
 	return c.clock.getTimeUntil(min(last.State.Round.Deadline, last.Header.Time.Add(maxPolledHeadAge))) < 0 ||
 		last.State.TimeOffset != c.GetView().GetState().TimeOffset

@@ -100,7 +100,7 @@ func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
 	addresses := make([]string, testcommittee.DepotCount*storeCount)
 	ports, err := devnet.ReservePorts(len(addresses) * portsPerMachine)
 	testutil.RequireNoError(t, err)
-	defer ports.Release()
+	defer ports.Unreserve()
 	for index := range addresses {
 		addresses[index] = fmt.Sprintf("127.0.0.1:%d", ports.First+index*portsPerMachine)
 	}

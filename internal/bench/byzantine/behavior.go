@@ -138,18 +138,18 @@ var (
 	}
 )
 
-// filterBehaviors returns the candidates that enabled holds.
-func filterBehaviors(enabled []Behavior, candidates ...Behavior) []Behavior {
-	return slices.DeleteFunc(slices.Clone(candidates), func(candidate Behavior) bool { return !slices.Contains(enabled, candidate) })
+// filterBehaviors returns the choices that enabled holds.
+func filterBehaviors(enabled []Behavior, choices ...Behavior) []Behavior {
+	return slices.DeleteFunc(slices.Clone(choices), func(choice Behavior) bool { return !slices.Contains(enabled, choice) })
 }
 
-// selectBehavior divides the values of selector among the enabled candidates, which exclude
+// selectBehavior divides the values of selector among the enabled choices, which exclude
 // each other. It returns "" if none is enabled.
-func selectBehavior(enabled []Behavior, selector uint64, candidates ...Behavior) Behavior {
-	if candidates = filterBehaviors(enabled, candidates...); len(candidates) == 0 {
+func selectBehavior(enabled []Behavior, selector uint64, choices ...Behavior) Behavior {
+	if choices = filterBehaviors(enabled, choices...); len(choices) == 0 {
 		return ""
 	}
-	return candidates[selector%uint64(len(candidates))]
+	return choices[selector%uint64(len(choices))]
 }
 
 // Activations counts how often each behavior took effect. The zero value is ready for use.

@@ -74,8 +74,8 @@ func (n *Node) isEnabled(behavior Behavior) bool {
 	return slices.Contains(n.conditions.Load().Behaviors, behavior)
 }
 
-func (n *Node) selectBehavior(selector uint64, candidates ...Behavior) Behavior {
-	return selectBehavior(n.conditions.Load().Behaviors, selector, candidates...)
+func (n *Node) selectBehavior(selector uint64, choices ...Behavior) Behavior {
+	return selectBehavior(n.conditions.Load().Behaviors, selector, choices...)
 }
 
 // WrapEnvironment returns environment under the conditions of n. Its Stack must have a Dial.

@@ -26,25 +26,25 @@ const datagramPath = "datagram"
 
 // selectReadBehavior chooses the behavior for a GET of path, or "" for an honest response.
 func (s *store) selectReadBehavior(path string) Behavior {
-	candidates := []Behavior{SlowSend, Throttle, CorruptResponses, EndlessResponses}
+	choices := []Behavior{SlowSend, Throttle, CorruptResponses, EndlessResponses}
 	switch {
 	case strings.Contains(path, "/blobs/") && s.isEnabled(Discard):
 		return Discard
 	case strings.HasSuffix(path, "/attestations"):
-		return s.selectBehavior(s.streamCount.Add(1), append(candidates, WrongSums)...)
+		return s.selectBehavior(s.streamCount.Add(1), append(choices, WrongSums)...)
 	case strings.HasPrefix(path, "/v1/models/") && (s.isEnabled(ThrottleBarely) || s.isEnabled(StallLast)):
 		return s.selectBehavior(s.readCount.Add(1), ThrottleBarely, StallLast) // No unit avoids a timely depot.
 	case strings.HasPrefix(path, "/v1/models/"):
-		candidates = append(candidates, StallLate, EndlessQueue)
+		choices = append(choices, StallLate, EndlessQueue)
 	case path == datagramPath || path == httpapi.PathHead || strings.HasPrefix(path, "/v1/receipts/"):
-		candidates = append(candidates, StaleResponses, ForgedResponses)
+		choices = append(choices, StaleResponses, ForgedResponses)
 	}
 	// Units avoid a depot after a bad read, so one that attacks uploads answers most reads well.
 	readCount, honestDivisor := s.readCount.Add(1), uint64(1+len(filterBehaviors(s.conditions.Load().Behaviors, uploadBehaviors...)))
 	if readCount%honestDivisor != 0 {
 		return ""
 	}
-	return s.selectBehavior(readCount/honestDivisor, candidates...)
+	return s.selectBehavior(readCount/honestDivisor, choices...)
 }
 
 func (s *store) serveRead(inner http.Handler, writer http.ResponseWriter, request *http.Request) error {

@@ -52,27 +52,27 @@ func (c *checker) deriveSamples(parent, current *chainBlock) map[int][]publicKey
 // drawSample returns the keys of the sampleSize units with the lowest scores, ascending by key, and
 // the highest of those scores.
 func drawSample(units []unit, seed digest, sampleSize int) (sample []publicKey, threshold digest) {
-	type candidate struct{ score, key [32]byte }
-	var candidates []candidate
+	type scoredUnit struct{ score, key [32]byte }
+	var lowest []scoredUnit
 	keepLowest := func() {
-		slices.SortFunc(candidates, func(a, b candidate) int { return compareKeys(a.score, b.score) })
-		candidates = candidates[:min(sampleSize, len(candidates))]
+		slices.SortFunc(lowest, func(a, b scoredUnit) int { return compareKeys(a.score, b.score) })
+		lowest = lowest[:min(sampleSize, len(lowest))]
 	}
-	// Once isTruncated, the first sampleSize candidates are sorted, so a score above theirs is not in the sample.
+	// Once isTruncated, the first sampleSize of lowest are sorted, so a score above theirs is not in the sample.
 	message, isTruncated := append(seed[:], seed[:]...), false
 	for _, unit := range units {
 		copy(message[len(seed):], unit.Key[:])
-		if score := sha256.Sum256(message); !isTruncated || compareKeys(score, candidates[sampleSize-1].score) < 0 {
-			candidates = append(candidates, candidate{score, unit.Key})
+		if score := sha256.Sum256(message); !isTruncated || compareKeys(score, lowest[sampleSize-1].score) < 0 {
+			lowest = append(lowest, scoredUnit{score, unit.Key})
 		}
-		if len(candidates) == 2*sampleSize && sampleSize > 0 {
+		if len(lowest) == 2*sampleSize && sampleSize > 0 {
 			keepLowest()
 			isTruncated = true
 		}
 	}
 	keepLowest()
-	for _, candidate := range candidates {
-		sample, threshold = append(sample, candidate.key), candidate.score
+	for _, scored := range lowest {
+		sample, threshold = append(sample, scored.key), scored.score
 	}
 	slices.SortFunc(sample, compareKeys)
 	return sample, threshold

@@ -20,7 +20,7 @@ func newStubTimeline(t *testing.T, arguments *[]string) (*timeline, devnet.Node)
 	t.Helper()
 	node := devnet.Node{Role: devnet.RoleStore}
 	ports := testutil.RequireValue(devnet.ReservePorts(devnet.CountPorts(protocol.DefaultDepotCount, 1)))
-	t.Cleanup(ports.Release)
+	t.Cleanup(ports.Unreserve)
 	cluster := &devnet.Cluster{Layout: devnet.NewLoopbackLayout(ports.First, protocol.DefaultDepotCount, 1), BuildArguments: func(devnet.Node) []string { return *arguments }}
 	cluster.Directory = t.TempDir()
 	t.Cleanup(cluster.StopAll)

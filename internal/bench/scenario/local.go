@@ -51,7 +51,7 @@ func RunLocally(ctx context.Context, scenario *Scenario, options LocalOptions) (
 	if err != nil {
 		return nil, err
 	}
-	defer ports.Release()
+	defer ports.Unreserve()
 	deployment := &Deployment{
 		Scenario:       scenario,
 		ScenarioPath:   options.ScenarioPath,

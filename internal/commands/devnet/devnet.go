@@ -93,7 +93,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	defer ports.Release()
+	defer ports.Unreserve()
 	devnet.cluster = NewCluster(options.Directory, NewLoopbackLayout(ports.First, devnet.Settings.DepotCount, storesPerDepot), options.Executable)
 	devnet.cluster.OnExit, devnet.cluster.TimerSlack = devnet.printExit, timerSlack
 	defer devnet.cluster.StopAll()
@@ -119,7 +119,7 @@ func lockDirectory(ctx context.Context, directory string) (io.Closer, error) {
 	if len(entries) > 0 && isMissing(lockPath) && isMissing(filepath.Join(directory, settingsFileName)) {
 		return nil, fmt.Errorf("%w: %s holds %s but no devnet; use an empty or new directory", ErrInvalidDirectory, directory, entries[0].Name())
 	}
-	lock, err := acquireAfterRelease(ctx, func() (io.Closer, error) { return vfs.Default.Lock(lockPath) })
+	lock, err := acquireWhenFree(ctx, func() (io.Closer, error) { return vfs.Default.Lock(lockPath) })
 	if err != nil {
 		return nil, fmt.Errorf("directory %s is in use by another devnet: %w", directory, err)
 	}
@@ -137,7 +137,7 @@ func (l *launcher) reservePorts(ctx context.Context) (*PortRange, error) {
 	}
 	l.Settings.FirstPort = ports.First
 	if err := l.Settings.write(l.Directory); err != nil {
-		ports.Release()
+		ports.Unreserve()
 		return nil, err
 	}
 	return ports, nil

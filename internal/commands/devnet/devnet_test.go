@@ -31,11 +31,11 @@ func TestShortRunContinuesWhileAllRoundsAreVoid(t *testing.T) {
 func TestWaitForReleasedResourcesOutlastsASuspension(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, suspension := time.Now(), time.Minute
-		_, err := acquireAfterRelease(t.Context(), func() (any, error) {
+		_, err := acquireWhenFree(t.Context(), func() (any, error) {
 			time.Sleep(time.Until(startTime.Add(suspension)))
 			return nil, os.ErrExist
 		})
 		testutil.RequireEqual(t, "error", err, os.ErrExist)
-		testutil.RequireEqual(t, "duration", time.Since(startTime), suspension+releaseTimeout)
+		testutil.RequireEqual(t, "duration", time.Since(startTime), suspension+acquireTimeout)
 	})
 }

@@ -45,9 +45,9 @@ func TestReservedPortsAreRefusedUntilRelease(t *testing.T) {
 	if _, err := reservePortRange(ports.First+3, 1); err == nil {
 		t.Error("a reserved port was reserved again")
 	}
-	ports.Release()
+	ports.Unreserve()
 	if ports, err = ReclaimPorts(t.Context(), ports.First, 4); err != nil {
 		t.Fatal(err)
 	}
-	ports.Release()
+	ports.Unreserve()
 }

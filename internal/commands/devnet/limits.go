@@ -11,9 +11,9 @@ const (
 	maxPort = 16384
 	// maxPortRangeAttempts limits the random ranges that ReservePorts tries.
 	maxPortRangeAttempts = 100
-	// releaseTimeout is how long a resumed devnet waits for the directory lock and the ports
+	// acquireTimeout is how long a resumed devnet waits for the directory lock and the ports
 	// of processes that were just killed.
-	releaseTimeout = 3 * time.Second
+	acquireTimeout = 3 * time.Second
 
 	// startTimeout limits the time until a started process is ready.
 	startTimeout = 2 * time.Minute

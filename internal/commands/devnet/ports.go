@@ -31,18 +31,18 @@ func ReservePorts(portCount int) (ports *PortRange, err error) {
 
 // ReclaimPorts reserves the range of an earlier run.
 func ReclaimPorts(ctx context.Context, firstPort, portCount int) (*PortRange, error) {
-	ports, err := acquireAfterRelease(ctx, func() (*PortRange, error) { return reservePortRange(firstPort, portCount) })
+	ports, err := acquireWhenFree(ctx, func() (*PortRange, error) { return reservePortRange(firstPort, portCount) })
 	if err != nil {
 		return nil, fmt.Errorf("the genesis file fixes ports %d to %d, but another process uses one: %w", firstPort, firstPort+portCount-1, err)
 	}
 	return ports, nil
 }
 
-// acquireAfterRelease repeats acquire for releaseTimeout, because the processes of an
+// acquireWhenFree repeats acquire for acquireTimeout, because the processes of an
 // earlier run hold their resources for a moment after SIGKILL. It counts attempts, so a suspension
 // of this process does not end the wait.
-func acquireAfterRelease[Resource any](ctx context.Context, acquire func() (Resource, error)) (Resource, error) {
-	for remainingCount := releaseTimeout / probeInterval; ; remainingCount-- {
+func acquireWhenFree[Resource any](ctx context.Context, acquire func() (Resource, error)) (Resource, error) {
+	for remainingCount := acquireTimeout / probeInterval; ; remainingCount-- {
 		resource, err := acquire()
 		if err == nil || remainingCount == 0 || ctx.Err() != nil {
 			return resource, err
@@ -55,7 +55,7 @@ func reservePortRange(firstPort, portCount int) (*PortRange, error) {
 	ports := &PortRange{First: firstPort}
 	for port := firstPort; port < firstPort+portCount; port++ {
 		if err := ports.lockPort(formatAddress(loopbackHost, port)); err != nil {
-			ports.Release()
+			ports.Unreserve()
 			return nil, err
 		}
 	}
@@ -80,8 +80,8 @@ func (r *PortRange) lockPort(address string) error {
 	return listener.Close()
 }
 
-// Release ends the reservation.
-func (r *PortRange) Release() {
+// Unreserve ends the reservation.
+func (r *PortRange) Unreserve() {
 	for _, lock := range r.locks {
 		_ = lock.Close() // The socket has carried no data.
 	}

@@ -156,13 +156,13 @@ func newSensorReader(settings *config.Unit, logger *slog.Logger) func(trainer.Cl
 	follower := &sensorfile.Follower{Path: settings.DataFile, Declaration: settings.GetDeclaration()}
 	var previousDetail string
 	return func(clock trainer.Clock) (*privacy.Readings, error) {
-		snapshot, err := follower.Read(clock.Now, clock.TimeZone)
+		content, err := follower.Read(clock.Now, clock.TimeZone)
 		if _, lacksKey := errors.AsType[*sensorfile.MissingKeyError](err); lacksKey || errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%w: %w", trainer.ErrNoData, err)
 		} else if err != nil {
 			return nil, err
 		}
-		if detail, skippedCount := snapshot.Report.String(), snapshot.Report.CountSkippedLines(); detail != previousDetail {
+		if detail, skippedCount := content.Report.String(), content.Report.CountSkippedLines(); detail != previousDetail {
 			log := logger.Info
 			if previousDetail = detail; skippedCount > 0 {
 				log = logger.Warn
@@ -170,10 +170,10 @@ func newSensorReader(settings *config.Unit, logger *slog.Logger) func(trainer.Cl
 			log("sensor file read", "path", follower.Path, "skipped_lines", skippedCount, "detail", detail)
 		}
 		return &privacy.Readings{
-			Series: snapshot.Series, ModificationTime: snapshot.ModificationTime, SettleDelay: snapshot.SettleDelay,
-			ClockUncertainty: snapshot.ClockUncertainty, HasLocalTimes: snapshot.HasLocalTimes,
-			HasOneRowPerHour: snapshot.HasOneRowPerHour, CountColumn: snapshot.CountColumn, Stop: snapshot.Stop,
-			Path: follower.Path, Report: snapshot.Report,
+			Series: content.Series, ModificationTime: content.ModificationTime, SettleDelay: content.SettleDelay,
+			ClockUncertainty: content.ClockUncertainty, HasLocalTimes: content.HasLocalTimes,
+			HasOneRowPerHour: content.HasOneRowPerHour, CountColumn: content.CountColumn, Stop: content.Stop,
+			Path: follower.Path, Report: content.Report,
 		}, nil
 	}
 }

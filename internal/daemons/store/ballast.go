@@ -23,8 +23,8 @@ type ballast struct {
 	isAllocated bool
 	// hasFailed limits the warnings to one for consecutive failures.
 	hasFailed bool
-	// freeBytesAtRelease is the free space before the last release, until the file is allocated again.
-	freeBytesAtRelease *uint64
+	// freeBytesAtDeletion is the free space before the last deletion, until the file is allocated again.
+	freeBytesAtDeletion *uint64
 	// proposalTime is when a proposal that may need the space was last pending.
 	proposalTime time.Time
 }
@@ -35,8 +35,8 @@ func (b *ballast) getFreeBytes() (freeBytes uint64, isKnown bool) {
 	return usage.AvailBytes, err == nil
 }
 
-// releaseIfExhausted deletes the file if the disk is below the floor of the ledger.
-func (b *ballast) releaseIfExhausted(isForProposal bool) {
+// deleteIfExhausted deletes the file if the disk is below the floor of the ledger.
+func (b *ballast) deleteIfExhausted(isForProposal bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isForProposal {
@@ -47,29 +47,29 @@ func (b *ballast) releaseIfExhausted(isForProposal bool) {
 		return
 	}
 	if err := b.config.FS.Remove(b.path); !errors.Is(err, fs.ErrNotExist) {
-		b.isAllocated, b.freeBytesAtRelease = false, &freeBytes
+		b.isAllocated, b.freeBytesAtDeletion = false, &freeBytes
 		b.config.Logger.Warn("disk is exhausted; releasing the ballast file", "path", b.path, "error", err)
 	}
 }
 
 // allocate reserves as much of the ballast as the disk can spare, unless a proposal needs the space. After a
-// release it takes back all that is left, because the validator would use it up before the next proposal.
+// deletion it takes back all that is left, because the validator would use it up before the next proposal.
 func (b *ballast) allocate() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isAllocated || time.Since(b.proposalTime) < ballastReleaseDuration {
+	if b.isAllocated || time.Since(b.proposalTime) < ballastFreeDuration {
 		return
 	}
 	fullSize := b.config.DiskReserveBytes / ballastRatio
 	remainingBytes := fullSize
-	if b.freeBytesAtRelease != nil {
-		remainingBytes = max(*b.freeBytesAtRelease, b.config.DiskReserveBytes/minRemainderRatio)
+	if b.freeBytesAtDeletion != nil {
+		remainingBytes = max(*b.freeBytesAtDeletion, b.config.DiskReserveBytes/minRemainderRatio)
 	}
 	freeBytes, isKnown := b.getFreeBytes()
 	if !isKnown || freeBytes <= remainingBytes {
 		return
 	}
-	b.freeBytesAtRelease = nil
+	b.freeBytesAtDeletion = nil
 	size := min(fullSize, freeBytes-remainingBytes)
 	err := vfs.ReserveSpace(b.config.FS, b.path, int64(size))
 	if err != nil && !b.hasFailed {
@@ -86,11 +86,11 @@ func (b *ballast) maintain(ctx context.Context) error {
 	return nil
 }
 
-// releaseBallastForProposal lets a validator on the same disk commit a valid proposal that frees it, and
+// deleteBallastForProposal lets a validator on the same disk commit a valid proposal that frees it, and
 // the store serve that block. The submitter calls it with each resend.
-func (s *Store) releaseBallastForProposal(action *protocol.Action) {
+func (s *Store) deleteBallastForProposal(action *protocol.Action) {
 	self, _ := s.peers.GetSelf()
 	if action.SetRetention != nil || action.SetEndpoints != nil && int(action.SetEndpoints.DepotIndex) == self.DepotIndex {
-		s.ballast.releaseIfExhausted(true)
+		s.ballast.deleteIfExhausted(true)
 	}
 }

@@ -26,10 +26,10 @@ const ledgerFloorRatio = 16
 const (
 	// ballastRatio divides the disk reserve to give the size of the ballast file: the floor of both daemons.
 	ballastRatio = ledgerFloorRatio / 2
-	// minRemainderRatio divides it to give the least space that stays free when a released ballast is allocated again.
+	// minRemainderRatio divides it to give the least space that stays free when a deleted ballast is allocated again.
 	minRemainderRatio    = 8 * ledgerFloorRatio
 	ballastCheckInterval = time.Second
-	// ballastReleaseDuration is the time for which the ballast stays released after its proposal was last pending.
+	// ballastFreeDuration is the time for which the ballast stays deleted after its proposal was last pending.
 	// It covers the time between two resends, and the checkpoint after the commit.
-	ballastReleaseDuration = 6 * time.Second
+	ballastFreeDuration = 6 * time.Second
 )

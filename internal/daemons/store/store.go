@@ -118,7 +118,7 @@ func (s *Store) openLedger() error {
 	}
 	s.closers = append(s.closers, lock)
 	s.ballast.config, s.ballast.path = c, s.getPath(BallastFileName)
-	s.ballast.releaseIfExhausted(false)
+	s.ballast.deleteIfExhausted(false)
 	defer s.ballast.allocate()
 	db, err := ledgerdb.Open(c.FS, s.getPath(LedgerDirectoryName), c.Network, c.Logger)
 	if err != nil {
@@ -127,7 +127,7 @@ func (s *Store) openLedger() error {
 	s.closers = append(s.closers, db)
 	s.ledger, err = localledger.New(localledger.Options{
 		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs, IsDiskFull: s.isLedgerDiskFull,
-		OnValidProposal: s.releaseBallastForProposal, SuccessorTargets: s.loadSuccessorTargets(),
+		OnValidProposal: s.deleteBallastForProposal, SuccessorTargets: s.loadSuccessorTargets(),
 		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
 		Now:           c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})

@@ -60,7 +60,7 @@ func (s *Store) saveSuccessors(ctx context.Context) error {
 func (s *Store) writeSuccessorFile(data []byte) error {
 	err := vfs.WriteFileAtomic(s.config.FS, s.getPath(successorFileName), data)
 	if vfs.IsNoSpaceError(err) {
-		s.ballast.releaseIfExhausted(false)
+		s.ballast.deleteIfExhausted(false)
 		defer s.ballast.allocate()
 		err = vfs.WriteFileAtomic(s.config.FS, s.getPath(successorFileName), data)
 	}

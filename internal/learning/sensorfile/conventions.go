@@ -54,8 +54,8 @@ const (
 
 type conventions [conventionCount]convention
 
-// candidate is the value of a field under one interpretation.
-type candidate[T comparable] struct {
+// parsedValue is the value of a field under one interpretation.
+type parsedValue[T comparable] struct {
 	value   T
 	isValid bool
 }
@@ -102,9 +102,9 @@ func (c *convention) useChoice(line int) interpretation {
 	return c.choice
 }
 
-// selectCandidate records the vote of a line, and returns its value under the choice in force.
-func selectCandidate[T comparable](c *convention, line int, candidates [2]candidate[T]) candidate[T] {
-	switch first, second := candidates[0], candidates[1]; {
+// selectParsedValue records the vote of a line, and returns its value under the choice in force.
+func selectParsedValue[T comparable](c *convention, line int, alternatives [2]parsedValue[T]) parsedValue[T] {
+	switch first, second := alternatives[0], alternatives[1]; {
 	case first == second:
 		return first
 	case first.isValid && second.isValid:
@@ -115,9 +115,9 @@ func selectCandidate[T comparable](c *convention, line int, candidates [2]candid
 		c.addVote(secondInterpretation)
 	}
 	if c.choice == undecided {
-		return candidate[T]{}
+		return parsedValue[T]{}
 	}
-	return candidates[c.choice-firstInterpretation]
+	return alternatives[c.choice-firstInterpretation]
 }
 
 // isUnreliable reports whether many of rowCount rows wait for a choice, or most votes contradict the one in force.

@@ -28,17 +28,17 @@ func newNumberFormat(decimalSeparator, thousandsSeparator string) numberFormat {
 
 var decimalPoint, decimalComma = newNumberFormat(".", ","), newNumberFormat(",", ".")
 
-func (f numberFormat) parseCount(text string) candidate[float64] {
+func (f numberFormat) parseCount(text string) parsedValue[float64] {
 	count, err := strconv.ParseFloat(f.normalizer.Replace(text), 64)
-	return candidate[float64]{count, err == nil && f.pattern.MatchString(text)}
+	return parsedValue[float64]{count, err == nil && f.pattern.MatchString(text)}
 }
 
 // parseCount returns the value of text with a decimal point and with a decimal comma.
-func parseCount(text string) [2]candidate[float64] {
+func parseCount(text string) [2]parsedValue[float64] {
 	if count, err := strconv.Atoi(text); err == nil {
-		return [2]candidate[float64]{{float64(count), true}, {float64(count), true}}
+		return [2]parsedValue[float64]{{float64(count), true}, {float64(count), true}}
 	}
-	return [2]candidate[float64]{decimalPoint.parseCount(text), decimalComma.parseCount(text)}
+	return [2]parsedValue[float64]{decimalPoint.parseCount(text), decimalComma.parseCount(text)}
 }
 
 func isGapMarker(text string) bool { return slices.Contains(gapMarkers, strings.ToLower(text)) }

@@ -289,7 +289,7 @@ func TestAppendedRowsChangeNoEarlierHour(t *testing.T) {
 		for size := 0; size < len(file); {
 			size = min(len(file), size+1+random.IntN(len(file)/4))
 			testutil.RequireNoError(t, os.WriteFile(path, []byte(file[:size]), 0o600))
-			snapshot, err := follower.Read(e.start.AddDate(0, 0, 9), "")
+			content, err := follower.Read(e.start.AddDate(0, 0, 9), "")
 			if err != nil && size > len(header) {
 				return err
 			} else if err != nil {
@@ -297,12 +297,12 @@ func TestAppendedRowsChangeNoEarlierHour(t *testing.T) {
 			}
 			// The hour of the first row that is not completely written is open.
 			if index := strings.Count(file[:size], "\n") - 1; index >= 0 && index < len(rows) {
-				openIndex := int(e.start.Unix()/secondsPerHour-snapshot.Series.StartHour) + rows[index].hour
-				snapshot.Series = snapshot.Series.Slice(0, max(0, min(openIndex, len(snapshot.Series.Counts))))
+				openIndex := int(e.start.Unix()/secondsPerHour-content.Series.StartHour) + rows[index].hour
+				content.Series = content.Series.Slice(0, max(0, min(openIndex, len(content.Series.Counts))))
 			}
-			gapCount, err := e.compareSeries(snapshot.Series, counts, nil)
+			gapCount, err := e.compareSeries(content.Series, counts, nil)
 			if err != nil || gapCount > previousGapCount+e.countUnavoidableGaps() || size == len(file) && gapCount > e.countUnavoidableGaps() {
-				return fmt.Errorf("%d of %d bytes have %d gaps after %d (%s): %w", size, len(file), gapCount, previousGapCount, snapshot.Report, err)
+				return fmt.Errorf("%d of %d bytes have %d gaps after %d (%s): %w", size, len(file), gapCount, previousGapCount, content.Report, err)
 			}
 			previousGapCount = gapCount
 		}

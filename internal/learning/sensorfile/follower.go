@@ -23,8 +23,8 @@ type Follower struct {
 	reader *reader
 }
 
-// Snapshot is the content of a file at one time.
-type Snapshot struct {
+// Content is the content of a file at one time.
+type Content struct {
 	// Series belongs to the caller. It may end with hours that are still open.
 	Series *series.Series
 	Report *Report
@@ -45,7 +45,7 @@ type Snapshot struct {
 
 // Read returns the hours from series.MaxHistoryHours before now to the hour after it. networkTimeZone applies
 // unless the declaration has a time zone.
-func (f *Follower) Read(now time.Time, networkTimeZone string) (snapshot *Snapshot, err error) {
+func (f *Follower) Read(now time.Time, networkTimeZone string) (content *Content, err error) {
 	declaration := f.Declaration
 	declaration.TimeZone = cmp.Or(declaration.TimeZone, networkTimeZone)
 	parsed, err := declaration.parse()
@@ -54,13 +54,13 @@ func (f *Follower) Read(now time.Time, networkTimeZone string) (snapshot *Snapsh
 	}
 	hour := now.Unix() / secondsPerHour
 	err = useFile(f.Path, func(file *os.File) error {
-		snapshot, err = f.readFile(file, parsed, hour-series.MaxHistoryHours, hour+1)
+		content, err = f.readFile(file, parsed, hour-series.MaxHistoryHours, hour+1)
 		return err
 	})
-	return snapshot, err
+	return content, err
 }
 
-func (f *Follower) readFile(file *os.File, declaration *parsedDeclaration, minHour, maxHour int64) (*Snapshot, error) {
+func (f *Follower) readFile(file *os.File, declaration *parsedDeclaration, minHour, maxHour int64) (*Content, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -88,19 +88,19 @@ func (f *Follower) readFile(file *os.File, declaration *parsedDeclaration, minHo
 		r.minHour = minHour
 		r.current.forgetHoursBefore(minHour)
 	}
-	snapshot := &Snapshot{
+	content := &Content{
 		ModificationTime: info.ModTime(), SettleDelay: r.settleDelay,
 		Stop: cmp.Or(r.Stop, r.stopField), CountColumn: r.table.GetHeaderField(countColumn),
 		HasLocalTimes: r.hasLocalTimes(), HasOneRowPerHour: r.countExpectedRows() == 1,
 	}
 	if r.location == nil && r.hasLocalTimes() {
-		snapshot.ClockUncertainty = maxZoneOffset
+		content.ClockUncertainty = maxZoneOffset
 	}
-	maxHour += int64(snapshot.ClockUncertainty / time.Hour)
-	if snapshot.Series, snapshot.Report, err = r.buildSeries(r.current, maxHour); err != nil {
+	maxHour += int64(content.ClockUncertainty / time.Hour)
+	if content.Series, content.Report, err = r.buildSeries(r.current, maxHour); err != nil {
 		return nil, err
 	}
-	return snapshot, nil
+	return content, nil
 }
 
 // fileTail reads the bytes that are appended to a file, and detects a change of the earlier ones.

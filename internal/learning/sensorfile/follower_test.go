@@ -42,9 +42,9 @@ func TestFollowerReadsEachRowOnceItIsComplete(t *testing.T) {
 				readCounts(follower, 10)
 				appendToFile(t, follower.Path, string(character))
 			}
-			snapshot := testutil.RequireValue(follower.Read(getTestTime(10), "UTC"))
-			if expected := []float32{10, 11, 12, 13}[:hour+1]; !slices.Equal(snapshot.Series.Counts, expected) || snapshot.Report.CountSkippedLines() > 0 {
-				t.Fatalf("ending %q: counts are %v (%s), expected %v", ending, snapshot.Series.Counts, snapshot.Report, expected)
+			content := testutil.RequireValue(follower.Read(getTestTime(10), "UTC"))
+			if expected := []float32{10, 11, 12, 13}[:hour+1]; !slices.Equal(content.Series.Counts, expected) || content.Report.CountSkippedLines() > 0 {
+				t.Fatalf("ending %q: counts are %v (%s), expected %v", ending, content.Series.Counts, content.Report, expected)
 			}
 		}
 		appendToFile(t, follower.Path, `"2026-01-05 04`+ending+formatTestTime(5, 0)+",,15"+ending)
@@ -106,12 +106,12 @@ func TestSnapshotDescribesTheFile(t *testing.T) {
 	testutil.RequireNoError(t, os.Chtimes(follower.Path, getTestTime(3), getTestTime(3)))
 	// A local time without a zone may be 14 hours ahead of UTC.
 	for zone, expected := range map[string]string{"": "2 14h0m0s", "UTC": "1 0s"} {
-		snapshot := testutil.RequireValue(follower.Read(getTestTime(9), zone))
-		testutil.RequireEqual(t, "readings and uncertainty", fmt.Sprint(snapshot.Series.CountReadings(), snapshot.ClockUncertainty), expected)
-		testutil.RequireEqual(t, "modification time", snapshot.ModificationTime.UTC(), getTestTime(3))
-		snapshot.Series, snapshot.Report, snapshot.ModificationTime, snapshot.ClockUncertainty = nil, nil, time.Time{}, 0
-		testutil.RequireEqual(t, "snapshot", *snapshot,
-			Snapshot{SettleDelay: 90 * time.Minute, Stop: "A", CountColumn: "Boardings", HasLocalTimes: true, HasOneRowPerHour: true})
+		content := testutil.RequireValue(follower.Read(getTestTime(9), zone))
+		testutil.RequireEqual(t, "readings and uncertainty", fmt.Sprint(content.Series.CountReadings(), content.ClockUncertainty), expected)
+		testutil.RequireEqual(t, "modification time", content.ModificationTime.UTC(), getTestTime(3))
+		content.Series, content.Report, content.ModificationTime, content.ClockUncertainty = nil, nil, time.Time{}, 0
+		testutil.RequireEqual(t, "snapshot", *content,
+			Content{SettleDelay: 90 * time.Minute, Stop: "A", CountColumn: "Boardings", HasLocalTimes: true, HasOneRowPerHour: true})
 	}
 	testutil.RequireNoError(t, os.Remove(follower.Path))
 	if _, err := follower.Read(getTestTime(9), ""); !errors.Is(err, fs.ErrNotExist) {

@@ -117,8 +117,8 @@ func (r *reader) resolveTime(s *stopRows, line int, written timestamp, shift int
 		}
 	}
 	isInstant := written.isInstant || r.zones.header.location != nil
-	kinds := [2]candidate[bool]{{isValid: !isInstant}, {isValid: isInstant}}
-	if r.location == nil && !selectCandidate(&r.conventions[timeKind], line, kinds).isValid {
+	kinds := [2]parsedValue[bool]{{isValid: !isInstant}, {isValid: isInstant}}
+	if r.location == nil && !selectParsedValue(&r.conventions[timeKind], line, kinds).isValid {
 		return resolved, causeMixedTimeKinds
 	}
 	resolved.zonedTime = r.clock.convertTime(counted)

@@ -32,14 +32,14 @@ func (p *timestampParser) cutTimeRange(text string) (withStart string, isRange b
 func (p *timestampParser) findRangeStart(
 	startText, startMeridiem, endText, endMeridiem string,
 ) (start string, isRange bool) {
-	listTimes := func(text, meridiem, otherMeridiem string) []candidate[timestamp] {
+	listTimes := func(text, meridiem, otherMeridiem string) []parsedValue[timestamp] {
 		switch {
 		case meridiem != "":
-			return []candidate[timestamp]{p.parseTime(text + meridiem + "m")}
+			return []parsedValue[timestamp]{p.parseTime(text + meridiem + "m")}
 		case otherMeridiem != "":
-			return []candidate[timestamp]{p.parseTime(text + "am"), p.parseTime(text + "pm")}
+			return []parsedValue[timestamp]{p.parseTime(text + "am"), p.parseTime(text + "pm")}
 		default:
-			return []candidate[timestamp]{p.parseTime(text)}
+			return []parsedValue[timestamp]{p.parseTime(text)}
 		}
 	}
 	for _, first := range listTimes(startText, startMeridiem, endMeridiem) {

@@ -321,7 +321,7 @@ func (r *reader) parseRowCount(row *csvtable.Row) (float64, cause) {
 	if strings.Contains(text, ",") || text != "0" && !strings.Contains(text, ".") {
 		separator.presume(undecided)
 	}
-	switch count := selectCandidate(separator, row.Line, parseCount(text)); {
+	switch count := selectParsedValue(separator, row.Line, parseCount(text)); {
 	case !count.isValid:
 		return math.NaN(), causeInvalidCount
 	case count.value < 0 || count.value > maxCount && r.aggregation != aggregationIncrease:

@@ -52,7 +52,7 @@ type timeHistory struct {
 func (r *reader) parseRowTime(row *csvtable.Row) (timestamp, cause) {
 	parsed := r.parseTimeFields(row)
 	written := parsed.value
-	mayBeDate := [2]candidate[bool]{{true, true}, {false, written.mayBeDateAndHour}}
+	mayBeDate := [2]parsedValue[bool]{{true, true}, {false, written.mayBeDateAndHour}}
 	switch year := time.Unix(written.localSeconds, 0).UTC().Year(); {
 	case !parsed.isValid:
 		return written, causeInvalidTimestamp
@@ -60,7 +60,7 @@ func (r *reader) parseRowTime(row *csvtable.Row) (timestamp, cause) {
 		return written, causeUnsetClock
 	case year < minYear || year > maxYear:
 		return written, causeYearOutOfRange
-	case written.isUnixTime && !selectCandidate(&r.conventions[unixTimeOrDate], row.Line, mayBeDate).value:
+	case written.isUnixTime && !selectParsedValue(&r.conventions[unixTimeOrDate], row.Line, mayBeDate).value:
 		return written, causeInvalidTimestamp
 	}
 	// A fraction of a day is rounded to the minute, but a trip has seconds, and an interval a known start.
@@ -76,7 +76,7 @@ func (r *reader) parseRowTime(row *csvtable.Row) (timestamp, cause) {
 }
 
 // parseTimeFields applies the conventions of the file to the date and time fields of row.
-func (r *reader) parseTimeFields(row *csvtable.Row) candidate[timestamp] {
+func (r *reader) parseTimeFields(row *csvtable.Row) parsedValue[timestamp] {
 	var fields [3]string
 	for index, column := range [3]int{timestampColumn, dateColumn, timeColumn} {
 		fields[index] = r.applyYearOrder(row.Line, normalizeField(row.Fields[column]))
@@ -84,7 +84,7 @@ func (r *reader) parseTimeFields(row *csvtable.Row) candidate[timestamp] {
 	if !r.usesTimeColumn(row.Line, fields[0], fields[2]) {
 		fields[2] = ""
 	}
-	parseFields := func() [2]candidate[timestamp] {
+	parseFields := func() [2]parsedValue[timestamp] {
 		return r.parser.parseFields(fields[0], fields[1], fields[2], r.table.ColumnNames[timeColumn] != "")
 	}
 	dates := parseFields()
@@ -93,7 +93,7 @@ func (r *reader) parseTimeFields(row *csvtable.Row) candidate[timestamp] {
 	votes := &r.conventions[rangeOrOffset].votes
 	hasOffsets := votes[0] == 0 && votes[1] >= minMisreadCount
 	if isValid && isInstant && hasOffsets || isValid && !isInstant && !strings.ContainsAny(fields[2], "-–—o") {
-		return selectCandidate(&r.conventions[dateOrder], row.Line, dates)
+		return selectParsedValue(&r.conventions[dateOrder], row.Line, dates)
 	}
 	// The end of a range, as in 07:00-08:00, looks like an offset.
 	var isRange bool
@@ -102,16 +102,16 @@ func (r *reader) parseTimeFields(row *csvtable.Row) candidate[timestamp] {
 			fields[index], isRange = withStart, true
 		}
 	}
-	meanings := [2]candidate[bool]{{true, isRange}, {false, isValid && isInstant}}
-	meaning := selectCandidate(&r.conventions[rangeOrOffset], row.Line, meanings)
+	meanings := [2]parsedValue[bool]{{true, isRange}, {false, isValid && isInstant}}
+	meaning := selectParsedValue(&r.conventions[rangeOrOffset], row.Line, meanings)
 	switch {
 	case isValid && !isInstant && !isRange:
 	case !meaning.isValid:
-		return candidate[timestamp]{}
+		return parsedValue[timestamp]{}
 	case meaning.value:
 		dates = parseFields()
 	}
-	written := selectCandidate(&r.conventions[dateOrder], row.Line, dates)
+	written := selectParsedValue(&r.conventions[dateOrder], row.Line, dates)
 	written.value.isRangeStart = isRange && meaning.value
 	return written
 }

@@ -67,13 +67,13 @@ type timestamp struct {
 // day, which recur in many rows.
 type timestampParser struct {
 	dateText     string
-	dates        [2]candidate[timestamp]
-	earlierDates map[string][2]candidate[timestamp]
-	times        map[string]candidate[timestamp]
+	dates        [2]parsedValue[timestamp]
+	earlierDates map[string][2]parsedValue[timestamp]
+	times        map[string]parsedValue[timestamp]
 }
 
 // parseTimestamp returns the value of text with the day first and with the month first.
-func (p *timestampParser) parseTimestamp(text string) [2]candidate[timestamp] {
+func (p *timestampParser) parseTimestamp(text string) [2]parsedValue[timestamp] {
 	if end := strings.IndexAny(text, " t"); end > 0 && text[:end] != p.dateText {
 		if dates, isCached := p.earlierDates[text[:end]]; isCached {
 			p.dateText, p.dates = text[:end], dates
@@ -94,16 +94,16 @@ func (p *timestampParser) parseTimestamp(text string) [2]candidate[timestamp] {
 	return p.parseDates(text)
 }
 
-func (p *timestampParser) parseDates(text string) [2]candidate[timestamp] {
+func (p *timestampParser) parseDates(text string) [2]parsedValue[timestamp] {
 	const maxCacheSize, maxCachedLength = 4096, 32
 	if text == p.dateText {
 		return p.dates
 	}
 	dates, isCached := p.earlierDates[text]
 	if !isCached {
-		dates = [2]candidate[timestamp]{parseDate(text, dayFirstLayouts), parseDate(text, monthFirstLayouts)}
+		dates = [2]parsedValue[timestamp]{parseDate(text, dayFirstLayouts), parseDate(text, monthFirstLayouts)}
 		if p.earlierDates == nil || len(p.earlierDates) >= maxCacheSize {
-			p.earlierDates = map[string][2]candidate[timestamp]{}
+			p.earlierDates = map[string][2]parsedValue[timestamp]{}
 		}
 		if len(text) <= maxCachedLength && (dates[0].isValid || dates[1].isValid) {
 			p.earlierDates[strings.Clone(text)] = dates
@@ -117,15 +117,15 @@ func (p *timestampParser) parseDates(text string) [2]candidate[timestamp] {
 // tells an empty timeText from a missing column.
 func (p *timestampParser) parseFields(
 	timestampText, dateText, timeText string, hasTimeColumn bool,
-) [2]candidate[timestamp] {
+) [2]parsedValue[timestamp] {
 	switch {
 	case timestampText != "":
-		candidates := p.parseText(timestampText)
+		alternatives := p.parseText(timestampText)
 		timeOfDay := p.parseTimeField(timeText)
-		if timeOfDay.isValid && !candidates[0].value.hasTimeOfDay && !candidates[1].value.hasTimeOfDay {
-			return addTimeOfDay(candidates, timeOfDay)
+		if timeOfDay.isValid && !alternatives[0].value.hasTimeOfDay && !alternatives[1].value.hasTimeOfDay {
+			return addTimeOfDay(alternatives, timeOfDay)
 		}
-		return candidates
+		return alternatives
 	case !hasTimeColumn:
 		return p.parseText(dateText)
 	case dateText != "":
@@ -137,18 +137,18 @@ func (p *timestampParser) parseFields(
 }
 
 // parseText is parseTimestamp with shortcuts for a repeated date and for a number.
-func (p *timestampParser) parseText(text string) [2]candidate[timestamp] {
+func (p *timestampParser) parseText(text string) [2]parsedValue[timestamp] {
 	if text == p.dateText {
 		return p.dates
 	}
 	if numeric := parseNumericTimestamp(text); numeric.isValid {
-		return [2]candidate[timestamp]{numeric, numeric}
+		return [2]parsedValue[timestamp]{numeric, numeric}
 	}
 	return p.parseTimestamp(text)
 }
 
 // addTimeOfDay requires dates at midnight, which exports may write with a time and an offset.
-func addTimeOfDay(dates [2]candidate[timestamp], timeOfDay candidate[timestamp]) (sums [2]candidate[timestamp]) {
+func addTimeOfDay(dates [2]parsedValue[timestamp], timeOfDay parsedValue[timestamp]) (sums [2]parsedValue[timestamp]) {
 	for index, date := range dates {
 		if date.isValid && timeOfDay.isValid && date.value.localSeconds%secondsPerDay == 0 {
 			sums[index] = timeOfDay
@@ -159,13 +159,13 @@ func addTimeOfDay(dates [2]candidate[timestamp], timeOfDay candidate[timestamp])
 }
 
 // parseTimeField also accepts the fraction of a day that a spreadsheet stores.
-func (p *timestampParser) parseTimeField(text string) candidate[timestamp] {
+func (p *timestampParser) parseTimeField(text string) parsedValue[timestamp] {
 	if timeOfDay := p.parseTime(text); timeOfDay.isValid || text == "" {
 		return timeOfDay
 	}
 	value := parseNumber(text)
 	if value > 0 && value < 1 {
-		return candidate[timestamp]{convertDays(value, text), true}
+		return parsedValue[timestamp]{convertDays(value, text), true}
 	}
 	return p.parseTime(strconv.FormatFloat(value, 'f', -1, 64))
 }
@@ -180,7 +180,7 @@ func parseNumber(text string) float64 {
 }
 
 // parseTime returns a time of day as a timestamp on 1970-01-01.
-func (p *timestampParser) parseTime(text string) candidate[timestamp] {
+func (p *timestampParser) parseTime(text string) parsedValue[timestamp] {
 	// Without their seconds, the times of a file fit into the cache.
 	if len(text) < len("15:04:05") || text[2] != ':' || text[5] != ':' || text[6] < '0' || text[6] > '5' ||
 		text[7] < '0' || text[7] > '9' {
@@ -197,7 +197,7 @@ func (p *timestampParser) parseTime(text string) candidate[timestamp] {
 	return timeOfDay
 }
 
-func (p *timestampParser) parseCachedTime(text string) candidate[timestamp] {
+func (p *timestampParser) parseCachedTime(text string) parsedValue[timestamp] {
 	const maxCacheSize = 2 * hoursPerDay * 60
 	timeOfDay, isCached := p.times[text]
 	if isCached {
@@ -210,7 +210,7 @@ func (p *timestampParser) parseCachedTime(text string) candidate[timestamp] {
 		}
 	}
 	if p.times == nil || len(p.times) > maxCacheSize {
-		p.times = map[string]candidate[timestamp]{"": {}}
+		p.times = map[string]parsedValue[timestamp]{"": {}}
 	}
 	if timeOfDay.isValid {
 		p.times[strings.Clone(text)] = timeOfDay
@@ -219,7 +219,7 @@ func (p *timestampParser) parseCachedTime(text string) candidate[timestamp] {
 }
 
 // parseClockGroups converts the groups of clockPattern. An empty number is zero.
-func parseClockGroups(groups []string) candidate[timestamp] {
+func parseClockGroups(groups []string) parsedValue[timestamp] {
 	parseGroup := func(index int) int {
 		number, _ := strconv.Atoi("0" + groups[index])
 		return number
@@ -228,7 +228,7 @@ func parseClockGroups(groups []string) candidate[timestamp] {
 	abbreviation, sign, offsetHours, offsetMinutes := groups[4], groups[5], parseGroup(6), parseGroup(7)
 	if hour >= maxServiceDayHours || minute > 59 || second > 59 || offsetHours > 14 || offsetMinutes > 59 ||
 		(meridiem != "" && (hour < 1 || hour > 12)) {
-		return candidate[timestamp]{}
+		return parsedValue[timestamp]{}
 	}
 	switch meridiem {
 	case "a":
@@ -243,11 +243,11 @@ func parseClockGroups(groups []string) candidate[timestamp] {
 	}
 	// The offset of another abbreviation depends on the time zone of the stop.
 	isInstant := sign != "" || abbreviation == "z" || abbreviation == "utc" || abbreviation == "gmt"
-	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true,
+	return parsedValue[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true,
 		isAfterMidnight: hour >= hoursPerDay, abbreviation: strings.Clone(abbreviation)}, true}
 }
 
-func parseDate(text string, numericLayouts []string) candidate[timestamp] {
+func parseDate(text string, numericLayouts []string) parsedValue[timestamp] {
 	if strings.Contains(text, ".") {
 		// No locale writes the month first with dots.
 		numericLayouts = dayFirstLayouts
@@ -256,7 +256,7 @@ func parseDate(text string, numericLayouts []string) candidate[timestamp] {
 	for _, layouts := range [][]string{unambiguousLayouts, numericLayouts} {
 		for _, layout := range layouts {
 			if date, err := time.Parse(layout, normalized); err == nil {
-				return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: date.Unix()}}, true}
+				return parsedValue[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: date.Unix()}}, true}
 			}
 		}
 	}
@@ -291,18 +291,18 @@ func convertDays(days float64, text string) timestamp {
 
 // parseNumericTimestamp accepts YYYYMMDD, spreadsheet serial days, and Unix time in seconds to
 // nanoseconds. Their ranges do not overlap.
-func parseNumericTimestamp(text string) candidate[timestamp] {
+func parseNumericTimestamp(text string) parsedValue[timestamp] {
 	const serialDayOfUnixEpoch, endUnixSeconds = 25569, 4_102_444_800
 	if strings.ContainsAny(text, ":-/") {
-		return candidate[timestamp]{}
+		return parsedValue[timestamp]{}
 	}
 	value := parseNumber(text)
 	if value >= 2e7 && value < 2.1e7 {
 		date, err := time.Parse("20060102", strconv.FormatFloat(value, 'f', -1, 64))
-		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: date.Unix()}}, err == nil}
+		return parsedValue[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: date.Unix()}}, err == nil}
 	}
 	if value >= 36526 && value < 73051 {
-		return candidate[timestamp]{convertDays(value-serialDayOfUnixEpoch, text), true}
+		return parsedValue[timestamp]{convertDays(value-serialDayOfUnixEpoch, text), true}
 	}
 	for _, unitsPerSecond := range []float64{1, 1e3, 1e6, 1e9} {
 		// A spreadsheet that shows 1.7735E+09 saves only those digits.
@@ -314,8 +314,8 @@ func parseNumericTimestamp(text string) candidate[timestamp] {
 				_, err := time.Parse("20060102", text[:8])
 				written.mayBeDateAndHour = err == nil && text[8:] <= "24"
 			}
-			return candidate[timestamp]{written, true}
+			return parsedValue[timestamp]{written, true}
 		}
 	}
-	return candidate[timestamp]{}
+	return parsedValue[timestamp]{}
 }

@@ -28,12 +28,12 @@ var (
 
 // markLookupTables sets IsLookupTable on the trained matrices that options selects.
 func markLookupTables(schema *protocol.Schema, options SchemaOptions) error {
-	isCandidate := func(spec *protocol.TensorSpec) bool {
+	mayBeLookupTable := func(spec *protocol.TensorSpec) bool {
 		return len(spec.Shape) == 2 && spec.Group != protocol.FrozenGroup && schema.Groups[spec.Group].HasMomentum
 	}
 	for index := range schema.Tensors {
 		spec := &schema.Tensors[index]
-		if len(options.LookupPatterns) > 0 || options.Version < protocol.Version5 || !isCandidate(spec) ||
+		if len(options.LookupPatterns) > 0 || options.Version < protocol.Version5 || !mayBeLookupTable(spec) ||
 			spec.Shape[0] <= protocol.MaxLookupRowCount { // The mark would have no effect.
 			continue
 		}
@@ -49,7 +49,7 @@ func markLookupTables(schema *protocol.Schema, options SchemaOptions) error {
 		}
 		hasMatch := false
 		for index := range schema.Tensors {
-			if spec := &schema.Tensors[index]; isMatched[index] && isCandidate(spec) {
+			if spec := &schema.Tensors[index]; isMatched[index] && mayBeLookupTable(spec) {
 				spec.IsLookupTable, hasMatch = true, true
 			}
 		}

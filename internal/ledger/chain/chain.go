@@ -93,16 +93,16 @@ func (c *Chain) CheckEntry(entry *protocol.Entry, now protocol.Timestamp) error 
 	return c.startBlock(now).addEntry(entry)
 }
 
-// Build returns the result of a new block that holds the valid candidates that fit. Its
+// Build returns the result of a new block that holds the valid entries that fit. Its
 // time is at least one millisecond after the parent's. The caller has verified the
-// signatures of the candidates with VerifyEntrySignatures.
-func (c *Chain) Build(candidates []protocol.Entry, time protocol.Timestamp, proposer int, key *protocol.PrivateKey) *Result {
+// signatures of the entries with VerifyEntrySignatures.
+func (c *Chain) Build(entries []protocol.Entry, time protocol.Timestamp, proposer int, key *protocol.PrivateKey) *Result {
 	builder := c.startBlock(max(time, c.snapshot.Header.Time+1))
 	// Proposals precede other entries, so that neither load nor an update can displace the
 	// repair of a round.
 	for _, isProposalPass := range []bool{true, false} {
-		for index := range candidates {
-			if entry := &candidates[index]; (entry.Proposal != nil) == isProposalPass {
+		for index := range entries {
+			if entry := &entries[index]; (entry.Proposal != nil) == isProposalPass {
 				_ = builder.addEntry(entry) // A refused candidate leaves the builder unchanged.
 			}
 		}

@@ -83,7 +83,7 @@ func (b *Batch) appendLogHashes(height uint64, blockHash protocol.Hash) {
 	b.recordError(err)
 	firstIndex := tlog.StoredHashIndex(0, int64(height))
 	for offset, hash := range hashes {
-		// The subtrees directly before a snapshot keep the roots that its checkpoint has proved.
+		// The subtrees directly before a sync point keep the roots that its checkpoint has proved.
 		if gap := b.index.gap; gap == nil || height >= gap.End || height>>offset != gap.End>>offset^1 {
 			b.putLogHash(firstIndex+int64(offset), hash)
 		}

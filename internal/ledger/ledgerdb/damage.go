@@ -185,7 +185,7 @@ func (db *DB) copyIndex(source *index) error {
 	if gap, signed := db.GetGap(), source.checkpoint; signed != nil && (gap == nil || signed.Checkpoint.Size > gap.End) {
 		batch.PutCheckpoint(signed)
 	}
-	if db.GetSize() == source.size { // The snapshot has dated the removals by its own height.
+	if db.GetSize() == source.size { // The sync point has dated the removals by its own height.
 		batch.index.formerStores = nil
 	}
 	batch.addFormerStores(source.formerStores)

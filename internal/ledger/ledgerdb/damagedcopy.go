@@ -98,11 +98,11 @@ func (c *DamagedCopy) loadBytes(key []byte) ([]byte, error) {
 	if value, isFound := c.logValues[string(key)]; isFound {
 		return value, nil
 	}
-	for _, candidate := range c.tables {
-		if bytes.Compare(key, candidate.firstKey) < 0 || candidate.lastKey != nil && bytes.Compare(key, candidate.lastKey) > 0 {
+	for _, covering := range c.tables {
+		if bytes.Compare(key, covering.firstKey) < 0 || covering.lastKey != nil && bytes.Compare(key, covering.lastKey) > 0 {
 			continue
 		}
-		iterator, err := c.getIterator(candidate.path)
+		iterator, err := c.getIterator(covering.path)
 		if err != nil {
 			continue
 		}
@@ -112,7 +112,7 @@ func (c *DamagedCopy) loadBytes(key []byte) ([]byte, error) {
 			}
 		}
 		if iterator.Error() != nil {
-			c.openTables.Remove(candidate.path)
+			c.openTables.Remove(covering.path)
 		}
 	}
 	return nil, pebble.ErrNotFound

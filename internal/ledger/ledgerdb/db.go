@@ -5,7 +5,7 @@
 // after it is durable. A missing item is an error with protocol.CodeNotFound. A restart
 // reads no block before the current round, and a proof reads O(log n) hashes.
 //
-// A database may skip to a Snapshot, and then has a Gap until the older blocks are added. An item
+// A database may skip to a SyncPoint, and then has a Gap until the older blocks are added. An item
 // that may be in the gap is an error with ErrIncomplete instead. Damage is reported through
 // WatchDamage, and fails only the reads that meet it.
 //
@@ -26,7 +26,7 @@
 //	c                    latest protocol.SignedCheckpoint
 //	w height sequence    consensus record of release 0.1
 //	t, q                 unused; releases before 0.3 wrote them
-//	e epoch              protocol.Transition that came with a snapshot
+//	e epoch              protocol.Transition that came with a sync point
 //	g                    Gap
 //	x                    former stores
 //	d name               metadata
@@ -54,10 +54,10 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Format versions. A database gets snapshotFormatVersion when it first skips to a snapshot.
+// Format versions. A database gets syncPointFormatVersion when it first skips to a sync point.
 const (
-	formatVersion         = 1
-	snapshotFormatVersion = 2
+	formatVersion          = 1
+	syncPointFormatVersion = 2
 )
 
 // DB is an open ledger database.
@@ -216,7 +216,7 @@ func (db *DB) initialize(network *protocol.Network) error {
 	if err != nil {
 		return err
 	}
-	if err := protocol.CheckVersion("ledger database", stored.Version, snapshotFormatVersion); err != nil {
+	if err := protocol.CheckVersion("ledger database", stored.Version, syncPointFormatVersion); err != nil {
 		return err
 	}
 	if stored.NetworkID != network.ID {

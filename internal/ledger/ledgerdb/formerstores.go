@@ -71,7 +71,7 @@ func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Sna
 		}
 	}
 	if gap := b.index.gap; gap != nil && snapshot.Header.Height <= gap.End {
-		// A snapshot has dated these removals by its own block. The replay repeats any later one in the gap.
+		// A sync point has dated these removals by its own block. The replay repeats any later one in the gap.
 		b.index.formerStores = slices.DeleteFunc(slices.Clone(b.index.formerStores), func(known FormerStore) bool {
 			return known.Height <= gap.End && slices.ContainsFunc(stores, func(former FormerStore) bool { return former.getID() == known.getID() })
 		})

@@ -14,11 +14,11 @@ import (
 // ErrIncomplete is in the error of a read that the database cannot answer until it is rebuilt.
 var ErrIncomplete = protocol.Errorf(protocol.CodeNotYetAvailable, "this depot is still fetching its older ledger data")
 
-// Gap describes the blocks that a database lacks after it has skipped to a snapshot.
+// Gap describes the blocks that a database lacks after it has skipped to a sync point.
 type Gap struct {
 	_ struct{} `cbor:",toarray"`
 	// The blocks at heights Start to End-1 may be missing, with everything derived from them. The
-	// block at End is that of the snapshot, and is replayed last, for the rest of its objects.
+	// block at End is that of the sync point, and is replayed last, for the rest of its objects.
 	Start, End uint64
 	// EndRound is the round that opens at height End.
 	EndRound uint64
@@ -32,10 +32,10 @@ func (g *Gap) lacksHeader(height uint64) bool { return g != nil && height >= g.S
 // GetGap returns nil if the database has all blocks below its size.
 func (db *DB) GetGap() *Gap { return db.index.Load().gap }
 
-// HasUsedSnapshot reports whether the database has ever had a gap.
-func (db *DB) HasUsedSnapshot() (bool, error) {
+// HasUsedSyncPoint reports whether the database has ever had a gap.
+func (db *DB) HasUsedSyncPoint() (bool, error) {
 	stored, err := loadValue[identity](db, tableIdentity.buildKey(nil))
-	return err == nil && stored.Version >= snapshotFormatVersion, err
+	return err == nil && stored.Version >= syncPointFormatVersion, err
 }
 
 func (b *Batch) setGap(gap *Gap) {

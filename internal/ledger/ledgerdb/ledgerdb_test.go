@@ -132,7 +132,7 @@ func TestOpenRefusesAnotherNetworkOrVersion(t *testing.T) {
 		t.Error("another network was accepted")
 	}
 	batch := db.NewBatch()
-	batch.setValue(tableIdentity.buildKey(nil), identity{Version: snapshotFormatVersion + 1, NetworkID: ledger.Network.ID})
+	batch.setValue(tableIdentity.buildKey(nil), identity{Version: syncPointFormatVersion + 1, NetworkID: ledger.Network.ID})
 	testutil.RequireNoError(t, batch.Commit())
 	_, err := Open(crashfs.Crash(fs), "ledger", ledger.Network, nil)
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)

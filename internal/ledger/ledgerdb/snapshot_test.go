@@ -17,13 +17,13 @@ import (
 func appendSnapshot(t *testing.T, db *DB, ledger *testchain.Ledger, height int) {
 	source := openDB(t, crashfs.New(), ledger)
 	testutil.RequireNoError(t, appendBlocks(source, ledger, height+1))
-	snapshot := testutil.RequireValue(source.BuildSnapshot())
-	restored := testutil.RequireValue(chain.Restore(ledger.Network, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
+	syncPoint := testutil.RequireValue(source.BuildSyncPoint())
+	restored := testutil.RequireValue(chain.Restore(ledger.Network, &syncPoint.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
 		data := testutil.RequireValue(source.GetObject(hash))
 		return data, db.PutObject(chain.Object{Hash: hash, Data: data})
 	}))
 	batch := db.NewBatch()
-	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), ledger.Results[height].AllSummaries)
+	batch.AppendSyncPoint(syncPoint, restored.GetSnapshot(), ledger.Results[height].AllSummaries)
 	testutil.RequireNoError(t, batch.Commit())
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // findBootstrapStores asks the bootstrap validators for one store of their own depots. Without those, a
-// validator whose roster is outdated finds no snapshot, and peers serve old blocks only slowly.
+// validator whose roster is outdated finds no sync point, and peers serve old blocks only slowly.
 func (s *sources) findBootstrapStores(ctx context.Context) {
 	if time.Now().Before(s.nextBootstrapTime) {
 		return

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// The snapshot has three vacant slots and a pending addition. The store starts from the committee of the genesis.
+// The sync point has three vacant slots and a pending addition. The store starts from the committee of the genesis.
 func TestWipedStoreContinuesFromASnapshotWithOtherDepots(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

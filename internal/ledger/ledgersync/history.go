@@ -21,7 +21,7 @@ func (s *Syncer) replayBlocks(replayed *chain.Chain, blocks []*protocol.Committe
 	for index, block := range blocks {
 		result, err := replayed.Verify(&block.Block, chain.TrustEntrySignatures)
 		if err == nil {
-			err = s.checkSnapshotBlock(result.Snapshot)
+			err = s.checkSyncPointBlock(result.Snapshot)
 		}
 		if err != nil && index == 0 {
 			return nil, err
@@ -34,8 +34,8 @@ func (s *Syncer) replayBlocks(replayed *chain.Chain, blocks []*protocol.Committe
 	return verified, nil
 }
 
-// checkSnapshotBlock checks that the replay of the gap ends with the block of the snapshot.
-func (s *Syncer) checkSnapshotBlock(replayed *chain.Snapshot) error {
+// checkSyncPointBlock checks that the replay of the gap ends with the block of the sync point.
+func (s *Syncer) checkSyncPointBlock(replayed *chain.Snapshot) error {
 	gap := s.db.GetGap()
 	if gap == nil || replayed.Header.Height != gap.End {
 		return nil

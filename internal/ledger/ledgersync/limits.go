@@ -2,12 +2,12 @@ package ledgersync
 
 import "time"
 
-// Limits on snapshots.
+// Limits on sync points.
 const (
-	// MinSkippedBlockCount is the number of blocks, a few seconds of replay, from which a snapshot is used.
+	// MinSkippedBlockCount is the number of blocks, a few seconds of replay, from which a sync point is used.
 	MinSkippedBlockCount = 8192
 	// maxCurrentBlockAge is the distance between the clock and the last block above which a daemon
-	// looks for a snapshot. An idle network commits a block every 5 s.
+	// looks for a sync point. An idle network commits a block every 5 s.
 	maxCurrentBlockAge = 30 * time.Second
 	// maxConcurrentObjects limits the objects that are fetched at once.
 	maxConcurrentObjects = 8
@@ -32,7 +32,7 @@ const (
 	maxRetryDelay = 15 * time.Second
 	// bootstrapInterval separates the requests to the bootstrap validators, of which a silent one costs requestTimeout.
 	bootstrapInterval = 30 * time.Second
-	// fillDuration is the time after which the replay of old blocks yields to the search for a snapshot.
+	// fillDuration is the time after which the replay of old blocks yields to the search for a sync point.
 	fillDuration = time.Minute
 	// backlogDelay is the pause while the database has a backlog of compactions.
 	backlogDelay = 20 * time.Millisecond

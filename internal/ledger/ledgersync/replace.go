@@ -18,7 +18,7 @@ func (s *Syncer) replaceDatabase(ctx context.Context) error {
 		return err
 	}
 	defer replacement.Close()
-	if err := s.installCurrentSnapshot(ctx, replacement); err != nil {
+	if err := s.installCurrentSyncPoint(ctx, replacement); err != nil {
 		return err
 	}
 	replayed, err := replacement.LoadChain()
@@ -52,17 +52,17 @@ func (s *Syncer) replaceDatabase(ctx context.Context) error {
 	return cmp.Or(err, copyErr)
 }
 
-// installCurrentSnapshot prefers the snapshot of the damaged database, which needs no other depot.
-func (s *Syncer) installCurrentSnapshot(ctx context.Context, replacement *ledgerdb.DB) error {
-	loader := s.newSnapshotLoader(replacement)
-	snapshot, err := s.db.BuildSnapshot()
+// installCurrentSyncPoint prefers the sync point of the damaged database, which needs no other depot.
+func (s *Syncer) installCurrentSyncPoint(ctx context.Context, replacement *ledgerdb.DB) error {
+	loader := s.newSyncPointLoader(replacement)
+	syncPoint, err := s.db.BuildSyncPoint()
 	if err != nil {
-		snapshot, err = loader.fetchSnapshot(ctx, 0)
+		syncPoint, err = loader.fetchSyncPoint(ctx, 0)
 	}
-	if err != nil || snapshot.Block.Block.Header.Height == 0 {
+	if err != nil || syncPoint.Block.Block.Header.Height == 0 {
 		return err
 	}
-	install, err := loader.copyObjects(ctx, snapshot)
+	install, err := loader.copyObjects(ctx, syncPoint)
 	if err != nil {
 		return err
 	}

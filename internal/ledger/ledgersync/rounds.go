@@ -18,7 +18,7 @@ func (s *Syncer) copyRetainedRounds(ctx context.Context) {
 		if gap == nil || gap.End == copiedHeight {
 			continue
 		}
-		loader := &snapshotLoader{sources: remotes, destination: s.db, stores: remotes.listStores(s.db.GetRoster())}
+		loader := &syncPointLoader{sources: remotes, destination: s.db, stores: remotes.listStores(s.db.GetRoster())}
 		if err := loader.copyAllTaskRounds(ctx, gap.End); err == nil {
 			copiedHeight = gap.End
 		} else {
@@ -29,7 +29,7 @@ func (s *Syncer) copyRetainedRounds(ctx context.Context) {
 }
 
 // copyAllTaskRounds stores the summaries that the state at height retains. Their hash chain verifies them.
-func (l *snapshotLoader) copyAllTaskRounds(ctx context.Context, height uint64) error {
+func (l *syncPointLoader) copyAllTaskRounds(ctx context.Context, height uint64) error {
 	db := l.destination
 	_, root, err := db.GetHeaderAndState(height)
 	if err != nil {
@@ -53,7 +53,7 @@ func (l *snapshotLoader) copyAllTaskRounds(ctx context.Context, height uint64) e
 }
 
 // copyTaskRounds ends early once the replay has filled the gap.
-func (l *snapshotLoader) copyTaskRounds(ctx context.Context, state *protocol.State) error {
+func (l *syncPointLoader) copyTaskRounds(ctx context.Context, state *protocol.State) error {
 	db, firstRound := l.destination, min(state.BlobsRetainedFrom, state.ModelsRetainedFrom)
 	for hash, end := state.LastSummary, state.SummaryCount; end > 0 && db.GetGap() != nil; {
 		start := end - min(end, summariesPerRequest)

@@ -1,11 +1,11 @@
 // Package ledgersync keeps the ledger database of a validator or store intact and complete.
 //
-//   - It scrubs the database. After damage, it builds a replacement from a snapshot of the current
+//   - It scrubs the database. After damage, it builds a replacement from a sync point of the current
 //     round and exchanges the two at the same height, so the daemon neither stops nor goes backward.
-//   - If the daemon is far behind, it skips to a snapshot, which it verifies as a light client does.
+//   - If the daemon is far behind, it skips to a sync point, which it verifies as a light client does.
 //   - Otherwise, it appends the blocks of its damaged copies. A validator that its peers do not
 //     advance also appends those of the stores.
-//   - A snapshot leaves a gap in the history. It fills that by replaying the blocks, from the damaged
+//   - A sync point leaves a gap in the history. It fills that by replaying the blocks, from the damaged
 //     copies where they are readable, and otherwise from other depots. Meanwhile a store copies the summaries and
 //     manifests of the gap, newest first, so that it can restore and serve their content.
 //
@@ -44,7 +44,7 @@ type Options struct {
 	// DeliverBlocks is nil for a validator. A store appends blocks, and follows other stores, by itself.
 	// The call returns once it has applied or refused the unverified blocks.
 	DeliverBlocks func(context.Context, []*protocol.CommittedBlock) error
-	// Now decides only when to look for a snapshot or for the blocks of the stores.
+	// Now decides only when to look for a sync point or for the blocks of the stores.
 	Now    func() time.Time
 	Logger *slog.Logger
 	// Registerer may be nil.
@@ -130,7 +130,7 @@ func (s *Syncer) runStep(ctx context.Context) (hasChanged bool, err error) {
 	}
 	if isBehind {
 		s.sources.findBootstrapStores(ctx)
-		if hasSkipped, err := s.skipToSnapshot(ctx); hasSkipped {
+		if hasSkipped, err := s.skipToSyncPoint(ctx); hasSkipped {
 			return true, nil
 		} else if err != nil { // It is usual in a network that is new or stalled.
 			s.options.Logger.Debug("no snapshot is available", "error", err)

@@ -185,7 +185,7 @@ func prepareSnapshot(t *testing.T, cluster *teststores.Cluster, snapshotHeight *
 	})
 }
 
-// withholdOldBlocks refuses the blocks below snapshotHeight, so that only a snapshot advances a store.
+// withholdOldBlocks refuses the blocks below snapshotHeight, so that only a sync point advances a store.
 func withholdOldBlocks(snapshotHeight *atomic.Uint64, honest http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var start uint64

@@ -90,22 +90,22 @@ func DrawSamples(seed protocol.Hash, activeUnits []protocol.Unit, draws []Draw) 
 		score := protocol.ComputeSampleScore(seed, activeUnits[index].Key)
 		prefixes[index] = binary.BigEndian.Uint64(score[:])
 	}
-	var candidates []int32
+	var eligibleIndexes []int32
 	var scores []uint32
 	for _, draw := range draws {
-		candidates, scores = candidates[:0], scores[:0]
+		eligibleIndexes, scores = eligibleIndexes[:0], scores[:0]
 		for index := range draw.listEligible(activeUnits) {
 			if !isTaken[index] {
 				score := protocol.ComputeTaskScore(prefixes[index], draw.TaskIndex)
 				if len(draw.Seeds) > 0 {
 					score = protocol.ComputeTenureScore(draw.Seeds, &activeUnits[index].Key, draw.TaskIndex)
 				}
-				candidates, scores = append(candidates, int32(index)), append(scores, score)
+				eligibleIndexes, scores = append(eligibleIndexes, int32(index)), append(scores, score)
 			}
 		}
 		limit := selectScore(scores, int(draw.SampleSize))
 		var keys []protocol.PublicKey
-		for position, index := range candidates {
+		for position, index := range eligibleIndexes {
 			if scores[position] < limit {
 				keys, isTaken[index] = append(keys, activeUnits[index].Key), true
 			}

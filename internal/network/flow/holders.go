@@ -63,14 +63,14 @@ func (h *holder) getPause() time.Duration {
 // as many as it has attested since, or any number if too few depots have wasted less. Otherwise it gets
 // one at a time, after a pause or while those depots limit the admission.
 func (r *Replication) isTrusted(now time.Time, job *Job, depotIndex int) bool {
-	candidate := &r.holders[depotIndex]
-	if candidate.wasteScore == 0 || candidate.selectedCount*job.getSize() < 2*candidate.attestedSize {
+	current := &r.holders[depotIndex]
+	if current.wasteScore == 0 || current.selectedCount*job.getSize() < 2*current.attestedSize {
 		return true
 	}
 	betterCount, usableCount := 0, 0
 	for otherIndex := range r.liveDepots.All() {
 		other := &r.holders[otherIndex]
-		if other.wasteScore >= candidate.wasteScore {
+		if other.wasteScore >= current.wasteScore {
 			continue
 		}
 		betterCount++
@@ -78,8 +78,8 @@ func (r *Replication) isTrusted(now time.Time, job *Job, depotIndex int) bool {
 			usableCount++
 		}
 	}
-	hasPaused := now.Sub(candidate.wasteTime) > candidate.getPause()
-	return betterCount < job.HolderCount || candidate.selectedCount == 0 && (hasPaused || usableCount < job.HolderCount)
+	hasPaused := now.Sub(current.wasteTime) > current.getPause()
+	return betterCount < job.HolderCount || current.selectedCount == 0 && (hasPaused || usableCount < job.HolderCount)
 }
 
 // holderRank orders the depots for one job. The lowest is the best.
@@ -99,16 +99,16 @@ func (r *Replication) findSpare(now time.Time, job *Job) (spareIndex int, best h
 	spareIndex = -1
 	for distance := 1; distance < protocol.MaxDepotCount; distance++ {
 		depotIndex := (r.ownIndex + distance) % protocol.MaxDepotCount
-		spare, candidate := &job.replicas[depotIndex], &r.holders[depotIndex]
+		spare, current := &job.replicas[depotIndex], &r.holders[depotIndex]
 		if !(r.liveDepots &^ job.attested).Contains(depotIndex) || spare.isSelected || now.Before(spare.retryTime) {
 			continue
 		}
 		rank := holderRank{missingCount: job.SegmentCount - spare.ackedCount}
-		if load := candidate.getLoad(protocol.SegmentSize); load > maxHolderLoad || candidate.isSlow {
+		if load := current.getLoad(protocol.SegmentSize); load > maxHolderLoad || current.isSlow {
 			rank.load = load
 		}
 		if !r.isTrusted(now, job, depotIndex) {
-			rank.wasteScore = candidate.wasteScore
+			rank.wasteScore = current.wasteScore
 		}
 		if spareIndex < 0 || rank.isBetter(best) {
 			spareIndex, best = depotIndex, rank

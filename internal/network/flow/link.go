@@ -313,14 +313,14 @@ func (l *Link) usesSpareCapacity(transfer *Transfer) bool {
 // selectShare returns the share whose first write goes next, or nil.
 func (l *Link) selectShare(now time.Time) (selected *share) {
 	for index := range l.shares {
-		candidate := &l.shares[index]
+		current := &l.shares[index]
 		switch {
-		case len(candidate.writes) == 0 || l.getReadyTime(candidate.writes[0].Transfer).After(now):
+		case len(current.writes) == 0 || l.getReadyTime(current.writes[0].Transfer).After(now):
 		case index == prefetchShare && l.CountRoundBacklog() > 0:
-		case candidate.writes[0].Transfer.hasAllowance():
-			return candidate
-		case selected == nil || candidate.finishTag < selected.finishTag:
-			selected = candidate
+		case current.writes[0].Transfer.hasAllowance():
+			return current
+		case selected == nil || current.finishTag < selected.finishTag:
+			selected = current
 		}
 	}
 	return selected

@@ -19,7 +19,7 @@ type Attempt struct {
 	isAnswered bool
 	// isDeclined is set if the source was ready while the active one was timely.
 	isDeclined bool
-	// isExhausted is that of the candidate.
+	// isExhausted is that of the idleSource.
 	isExhausted bool
 	// predecessors holds the earlier attempts that may not have ended.
 	predecessors []*Attempt

@@ -49,7 +49,7 @@ type Plan[Source any] struct {
 	OnFailure func(source Source, failureIndex int, err error) (delay time.Duration, isRetryable bool)
 }
 
-type candidate[Source any] struct {
+type idleSource[Source any] struct {
 	source       Source
 	failureCount int
 	retryTime    time.Time
@@ -72,7 +72,7 @@ type runner[Source any] struct {
 	arbiter
 	plan         Plan[Source]
 	goroutines   sync.WaitGroup
-	idleSources  []candidate[Source]
+	idleSources  []idleSource[Source]
 	askCount     int
 	hasSucceeded bool
 }
@@ -82,7 +82,7 @@ type runner[Source any] struct {
 func Run[Source any](ctx context.Context, plan Plan[Source]) error {
 	r := &runner[Source]{arbiter: arbiter{race: plan.Race, attempts: map[int]*Attempt{}}, plan: plan}
 	for _, source := range plan.Sources {
-		r.idleSources = append(r.idleSources, candidate[Source]{source: source})
+		r.idleSources = append(r.idleSources, idleSource[Source]{source: source})
 	}
 	defer r.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -110,7 +110,7 @@ func Run[Source any](ctx context.Context, plan Plan[Source]) error {
 func (r *runner[Source]) askSources(ctx context.Context) (delay time.Duration, hasSucceeded, hasSources bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	hasSources = slices.ContainsFunc(r.idleSources, func(idle candidate[Source]) bool { return !idle.isExhausted })
+	hasSources = slices.ContainsFunc(r.idleSources, func(idle idleSource[Source]) bool { return !idle.isExhausted })
 	for _, attempt := range r.attempts {
 		hasSources = hasSources || !attempt.isExhausted
 	}
@@ -126,9 +126,9 @@ func (r *runner[Source]) askSources(ctx context.Context) (delay time.Duration, h
 }
 
 // removeSource also moves the other sources of its group behind those of all other groups.
-func (r *runner[Source]) removeSource(index int) candidate[Source] {
+func (r *runner[Source]) removeSource(index int) idleSource[Source] {
 	removed := r.idleSources[index]
-	var others, siblings []candidate[Source]
+	var others, siblings []idleSource[Source]
 	for _, idle := range slices.Delete(r.idleSources, index, index+1) {
 		if r.plan.GetGroup(idle.source) == r.plan.GetGroup(removed.source) {
 			siblings = append(siblings, idle)
@@ -157,7 +157,7 @@ func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay t
 	return selectedIndex, delay
 }
 
-func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Source]) {
+func (r *runner[Source]) startAttempt(ctx context.Context, asked idleSource[Source]) {
 	attempt := &Attempt{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), askIndex: r.askCount, isExhausted: asked.isExhausted, ended: make(chan struct{})}
 	r.askCount++
 	attempt.ctx, attempt.cancel = context.WithCancelCause(ctx)

@@ -37,7 +37,7 @@ http {
 func (n *operatedNetwork) startCache(site string) (address string) {
 	ports, err := devnet.ReservePorts(1)
 	testutil.RequireNoError(n.t, err)
-	n.t.Cleanup(ports.Release)
+	n.t.Cleanup(ports.Unreserve)
 	address = fmt.Sprint("127.0.0.1:", ports.First)
 	origin := strings.TrimPrefix(n.plan.Layout.GetPlainURL(devnet.Node{Role: devnet.RoleStore}), "http://")
 	site = strings.NewReplacer("/var/cache/", "", "127.0.0.1:7702", origin, "listen 8080", "listen "+address).Replace(site)

@@ -50,7 +50,7 @@ func TestExternalGovernanceUnderLoad(t *testing.T) {
 	const sparePortCount = 16
 	ports, err := devnet.ReservePorts(sparePortCount)
 	testutil.RequireNoError(t, err)
-	t.Cleanup(ports.Release)
+	t.Cleanup(ports.Unreserve)
 	// Every active unit is sampled.
 	options := networkOptions{unitCount: firstEnrolledUnit, sampleSize: 2000, minUpdates: 30, period: 6 * time.Second}
 	g := &governanceTest{operatedNetwork: startOperatedNetwork(t, options), nextPort: ports.First}

@@ -75,7 +75,7 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 	const portsPerDepot, firstUnitCount, newUnitCount, leavingDepot = 4, 3, 2, 3
 	ports, err := devnet.ReservePorts(portsPerDepot * (testcommittee.DepotCount + 1))
 	testutil.RequireNoError(t, err)
-	t.Cleanup(ports.Release)
+	t.Cleanup(ports.Unreserve)
 	release, exchange := buildRelease(t, runtime.GOARCH), t.TempDir()
 	addMachine := func(roles []string, variables ...string) *guideMachine {
 		directory := t.TempDir()

@@ -93,7 +93,7 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 	t.Helper()
 	ports, err := devnet.ReservePorts(devnet.CountPorts(protocol.DefaultDepotCount, 1))
 	testutil.RequireNoError(t, err)
-	t.Cleanup(ports.Release)
+	t.Cleanup(ports.Unreserve)
 	parameters := devnet.NewShortRoundParameters(options.period, []protocol.Float32{protocol.NewFloat32(cmp.Or(options.l2Bound, crowding.DefaultL2Bound))})
 	parameters.SampleSize, parameters.MinUpdates = uint32(options.sampleSize), uint32(options.minUpdates)
 	if options.version == protocol.Version1 {

@@ -57,7 +57,7 @@ func TestExternalRollingUpgrade(t *testing.T) {
 func (u *upgradeTest) exchangeDepot() {
 	const leavingDepot = 6
 	ports := testutil.RequireValue(devnet.ReservePorts(4))
-	u.t.Cleanup(ports.Release)
+	u.t.Cleanup(ports.Unreserve)
 	u.runCommand("depot init --name added --host localhost --port %d --monitoring-port %d --operator-key %s --directory added",
 		ports.First, ports.First+2, u.runCommand("key generate added.key"))
 	runProgram(u.t, "cp", devnet.GenesisFileName, "added")

@@ -70,7 +70,7 @@ func createReleasedNetwork(t *testing.T, oldVersion uint64) *upgradeTest {
 	firstPort := run.reserveAdjacentPorts()
 	run.process.Signal(syscall.SIGINT)
 	testutil.RequireNoError(t, run.process.Wait(ctx))
-	t.Cleanup(testutil.RequireValue(devnet.ReclaimPorts(ctx, firstPort, devnet.CountPorts(protocol.DefaultDepotCount, 1))).Release)
+	t.Cleanup(testutil.RequireValue(devnet.ReclaimPorts(ctx, firstPort, devnet.CountPorts(protocol.DefaultDepotCount, 1))).Unreserve)
 	u.plan = &devnet.Plan{Layout: devnet.NewLoopbackLayout(firstPort, protocol.DefaultDepotCount, 1)}
 	u.genesis = testutil.RequireValue(daemon.ReadNetwork(devnet.GenesisFileName))
 	u.client = testutil.RequireValue(client.Open(u.genesis, client.Options{}))

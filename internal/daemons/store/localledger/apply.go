@@ -105,7 +105,7 @@ func (l *Ledger) applyGroup(ctx context.Context, group []delivery) error {
 	if l.options.IsDiskFull() {
 		return l.followWithoutStoring(ctx, group)
 	}
-	defer releaseGroup(group)
+	defer freeGroup(group)
 	for _, item := range group {
 		if item.source.isAhead {
 			item.source.restart()
@@ -117,7 +117,7 @@ func (l *Ledger) applyGroup(ctx context.Context, group []delivery) error {
 	return l.applyCheckpoints(group)
 }
 
-func releaseGroup(group []delivery) {
+func freeGroup(group []delivery) {
 	for _, item := range group {
 		item.source.queuedSize.Release(item.size)
 	}
@@ -209,11 +209,11 @@ func (l *Ledger) applyBlocks(group []delivery) error {
 // another history. It needs no fsync: their blocks are durable, and any feed repeats a lost one.
 func (l *Ledger) applyCheckpoints(group []delivery) error {
 	db, latestSize := l.options.DB, l.GetHead().GetSize()
-	candidates := slices.DeleteFunc(slices.Clone(group), func(item delivery) bool { return item.Checkpoint == nil })
-	slices.SortStableFunc(candidates, func(a, b delivery) int {
+	checkpoints := slices.DeleteFunc(slices.Clone(group), func(item delivery) bool { return item.Checkpoint == nil })
+	slices.SortStableFunc(checkpoints, func(a, b delivery) int {
 		return cmp.Compare(b.Checkpoint.Checkpoint.Size, a.Checkpoint.Checkpoint.Size)
 	})
-	for _, item := range candidates {
+	for _, item := range checkpoints {
 		size := item.Checkpoint.Checkpoint.Size
 		if item.source.isRejected || size <= latestSize && l.isPrefix(item.Checkpoint.Checkpoint) {
 			continue

@@ -76,7 +76,7 @@ func (l *Ledger) followWithoutStoring(ctx context.Context, group []delivery) err
 		for _, item := range group {
 			item.source.isAhead, lastSource = true, item.source
 		}
-		releaseGroup(group)
+		freeGroup(group)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -92,7 +92,7 @@ func (l *Ledger) followWithoutStoring(ctx context.Context, group []delivery) err
 	for _, item := range group {
 		item.source.restart()
 	}
-	releaseGroup(group)
+	freeGroup(group)
 	return l.loadChain()
 }
 

@@ -83,9 +83,9 @@ type retentionTracker struct {
 func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, genesisVersion uint64) (*retentionTracker, error) {
 	isStateExact := genesisVersion >= protocol.Version3
 	retained := &RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom, VoidBlobsFrom: state.VoidBlobsRetainedFrom}
-	if hasUsedSnapshot, err := db.HasUsedSnapshot(); err != nil {
+	if hasUsedSyncPoint, err := db.HasUsedSyncPoint(); err != nil {
 		return nil, err
-	} else if hasUsedSnapshot && !isStateExact {
+	} else if hasUsedSyncPoint && !isStateExact {
 		retained.VoidBlobsFrom = 0
 		if genesisVersion == protocol.Version1 {
 			retained = &RetainedRounds{}

@@ -96,7 +96,7 @@ func checkRebuiltStore(t *testing.T, lastRetention protocol.Retention) {
 	height := opening.Snapshot.Header.Height
 	frontier := testutil.RequireValue(checkpoint.ProveInclusion(height, height+1, &ledger.Log))
 	batch := db.NewBatch()
-	batch.AppendSnapshot(&ledgerdb.Snapshot{Block: ledger.Blocks[height], Frontier: frontier}, opening.Snapshot, opening.Summaries)
+	batch.AppendSyncPoint(&ledgerdb.SyncPoint{Block: ledger.Blocks[height], Frontier: frontier}, opening.Snapshot, opening.Summaries)
 	for index, result := range ledger.Results[1:] {
 		batch.FillGap(ledger.Results[index].Snapshot, result, &ledger.Blocks[index+1].Certificate)
 	}

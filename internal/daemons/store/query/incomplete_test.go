@@ -17,14 +17,14 @@ import (
 
 // openSnapshot returns a ledger that starts at the last block of source, which opens a round.
 func openSnapshot(t *testing.T, source *testchain.Ledger, summaries ...protocol.Summary) *Ledger {
-	snapshot := testutil.RequireValue(openLedger(t, source).db.BuildSnapshot())
+	syncPoint := testutil.RequireValue(openLedger(t, source).db.BuildSyncPoint())
 	db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", source.Network, nil))
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-	restored := testutil.RequireValue(chain.Restore(source.Network, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
+	restored := testutil.RequireValue(chain.Restore(source.Network, &syncPoint.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
 		return source.Objects[hash], db.PutObject(chain.Object{Hash: hash, Data: source.Objects[hash]})
 	}))
 	batch := db.NewBatch()
-	batch.AppendSnapshot(snapshot, restored.GetSnapshot(), summaries)
+	batch.AppendSyncPoint(syncPoint, restored.GetSnapshot(), summaries)
 	testutil.RequireNoError(t, batch.Commit())
 	return NewService(testutil.RequireValue(localledger.New(localledger.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0]})), reportMap{}).getDefaultLedger()
 }

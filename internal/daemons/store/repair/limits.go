@@ -45,8 +45,8 @@ const (
 	maxVisitedRounds = 256
 	// A store copies the blobs of a sibling that is down only while one in coverReserveRatio bytes of its disk is free.
 	coverReserveRatio = 4
-	// maxProbeCandidates limits the updates that are searched for a blob of each store.
-	maxProbeCandidates = 128
+	// maxProbedUpdateCount limits the updates that are searched for a blob of each store.
+	maxProbedUpdateCount = 128
 	// maxInventorySize admits several uncommitted blobs for each unit of the largest sample.
 	maxInventorySize = 4 << 20
 	// maxLosses limits the blobs and model files that are remembered as lost.

@@ -107,7 +107,7 @@ func (r *Repairer) sampleBlobs(l *layout) (map[storeID]*blobfiles.Key, error) {
 		return nil, err
 	}
 	samples, items := map[storeID]*blobfiles.Key{}, r.listContent(closed, retention).items
-	for _, index := range rand.Perm(len(items))[:min(len(items), maxProbeCandidates)] {
+	for _, index := range rand.Perm(len(items))[:min(len(items), maxProbedUpdateCount)] {
 		key := items[index].blob
 		for depotIndex := range (items[index].attesters & l.placement.Committee.GetMembers()).All() {
 			samples[l.getResponsibleStore(depotIndex, key)] = &key

@@ -245,9 +245,9 @@ func (h *LedgerHandlers) writeBlocks(writer http.ResponseWriter, request *http.R
 		}
 		if err == nil {
 			frame := protocol.AppendFrame(nil, block)
-			release := httpserver.TrackResponseBuffer(request, frame)
+			untrack := httpserver.TrackResponseBuffer(request, frame)
 			_, err = writer.Write(frame)
-			release()
+			untrack()
 		}
 		if err != nil {
 			panic(http.ErrAbortHandler) // A cache must not keep the truncated body.

@@ -15,9 +15,9 @@ import (
 // takes several times the memory of its encoding. The zero value is ready.
 type proposalDecoder struct{ mutex httpserver.AddressMutex }
 
-// decodeProposal returns the proposal in data. The caller calls release, any number of times, once it
+// decodeProposal returns the proposal in data. The caller calls unlockOnce, any number of times, once it
 // has checked the signatures or has dropped the proposal.
-func (d *proposalDecoder) decodeProposal(request *http.Request, data []byte) (_ *protocol.SignedProposal, release func(), _ error) {
+func (d *proposalDecoder) decodeProposal(request *http.Request, data []byte) (_ *protocol.SignedProposal, unlockOnce func(), _ error) {
 	unlock, err := d.mutex.Lock(request.Context())
 	if err != nil {
 		return nil, func() {}, err
@@ -27,14 +27,14 @@ func (d *proposalDecoder) decodeProposal(request *http.Request, data []byte) (_ 
 }
 
 func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *http.Request) error {
-	body, releaseBody := httpserver.TrackRequestBody(request)
-	defer releaseBody()
+	body, untrackBody := httpserver.TrackRequestBody(request)
+	defer untrackBody()
 	data, err := httpclient.ReadLimited(body, protocol.MaxProposalSize)
 	if err != nil {
 		return err
 	}
-	proposal, release, err := h.proposals.decodeProposal(request, data)
-	defer release()
+	proposal, unlockOnce, err := h.proposals.decodeProposal(request, data)
+	defer unlockOnce()
 	if err != nil {
 		return err
 	}
@@ -70,25 +70,25 @@ func (h *LedgerHandlers) acceptEvaluation(writer http.ResponseWriter, request *h
 }
 
 func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	body, releaseBody := httpserver.TrackRequestBody(request)
-	defer releaseBody()
+	body, untrackBody := httpserver.TrackRequestBody(request)
+	defer untrackBody()
 	frame, err := protocol.ReadFrame(body, protocol.MaxProposalSize)
 	if err != nil && protocol.GetErrorCode(err) == "" {
 		return protocol.Errorf(protocol.CodeTruncated, "body does not start with a complete proposal frame: %v", err)
 	} else if err != nil {
 		return err
 	}
-	proposal, release, err := h.proposals.decodeProposal(request, frame)
-	defer release()
+	proposal, unlockOnce, err := h.proposals.decodeProposal(request, frame)
+	defer unlockOnce()
 	if err == nil {
 		err = h.Ledger.GetSnapshot().CheckStagingSignatures(proposal)
 	}
-	if release(); err != nil {
+	if unlockOnce(); err != nil {
 		return err
 	}
-	releaseBody()
-	content, releaseContent := httpserver.TrackSignedBody(request)
-	defer releaseContent()
+	untrackBody()
+	content, untrackContent := httpserver.TrackSignedBody(request)
+	defer untrackContent()
 	attestation, err := h.ModelSyncer.StageModel(proposal, hash, stagedContent{content, request, hash})
 	if attestation != nil {
 		httpserver.WriteValue(writer, httpserver.CacheNever, attestation)

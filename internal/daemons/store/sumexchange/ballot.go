@@ -40,8 +40,8 @@ func (b *ballot[S]) addStatement(store Store, statement S, signature protocol.Si
 
 // findQuorum returns the statement of at least f + 1 depots, or nil.
 func (b *ballot[S]) findQuorum(committee protocol.Committee) *quorum[S] {
-	for candidateIndex := range b.signatures.Signers.All() {
-		result := quorum[S]{statement: b.statements[candidateIndex]}
+	for signerIndex := range b.signatures.Signers.All() {
+		result := quorum[S]{statement: b.statements[signerIndex]}
 		for depotIndex, signature := range b.signatures.All() {
 			if b.statements[depotIndex] == result.statement {
 				result.signatures = result.signatures.Add(depotIndex, signature)

@@ -102,7 +102,7 @@ func (s *Service) processRequest(ctx context.Context, request Request) error {
 	if err := slot.acquireOwnership(ctx, cancel); err != nil {
 		return err
 	}
-	defer slot.releaseOwnership()
+	defer slot.endOwnership()
 	isCommitted, err := s.options.Holder.IsCommitted(envelope)
 	if err != nil {
 		return err

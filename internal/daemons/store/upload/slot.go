@@ -48,4 +48,4 @@ func (s *slot) acquireOwnership(ctx context.Context, cancel context.CancelCauseF
 	}
 }
 
-func (s *slot) releaseOwnership() { <-s.ownership }
+func (s *slot) endOwnership() { <-s.ownership }

@@ -120,38 +120,38 @@ func (e *Engine) refreshPeers() {
 	}
 	table.governanceHash = e.snapshot.State.Governance
 	// The first address of a key is used, and the local roster may be years old.
-	var candidates []Peer
+	var listedPeers []Peer
 	if hasBootstrapPeers {
-		candidates = slices.Clone(e.config.BootstrapPeers)
-		for index := range candidates {
-			candidate := &candidates[index]
-			if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(candidate.Key); isMember {
-				if address := e.snapshot.Roster[depotIndex].Endpoints.ValidatorAddress; address != candidate.Address {
-					candidate.RosterAddress = address
+		listedPeers = slices.Clone(e.config.BootstrapPeers)
+		for index := range listedPeers {
+			listed := &listedPeers[index]
+			if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(listed.Key); isMember {
+				if address := e.snapshot.Roster[depotIndex].Endpoints.ValidatorAddress; address != listed.Address {
+					listed.RosterAddress = address
 				}
 			}
 		}
 	}
-	candidates = appendRoster(candidates, e.snapshot.GetPeerRoster())
+	listedPeers = appendRoster(listedPeers, e.snapshot.GetPeerRoster())
 	for _, height := range retiredHeights {
 		if roster, err := e.readRoster(height); err == nil {
-			candidates = appendRoster(candidates, roster)
+			listedPeers = appendRoster(listedPeers, roster)
 		}
 	}
 	previous := table.byKey
 	table.rosterHash, table.retiredHeights, table.hasBootstrapPeers = e.snapshot.State.Roster, retiredHeights, hasBootstrapPeers
 	table.list, table.keys, table.byKey, e.ready.Peers = nil, nil, map[protocol.PublicKey]*peer{}, nil
-	for _, candidate := range candidates {
-		if candidate.Key == e.config.Key.GetPublicKey() || table.byKey[candidate.Key] != nil {
+	for _, listed := range listedPeers {
+		if listed.Key == e.config.Key.GetPublicKey() || table.byKey[listed.Key] != nil {
 			continue
 		}
-		state := previous[candidate.Key]
+		state := previous[listed.Key]
 		if state == nil {
 			state = &peer{}
 		}
-		state.Peer = candidate
-		table.list, table.keys, table.byKey[candidate.Key] = append(table.list, state), append(table.keys, candidate.Key), state
-		e.ready.Peers = append(e.ready.Peers, candidate)
+		state.Peer = listed
+		table.list, table.keys, table.byKey[listed.Key] = append(table.list, state), append(table.keys, listed.Key), state
+		e.ready.Peers = append(e.ready.Peers, listed)
 	}
 }
 

@@ -29,17 +29,17 @@ func (e *Engine) requestBlocks() {
 	// after a heartbeat interval.
 	isWaitingForConsensus := func() bool { return e.restart.isFinished && !e.hasElapsed(e.heightStart+e.heartbeatInterval) }
 	var selected *peer
-	for _, candidate := range e.peers.list {
-		if candidate.height <= e.getHeight() || e.isSilent(candidate) || candidate.height == e.getHeight()+1 && isWaitingForConsensus() {
+	for _, other := range e.peers.list {
+		if other.height <= e.getHeight() || e.isSilent(other) || other.height == e.getHeight()+1 && isWaitingForConsensus() {
 			continue
 		}
-		if selected == nil || candidate.syncDuration < selected.syncDuration {
-			selected = candidate
+		if selected == nil || other.syncDuration < selected.syncDuration {
+			selected = other
 		}
 	}
 	if selected == nil {
-		for _, candidate := range e.peers.list {
-			candidate.syncDuration = 0
+		for _, other := range e.peers.list {
+			other.syncDuration = 0
 		}
 		return
 	}

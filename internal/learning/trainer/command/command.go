@@ -218,7 +218,7 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 		request.Model)); err != nil {
 		return fmt.Errorf("write the input of the trainer command: %w", err)
 	}
-	t.releaseMemory() // The garbage of the caller would add to the peak of the program.
+	t.freeMemory() // The garbage of the caller would add to the peak of the program.
 	// The wait for the previous run and the preparation count only toward a deadline of ctx.
 	timeLeft := request.TimeLeft
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -242,7 +242,7 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	return readOutput(result)
 }
 
-func (t *Trainer) releaseMemory() {
+func (t *Trainer) freeMemory() {
 	if !t.config.MayStayRunning {
 		debug.FreeOSMemory()
 	}

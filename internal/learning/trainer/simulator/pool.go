@@ -113,7 +113,7 @@ func (p *Pool) acquireWorker() (_ *worker, err error) {
 	return w, err
 }
 
-func (p *Pool) releaseWorker(w *worker, hasFailed bool) error {
+func (p *Pool) returnWorker(w *worker, hasFailed bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.idleWorkers = append(p.idleWorkers, w)
@@ -150,7 +150,7 @@ func (p *Pool) runTrainer(ctx context.Context, stop *Stop, source privacy.Source
 	if err = w.SetData(source, stop.Name); err == nil {
 		err = runTask(w.Trainer)
 	}
-	return cmp.Or(p.releaseWorker(w, err != nil && !errors.Is(err, trainer.ErrNoData)), err)
+	return cmp.Or(p.returnWorker(w, err != nil && !errors.Is(err, trainer.ErrNoData)), err)
 }
 
 // RunParallel returns the results of runJob for the indexes below jobCount, of which limit run at a time.

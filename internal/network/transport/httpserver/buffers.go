@@ -35,9 +35,9 @@ type bufferTable struct {
 }
 
 // TrackResponseBuffer counts data, which the handler is about to write, against the memory limit
-// of the server until release is called. Requests that share one slice count once. The server
+// of the server until untrack is called. Requests that share one slice count once. The server
 // may close the connection to stay within the limit.
-func TrackResponseBuffer(request *http.Request, data []byte) (release func()) {
+func TrackResponseBuffer(request *http.Request, data []byte) (untrack func()) {
 	if len(data) == 0 {
 		return func() {}
 	}
@@ -64,12 +64,12 @@ func NewCachedBuffer(size int) *CachedBuffer {
 func (b *CachedBuffer) MarkEvicted() { b.markEvicted() }
 
 // Track is TrackResponseBuffer from the eviction of b.
-func (b *CachedBuffer) Track(request *http.Request) (release func()) {
-	releases := make(chan func(), 1)
-	stop := context.AfterFunc(b.eviction, func() { releases <- trackBuffer(request, false, &b.identity, b.size) })
+func (b *CachedBuffer) Track(request *http.Request) (untrack func()) {
+	untrackFunctions := make(chan func(), 1)
+	stop := context.AfterFunc(b.eviction, func() { untrackFunctions <- trackBuffer(request, false, &b.identity, b.size) })
 	return func() {
 		if !stop() {
-			(<-releases)()
+			(<-untrackFunctions)()
 		}
 	}
 }
@@ -79,26 +79,26 @@ type trackedBody struct {
 	request               *http.Request
 	isSigned              bool
 	readSize, trackedSize int
-	releases              []func()
+	untrackFunctions      []func()
 }
 
 // TrackRequestBody is TrackResponseBuffer for a handler that keeps what it reads from body, which
 // is that of request. A client is charged for the bytes that it has sent, not for those that it announces.
-func TrackRequestBody(request *http.Request) (body io.Reader, release func()) {
+func TrackRequestBody(request *http.Request) (body io.Reader, untrack func()) {
 	tracked := &trackedBody{request: request}
-	return tracked, tracked.release
+	return tracked, tracked.untrack
 }
 
 // TrackSignedBody is TrackRequestBody for the rest of a request whose signatures are verified. Such
 // bodies have a limit of their own, so that no anonymous one evicts them.
-func TrackSignedBody(request *http.Request) (body io.Reader, release func()) {
+func TrackSignedBody(request *http.Request) (body io.Reader, untrack func()) {
 	tracked := &trackedBody{request: request, isSigned: true}
-	return tracked, tracked.release
+	return tracked, tracked.untrack
 }
 
-func (b *trackedBody) release() {
-	for _, release := range b.releases {
-		release()
+func (b *trackedBody) untrack() {
+	for _, untrack := range b.untrackFunctions {
+		untrack()
 	}
 }
 
@@ -107,12 +107,12 @@ func (b *trackedBody) Read(buffer []byte) (int, error) {
 	b.readSize += size
 	// A body above the whole limit must not evict itself.
 	if addedSize := min(2*b.readSize, maxTrackedBytes/2) - b.trackedSize; b.readSize > b.trackedSize && addedSize >= minTrackedBufferSize {
-		b.releases, b.trackedSize = append(b.releases, trackBuffer(b.request, b.isSigned, nil, addedSize)), b.trackedSize+addedSize
+		b.untrackFunctions, b.trackedSize = append(b.untrackFunctions, trackBuffer(b.request, b.isSigned, nil, addedSize)), b.trackedSize+addedSize
 	}
 	return size, err
 }
 
-func trackBuffer(request *http.Request, isSigned bool, identity *byte, size int) (release func()) {
+func trackBuffer(request *http.Request, isSigned bool, identity *byte, size int) (untrack func()) {
 	holder := getRequestState(request).connection
 	if holder == nil || size < minTrackedBufferSize {
 		return func() {}

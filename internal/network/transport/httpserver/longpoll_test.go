@@ -19,18 +19,18 @@ import (
 type pollServer struct {
 	target                     transport.Target
 	stop                       func()
-	waiting, release, canceled chan struct{}
+	waiting, untrack, canceled chan struct{}
 }
 
 func startPollServer(t *testing.T, maxConnections int) *pollServer {
-	s := &pollServer{waiting: make(chan struct{}, 100), release: make(chan struct{}, 100), canceled: make(chan struct{}, 100)}
+	s := &pollServer{waiting: make(chan struct{}, 100), untrack: make(chan struct{}, 100), canceled: make(chan struct{}, 100)}
 	options := httpserver.Options{Key: serverKey, MaxConnections: maxConnections}
 	s.target, s.stop = startServer(t, options, func(writer http.ResponseWriter, request *http.Request) error {
 		if request.URL.RawQuery == "wait" {
 			_ = httpserver.RunLongPoll(request, func() {
 				s.waiting <- struct{}{}
 				select {
-				case <-s.release:
+				case <-s.untrack:
 				case <-request.Context().Done():
 					s.canceled <- struct{}{}
 					panic(http.ErrAbortHandler)
@@ -87,11 +87,11 @@ func TestConnectionOfALongPollServesFurtherRequests(t *testing.T) {
 		for range 10 {
 			client.sendRequests("/?wait")
 			<-server.waiting
-			server.release <- struct{}{}
+			server.untrack <- struct{}{}
 			client.requireResponse("wait", false)
 		}
 		client.sendRequests("/?wait", "/?wait", "/?pipelined")
-		close(server.release)
+		close(server.untrack)
 		for _, expected := range []string{"wait", "wait", "pipelined"} {
 			client.requireResponse(expected, false)
 		}

@@ -17,29 +17,29 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// snapshotLoader copies one snapshot into a database.
-type snapshotLoader struct {
+// syncPointLoader copies one sync point into a database.
+type syncPointLoader struct {
 	sources     *sources
 	destination *ledgerdb.DB
 	stores      []remoteSource
 }
 
-func (s *Syncer) newSnapshotLoader(destination *ledgerdb.DB) *snapshotLoader {
-	return &snapshotLoader{sources: s.sources, destination: destination, stores: s.sources.listStores(s.db.GetRoster())}
+func (s *Syncer) newSyncPointLoader(destination *ledgerdb.DB) *syncPointLoader {
+	return &syncPointLoader{sources: s.sources, destination: destination, stores: s.sources.listStores(s.db.GetRoster())}
 }
 
-// skipToSnapshot moves the database to the current round of other depots, if that is far ahead.
-func (s *Syncer) skipToSnapshot(ctx context.Context) (hasSkipped bool, _ error) {
-	loader := s.newSnapshotLoader(s.db)
-	snapshot, err := loader.fetchSnapshot(ctx, s.db.GetSize()+MinSkippedBlockCount)
-	if snapshot == nil {
+// skipToSyncPoint moves the database to the current round of other depots, if that is far ahead.
+func (s *Syncer) skipToSyncPoint(ctx context.Context) (hasSkipped bool, _ error) {
+	loader := s.newSyncPointLoader(s.db)
+	syncPoint, err := loader.fetchSyncPoint(ctx, s.db.GetSize()+MinSkippedBlockCount)
+	if syncPoint == nil {
 		return false, err
 	}
-	install, err := loader.copyObjects(ctx, snapshot)
+	install, err := loader.copyObjects(ctx, syncPoint)
 	if err != nil {
 		return false, err
 	}
-	height := snapshot.Block.Block.Header.Height
+	height := syncPoint.Block.Block.Header.Height
 	err = s.executeWrite(ctx, func() error {
 		hasSkipped = height > s.db.GetSize()
 		if !hasSkipped {
@@ -51,8 +51,8 @@ func (s *Syncer) skipToSnapshot(ctx context.Context) (hasSkipped bool, _ error) 
 	return hasSkipped, err
 }
 
-// fetchSnapshot returns the verified snapshot of the current round, or nil if it is below minHeight.
-func (l *snapshotLoader) fetchSnapshot(ctx context.Context, minHeight uint64) (*ledgerdb.Snapshot, error) {
+// fetchSyncPoint returns the verified sync point of the current round, or nil if it is below minHeight.
+func (l *syncPointLoader) fetchSyncPoint(ctx context.Context, minHeight uint64) (*ledgerdb.SyncPoint, error) {
 	head, err := l.sources.fetchLargestHead(ctx, l.stores)
 	if err != nil || head.Last.State.Round.OpenHeight < minHeight {
 		return nil, err
@@ -73,16 +73,16 @@ func (l *snapshotLoader) fetchSnapshot(ctx context.Context, minHeight uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &ledgerdb.Snapshot{Frontier: checkpoint.ExtractFrontier(opening.Proof, height), Transitions: head.transitions[:opening.Header.Epoch]}
-	snapshot.Block, err = l.fetchBlock(ctx, head.history, &opening.Header)
+	syncPoint := &ledgerdb.SyncPoint{Frontier: checkpoint.ExtractFrontier(opening.Proof, height), Transitions: head.transitions[:opening.Header.Epoch]}
+	syncPoint.Block, err = l.fetchBlock(ctx, head.history, &opening.Header)
 	if err != nil {
 		return nil, err
 	}
-	return snapshot, nil
+	return syncPoint, nil
 }
 
 // fetchBlock returns the committed block of the verified header.
-func (l *snapshotLoader) fetchBlock(ctx context.Context, history checkpoint.ValidatorHistory, header *protocol.Header) (block *protocol.CommittedBlock, _ error) {
+func (l *syncPointLoader) fetchBlock(ctx context.Context, history checkpoint.ValidatorHistory, header *protocol.Header) (block *protocol.CommittedBlock, _ error) {
 	err := l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatBlocksPath(header.Height, header.Height+1), func(body []byte) error {
 		return httpapi.ReadBlocks(bytes.NewReader(body), header.Height, header.Height+1, func(received *protocol.CommittedBlock, _ int) error {
 			if err := protocol.CheckHash("block", received.Block.Header.ComputeHash(), header.ComputeHash()); err != nil {
@@ -95,9 +95,9 @@ func (l *snapshotLoader) fetchBlock(ctx context.Context, history checkpoint.Vali
 	return block, err
 }
 
-// copyObjects stores the objects of snapshot, and returns the write that then appends it.
-func (l *snapshotLoader) copyObjects(ctx context.Context, snapshot *ledgerdb.Snapshot) (install func() error, _ error) {
-	header := &snapshot.Block.Block.Header
+// copyObjects stores the objects of syncPoint, and returns the write that then appends it.
+func (l *syncPointLoader) copyObjects(ctx context.Context, syncPoint *ledgerdb.SyncPoint) (install func() error, _ error) {
+	header := &syncPoint.Block.Block.Header
 	copyObject := func(hash protocol.Hash) ([]byte, error) { return l.copyObject(ctx, hash) }
 	state, err := chain.LoadObject[protocol.State](copyObject, header.State)
 	if err != nil {
@@ -126,14 +126,14 @@ func (l *snapshotLoader) copyObjects(ctx context.Context, snapshot *ledgerdb.Sna
 	restored, err := chain.Restore(l.sources.options.Network, header, copyObject)
 	return func() error {
 		batch := l.destination.NewBatch()
-		batch.AppendSnapshot(snapshot, restored.GetSnapshot(), summaries)
+		batch.AppendSyncPoint(syncPoint, restored.GetSnapshot(), summaries)
 		return batch.Commit()
 	}, err
 }
 
 // copyReplayWindow stores and returns the summaries of the replay window of state and the one before
 // them, with their manifests and configs. chain.Restore would fetch them one round trip at a time.
-func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.State) ([]protocol.Summary, error) {
+func (l *syncPointLoader) copyReplayWindow(ctx context.Context, state *protocol.State) ([]protocol.Summary, error) {
 	return l.copyRounds(ctx, state.Task, state.LastSummary, state.SummaryCount, func(summary *protocol.Summary) bool {
 		return summary.Round < state.Round.ReplayStart
 	})
@@ -141,7 +141,7 @@ func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.S
 
 // copyRounds stores the objects of the summaries of task below the index end, from the one with hash back to the
 // first for which isFirst is true. It returns those summaries in ascending order.
-func (l *snapshotLoader) copyRounds(ctx context.Context, task protocol.TaskName, hash protocol.Hash, end uint64,
+func (l *syncPointLoader) copyRounds(ctx context.Context, task protocol.TaskName, hash protocol.Hash, end uint64,
 	isFirst func(*protocol.Summary) bool,
 ) (summaries []protocol.Summary, _ error) {
 	objects := map[protocol.Hash]bool{}
@@ -176,7 +176,7 @@ func (l *snapshotLoader) copyRounds(ctx context.Context, task protocol.TaskName,
 }
 
 // copySummaries stores the summaries with indexes start to end-1 as objects. The last has lastHash.
-func (l *snapshotLoader) copySummaries(ctx context.Context, task protocol.TaskName, lastHash protocol.Hash, start,
+func (l *syncPointLoader) copySummaries(ctx context.Context, task protocol.TaskName, lastHash protocol.Hash, start,
 	end uint64) error {
 	path := httpapi.FormatTaskPath(task, httpapi.FormatSummariesPath(start, end))
 	return l.sources.fetchSmallBody(ctx, l.stores, path, func(body []byte) error {
@@ -196,7 +196,7 @@ func (l *snapshotLoader) copySummaries(ctx context.Context, task protocol.TaskNa
 }
 
 // copyObject returns the object with hash, which the destination then has.
-func (l *snapshotLoader) copyObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+func (l *syncPointLoader) copyObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 	data, err := l.destination.GetObject(hash)
 	if err == nil {
 		return data, nil
@@ -221,7 +221,7 @@ func (l *snapshotLoader) copyObject(ctx context.Context, hash protocol.Hash) ([]
 }
 
 // fetchLargeObject asks three stores at once, because it cannot tell a slow store from a slow link.
-func (l *snapshotLoader) fetchLargeObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+func (l *syncPointLoader) fetchLargeObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, largeObjectTimeout)
 	defer cancel()
 	bodies, err := collectResults(ctx, l.sources, l.stores, 1, func(ctx context.Context, target transport.Target) ([]byte, error) {
@@ -237,7 +237,7 @@ func (l *snapshotLoader) fetchLargeObject(ctx context.Context, hash protocol.Has
 	return bodies[0], nil
 }
 
-func (l *snapshotLoader) putObject(hash protocol.Hash, data []byte) error {
+func (l *syncPointLoader) putObject(hash protocol.Hash, data []byte) error {
 	if err := protocol.CheckHash("object", protocol.HashBytes(data), hash); err != nil {
 		return err
 	}

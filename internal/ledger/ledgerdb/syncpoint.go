@@ -13,9 +13,10 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Snapshot is a verified block that opens a round. With the objects that chain.Restore loads for
+// SyncPoint is a verified block that opens a round. With the objects that chain.Restore loads for
 // it, which include the replay window, a database can continue from it without the earlier blocks.
-type Snapshot struct {
+// The manual and the logs call it a snapshot.
+type SyncPoint struct {
 	Block *protocol.CommittedBlock
 	// Frontier is the result of checkpoint.ExtractFrontier for the height of Block.
 	Frontier []protocol.Hash
@@ -23,24 +24,24 @@ type Snapshot struct {
 	Transitions []protocol.Transition
 }
 
-// BuildSnapshot returns the snapshot of the current round.
-func (db *DB) BuildSnapshot() (*Snapshot, error) {
+// BuildSyncPoint returns the sync point of the current round.
+func (db *DB) BuildSyncPoint() (*SyncPoint, error) {
 	_, state, err := db.GetHeaderAndState(db.GetSize() - 1)
 	if err != nil {
 		return nil, err
 	}
-	snapshot, height := &Snapshot{}, state.Round.OpenHeight
-	if snapshot.Block, err = db.GetBlock(height); err != nil {
+	syncPoint, height := &SyncPoint{}, state.Round.OpenHeight
+	if syncPoint.Block, err = db.GetBlock(height); err != nil {
 		return nil, err
 	}
-	if snapshot.Transitions, err = db.ListTransitions(snapshot.Block.Block.Header.Epoch); err != nil {
+	if syncPoint.Transitions, err = db.ListTransitions(syncPoint.Block.Block.Header.Epoch); err != nil {
 		return nil, err
 	}
-	snapshot.Frontier, err = checkpoint.ProveInclusion(height, height+1, db) // The last leaf has only left siblings.
-	return snapshot, err
+	syncPoint.Frontier, err = checkpoint.ProveInclusion(height, height+1, db) // The last leaf has only left siblings.
+	return syncPoint, err
 }
 
-// PutObject stores an object of a snapshot, which becomes durable with the next Batch.Commit. Unlike
+// PutObject stores an object of a sync point, which becomes durable with the next Batch.Commit. Unlike
 // a batch, it may be used by any goroutine.
 func (db *DB) PutObject(object chain.Object) error {
 	return db.useStore(func(store *pebble.DB) error {
@@ -60,13 +61,13 @@ func (db *DB) PutSummaries(summaries []protocol.Summary) error {
 	})
 }
 
-// AppendSnapshot skips to the block of snapshot, after which the chain is restored. The database
+// AppendSyncPoint skips to the block of syncPoint, after which the chain is restored. The database
 // must have its objects. summaries holds the last summaries of each task in ascending order, with their objects
 // also stored. The skipped blocks join the gap.
-func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, summaries []protocol.Summary) {
+func (b *Batch) AppendSyncPoint(syncPoint *SyncPoint, restored *chain.Snapshot, summaries []protocol.Summary) {
 	height := restored.Header.Height
-	if height < b.index.size || len(snapshot.Frontier) != bits.OnesCount64(height) {
-		b.recordError(fmt.Errorf("snapshot has height %d and %d log hashes, but the ledger has %d blocks", height, len(snapshot.Frontier), b.index.size))
+	if height < b.index.size || len(syncPoint.Frontier) != bits.OnesCount64(height) {
+		b.recordError(fmt.Errorf("snapshot has height %d and %d log hashes, but the ledger has %d blocks", height, len(syncPoint.Frontier), b.index.size))
 		return
 	}
 	gap := Gap{Start: b.index.size, End: height, EndRound: restored.State.Round.Number, SummariesFrom: restored.State.Round.Number}
@@ -77,19 +78,19 @@ func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, sum
 		gap.SummariesFrom = summaries[0].FirstRound
 	}
 	b.setGap(&gap)
-	b.setValue(tableIdentity.buildKey(nil), identity{Version: snapshotFormatVersion, NetworkID: restored.NetworkID})
+	b.setValue(tableIdentity.buildKey(nil), identity{Version: syncPointFormatVersion, NetworkID: restored.NetworkID})
 	remainingSize := height
-	for _, hash := range snapshot.Frontier {
+	for _, hash := range syncPoint.Frontier {
 		level := bits.TrailingZeros64(remainingSize)
 		remainingSize -= 1 << level
 		b.putLogHash(tlog.StoredHashIndex(level, int64(remainingSize>>level)), tlog.Hash(hash))
 	}
-	for index := range snapshot.Transitions {
-		transition := &snapshot.Transitions[index]
+	for index := range syncPoint.Transitions {
+		transition := &syncPoint.Transitions[index]
 		b.indexValidators(transition.Validators)
 		b.setValue(tableTransitionProof.buildKey(nil, transition.Validators.Epoch), transition)
 	}
 	b.index.size = height
-	b.AppendBlock(&chain.Result{Block: &snapshot.Block.Block, Snapshot: restored, AllSummaries: summaries},
-		&snapshot.Block.Certificate)
+	b.AppendBlock(&chain.Result{Block: &syncPoint.Block.Block, Snapshot: restored, AllSummaries: summaries},
+		&syncPoint.Block.Certificate)
 }
