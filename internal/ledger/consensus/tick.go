@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -39,6 +40,9 @@ type ShortTimer struct {
 	// Timeout doubles after every f views, so one that is too short
 	// reaches the view timeout within a few views.
 	Timeout time.Duration
+	// SilenceTimeout replaces Timeout in views 2 to f until a part of the leader's proposal has arrived. The
+	// certificate of the previous view starts that leader and this timer together, so no forwarded entry precedes it.
+	SilenceTimeout time.Duration
 	// ExemptLeaders get the whole view timeout.
 	ExemptLeaders protocol.DepotSet
 }
@@ -173,8 +177,9 @@ func (in *Instance) HasCandidate() bool {
 	return in.prepared != nil || in.timers.proposalView == in.view
 }
 
-// computeShortExpiry returns the end of timer in the current view, or Never.
-func (in *Instance) computeShortExpiry(timer *ShortTimer) time.Duration {
+// computeShortExpiry returns the end of the short timer in the current view, or Never.
+func (in *Instance) computeShortExpiry(conditions *Conditions) time.Duration {
+	timer := &conditions.ShortTimer
 	timeout := timer.computeTimeout(in.committee, in.view)
 	if timeout == 0 || timeout >= in.config.ViewTimeout || in.GetTimeout() > in.config.ViewTimeout || timer.ExemptLeaders.Contains(in.GetLeader()) {
 		return Never
@@ -182,6 +187,9 @@ func (in *Instance) computeShortExpiry(timer *ShortTimer) time.Duration {
 	startTime := max(in.timers.viewStart, timer.StartTime)
 	if in.timers.proposalView == in.view { // The votes cross the same queues that have delayed the proposal.
 		startTime = max(startTime, in.timers.proposalTime)
+	} else if in.view > 1 && in.view <= uint64(in.committee.GetMaxFaultyCount()) && !in.HasCandidate() &&
+		conditions.TransferTimes[in.GetLeader()] == 0 {
+		timeout = cmp.Or(timer.SilenceTimeout, timeout)
 	}
 	return startTime + timeout
 }
@@ -273,7 +281,7 @@ func (in *Instance) castTimeoutVotes(conditions *Conditions) {
 		in.timers.expiry = now + in.GetTimeout()
 	}
 	timeoutVoters := state.listVoters(protocol.Vote{Type: protocol.VoteTimeout, Height: in.height, View: view})
-	expiry := min(in.timers.expiry, in.computeShortExpiry(&conditions.ShortTimer))
+	expiry := min(in.timers.expiry, in.computeShortExpiry(conditions))
 	if expiry != Never {
 		expiry += in.getTransferTime(conditions)
 	}

@@ -60,6 +60,35 @@ func TestTwoHostileLeadersCostLessThanOneViewTimeout(t *testing.T) {
 	t.Logf("the slowest block took %v", worstDuration)
 }
 
+// With a commit latency of two message delays, the short timeout is six. Each further silent leader costs half of
+// that, and the delay of its timeout votes. The first honest leader still has the time for its proposal.
+func TestSilentLeadersAfterTheFirstCostHalfAShortTimeout(t *testing.T) {
+	const messageDelay = viewTimeout / 10
+	for _, test := range []struct{ depotCount, silentCount int }{{7, 1}, {7, 2}, {10, 3}} {
+		runScenarioOnFixture(t, getFixturesByDepotCount[test.depotCount]()[0], func(w *world) {
+			w.conditions.minDelay, w.conditions.maxDelay = messageDelay, messageDelay
+			// Leaders that became late while the timers adapted to that delay propose again in a third quarter. The
+			// loop ends in the first quarter of a round, which has no exempt leader.
+			round := w.checker.getSnapshot().State.Round.Number
+			for w.err == nil && w.checker.getSnapshot().State.Round.Number < round+4 {
+				w.commitOneBlock(roundPeriod)
+			}
+			w.runFor(2 * messageDelay)
+			snapshot, silent := w.checker.getSnapshot(), protocol.DepotSet(0)
+			expected := snapshot.GetCommittee().GetSuccessor(int(snapshot.Header.Proposer), 1)
+			for range test.silentCount {
+				silent, expected = silent.Add(expected), snapshot.GetCommittee().GetSuccessor(expected, 1)
+			}
+			w.dropProposals(silent)
+			w.commitOneBlock(8*messageDelay + time.Duration(test.silentCount)*17*messageDelay/4)
+			if actual := int(w.checker.getSnapshot().Header.Proposer); actual != expected {
+				w.reportViolation("%+v: proposer is %d, expected %d", test, actual, expected)
+			}
+			w.dropProposals(0)
+		})
+	}
+}
+
 const lateLeaders protocol.DepotSet = 0b1100
 
 func newLongRoundFixture(period protocol.Milliseconds) *testchain.Fixture {
@@ -86,6 +115,25 @@ func TestLeadersThatMissedATurnAreSkippedWithoutATimer(t *testing.T) {
 	runScenarioOnFixture(t, newLongRoundFixture(60_000), func(w *world) {
 		w.makeLeadersLate(lateLeaders)
 		for range 2 * testcommittee.DepotCount {
+			w.commitOneBlock(viewTimeout / 5)
+		}
+	})
+}
+
+func TestOneMissedViewOfAThirdLeaderKeepsTwoLateOnesSkipped(t *testing.T) {
+	runScenarioOnFixture(t, newLongRoundFixture(60_000), func(w *world) {
+		for range testcommittee.DepotCount {
+			w.commitOneBlock(viewTimeout)
+		}
+		w.makeLeadersLate(lateLeaders)
+		const thirdLeader = 6
+		for w.err == nil && w.checker.getSnapshot().Header.Proposer != thirdLeader-1 {
+			w.commitOneBlock(viewTimeout)
+		}
+		w.dropProposals(lateLeaders.Add(thirdLeader))
+		w.commitOneBlock(viewTimeout)
+		w.dropProposals(lateLeaders)
+		for range testcommittee.DepotCount {
 			w.commitOneBlock(viewTimeout / 5)
 		}
 	})

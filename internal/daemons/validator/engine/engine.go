@@ -90,7 +90,9 @@ type Engine struct {
 	// surplusCount is the number of updates by which the blocks of the round have exceeded full batches.
 	surplusCount int
 	// missedViewCounts holds the number of failed views of each leader since its last block.
-	missedViewCounts      [protocol.MaxDepotCount]int
+	missedViewCounts [protocol.MaxDepotCount]int
+	// previousLateLeaders holds the leaders that were late before the last block.
+	previousLateLeaders   protocol.DepotSet
 	invalidSignatureCount int
 
 	ready Ready

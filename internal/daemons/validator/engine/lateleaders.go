@@ -14,6 +14,7 @@ import (
 // A block without entries does not reset a late leader's count, because it may have had no short timer.
 func (e *Engine) recordProposer(proposer uint8, hasEntries bool) {
 	late := e.listLateLeaders()
+	e.previousLateLeaders = late
 	committee := e.getCommittee()
 	for distance := range uint64(committee.Len()) {
 		missed := committee.GetSuccessor(int(e.snapshot.Header.Proposer), 1+distance)
@@ -30,14 +31,21 @@ func (e *Engine) recordProposer(proposer uint8, hasEntries bool) {
 
 // listLateLeaders returns at most f leaders: the stale ones, and then those that have missed the most views.
 func (e *Engine) listLateLeaders() (late protocol.DepotSet) {
-	counts := e.missedViewCounts
-	for stale := range e.listStaleLeaders().All() {
-		counts[stale] = math.MaxInt
-	}
 	committee := e.getCommittee()
-	honestCount := protocol.SelectGreatest(committee, counts, committee.GetWeakQuorum())
+	var ranks [protocol.MaxDepotCount]int
+	for leader, count := range e.missedViewCounts {
+		// A late leader wins a tie, or one missed view of an honest leader would end the skipping of f hostile ones.
+		// It does not at the highest count, which no other leader can exceed.
+		if ranks[leader] = 2 * count; e.previousLateLeaders.Contains(leader) && count > 0 && count < committee.GetWeakQuorum() {
+			ranks[leader]++
+		}
+	}
+	for stale := range e.listStaleLeaders().All() {
+		ranks[stale] = math.MaxInt
+	}
+	honestRank := protocol.SelectGreatest(committee, ranks, committee.GetWeakQuorum())
 	for leader := range committee.All() {
-		if counts[leader] > honestCount {
+		if ranks[leader] > honestRank {
 			late = late.Add(leader)
 		}
 	}

@@ -90,5 +90,6 @@ func (e *Engine) computeShortTimer() (timer consensus.ShortTimer) {
 	}
 	viewTimeout := e.snapshot.Config.Parameters.ViewTimeout.ToDuration()
 	timer.Timeout = min(viewTimeout, e.getBaseTimeout()+viewTimeout*time.Duration(e.backlog.entryCount)/entriesPerViewTimeout)
+	timer.SilenceTimeout = max(timer.Timeout/2, e.heartbeatInterval)
 	return timer
 }
