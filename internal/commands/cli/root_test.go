@@ -8,8 +8,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 )
 
-func init() { clitest.Run = Run }
-
 func TestRootCommandExitCodes(t *testing.T) {
 	for _, testCase := range []struct {
 		arguments        []string

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
-	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -24,12 +23,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(commandVariable) != "" {
 		os.Exit(Main())
 	}
-	noiseDirectory := testutil.RequireValue(os.MkdirTemp("", "fedledger-noise-"))
-	defer os.RemoveAll(noiseDirectory)
-	if err := os.Setenv(privacy.DeviceDirectoryVariable, noiseDirectory); err != nil {
-		panic(err)
-	}
-	m.Run()
+	clitest.RunTests(m, Run)
 }
 
 func TestSuspendedCommandReportsNoFailureOfItsStore(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/privacy"
 	"github.com/ciderlane/fedledger/internal/learning/series"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -33,6 +34,7 @@ func RunUnitUntilFileExists(t *testing.T, path string) {
 
 // SetUpUnit writes the files of the first unit of network to the working directory.
 func SetUpUnit(t *testing.T, network *mockstore.Network, mirrorURLs ...string) {
+	t.Setenv(privacy.DeviceDirectoryVariable, t.TempDir()) // Each test has a new device.
 	SetDialContext(t, network.DialContext)
 	settings := config.NewUnit()
 	settings.DataFile, settings.DataDirectory, settings.MirrorURLs = "stop.csv", ".", mirrorURLs

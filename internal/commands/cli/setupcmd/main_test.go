@@ -1,8 +1,10 @@
 package setupcmd_test
 
 import (
+	"testing"
+
 	"github.com/ciderlane/fedledger/internal/commands/cli"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 )
 
-func init() { clitest.Run = cli.Run }
+func TestMain(m *testing.M) { clitest.RunTests(m, cli.Run) }
