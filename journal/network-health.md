@@ -28,3 +28,9 @@ A devnet with a 3 s period, on a machine with a load average near 300. Processes
 | 3 stores | 3.2 s | 9.1 s |
 
 `status` spends 5 s on a silent store before it asks another for the head, and 4 s on the statuses. The drill also showed healthy stores as `catching_up` during a stall, because their last block was old; a store with the reader's own last block no longer is.
+
+## Several tasks, and several faults
+
+The verdict compared the `min_updates` of one task with the updates of all, so a void task read as healthy beside a busy one, and `status --task` disagreed with the stores. A header has only the total. A store knows each task's count, but `status` would have to read the round's blocks, and the two must agree. Both therefore use what the header proves: a task has at least the updates beyond the other samples. The price is that a recovered task can stay `degraded` until its cutoff. The network is `stalled` only while no task trains.
+
+Returning the first finding let an overdue task hide the lost content that caused it. A series per cause in `fedledger_network_health` would break dashboards that expect one, so the cause stays single, faults of depots precede an overdue task, and the text names every degraded condition.

@@ -77,9 +77,9 @@ type Observation struct {
 	State      *protocol.State
 	Parameters *protocol.Parameters
 	Roster     *protocol.Roster
-	// LastSummary is that of the last round that was not skipped, or nil.
-	LastSummary *protocol.Summary
-	Reports     []StoreReport
+	// Tasks holds at least those that are active or overdue.
+	Tasks   []TaskObservation
+	Reports []StoreReport
 	// ReportAge is the time since Reports was requested, if Header is more recent than that.
 	ReportAge protocol.Milliseconds
 	// IdleDuration is the time for which the observer has waited for the block after Header, or zero.
@@ -131,23 +131,37 @@ func listDepotValues[Value cmp.Ordered](reports []StoreReport, getValue func(*ht
 	return values
 }
 
-// AssessNetwork returns the first verdict that applies. Signed blocks decide whether the ledger and
+// AssessNetwork returns one verdict. Signed blocks decide whether the ledger and
 // the rounds advance. Reports name the cause, and declare a stall only where three depots, and so
 // an honest one, are at fault. Two hostile depots can therefore only make themselves look faulty.
 func AssessNetwork(observation *Observation) NetworkHealth {
 	a := newAssessment(observation)
+	findings := []*NetworkHealth{
+		a.checkBlocks(), a.checkBlockTime(), a.checkStores(), a.checkModel(), a.checkUpdates(), a.checkObserver(),
+		a.checkDatabases(), a.checkDepots(), a.checkContent(), a.checkOverdueTasks(), a.checkDeadline(),
+	}
+	findings = slices.DeleteFunc(findings, func(finding *NetworkHealth) bool { return finding == nil })
 	health := a.describeHealthy()
-	for _, check := range []func() *NetworkHealth{a.checkBlocks, a.checkBlockTime, a.checkStores, a.checkRounds, a.checkObserver, a.checkDepots} {
-		if finding := check(); finding != nil && (finding.State != NetworkDegraded || health.State == NetworkHealthy) {
-			health = finding
-			if finding.State != NetworkDegraded {
-				break
-			}
-		}
+	if len(findings) > 0 {
+		health = combineFindings(findings)
 	}
 	health = a.addLimitingResources(health)
 	health.ValidatorCount, health.StoreCount = a.validators.Len(), a.stores.Len()
 	return *health
+}
+
+// combineFindings returns the first of findings that is not degraded, or else the first. It appends the texts of the
+// degraded ones, so that none hides another, unless the verdict itself says which depots are down.
+func combineFindings(findings []*NetworkHealth) *NetworkHealth {
+	health := findings[max(0, slices.IndexFunc(findings, func(f *NetworkHealth) bool { return f.State != NetworkDegraded }))]
+	namesDepots := health.State == NetworkUnknown || health.Cause == CauseTooFewValidators || health.Cause == CauseTooFewStores
+	for _, finding := range findings {
+		if finding != health && finding.State == NetworkDegraded && !(namesDepots && finding.Cause == CauseDepotFaults) {
+			_, description, _ := strings.Cut(finding.Summary, ": ")
+			health.Summary, health.Remedy = health.Summary+"; "+description, health.Remedy+" "+finding.Remedy
+		}
+	}
+	return health
 }
 
 // DescribeUnreachableNetwork returns the verdict of an observer that reaches too few depots.
@@ -330,25 +344,39 @@ func (a *assessment) checkStores() *NetworkHealth {
 		"the stores of %d of %d depots take uploads, and %d are needed", a.stores.Len(), a.committee.Len(), a.Parameters.WriteQuorum)
 }
 
-func (a *assessment) checkRounds() *NetworkHealth {
-	current, last, period := &a.State.Round, a.LastSummary, a.Parameters.RoundPeriod
-	switch remaining := protocol.Milliseconds(current.Deadline - max(a.now, a.Header.Time)); {
-	case current.Phase == protocol.PhaseAggregating && -remaining > max(period, idleBlockInterval):
-		return newHealth(NetworkStalled, CauseModelOverdue, "Start stopped stores and free full disks. If an update is lost, run `fedledger proposal create abandon ROUND`.",
-			"round %d has no model %s after its deadline", current.Number, formatDuration(-remaining))
-	case last != nil && last.Reason == protocol.ReasonTooFewUpdates && a.Header.UpdateCount < a.Parameters.MinUpdates:
-		return newHealth(NetworkStalled, CauseTooFewUpdates, "Look for silent and failing stops in the explorer, and for refused uploads in the stores' metrics.",
-			"round %d was void with %d saved updates, and %d are needed", last.Round, last.CommittedCount, a.Parameters.MinUpdates)
-	case len(a.State.Tasks.Overdue) > 0:
-		return newHealth(NetworkDegraded, CauseModelOverdue,
-			"Start stopped stores. If an update is lost, run `fedledger proposal create abandon ROUND --task NAME`.",
-			"%d of the tasks cannot train, because the model of an earlier round is missing", len(a.State.Tasks.Overdue))
-	case remaining > 2*period:
-		return newHealth(NetworkDegraded, CauseDistantDeadline, "Abandoned rounds have moved it. Wait, or change round_period and then abandon this round.",
-			"the deadline of round %d is %s away, with a round period of %s", current.Number, formatDuration(remaining), period.ToDuration())
-	default:
+// getRemainingTime returns the time until the deadline, which is negative after it.
+func (a *assessment) getRemainingTime() protocol.Milliseconds {
+	return protocol.Milliseconds(a.State.Round.Deadline - max(a.now, a.Header.Time))
+}
+
+func (a *assessment) checkModel() *NetworkHealth {
+	delay := -a.getRemainingTime()
+	if a.State.Round.Phase != protocol.PhaseAggregating || delay <= max(a.Parameters.RoundPeriod, idleBlockInterval) {
 		return nil
 	}
+	return newHealth(NetworkStalled, CauseModelOverdue,
+		"Start stopped stores and free full disks. If an update is lost, run `fedledger proposal create abandon ROUND`.",
+		"%s has no model %s after its deadline", a.formatAwaitedRound(), formatDuration(delay))
+}
+
+func (a *assessment) checkDeadline() *NetworkHealth {
+	remaining, period := a.getRemainingTime(), a.Parameters.RoundPeriod
+	if remaining <= 2*period {
+		return nil
+	}
+	return newHealth(NetworkDegraded, CauseDistantDeadline,
+		"Abandoned rounds have moved the deadline. Wait, or change round_period and then abandon this round.",
+		"the deadline of round %d is %s away, with a round period of %s",
+		a.State.Round.Number, formatDuration(remaining), period.ToDuration())
+}
+
+func (a *assessment) checkDatabases() *NetworkHealth {
+	if a.damaged == 0 {
+		return nil
+	}
+	return newHealth(NetworkDegraded, CauseDamagedDatabase,
+		"The database is rebuilt automatically. Check that disk, and afterwards delete ledger.damaged-* there.",
+		"a ledger database is damaged at %s", a.formatNames(a.damaged))
 }
 
 func (a *assessment) checkDepots() *NetworkHealth {
@@ -358,22 +386,20 @@ func (a *assessment) checkDepots() *NetworkHealth {
 			faults = append(faults, a.Roster[report.DepotIndex].Name+": "+strings.ReplaceAll(string(report.Health), "_", " "))
 		}
 	}
-	description := fmt.Sprintf("%d of %d depots are healthy (%s)", a.committee.Len()-a.faulty.Len(), a.committee.Len(), strings.Join(slices.Compact(faults), "; "))
-	switch {
-	case a.damaged != 0:
-		health := newHealth(NetworkDegraded, CauseDamagedDatabase, "It is rebuilt automatically. Check that disk, and afterwards delete ledger.damaged-* there.",
-			"a ledger database is damaged at %s", a.formatNames(a.damaged))
-		if a.faulty != 0 {
-			health.Summary += ", and " + description
-		}
-		return health
-	case a.faulty != 0:
-		return newHealth(NetworkDegraded, CauseDepotFaults, fmt.Sprintf(
-			"Call their administrators, and postpone maintenance: training needs %d depots.", a.committee.GetQuorum()), "%s", description)
-	case a.withLosses != 0:
-		return newHealth(NetworkDegraded, CauseContentLost, "Start any former store that may have it. For a lost released model, run `fedledger proposal create force-release`.",
-			"no store has some saved updates or model files, according to %s", a.formatNames(a.withLosses))
-	default:
+	if len(faults) == 0 {
 		return nil
 	}
+	return newHealth(NetworkDegraded, CauseDepotFaults, fmt.Sprintf(
+		"Call the administrators of those depots, and postpone maintenance: training needs %d.", a.committee.GetQuorum()),
+		"%d of %d depots are healthy (%s)",
+		a.committee.Len()-a.faulty.Len(), a.committee.Len(), strings.Join(slices.Compact(faults), "; "))
+}
+
+func (a *assessment) checkContent() *NetworkHealth {
+	if a.withLosses == 0 {
+		return nil
+	}
+	return newHealth(NetworkDegraded, CauseContentLost, "Start any former store that may have the content. "+
+		"For a lost released model, run `fedledger proposal create force-release`.",
+		"no store has some saved updates or model files, according to %s", a.formatNames(a.withLosses))
 }

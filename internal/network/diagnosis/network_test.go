@@ -18,7 +18,9 @@ import (
 // healthFixture is a network with a round period of 10 s. A nil status is an unreachable store.
 type healthFixture struct {
 	Observation
-	statuses [testcommittee.DepotCount]*httpapi.Status
+	// LastSummary is that of the default task.
+	LastSummary *protocol.Summary
+	statuses    [testcommittee.DepotCount]*httpapi.Status
 }
 
 var openedSnapshot = testchain.NewLedger(testchain.NewFixture(testchain.Options{})).AppendNext().Snapshot
@@ -53,8 +55,21 @@ func (f *healthFixture) assessNetwork() NetworkHealth {
 		}
 		f.Reports = append(f.Reports, report)
 	}
+	f.Tasks = append(f.Tasks, TaskObservation{
+		IsActive: true, Round: &f.State.Round, MinUpdates: f.Parameters.MinUpdates, LastSummary: f.LastSummary,
+	})
 	return AssessNetwork(&f.Observation)
 }
+
+// addTask adds an active task with a sample of 10 in the open round 1.
+func (f *healthFixture) addTask(last *protocol.Summary) *protocol.Round {
+	round := &protocol.Round{Number: 1, Phase: protocol.PhaseOpen, SampledCount: 10}
+	f.State.Tasks.Directory = protocol.Hash{1}
+	f.Tasks = append(f.Tasks, TaskObservation{Name: "b", IsActive: true, Round: round, MinUpdates: 4, LastSummary: last})
+	return round
+}
+
+var overdueRound = protocol.Round{Phase: protocol.PhaseAggregating}
 
 var voidSummary = &protocol.Summary{Round: 7, Reason: protocol.ReasonTooFewUpdates}
 
@@ -95,7 +110,33 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 		{0, CauseModelOverdue, "Stalled: round 1 has no model 11s after", func(f *healthFixture) {
 			f.State.Round.Phase, f.State.Round.Deadline = protocol.PhaseAggregating, f.Header.Time-11_000
 		}},
-		{0, CauseModelOverdue, "Degraded: 1 of the tasks", func(f *healthFixture) { f.State.Tasks.Overdue = []uint16{3} }},
+		{0, CauseModelOverdue, "Degraded: round 0 of task b has no model", func(f *healthFixture) { *f.addTask(nil) = overdueRound }},
+		{0, CauseDepotFaults, "Degraded: 6 of 7 depots are healthy (depot-6: unreachable); no store has some saved updates or model files, " +
+			"according to depot-2; round 0 of task b has no model", func(f *healthFixture) {
+			*f.addTask(nil), f.statuses[2].LostBlobCount, f.statuses[6] = overdueRound, 1, nil
+		}},
+		{0, CauseModelOverdue, "Stalled: round 1 has no model 11s after its deadline; no store has some saved updates", func(f *healthFixture) {
+			f.State.Round.Phase, f.State.Round.Deadline, f.statuses[2].LostBlobCount = protocol.PhaseAggregating, f.Header.Time-11_000, 1
+		}},
+		{0, CauseTooFewUpdates, "Degraded: round 7 of task b was void with 0 saved updates, and 4 are needed", func(f *healthFixture) {
+			f.addTask(voidSummary)
+			f.Header.UpdateCount = f.State.Round.SampledCount + 3
+		}},
+		{0, CauseNone, "Healthy", func(f *healthFixture) {
+			f.addTask(voidSummary)
+			f.Header.UpdateCount = f.State.Round.SampledCount + 4
+		}},
+		{0, CauseTooFewUpdates, "Stalled: round 7 of task b was void with 0 saved updates, and 4 are needed; round 7 of task default", func(f *healthFixture) {
+			f.addTask(voidSummary)
+			f.LastSummary, f.Header.UpdateCount = voidSummary, 4
+		}},
+		{0, CauseTooFewUpdates, "Degraded: round 7 of task b", func(f *healthFixture) { // One of the two has enough.
+			f.addTask(voidSummary)
+			f.LastSummary, f.Header.UpdateCount = voidSummary, 5
+		}},
+		{0, CauseNone, "Healthy", func(f *healthFixture) { // Operators have lowered min_updates.
+			f.LastSummary = &protocol.Summary{Round: 7, Reason: protocol.ReasonTooFewUpdates, CommittedCount: 2}
+		}},
 		{0, CauseDistantDeadline, "Degraded: the deadline of round 1 is 30s away", func(f *healthFixture) { f.State.Round.Deadline += 20_000 }},
 		{0, CauseNone, "Healthy", func(f *healthFixture) { f.saturateDisks(5, 60) }},
 		{0, CauseNone, "Healthy", func(f *healthFixture) { f.saturateDisks(0, 100) }},

@@ -24,7 +24,7 @@ func ListSaturatedResources(status *httpapi.Status) []httpapi.Resource {
 }
 
 // findLimitingResources returns the resources that limit rounds, as text, with their remedies. Both are
-// empty unless the last round lacks updates and three depots, and so an honest one, report saturation.
+// empty unless the last round of a task lacks updates and three depots, and so an honest one, report saturation.
 func (a *assessment) findLimitingResources() (description, remedy string) {
 	var saturated protocol.DepotSet
 	depotsByResource := map[httpapi.Resource]protocol.DepotSet{}
@@ -35,7 +35,7 @@ func (a *assessment) findLimitingResources() (description, remedy string) {
 			}
 		}
 	}
-	if last := a.LastSummary; saturated.Len() < a.committee.GetWeakQuorum() || last == nil || last.CommittedCount >= last.SampledCount {
+	if saturated.Len() < a.committee.GetWeakQuorum() || a.findIncompleteTask() == nil {
 		return "", ""
 	}
 	var descriptions, remedies []string
@@ -53,8 +53,10 @@ func (a *assessment) addLimitingResources(health *NetworkHealth) *NetworkHealth 
 	switch {
 	case description == "":
 	case health.State == NetworkHealthy:
-		return newHealth(NetworkDegraded, CauseOverload, remedy, "round %d saved %d of %d updates; %s",
-			a.LastSummary.Round, a.LastSummary.CommittedCount, a.LastSummary.SampledCount, description)
+		task := a.findIncompleteTask()
+		return newHealth(NetworkDegraded, CauseOverload, remedy, "%s saved %d of %d updates; %s",
+			a.formatRound(task, task.LastSummary.Round), task.LastSummary.CommittedCount, task.LastSummary.SampledCount,
+			description)
 	default:
 		health.Summary, health.Remedy = health.Summary+"; "+description, remedy+" "+health.Remedy
 	}

@@ -30,12 +30,30 @@ func (s *statusOutput) loadLastRounds(ctx context.Context, task *client.Task, vi
 }
 
 // assessNetwork returns the verdict on the view of lightClient, which was current at syncTime.
-func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime time.Time, parameters *protocol.Parameters, output *statusOutput,
+func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime time.Time, output *statusOutput,
 ) (health diagnosis.NetworkHealth, err error) {
 	view := lightClient.GetView()
+	config, err := lightClient.GetConfig(ctx, view.GetState().Config) // That of a removed task has old network parameters.
+	if err != nil {
+		return output.NetworkHealth, err
+	}
 	observation := &diagnosis.Observation{
-		Header: &view.Head.Last.Header, State: view.GetState(), Parameters: parameters, Roster: &view.Roster,
-		Reports: storestatus.ListReports(output.Stores), LocalTime: protocol.NewTimestamp(syncTime), LastSummary: output.lastOpenedSummary,
+		Header: &view.Head.Last.Header, State: view.GetState(), Parameters: &config.Parameters, Roster: &view.Roster,
+		Reports: storestatus.ListReports(output.Stores), LocalTime: protocol.NewTimestamp(syncTime),
+	}
+	if !view.GetState().HasTasks() {
+		observation.Tasks = []diagnosis.TaskObservation{{
+			IsActive: true, Round: view.GetRound(), MinUpdates: config.Parameters.MinUpdates, LastSummary: output.lastOpenedSummary,
+		}}
+	}
+	for _, task := range output.Tasks {
+		observed := diagnosis.TaskObservation{
+			Name: task.Name, IsActive: task.Status == protocol.TaskActive, Round: &task.Round, MinUpdates: task.minUpdates,
+		}
+		if observed.IsActive {
+			observed.LastSummary = task.getLastRound()
+		}
+		observation.Tasks = append(observation.Tasks, observed)
 	}
 	health = diagnosis.AssessNetwork(observation)
 	if health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {

@@ -178,7 +178,7 @@ func collectStatus(ctx context.Context, task *client.Task) (*statusOutput, error
 		return output, err
 	}
 	lastSummaryErr := output.loadLastRounds(ctx, task, result.View)
-	output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output)
+	output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, output)
 	if err = cmp.Or(lastSummaryErr, err); err != nil {
 		return output, err
 	}

@@ -16,7 +16,7 @@ import (
 // recentSummaryCount is the number of summaries of a task that status reads at least.
 const recentSummaryCount = 20
 
-// taskOutput describes one task that is not removed.
+// taskOutput describes one task.
 type taskOutput struct {
 	Name   protocol.TaskName   `json:"name"`
 	Status protocol.TaskStatus `json:"status"`
@@ -29,21 +29,25 @@ type taskOutput struct {
 	// RecentRounds holds the latest rounds in which the task had a sample, oldest first.
 	RecentRounds []protocol.Summary `json:"recent_rounds"`
 
-	bucketCount uint32
+	bucketCount, minUpdates uint32
 	// removal is the result of protocol.TaskSpec.CheckRound for Round.
 	removal error
 }
 
-// collectTasks returns the task with name selected, and every other that is not removed.
+// collectTasks returns the task with name selected, and every other that is overdue or not removed.
 func collectTasks(ctx context.Context, lightClient *client.Client, view *client.View, selected protocol.TaskName,
 ) ([]taskOutput, error) {
 	directory, err := lightClient.ListTasks(ctx, view)
 	if err != nil {
 		return nil, err
 	}
-	specs := slices.DeleteFunc(directory.Tasks, func(spec protocol.TaskSpec) bool {
-		return spec.Status == protocol.TaskRemoved && spec.Name != selected
-	})
+	var specs []protocol.TaskSpec
+	for index, spec := range directory.Tasks {
+		isOverdue := slices.Contains(view.GetState().Tasks.Overdue, uint16(index))
+		if isOverdue || spec.Status != protocol.TaskRemoved || spec.Name == selected {
+			specs = append(specs, spec)
+		}
+	}
 	return parallel.Map(ctx, specs, len(specs), func(ctx context.Context, spec protocol.TaskSpec) (taskOutput, error) {
 		output := taskOutput{
 			Name: spec.Name, Status: spec.Status, Source: spec.Source, ListedUnitCount: spec.UnitCount,
@@ -64,7 +68,7 @@ func (o *taskOutput) loadRounds(ctx context.Context, task *client.Task, spec *pr
 		return err
 	}
 	o.Round, o.ReleasedRound = *view.GetRound(), view.GetReleasedModel().Round
-	o.removal = spec.CheckRound(view.GetState(), o.Round.Number)
+	o.minUpdates, o.removal = config.Parameters.MinUpdates, spec.CheckRound(view.GetState(), o.Round.Number)
 	summaries, err := task.ListLastSummaries(ctx, view, max(recentSummaryCount, 2*int(config.Parameters.RoundInterval)))
 	o.RecentRounds = slices.DeleteFunc(summaries, func(summary protocol.Summary) bool { return summary.Reason == protocol.ReasonSkipped })
 	return err

@@ -102,11 +102,15 @@ func (c *HealthCollector) observeLedger() *diagnosis.Observation {
 	if parent, err := db.GetHeader(max(1, snapshot.Header.Height) - 1); err == nil {
 		observation.ParentTime = parent.Time
 	}
-	for _, task := range snapshot.ListTasks() { // The last round of a paused task says nothing about the network.
-		if observation.LastSummary == nil && task.GetTaskSpec().Status == protocol.TaskActive {
-			observation.LastSummary, _ = findLastSampledSummary(db, &task.State)
-			observation.Parameters = &task.Config.Parameters
+	for _, task := range snapshot.ListTasks() {
+		observed := diagnosis.TaskObservation{
+			Name: task.State.Task, IsActive: task.GetTaskSpec().Status == protocol.TaskActive, Round: &task.State.Round,
+			MinUpdates: task.Config.Parameters.MinUpdates,
 		}
+		if observed.IsActive {
+			observed.LastSummary, _ = findLastSampledSummary(db, &task.State)
+		}
+		observation.Tasks = append(observation.Tasks, observed)
 	}
 	return observation
 }

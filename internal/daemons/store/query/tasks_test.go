@@ -1,13 +1,17 @@
 package query
 
 import (
+	"context"
+	"encoding/json"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -89,4 +93,20 @@ func gatherEvaluatorGauges(ledger *Ledger) []float64 {
 		values[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
 	}
 	return []float64{values["fedledger_release_missing_evaluators"], values["fedledger_release_unapproved"]}
+}
+
+func TestStoreJudgesTheUpdatesOfEveryTask(t *testing.T) {
+	source := testhistory.New(testchain.Options{UnitCount: 20, Config: testchain.NewConfig(4)})
+	source.AddTask("other", 3, 700, 0)
+	source.AppendRounds(2)
+	source.AppendNext(source.CertifyUpdates(4)...)
+	source.AppendCutoff()
+	blockTime := source.AppendNext(source.CertifyModel(testchain.DeriveModel(3))).Block.Header.Time
+	collector := NewHealthCollector(openLedger(t, source.Ledger).ledger, func(context.Context, peers.Peer) ([]byte, error) {
+		return json.Marshal(httpapi.Status{
+			NetworkID: source.Network.ID, Time: blockTime, BlockTime: blockTime, IsValidatorReachable: true,
+		})
+	}, blockTime.ToTime)
+	testutil.RequireEqual(t, "verdict", collector.GetReport().NetworkHealth.Summary,
+		"Degraded: round 3 of task other was void with 0 saved updates, and 2 are needed")
 }
