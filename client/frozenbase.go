@@ -116,7 +116,8 @@ func computeStagingTimeout(proposal *protocol.SignedProposal) time.Duration {
 	return stagingTimeout
 }
 
-// GetTrafficReadiness is GetFleetReadiness for the units that report no monthly limit below size bytes.
-func (c *Client) GetTrafficReadiness(ctx context.Context, size uint64) (*FleetReadiness, error) {
-	return c.countFleet(ctx, fmt.Sprint(httpapi.PathFleetTraffic, size), httpapi.Fleet{}, "a traffic limit")
+// GetTrafficReadiness is GetArchitectureReadiness for the units that report no monthly limit below size bytes.
+func (c *Client) GetTrafficReadiness(ctx context.Context, size uint64, units ...protocol.PublicKey,
+) (*FleetReadiness, error) {
+	return c.countFleet(ctx, fmt.Sprint(httpapi.PathFleetTraffic, size), httpapi.Fleet{}, "a traffic limit", units...)
 }

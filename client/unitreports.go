@@ -62,23 +62,36 @@ func (c *Client) GetFleetReadiness(ctx context.Context, version uint64) (*FleetR
 	return c.countFleet(ctx, httpapi.PathFleet, httpapi.Fleet{NextVersion: version}, fmt.Sprint("protocol version ", version))
 }
 
-// GetArchitectureReadiness is GetFleetReadiness for the units whose trainers declare architecture.
-func (c *Client) GetArchitectureReadiness(ctx context.Context, architecture protocol.Architecture) (*FleetReadiness, error) {
-	return c.countFleet(ctx, httpapi.PathFleetArchitectures+string(architecture), httpapi.Fleet{Architecture: architecture}, "architecture "+string(architecture))
+// GetArchitectureReadiness is GetFleetReadiness for the units whose trainers declare architecture. If units
+// is not empty, it counts only those, which needs depots of protocol version 5.
+func (c *Client) GetArchitectureReadiness(ctx context.Context, architecture protocol.Architecture,
+	units ...protocol.PublicKey,
+) (*FleetReadiness, error) {
+	return c.countFleet(ctx, httpapi.PathFleetArchitectures+string(architecture),
+		httpapi.Fleet{Architecture: architecture}, "architecture "+string(architecture), units...)
 }
 
-// GetTaskReadiness is GetFleetReadiness for the units that have a trainer for task, which need not exist yet.
-func (c *Client) GetTaskReadiness(ctx context.Context, task protocol.TaskName) (*FleetReadiness, error) {
+// GetTaskReadiness is GetArchitectureReadiness for the units that have a trainer for task, which need not exist yet.
+func (c *Client) GetTaskReadiness(ctx context.Context, task protocol.TaskName, units ...protocol.PublicKey,
+) (*FleetReadiness, error) {
 	path := httpapi.FormatTaskPath(protocol.TaskName(task.String()), httpapi.PathFleet) // It also names the default task.
-	return c.countFleet(ctx, path, httpapi.Fleet{Task: task}, "task "+task.String())
+	return c.countFleet(ctx, path, httpapi.Fleet{Task: task}, "task "+task.String(), units...)
 }
 
 // countFleet accepts the responses that have the version, the architecture and the task of expected.
-func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.Fleet, description string) (*FleetReadiness, error) {
+func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.Fleet, description string,
+	units ...protocol.PublicKey,
+) (*FleetReadiness, error) {
+	newRequest := func() httpclient.Request {
+		if len(units) == 0 {
+			return httpclient.Request{Path: path}
+		}
+		return httpclient.Request{Method: http.MethodPost, Path: path, Body: bytes.NewReader(protocol.Encode(units))}
+	}
 	var readyCounts, notReadyCounts []uint32
 	var failures []error
 	var countedDepots protocol.DepotSet
-	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, func() httpclient.Request { return httpclient.Request{Path: path} }) {
+	for _, response := range c.broadcastRequest(ctx, c.sources.listForRead(), maxFailoverTimeout, newRequest) {
 		var fleet httpapi.Fleet
 		err := response.Err
 		if err == nil && (json.Unmarshal(response.Body, &fleet) != nil || fleet.NextVersion != expected.NextVersion || fleet.Architecture != expected.Architecture ||

@@ -258,6 +258,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: countListedUnitsWithTask
+      summary: The same counts for the units of a CBOR array of keys, of at most 1 MiB
+      parameters:
+        - $ref: "#/components/parameters/task"
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/fleet/architectures/{architecture}:
     get:
       operationId: countFleetWithArchitecture
@@ -267,12 +276,30 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: countListedUnitsWithArchitecture
+      summary: The same counts for the units of a CBOR array of keys, of at most 1 MiB
+      parameters:
+        - {name: architecture, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}, example: 3f2a9c0d1b7e4a56}
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/fleet/traffic/{size}:
     get:
       operationId: countFleetWithTraffic
       summary: The recently seen units, and those without a monthly limit below a number of bytes; unsigned and not cacheable
       parameters:
         - {name: size, in: path, required: true, schema: {type: integer, minimum: 0}, example: 4000000000}
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: countListedUnitsWithTraffic
+      summary: The same counts for the units of a CBOR array of keys, of at most 1 MiB
+      parameters:
+        - {name: size, in: path, required: true, schema: {type: integer, minimum: 0}, example: 4000000000}
+      requestBody: {required: true, content: {application/cbor: {}}}
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}

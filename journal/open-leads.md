@@ -53,7 +53,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A unit with state that knows fewer than f + 1 running depots refuses to sync until it has `mirror_urls`. | `client/discovery.go` | Known |
 | A validator's support needs its store's feed, but not its models. A large frozen base can still be downloading when the depot joins, and its store counts as a fault until then. | `validator/engine/upgrade.go` | Read |
 | A release is derived from the current reports. After the loss of a disk within 30 days of it, `status` calls the removed depot "not released" until the repair ends. | `cli/statuscmd/depots.go` | Read |
-| `status --store` without `--wait` says that all depots "lack replicas" and that removed ones are not released, although it has asked none. | `cli/statuscmd/depots.go` | Reproduced |
 | `status` judges key rotation only against the last committee with a lower f, and cannot know whether old keys were destroyed. | `cli/statuscmd/depots.go` | Known |
 | A removed store tries to fetch and recompute each new model, and logs warnings, until it is stopped. | `store/modelsync/` | Reproduced |
 | No test has a change while stores are full, a handover at full size, or a unit daemon that returns after changes; its client is tested. Floods of compromised units reach only the depots of the genesis, and the exhaustive models have a fixed committee. | | Untested |
@@ -73,9 +72,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | The suspect report ignores weights. | `internal/learning/suspect/` | Read |
 | An evaluator never deletes the directory of a removed task, or the frozen base of a replaced model. | `evaluator/review.go` | Read |
 | An evaluator runs the trainers of all tasks at once, and writes the model file three times per stop. | `evaluator/validation.go` | Read; unmeasured above 2M parameters |
-| `status` names the last candidate's verdicts by the current roster, so a reused slot has the wrong name until the next nomination. `ReleaseUnapproved` and `EvaluatorMissing` last until the next decision, also after the list is cleared. | `cli/netconfig/evaluators.go`, `store/query/metrics.go` | Read |
 | `ComputeMetrics` adds 53 to 73 ms to the cutoff block, with 30,000 updates and 16 metrics. | `internal/ledger/round/metrics.go` | `BenchmarkComputeMetrics` on a loaded machine |
-| The explorer omits a round's metrics while its store is still fetching older blocks. | `store/query/round.go` | Read |
 | `fedledger metrics` cannot read an archive, which has the blocks but not the objects with the statistics. It needs one request per round: 470 rounds took 1.8 s at 50 ms. | `client/metrics.go`, `audit/replay.go` | Known |
 | The explorer's series repeats each metric's declaration in each point: 3.2 KB per point with 16 long names. | `store/query/summaries.go` | Measured |
 | A `client.Client` with a unit key cannot download the optimizer state of `adam`, which exceeds its size limit. | `client/content.go` | Known |
@@ -101,9 +98,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `replace-model` with a new base takes effect within a round, but 4 GB take hours on a unit's link, so rounds are void. A fix needs an optional activation round in the proposal, in the ledger and both auditors. The committed state then announces the model, stores serve it at the priority of a prefetch, and units download it before that round. | `internal/ledger/chain/staging.go` | Known |
 | Replays of a signed proposal with its public base can hold any number of drafts of 4 GB at a store until one upload completes. | `store/modelsync/frozenbase.go` | Read |
 | Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
-| `model get` drops `fedledger_lookup_tables`, so `replace-model` with its file recognizes tables by name. | `cli/readcmd/model.go` | Read |
-| On a network that is a few seconds old, `proposal create` prints "0 of 0 recently seen units", because stores cache the fleet counts. | `cli/proposalcmd/check.go` | Known |
-| A sampled unit that is still downloading its base logs `outcome=failed` and reports the cause `link`. | `unit/frozenbase.go` | Known |
+| Without a frozen base, the file of `model get` has the ledger's hash and so no marks. `genesis create` and `add-task --model` need `--freeze` and `--lookup-table` again, as the manual says. | `cli/readcmd/model.go` | Read |
 | `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/proposalcmd/model_file.go` | Known |
 | The expiry of a base by its own task's retention shares the check of model files, but has no test. | `GetFrozenPiece` in `client/frozenbase.go` | Untested |
 
@@ -113,13 +108,9 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | While `default` is overdue, changes of the network's parameters (the period, `write_quorum`, `aggregation_timeout`) wait with it. | `internal/ledger/chain/tasks.go` | Read |
 | A task that is overdue for very many rounds, or 16 samples of the maximum size, can exceed the 256 MB of a continuous archive's segment. | `internal/platform/archive/` | Known, untested |
-| A round after a task's removal is permanently "not finished", with the retryable exit status 3, also in the Python auditor. `status` shows the task's last idle round and deadline as current. | `cli/`, `audit/`, `python/fedledger_audit` | Reproduce with `model get` or `audit` and `--task REMOVED --round N`. |
-| Health judges `too_few_updates` for one task, and compares its `min_updates` with the updates of all tasks. Stores take the first active task, and `status` that of `--task`. `RoundVoid` and `status --wait` cover the others. | `store/query/health.go`, `cli/statuscmd/health.go` | Read |
-| The verdict `degraded` with `model_overdue` names no task, and takes precedence over `depot_faults` and `content_lost`. | `internal/network/diagnosis/network.go` | Known |
 | A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `internal/ledger/chain/sample.go` | Read |
 | If `FindSampledTask` fails until the deadline, the unit records no outcome for that round. | `contributeIfSampled` in `unit/round.go` | Read |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |
-| The readiness of `add-task` counts the whole fleet: "3 of 190 ready (1%)" for a list of three ready units. With `--units`, its warning assumes that the ready units are the listed ones. | `cli/proposalcmd/tasks.go` | Reproduced |
 | A report has the union of all tasks' architectures, at most six, and one last failure without a task. `replace-model` can thus count a unit whose other trainer declares the architecture. | `unit/report.go` | Known |
 | `[tasks.NAME]` without `trainer_command` takes the top-level trainer, also for an experiment whose source is another task. | `unit/task.go` | Known |
 | Abandoning one task while others are open does not close its round before the cutoff. | `internal/ledger/chain/tasks.go` | Known |
@@ -129,15 +120,14 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `Task.LoadView` makes three serial requests, and not to the depot that has invited the unit, which can cost a connection. `downloadInStripes` loads the view again for each download, in about four round trips. | `client/task.go`, `client/stripes.go` | Read |
 | Blobs of different sizes in one batch are fsynced one size after another. | `writeBatch` in `store/blobfiles/batch.go` | Read; unmeasured with different schemas on a slow disk |
 | With 16 tasks and metrics in `default`, one notice in 200 needs a second datagram: 1,366 bytes against a limit of 1,364. `adam` adds about 6 bytes, and evaluators up to 26. | `internal/ledger/notice/` | `TestNoticeWithMetricsFitsOneDatagram`; untested with all three, and with the tallies of real scoring |
-| The explorer's fault list and a unit's missed rounds are per task. The events of an overdue task can be out of round order, so its round page may omit one. | `store/query/` | Read |
-| A paused task's idle rounds read "void (skipped)" in `status` and `audit`. `add-task --model` needs `--l2-bound`, and two arms of an experiment need `--sequence` to start together. The help of `--task` ends with "(default default)". | `cli/` | Known |
+| The explorer's fault list and a unit's missed rounds are per task. | `store/query/` | Read |
+| `add-task --model` needs `--l2-bound`, and two arms of an experiment need `--sequence` to start together. | `cli/` | Known |
 
 ## Tenure
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | With a tenure of K, entering units have copies that are K times as old, but the size of the patch cache and `assessDemand` do not scale with K. | `store/server/patches.go` | Read; the stores' CPU time with a tenure is unmeasured. |
-| `unit check` derives the wait of a swap from the current state, so it is wrong for a swap from before a tenure started or ended. | `cli/` | Read |
 | The history checker takes `window_resets` from the parent state, and checks neither it nor the longer wait of swaps. Both auditors check them. | `bench/history/` | Read |
 | `audit --suspects` and the evaluators were not studied with overlapping samples. The K-fold minimum of scoring rounds has no test of its own. | | Untested |
 
@@ -193,7 +183,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A notice needs two datagrams at 16 depots (1.5 to 1.7 KB), and sometimes from 10. | `internal/ledger/notice/` | Measured |
 | `downloadFraction` and `unitDownloadFraction` are tuned for f = 2. | `flow/limits.go` | Untested at other counts |
 | A proposal reserves 1,024 bytes for signatures, and 11 to 16 need about 1,100 to 1,600. The largest enrollments and task lists have about 850 KB, and so do not reach the limit. | `internal/ledger/governance/authorization.go` | Calculated |
-| Many comments and pages give the thresholds of seven depots in words. `genesis create` with three descriptors prints only "accepts between 4 and 16 arg(s), received 3". | `cli/setupcmd/genesis.go` | Known |
+| Many comments and pages give the thresholds of seven depots in words. | `cli/setupcmd/genesis.go` | Known |
 
 ## Repair
 

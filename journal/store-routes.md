@@ -22,6 +22,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent, and [last beyond its share](bug-g9-whole-downloads-on-thin-links.md); a patch budget per address | A file, or tracked from its eviction |
 | `PUT /v1/uploads/{round}/{unit}/{blob}` | Signature, sample | One request and four blobs per unit; credit for one round trip | Segments, within 96 MiB |
 | `POST /v1/proposals`, `PUT /v1/models/{hash}` | Shape, then signatures | One decoder per route, in turn for each address; a staging slot only for the complete, right file; a frozen base is read only up to its first wrong piece | The request is tracked |
+| `POST /v1/tasks/{task}/fleet`, `POST /v1/fleet/architectures/{architecture}`, `POST /v1/fleet/traffic/{size}` | 1 MiB | One list at a time, in turn for each address; two lookups in memory per key | The request is tracked |
 | `POST /v1/unit-reports` | 336 bytes; enrollment, before the signature | One report per unit and round | Small |
 | `POST /v1/evaluations` | 4 KiB | One signature; at most two pending verdicts per evaluator and candidate | Small |
 | `GET /v1/explorer/overview`, `GET /v1/explorer/health`, `GET /v1/explorer/depots` | - | One status request per store and second | Small, or tracked |

@@ -308,5 +308,11 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 			testutil.RequireNoError(t, json.Unmarshal(body, &fleet))
 			testutil.RequireEqual(t, "units ready for "+task.String(), fleet.ReadyCount, expected)
 		}
+		listed := []protocol.PublicKey{base.UnitKeys[1].GetPublicKey(), base.UnitKeys[2].GetPublicKey(), {1}}
+		var fleet httpapi.Fleet
+		testutil.RequireNoError(t, json.Unmarshal(testutil.RequireValue(node.Send(httpclient.Request{
+			Method: http.MethodPost, Path: httpapi.FormatTaskPath("next", httpapi.PathFleet), Body: bytes.NewReader(protocol.Encode(listed)),
+		})), &fleet))
+		testutil.RequireEqual(t, "counts of a list", fleet, httpapi.Fleet{SeenCount: 2, ReadyCount: 1, Task: "next"})
 	})
 }

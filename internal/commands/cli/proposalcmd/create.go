@@ -107,7 +107,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		if err := ledger.checkProposal(command.Context(), file); err != nil {
 			return err
 		}
-		if err := ledger.checkModelFits(command.Context(), command.ErrOrStderr(), &proposal.Action); err != nil {
+		if err := ledger.checkModelFits(command.Context(), command.ErrOrStderr(), proposal); err != nil {
 			return err
 		}
 		if err := cmdutil.CreateFile(outputPath, cmdutil.FormatJSONFile(file)); err != nil {

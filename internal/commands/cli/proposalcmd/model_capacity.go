@@ -36,14 +36,14 @@ func computeFirstRoundSizes(config *protocol.Config, storedBase protocol.Hash, u
 	}
 }
 
-// checkModelFits names the stores and counts the units that lack the capacity for a model that action installs.
-func (l *GovernedLedger) checkModelFits(ctx context.Context, writer io.Writer, action *protocol.Action) error {
-	config := action.GetInstalledConfig()
+// checkModelFits names the stores and counts the units that lack the capacity for a model that proposal installs.
+func (l *GovernedLedger) checkModelFits(ctx context.Context, writer io.Writer, proposal *protocol.Proposal) error {
+	config := proposal.Action.GetInstalledConfig()
 	if config == nil {
 		return nil
 	}
 	sizes := computeFirstRoundSizes(config, l.View.GetRound().BaseModel.FrozenBase, len(l.State.Next.Units.Active))
-	if readiness, err := l.Client.GetTrafficReadiness(ctx, sizes.traffic); err != nil {
+	if readiness, err := l.Client.GetTrafficReadiness(ctx, sizes.traffic, l.getListedUnits(proposal)...); err != nil {
 		cmdutil.PrintLine(writer, "warning: the traffic limits of the units are unknown: %v", err)
 	} else if readiness.NotReadyCount > 0 {
 		cmdutil.PrintLine(writer, "warning: %d of %d recently seen units have a monthly limit below the %s of their first "+

@@ -230,10 +230,21 @@ func (l *GovernedLedger) countEligibleUnits(name protocol.TaskName) (count int) 
 	return count
 }
 
+// getListedUnits returns the only units that may train the model that proposal installs, or nil if it has no such list.
+func (l *GovernedLedger) getListedUnits(proposal *protocol.Proposal) []protocol.PublicKey {
+	if action := proposal.Action.AddTask; action != nil {
+		return action.Units
+	} else if index, err := l.State.Next.Tasks.FindTask(proposal.Task); err == nil {
+		return l.State.GetTask(index).Keys
+	}
+	return nil
+}
+
 // fetchTaskReadiness returns the largest count of the task with name and of its sources, whose trainers also run it.
 func (l *GovernedLedger) fetchTaskReadiness(ctx context.Context, name protocol.TaskName, source *protocol.TaskName,
+	units []protocol.PublicKey,
 ) (*client.FleetReadiness, error) {
-	readiness, err := l.Client.GetTaskReadiness(ctx, name)
+	readiness, err := l.Client.GetTaskReadiness(ctx, name, units...)
 	if err != nil || source == nil {
 		return readiness, err
 	}
@@ -241,7 +252,7 @@ func (l *GovernedLedger) fetchTaskReadiness(ctx context.Context, name protocol.T
 	if err != nil {
 		return nil, err
 	}
-	inherited, err := l.fetchTaskReadiness(ctx, *source, l.State.Next.Tasks.Tasks[index].Source)
+	inherited, err := l.fetchTaskReadiness(ctx, *source, l.State.Next.Tasks.Tasks[index].Source, units)
 	if err == nil && readiness.ReadyCount >= inherited.ReadyCount {
 		return readiness, nil
 	}

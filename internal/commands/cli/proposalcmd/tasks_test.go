@@ -1,7 +1,10 @@
 package proposalcmd
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -10,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -194,5 +198,37 @@ func TestProposalsBindEvaluatorsToTheirDepots(t *testing.T) {
 		network.FinishRounds(1)
 		clitest.RequireOutput(t, cmdutil.ExitSuccess, new(evaluators[:5]).String()+"\n",
 			"proposal create add-task derived --from-task default --sample-size 2 --output task.json")
+	})
+}
+
+func TestReadinessOfAListedTaskCountsOnlyItsUnits(t *testing.T) {
+	clitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, list := serveFleet(t), "key\n"
+		for _, key := range f.UnitKeys[:10] {
+			list += key.GetPublicKey().String() + "\n"
+		}
+		testutil.RequireNoError(t, os.WriteFile("units.csv", []byte(list), 0o600))
+		honest, listed := f.NewHandler(nil), httpapi.Fleet{}
+		f.URL = clitest.Memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !strings.HasSuffix(request.URL.Path, "/own/fleet") {
+				honest.ServeHTTP(writer, request)
+				return
+			}
+			fleet := httpapi.Fleet{SeenCount: 100, ReadyCount: 50}
+			if keys, err := protocol.Decode[[]protocol.PublicKey](testutil.RequireValue(io.ReadAll(request.Body))); err == nil &&
+				len(*keys) == 10 {
+				fleet = listed
+			}
+			fleet.Task = "own"
+			testutil.RequireNoError(t, json.NewEncoder(writer).Encode(fleet))
+		}))
+		for expected, fleet := range map[string]httpapi.Fleet{
+			"9 of 9 recently seen units are ready (100%); 0 have no trainer for the task, and 1 were not": {SeenCount: 9, ReadyCount: 9},
+			"about 2 ready units, but min_updates is 5":                                                   {SeenCount: 10, ReadyCount: 2},
+			"the readiness of the fleet is unknown: the depots have not seen any of the 10":               {},
+		} {
+			listed = fleet
+			createProposal(t, f, expected, "add-task own --model model.safetensors --l2-bound 1 --units units.csv --sample-size 10 --min-updates 5")
+		}
 	})
 }

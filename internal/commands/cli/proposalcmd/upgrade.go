@@ -1,6 +1,7 @@
 package proposalcmd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,21 +19,23 @@ type readinessOutput struct {
 	Architecture protocol.Architecture `json:"architecture,omitempty"`
 	Error        string                `json:"error,omitempty"`
 	addedTask    *protocol.AddTask
+	// units is empty unless the counts cover only these.
+	units []protocol.PublicKey
 }
 
 // fetchReadiness returns nil unless proposal asks for the next protocol version, a task or another architecture.
 func (l *GovernedLedger) fetchReadiness(ctx context.Context, proposal *protocol.Proposal) *readinessOutput {
-	var output readinessOutput
+	output := readinessOutput{units: l.getListedUnits(proposal)}
 	var err error
 	switch action := &proposal.Action; {
 	case action.AddTask != nil:
 		output.addedTask = action.AddTask
-		output.FleetReadiness, err = l.fetchTaskReadiness(ctx, proposal.Task, action.AddTask.Source)
+		output.FleetReadiness, err = l.fetchTaskReadiness(ctx, proposal.Task, action.AddTask.Source, output.units)
 	case action.Upgrade != nil && action.Upgrade.Version == l.View.GetState().Version+1:
 		output.FleetReadiness, err = l.Client.GetFleetReadiness(ctx, action.Upgrade.Version)
 	case action.ReplaceModel != nil && action.ReplaceModel.Config.Schema.GetArchitecture() != l.State.Current.Config.Schema.GetArchitecture():
 		output.Architecture = action.ReplaceModel.Config.Schema.GetArchitecture()
-		output.FleetReadiness, err = l.Client.GetArchitectureReadiness(ctx, output.Architecture)
+		output.FleetReadiness, err = l.Client.GetArchitectureReadiness(ctx, output.Architecture, output.units...)
 	default:
 		return nil
 	}
@@ -102,13 +105,14 @@ func (l *GovernedLedger) printReadiness(writer io.Writer, readiness *readinessOu
 		return
 	}
 	readyCount := uint64(readiness.ReadyCount)
-	seenCount, activeCount := readyCount+uint64(readiness.NotReadyCount), uint64(len(l.State.Next.Units.Active))
-	cmdutil.PrintLine(writer, "%d of %d recently seen units are ready (%d%%); %d %s, and %d were not seen in the last %d rounds",
-		readyCount, seenCount, 100*readyCount/max(seenCount, 1), readiness.NotReadyCount, consequence, activeCount-min(seenCount, activeCount), httpapi.RecentRoundCount)
-	if task := readiness.addedTask; task != nil && len(task.Units) > 0 { // At best, the ready units are the listed ones.
-		activeCount = uint64(len(task.Units))
-		readyCount = min(readyCount, activeCount)
+	seenCount, activeCount := readyCount+uint64(readiness.NotReadyCount), uint64(cmp.Or(len(readiness.units), len(l.State.Next.Units.Active)))
+	if seenCount == 0 {
+		cmdutil.PrintLine(writer, "warning: the readiness of the fleet is unknown: the depots have not seen any of the %d "+
+			"units in the last %d rounds", activeCount, httpapi.RecentRoundCount)
+		return
 	}
+	cmdutil.PrintLine(writer, "%d of %d recently seen units are ready (%d%%); %d %s, and %d were not seen in the last %d rounds",
+		readyCount, seenCount, 100*readyCount/seenCount, readiness.NotReadyCount, consequence, activeCount-min(seenCount, activeCount), httpapi.RecentRoundCount)
 	if sampledCount := readyCount * min(uint64(parameters.SampleSize), activeCount) / max(activeCount, 1); sampledCount < uint64(parameters.MinUpdates) {
 		cmdutil.PrintLine(writer, "warning: a sample would hold about %s, but min_updates is %d, so rounds would be void", cmdutil.FormatCount(sampledCount, "ready unit"), parameters.MinUpdates)
 	}

@@ -57,6 +57,7 @@ func TestUnitCheckFailsIfTheStopCannotInstallAModel(t *testing.T) {
 }
 
 func TestUnitCheckGivesATrainerCommandNoUnrecordedCounts(t *testing.T) {
+	t.Setenv(privacy.DeviceDirectoryVariable, t.TempDir())
 	t.Chdir(t.TempDir())
 	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(1)}, func(t *testing.T, network *mockstore.Network) {
 		clitest.SetUpUnit(t, network)

@@ -14,15 +14,20 @@ import (
 // UnitReportHandlers receives, exchanges and counts the reports of units.
 type UnitReportHandlers struct {
 	Registry *unitreports.Registry
+	// listMutex admits one list of units at a time, so that anonymous readers occupy at most one core.
+	listMutex *httpserver.AddressMutex
 }
 
 // RegisterRoutes adds the paths of unit reports to mux.
 func (h UnitReportHandlers) RegisterRoutes(mux httpserver.Mux) {
+	h.listMutex = new(httpserver.AddressMutex)
 	mux.Handle("POST "+httpapi.PathUnitReports, flow.ClassControl, h.acceptReport)
 	mux.Handle("GET "+httpapi.PathFleet, flow.ClassControl, h.serveFleet)
-	mux.Handle("GET "+httpapi.PathFleetArchitectures+"{architecture}", flow.ClassControl, h.serveArchitecture)
-	mux.Handle("GET "+httpapi.PathFleetTraffic+"{size}", flow.ClassControl, h.serveTraffic)
-	mux.Handle("GET "+httpapi.FormatTaskPath("{task}", httpapi.PathFleet), flow.ClassControl, h.serveFleet)
+	for _, method := range []string{"GET ", "POST "} {
+		mux.Handle(method+httpapi.PathFleetArchitectures+"{architecture}", flow.ClassControl, h.serveArchitecture)
+		mux.Handle(method+httpapi.PathFleetTraffic+"{size}", flow.ClassControl, h.serveTraffic)
+		mux.Handle(method+httpapi.FormatTaskPath("{task}", httpapi.PathFleet), flow.ClassControl, h.serveFleet)
+	}
 	mux.Handle("GET "+unitreports.PathChanges+"{cursor}", flow.ClassBackground, h.serveChanges)
 }
 
@@ -42,12 +47,35 @@ func (h UnitReportHandlers) acceptReport(writer http.ResponseWriter, request *ht
 	return nil
 }
 
+// countFleet counts the units that the body of a POST request lists, or else all.
+func (h UnitReportHandlers) countFleet(request *http.Request) (*unitreports.FleetCounts, error) {
+	if request.Method != http.MethodPost {
+		return h.Registry.GetFleetCounts()
+	}
+	body, releaseBody := httpserver.TrackRequestBody(request)
+	defer releaseBody()
+	data, err := httpclient.ReadLimited(body, protocol.MaxProposalSize)
+	if err != nil {
+		return nil, err
+	}
+	unlock, err := h.listMutex.Lock(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	keys, err := protocol.Decode[[]protocol.PublicKey](data)
+	if err != nil {
+		return nil, err
+	}
+	return h.Registry.CountListedUnits(*keys)
+}
+
 func (h UnitReportHandlers) serveFleet(writer http.ResponseWriter, request *http.Request) error {
 	task, err := parsePathTask(request)
 	if err != nil {
 		return err
 	}
-	counts, err := h.Registry.GetFleetCounts()
+	counts, err := h.countFleet(request)
 	if err != nil {
 		return err
 	} else if request.PathValue("task") != "" {
@@ -61,7 +89,7 @@ func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, reques
 	if err := architecture.Validate(); err != nil {
 		return err
 	}
-	counts, err := h.Registry.GetFleetCounts()
+	counts, err := h.countFleet(request)
 	if err != nil {
 		return err
 	}
@@ -73,7 +101,7 @@ func (h UnitReportHandlers) serveTraffic(writer http.ResponseWriter, request *ht
 	if err != nil {
 		return err
 	}
-	counts, err := h.Registry.GetFleetCounts()
+	counts, err := h.countFleet(request)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package unitreports
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -55,6 +56,31 @@ type activityCache struct {
 // ListUnits returns the active units in key order. It fails with ledgerdb.ErrIncomplete while the
 // store lacks blocks that the result depends on.
 func (r *Registry) ListUnits() ([]UnitStatus, error) {
+	units, lastUpdateRounds, err := r.loadActivity()
+	statuses := make([]UnitStatus, len(units))
+	for index, unit := range units {
+		statuses[index] = UnitStatus{LastUpdateRound: lastUpdateRounds[index], Report: r.FindReport(unit.Key)}
+	}
+	return statuses, err
+}
+
+// CountListedUnits is GetFleetCounts for the active units with keys. Its time depends only on their number, so it
+// needs no cache.
+func (r *Registry) CountListedUnits(keys []protocol.PublicKey) (*FleetCounts, error) {
+	units, lastUpdateRounds, err := r.loadActivity()
+	var statuses []UnitStatus
+	for _, key := range keys {
+		if index, isActive := slices.BinarySearchFunc(units, key, func(unit protocol.Unit, key protocol.PublicKey) int {
+			return unit.Key.Compare(key)
+		}); isActive {
+			statuses = append(statuses, UnitStatus{LastUpdateRound: lastUpdateRounds[index], Report: r.FindReport(key)})
+		}
+	}
+	return CountFleet(statuses, &r.options.Ledger.GetSnapshot().State), err
+}
+
+// loadActivity returns the active units and the last finished round with an update of each. Both are immutable.
+func (r *Registry) loadActivity() (_ []protocol.Unit, lastUpdateRounds []uint64, _ error) {
 	cache := &r.activity
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -65,7 +91,7 @@ func (r *Registry) ListUnits() ([]UnitStatus, error) {
 	for _, unit := range units[len(cache.lastUpdateRounds):] {
 		locations, err := r.options.Ledger.GetDB().ListUnitUpdates(unit.Key, cache.snapshot.State.Round.Number, 1)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		var round uint64
 		if len(locations) > 0 {
@@ -73,9 +99,5 @@ func (r *Registry) ListUnits() ([]UnitStatus, error) {
 		}
 		cache.lastUpdateRounds = append(cache.lastUpdateRounds, round)
 	}
-	statuses := make([]UnitStatus, len(units))
-	for index, unit := range units {
-		statuses[index] = UnitStatus{LastUpdateRound: cache.lastUpdateRounds[index], Report: r.FindReport(unit.Key)}
-	}
-	return statuses, nil
+	return units, cache.lastUpdateRounds, nil
 }
