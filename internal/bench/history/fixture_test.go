@@ -83,11 +83,13 @@ func recordRun(t *testing.T, ledger *testhistory.History, filter testhistory.Fil
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
 	defer cancel()
-	return recordRunUntil(ctx, t, ledger, filter)
+	return recordRunUntil(t.Context(), ctx, t, ledger, filter)
 }
 
-// recordRunUntil is recordRun with a final probe that ends with ctx.
-func recordRunUntil(ctx context.Context, t *testing.T, ledger *testhistory.History, filter testhistory.Filter) *testRun {
+// recordRunUntil is recordRun with the contexts of Prober.RunFinalProbe.
+func recordRunUntil(
+	ctx, recovery context.Context, t *testing.T, ledger *testhistory.History, filter testhistory.Filter,
+) *testRun {
 	t.Helper()
 	directory := t.TempDir()
 	recorder := requireValue(CreateRecorder(directory, "test"))
@@ -99,7 +101,7 @@ func recordRunUntil(ctx context.Context, t *testing.T, ledger *testhistory.Histo
 	for index := range stores {
 		stores[index] = Store{Depot: index, Name: "store", URL: url}
 	}
-	NewProber(http.DefaultClient, recorder, stores).RunFinalProbe(ctx, stores)
+	NewProber(http.DefaultClient, recorder, stores).RunFinalProbe(ctx, recovery, stores)
 	if err := recorder.Close(); err != nil {
 		t.Fatal(err)
 	}

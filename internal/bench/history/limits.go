@@ -22,8 +22,12 @@ const (
 	maxStoredFileBytes = 1 << 20
 	// maxResponseBytes exceeds 256 blocks of the largest size, and the largest model file.
 	maxResponseBytes = 1 << 30
-	// maxConcurrentFileProbes bounds the blob and model requests in flight.
+	// maxConcurrentFileProbes bounds the blob and model requests in flight during the faults.
 	maxConcurrentFileProbes = 8
+	// In the final probe, each depot has one model file in flight, or up to maxConcurrentFinalProbes blobs with
+	// maxFinalProbeBytes in all.
+	maxConcurrentFinalProbes = 8
+	maxFinalProbeBytes       = 2 << 20
 	// probeInterval is the pause between two probes of one store.
 	probeInterval = 250 * time.Millisecond
 	// rangeBytes is the part of a model file that one request reads.

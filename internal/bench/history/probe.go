@@ -60,17 +60,17 @@ func (p *Prober) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// RunFinalProbe reads the whole ledger again from each of stores, and all retained content from
-// every holder among them. It retries until they have served everything or ctx ends, so that a
-// store can finish its recovery. There must be at least one store, and all must be honest and running.
-func (p *Prober) RunFinalProbe(ctx context.Context, stores []Store) {
+// RunFinalProbe reads the whole ledger again from each of stores, and the selected retained content from
+// every holder among them. It repeats failed requests until recovery, a child of ctx, ends. It then still
+// requests each remaining replica once. There must be at least one store, and all must be honest and running.
+func (p *Prober) RunFinalProbe(ctx, recovery context.Context, stores []Store) {
 	p.stores, p.isFinal = stores, true
 	invokedAt := time.Now()
 	var targetSize uint64
 	var depots uint16
 	for _, store := range stores {
 		depots |= 1 << store.Depot
-		if size, err := p.readLogSize(ctx, store); err == nil {
+		if size, err := p.readLogSize(recovery, store); err == nil {
 			targetSize = max(targetSize, size)
 		}
 	}
@@ -78,18 +78,20 @@ func (p *Prober) RunFinalProbe(ctx context.Context, stores []Store) {
 	followers := make([]*follower, len(stores))
 	for index, store := range stores {
 		followers[index] = p.newFollower(store)
-		group.Go(func() { followers[index].probeWholeLedger(ctx, max(targetSize, 1), invokedAt) })
+		group.Go(func() { followers[index].probeWholeLedger(recovery, max(targetSize, 1), invokedAt) })
 	}
 	group.Wait()
 	p.isContentListFixed = true
-	for _, file := range p.contents {
-		file.pending = file.holders & depots
-	}
 	// The ledger goes on and expires content, also during one pass. The checker excuses a refusal only if it has
 	// the block that expired the file, so the blocks are read beside the probes and once more after their timeout.
 	following, stopFollowing := context.WithCancel(ctx)
 	group.Go(func() { followers[0].followLedger(following) })
-	repeatUntil(ctx, func() bool { return p.probeContents(ctx) })
+	var probes sync.WaitGroup
+	replicas := make([][]*contentFile, maxDepotCount)
+	for _, depot := range listDepots(depots) {
+		probes.Go(func() { replicas[depot] = p.probeDepot(ctx, recovery, depot) })
+	}
+	probes.Wait()
 	stopFollowing()
 	group.Wait()
 	if errors.Is(ctx.Err(), context.Canceled) {
@@ -101,7 +103,7 @@ func (p *Prober) RunFinalProbe(ctx context.Context, stores []Store) {
 		group.Go(func() { _ = follower.readNewBlocks(lastRead) }) // One current store suffices.
 	}
 	group.Wait()
-	p.recordUnprobedReplicas()
+	p.recordUnprobedReplicas(replicas)
 }
 
 // repeatUntil calls attempt, with pauses, until it returns true or ctx ends.

@@ -57,26 +57,46 @@ func TestContentThatExpiresDuringTheLastPassIsNotMissing(t *testing.T) {
 	defer cancel()
 	expireBlobs := sync.OnceFunc(func() {
 		ledger.AppendRounds(2)
-		time.AfterFunc(probeInterval/2, cancel)
+		cancel()
 	})
-	run := recordRunUntil(deadlineContext{ctx}, t, ledger, func(path string, body []byte) []byte {
+	run := recordRunUntil(t.Context(), deadlineContext{ctx}, t, ledger, func(path string, body []byte) []byte {
 		if strings.HasPrefix(path, "/v1/blobs/") {
 			expireBlobs()
 			return nil
-		} else if strings.HasPrefix(path, "/v1/models/") {
-			<-ctx.Done()
 		}
 		return body
 	})
-	if result := Check(run.Record); len(result.Violations) > 0 || result.Coverage.UnprobedReplicaCount == 0 || result.Coverage.IsInterrupted {
-		t.Errorf("result is %+v, expected no violation and unprobed model files", result)
+	if result := Check(run.Record); len(result.Violations) > 0 || result.Coverage.IsInterrupted {
+		t.Errorf("result is %+v, expected no violation", result)
+	}
+}
+
+func TestFinalProbeRequestsEveryReplicaAfterTheRecoveryTimeout(t *testing.T) {
+	ledger := buildLedger()
+	expected := Check(recordRun(t, ledger, nil, time.Minute).Record).Coverage.ReplicaCount
+	for _, isMissing := range []bool{false, true} {
+		recovery, cancel := context.WithCancel(t.Context())
+		run := recordRunUntil(t.Context(), deadlineContext{recovery}, t, ledger, func(path string, body []byte) []byte {
+			if strings.HasPrefix(path, "/v1/models/") {
+				cancel()
+			} else if isMissing && strings.HasPrefix(path, "/v1/blobs/") {
+				return nil
+			}
+			return body
+		})
+		cancel()
+		result := Check(run.Record)
+		if hasViolation := len(result.Violations) > 0; hasViolation != isMissing ||
+			result.Coverage.UnprobedReplicaCount > 0 || !isMissing && result.Coverage.ReplicaCount != expected {
+			t.Errorf("with missing blobs %t, result is %+v, expected %d replicas", isMissing, result, expected)
+		}
 	}
 }
 
 func TestInterruptedProbeIsIncomplete(t *testing.T) {
 	for _, missingPrefix := range []string{"/v1/rounds/2", "/v1/models/"} {
 		ctx, cancel := context.WithCancel(t.Context())
-		run := recordRunUntil(ctx, t, buildLedger(), func(path string, body []byte) []byte {
+		run := recordRunUntil(ctx, ctx, t, buildLedger(), func(path string, body []byte) []byte {
 			if strings.HasPrefix(path, missingPrefix) {
 				time.AfterFunc(probeInterval/2, cancel)
 				return nil

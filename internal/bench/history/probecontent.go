@@ -1,14 +1,17 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 const allDepots = 1<<maxDepotCount - 1
@@ -19,10 +22,11 @@ type contentFile struct {
 	taskIndex int
 	holders   uint16
 	isVoid    bool // For a blob, the outcome of its round.
-	// pending is the set of holders that have yet to serve it. Before the final probe, one suffices.
+	blobSize  int  // 0 for a model file.
+	// pending is the set of holders that may be asked, until one has served it.
 	pending uint16
-	// answered is the set of holders with a recorded result in the final probe.
-	answered uint16
+	// isAnswered means that a result is recorded.
+	isAnswered bool
 }
 
 // readContentList selects the files of a finished round that the prober will read.
@@ -43,11 +47,12 @@ func (f *follower) readContentList(ctx context.Context, finished *summary) ([]*c
 			files = append(files, &contentFile{event: event, holders: allDepots, pending: allDepots})
 		}
 	}
-	blobCount := min(len(closed.Updates), max(1, maxBlobBytesPerRound/computeLayout(settings.Schema).getBlobSize()))
+	blobSize := computeLayout(settings.Schema).getBlobSize()
+	blobCount := min(len(closed.Updates), max(1, maxBlobBytesPerRound/blobSize))
 	for _, index := range rand.Perm(len(closed.Updates))[:blobCount] {
 		update := closed.Updates[index]
 		files = append(files, &contentFile{event: Event{Kind: KindStoreBlob, Round: finished.Round, Key: update.Unit}, holders: update.Holders, pending: update.Holders,
-			isVoid: finished.Outcome != outcomeAggregated})
+			isVoid: finished.Outcome != outcomeAggregated, blobSize: blobSize})
 	}
 	return files, nil
 }
@@ -65,37 +70,76 @@ func (p *Prober) addContents(files []*contentFile) {
 	}
 }
 
-// probeContents probes every pending file once, and reports whether none remains pending.
-func (p *Prober) probeContents(ctx context.Context) (isDone bool) {
-	p.mutex.Lock()
-	p.contents = slices.DeleteFunc(p.contents, func(file *contentFile) bool { return file.isExpired(p.latest) })
-	files := slices.Clone(p.contents)
-	p.mutex.Unlock()
-
-	var hasPendingFile atomic.Bool
+// probeContents probes every pending file once.
+func (p *Prober) probeContents(ctx context.Context) {
 	var unreachableDepots atomic.Uint32
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentFileProbes)
-	for _, file := range files {
-		if file.pending == 0 {
-			continue
+	for _, file := range p.listRetainedContents() {
+		if file.pending != 0 {
+			group.Go(func() error {
+				p.probeFile(ctx, file, &unreachableDepots)
+				return nil
+			})
 		}
-		group.Go(func() error {
-			if p.probeFile(ctx, file, &unreachableDepots); file.pending != 0 {
-				hasPendingFile.Store(true)
-			}
-			return nil
-		})
 	}
 	_ = group.Wait() // No function of the group returns an error.
-	return !hasPendingFile.Load()
 }
 
-// recordUnprobedReplicas requires that no probe is running.
-func (p *Prober) recordUnprobedReplicas() {
-	for _, file := range p.contents {
-		for depot := range maxDepotCount {
-			if (file.pending&^file.answered)>>depot&1 != 0 && !file.isExpired(p.latest) {
+func (p *Prober) listRetainedContents() []*contentFile {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.contents = slices.DeleteFunc(p.contents, func(file *contentFile) bool { return file.isExpired(p.latest) })
+	return slices.Clone(p.contents)
+}
+
+func (p *Prober) hasExpired(file *contentFile) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return file.isExpired(p.latest)
+}
+
+// probeDepot requests each replica of depot until it is served or recovery has ended, and returns them all. After
+// that end, the first timeout leaves the others unanswered, so that a silent store cannot prolong the probe.
+func (p *Prober) probeDepot(ctx, recovery context.Context, depot int) (replicas []*contentFile) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	var unreachableDepots atomic.Uint32
+	window := semaphore.NewWeighted(maxFinalProbeBytes)
+	for _, file := range p.listRetainedContents() {
+		replica := *file
+		if replica.pending, replica.isAnswered = file.holders&(1<<depot), false; replica.pending == 0 {
+			continue
+		}
+		replicas = append(replicas, &replica)
+		size := min(cmp.Or(file.blobSize, maxFinalProbeBytes), maxFinalProbeBytes)
+		weight := int64(max(size, maxFinalProbeBytes/maxConcurrentFinalProbes))
+		if window.Acquire(ctx, weight) != nil {
+			continue
+		}
+		group.Go(func() {
+			defer window.Release(weight)
+			repeatUntil(recovery, func() bool {
+				if p.hasExpired(&replica) {
+					return true
+				}
+				var timeouts atomic.Uint32
+				timeouts.Store(unreachableDepots.Load())
+				if p.probeFile(ctx, &replica, &timeouts); recovery.Err() != nil {
+					unreachableDepots.Or(timeouts.Load())
+				}
+				return replica.pending == 0
+			})
+		})
+	}
+	return replicas
+}
+
+// recordUnprobedReplicas takes the replicas of each depot. It requires that no probe is running.
+func (p *Prober) recordUnprobedReplicas(replicas [][]*contentFile) {
+	for depot, files := range replicas {
+		for _, file := range files {
+			if !file.isAnswered && !file.isExpired(p.latest) {
 				p.recorder.Append(Event{Kind: KindUnprobed, Depot: depot, Round: file.event.Round, Key: file.event.Key})
 			}
 		}
@@ -124,12 +168,8 @@ func (p *Prober) probeFile(ctx context.Context, file *contentFile, unreachableDe
 			continue
 		}
 		_, err := p.probePath(ctx, store, path, file.event)
-		if p.isFinal && ctx.Err() == nil {
-			file.answered |= depotBit
-		}
+		file.isAnswered = file.isAnswered || ctx.Err() == nil
 		switch {
-		case err == nil && p.isFinal:
-			file.pending &^= depotBit
 		case err == nil:
 			file.pending = 0
 		case errors.Is(err, context.DeadlineExceeded):

@@ -56,7 +56,7 @@ const (
 	// KindStoreLedger ends the final probe of a store. It has a Failure unless the store served its
 	// whole ledger, up to the largest head of any honest store at the invocation.
 	KindStoreLedger Kind = "store_ledger"
-	// KindUnprobed: the final probe timed out before it had asked Depot for a retained file.
+	// KindUnprobed: the final probe did not ask Depot for a retained file, after an interruption or a timeout of Depot.
 	KindUnprobed Kind = "unprobed"
 	// KindInterruption: the run was cancelled before the end of the final probe.
 	KindInterruption Kind = "interruption"
