@@ -50,7 +50,9 @@ const (
 	// NeverAttest reads a replica and never answers.
 	NeverAttest Behavior = "never_attest"
 	// AttestBarely acknowledges a replica at once, and attests it just before its entry store would duplicate it.
-	AttestBarely Behavior = "attest_barely"
+	// AttestSmallBarely stays within the shorter lag that a small replica may have.
+	AttestBarely      Behavior = "attest_barely"
+	AttestSmallBarely Behavior = "attest_small_barely"
 	// WrongBytes offers a unit's envelope with corrupt content.
 	WrongBytes Behavior = "wrong_bytes"
 	// SlowSend and SlowRead move 640 bytes a second, which never stalls.
@@ -131,7 +133,7 @@ var (
 		StallLate, EndlessQueue, NeverCertify, StallPublication, StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
 	}
 	// TunedBehaviors would only weaken a mix of DepotBehaviors, with which they take turns, so a fault must name them.
-	TunedBehaviors = []Behavior{AttestBarely, ThrottleBarely, StallLast}
+	TunedBehaviors = []Behavior{AttestBarely, AttestSmallBarely, ThrottleBarely, StallLast}
 	UnitBehaviors  = []Behavior{
 		CraftedValues, OldEnvelope, OldContent, TwoUpdates, TwoEnvelopes, InvalidMetrics, FalseHistory, OtherTask,
 		ConnectionFlood, RequestFlood, PrefetchFlood,

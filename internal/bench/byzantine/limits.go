@@ -20,11 +20,14 @@ const (
 	// ThrottleBarely exceeds the rates that a unit accepts by barelyFactor. It accepts any download of acceptedDuration.
 	barelyFactor     = 1.1
 	acceptedDuration = 1500 * time.Millisecond
-	// attestationDelay is nine tenths of the lag that an entry store allows every replica.
-	attestationDelay = 225 * time.Millisecond
 	// endlessChunkSize is the size of one write of an endless response.
 	endlessChunkSize = 32 << 10
 )
+
+// attestationDelays holds nine tenths of the lag that an entry store allows every large replica, and every small one.
+var attestationDelays = map[Behavior]time.Duration{
+	AttestBarely: 225 * time.Millisecond, AttestSmallBarely: 67 * time.Millisecond,
+}
 
 // Intensities of the behaviors of a unit, for each store.
 const (

@@ -89,7 +89,7 @@ func (s *holderStream) Read(buffer []byte) (int, error) {
 		}
 		offer := s.trackOffer(&message, func(*protocol.Envelope) Behavior {
 			return s.store.selectBehavior(s.store.offerCount.Add(1),
-				Discard, NeverAttest, AttestBarely, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
+				Discard, NeverAttest, AttestBarely, AttestSmallBarely, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
 		})
 		if offer == nil || s.applyBehavior(offer, &message) {
 			s.unread.Reset()
@@ -108,7 +108,7 @@ func (s *holderStream) applyBehavior(offer *hostileOffer, message *replication.M
 		offer.segmentCount = int(message.SegmentIndex) + 1
 	}
 	switch offer.behavior {
-	case Throttle, AttestBarely:
+	case Throttle, AttestBarely, AttestSmallBarely:
 		return true
 	case SlowRead:
 		return notify.WaitForDuration(s.ctx, computeDelay(len(message.Payload), slowChunkSize)) == nil
@@ -176,8 +176,8 @@ func (s *holderStream) Write(data []byte) (int, error) {
 		}
 		if offer != nil && offer.behavior == Throttle {
 			time.AfterFunc(computeDelay(size, s.store.getChunkSize(Throttle))-time.Since(offer.startTime), func() { s.sendReport(report) })
-		} else if offer != nil && offer.behavior == AttestBarely && report.Attestation != nil {
-			time.AfterFunc(attestationDelay, func() { s.sendReport(report) })
+		} else if offer != nil && attestationDelays[offer.behavior] > 0 && report.Attestation != nil {
+			time.AfterFunc(attestationDelays[offer.behavior], func() { s.sendReport(report) })
 		} else {
 			s.sendReport(report)
 		}
