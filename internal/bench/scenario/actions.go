@@ -77,7 +77,7 @@ func (t *timeline) startJitter(ctx context.Context, fault *activeFault) (stop fu
 // damageNode performs the part of an action that happens outside the process.
 func (t *timeline) damageNode(ctx context.Context, fault *activeFault, node devnet.Node) error {
 	process, dataDirectory := t.cluster.FindProcess(node.String()), devnet.GetDataDirectory(t.Directory, node)
-	switch fault.Action {
+	switch fault.getLocalAction() {
 	case ActionKill:
 		t.mutex.Lock()
 		fault.killTime = time.Now()
@@ -119,7 +119,7 @@ func (t *timeline) endFault(ctx context.Context, fault *activeFault) error {
 	}
 	for _, node := range fault.nodes {
 		process := t.cluster.FindProcess(node.String())
-		if fault.Action == ActionPause {
+		if fault.getLocalAction() == ActionPause {
 			process.Signal(syscall.SIGCONT)
 		} else if fault.Action == ActionFullDisk && fault.FreeMiB == 0 {
 			process.Kill() // A daemon that has not exited yet may be about to.

@@ -80,7 +80,9 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 	losePower := func() { exitWithPowerLoss(disk) }
 	if d.Runtime.isSimulated() {
 		losePower = d.Runtime.LosePower
-	} else if slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Action == ActionPowerLoss }) {
+	} else if slices.ContainsFunc(d.Faults, func(fault Fault) bool {
+		return fault.Action == ActionPowerLoss && !fault.IsExternal
+	}) {
 		environment.FS = disk // It serializes writes, so other scenarios do without it.
 	}
 	faulty := byzantine.NewNode(config)
@@ -142,6 +144,7 @@ type activeFault struct {
 func (f *activeFault) addToConditions(committee protocol.Committee, node devnet.Node, conditions *nodeConditions) {
 	isTarget := f.depots.Contains(node.DepotIndex) && f.matchesProcess(node)
 	switch {
+	case f.IsExternal:
 	case f.Action == ActionPartition:
 		otherSide := f.depots
 		if isTarget {

@@ -94,6 +94,7 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 			Name: fmt.Sprint("metric_", index), Min: protocol.NewFloat32(-limit), Max: protocol.NewFloat32(limit),
 		})
 	}
+	parameters.Evaluators = s.listEvaluators()
 	parameters.WriteQuorum, parameters.ReleaseInterval = s.getWriteQuorum(), s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
 	if interval := s.Rounds.MinBlockInterval; interval != nil {

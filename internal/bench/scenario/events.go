@@ -45,6 +45,7 @@ type Event struct {
 	Fault         *FaultEvent                   `json:"fault,omitzero"`
 	PairBlobCount int                           `json:"pair_blob_count,omitzero"`
 	Activations   map[byzantine.Behavior]uint64 `json:"activations,omitempty"`
+	Replicas      *ReplicasEvent                `json:"replicas,omitzero"`
 	// ReaderBytes is what the public readers of a load process received.
 	ReaderBytes int64 `json:"reader_bytes,omitzero"`
 	// Violation describes a failure that a process detected itself.
@@ -67,6 +68,12 @@ type AuditEvent struct {
 	Round     uint64
 	Duration  Seconds
 	BlobBytes uint64
+}
+
+// ReplicasEvent records that a timeline read all Count retained replicas from the disk of Store.
+type ReplicasEvent struct {
+	Store string
+	Count int
 }
 
 // StormEvent records the start of a shard's catch-up.

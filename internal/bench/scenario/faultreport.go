@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // FaultReport shows that the faults of a scenario occurred.
@@ -18,6 +19,11 @@ type FaultReport struct {
 	// StoppedPairCount pairs of depots were stopped while PairBlobCount blobs were read.
 	StoppedPairCount int `json:"stopped_pair_count,omitzero"`
 	PairBlobCount    int `json:"pair_blob_count,omitzero"`
+	// DiskReplicaCount retained replicas were read from the disks of DiskStoreCount stores after the last round.
+	DiskStoreCount   int `json:"disk_store_count,omitzero"`
+	DiskReplicaCount int `json:"disk_replica_count,omitzero"`
+	// ReviewedCounts counts the decisions on candidates with evaluators, by their effect.
+	ReviewedCounts map[protocol.Effect]int `json:"reviewed_counts,omitempty"`
 	// Growth is measured only if the scenario limits it.
 	Growth []*GrowthReport `json:"growth,omitempty"`
 }
@@ -52,6 +58,22 @@ func (s *Scenario) countCompromisedUnits(round *RoundEvent) (count int) {
 	return count
 }
 
+// faultKey identifies the execution of a fault by the machine with an event file.
+type faultKey struct {
+	path  string
+	index int
+}
+
+// addFault keeps only the last record of each execution.
+func (m *merger) addFault(event *FaultEvent) {
+	key := faultKey{m.currentPath, event.Index}
+	if earlier := m.faults[key]; earlier != nil {
+		*earlier = *event
+	} else {
+		m.faults[key], m.report.Faults = event, append(m.report.Faults, event)
+	}
+}
+
 // checkFaults adds a violation for each fault or behavior that never took effect.
 func (m *merger) checkFaults() {
 	report, effects := &m.report, slices.Clone(m.scenario.Compromised.Behaviors)
@@ -67,6 +89,13 @@ func (m *merger) checkFaults() {
 	for _, effect := range slices.Compact(effects) {
 		if report.Activations[effect] == 0 && !m.scenario.Checks.AllowIdleFaults {
 			report.addViolation("%s never took effect", effect)
+		}
+	}
+	if m.scenario.Checks.AllReplicas {
+		expected := m.scenario.getFinalHonestDepots().Len() * m.scenario.Depots.StoreCount
+		if report.DiskStoreCount < expected || report.DiskReplicaCount == 0 {
+			report.addViolation("%d replicas were read from the disks of %d stores, expected %d stores",
+				report.DiskReplicaCount, report.DiskStoreCount, expected)
 		}
 	}
 	pairCount := len(m.scenario.listStoppedSets())
@@ -120,6 +149,9 @@ func computeMedian(samples []*UsageEvent, getValue func(*UsageEvent) float64) fl
 func (r *FaultReport) writeText(output io.Writer) {
 	for _, fault := range r.Faults {
 		fmt.Fprintf(output, "fault %d: %s of depots %v in round %d", fault.Index, fault.Action, slices.Collect(fault.Depots.All()), fault.Round)
+		if !fault.EndTime.IsZero() {
+			fmt.Fprintf(output, " for %.1f s", measureSeconds(fault.StartTime, fault.EndTime))
+		}
 		if fault.Recovery > 0 {
 			fmt.Fprintf(output, ", recovery %.2f s", fault.Recovery)
 		}
@@ -130,6 +162,12 @@ func (r *FaultReport) writeText(output io.Writer) {
 	}
 	if r.StoppedPairCount > 0 {
 		fmt.Fprintf(output, "%d blobs were read for each of %d pairs of stopped depots\n", r.PairBlobCount, r.StoppedPairCount)
+	}
+	if r.DiskStoreCount > 0 {
+		fmt.Fprintf(output, "%d replicas were read from the disks of %d stores\n", r.DiskReplicaCount, r.DiskStoreCount)
+	}
+	for _, effect := range slices.Sorted(maps.Keys(r.ReviewedCounts)) {
+		fmt.Fprintf(output, "%d candidates with evaluators had the effect %s\n", r.ReviewedCounts[effect], effect)
 	}
 	for _, growth := range r.Growth {
 		fmt.Fprintf(output, "largest growth of %s: %.0f to %.0f in %s\n", growth.Resource, growth.Earlier, growth.Later, growth.Process)

@@ -76,6 +76,9 @@ type Fault struct {
 	// blob that it attested. Zero is no limit.
 	MaxRecovery Seconds `toml:"max_recovery_seconds,omitempty"`
 
+	// IsExternal leaves a power_loss or a partition to whoever controls the machines; see external.go.
+	IsExternal bool `toml:"external,omitempty"`
+
 	// Task selects an element of Scenario.Tasks for a proposal that concerns one task.
 	Task protocol.TaskName `toml:"task,omitempty"`
 
@@ -124,6 +127,8 @@ func (f *Fault) listEffects() []byzantine.Behavior {
 	switch {
 	case f.isRandom && f.Action == ActionByzantine:
 		return nil // A short fault leaves no time for every behavior.
+	case f.IsExternal:
+		return nil // The promise check reports a block that commits during it.
 	case f.Action == ActionPartition || f.Action == ActionClockOffset || f.Action == ActionFullDisk:
 		return []byzantine.Behavior{byzantine.Behavior(f.Action)}
 	default:
@@ -187,7 +192,8 @@ func (s *Scenario) validateFaults() error {
 		errs = append(errs, errors.New("checks.all_stopped_pairs requires rounds.retention = 0"))
 	}
 	for index := range s.Faults {
-		if err := errors.Join(s.validateFault(&s.Faults[index], allDepots), s.validateProposal(index)); err != nil {
+		if err := errors.Join(s.validateFault(&s.Faults[index], allDepots), s.validateProposal(index),
+			s.validateExternalFault(&s.Faults[index])); err != nil {
 			errs = append(errs, fmt.Errorf("faults[%d]: %w", index, err))
 		}
 	}

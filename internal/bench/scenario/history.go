@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,14 +71,13 @@ func (o *observer) recordHistory(ctx context.Context, recorder *history.Recorder
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, MaxIdleConnsPerHost: maxIdleProbeConnections}
 	transport.DialContext = o.Runtime.Stack.Dial
 	defer transport.CloseIdleConnections()
-	stores, finalStores := o.listStores(func(*Fault) bool { return false }), o.listStores((*Fault).isBeyondRecovery)
-	finalStores = slices.DeleteFunc(finalStores, func(store history.Store) bool {
-		return !o.getFinalCommittee().Contains(store.Depot)
-	})
+	stores := o.listStores(o.selectDepots(func(*Fault) bool { return false }))
+	finalStores := o.listStores(o.getFinalHonestDepots())
 	if len(finalStores) == 0 {
 		return errors.New("the promise check needs a depot whose stores are never Byzantine and run at the end")
 	}
-	prober := history.NewProber(&http.Client{Transport: transport}, recorder, o.listStores((*Fault).isByzantine))
+	honestStores := o.listStores(o.selectDepots((*Fault).isByzantine))
+	prober := history.NewProber(&http.Client{Transport: transport}, recorder, honestStores)
 
 	probing, stopProbing := context.WithCancel(ctx)
 	var group errgroup.Group
@@ -95,9 +93,9 @@ func (o *observer) recordHistory(ctx context.Context, recorder *history.Recorder
 		}
 		return err
 	}
-	finalProbe, cancel := context.WithTimeout(ctx, finalProbeTimeout)
+	recovery, cancel := context.WithTimeout(ctx, finalProbeTimeout)
 	defer cancel()
-	prober.RunFinalProbe(finalProbe, finalStores)
+	prober.RunFinalProbe(ctx, recovery, finalStores)
 	return ctx.Err()
 }
 

@@ -12,16 +12,25 @@ import (
 // endOfRun stands for the end of a fault that is never lifted.
 var endOfRun = protocol.MaxTime.ToTime()
 
-// listStores returns the stores of the started depots that no fault hits for which isExcluded holds.
-func (d *Deployment) listStores(isExcluded func(*Fault) bool) (stores []history.Store) {
-	excludedDepots := newDepotSet(d.Depots.Stopped)
-	for index := range d.Faults {
-		if fault := &d.Faults[index]; fault.Process != string(devnet.RoleValidator) && isExcluded(fault) {
-			excludedDepots |= fault.selectAffectedDepots(d.getCommittee(), newDepotSet(fault.Depots))
+// selectDepots returns the started depots whose stores no fault hits for which isExcluded holds.
+func (s *Scenario) selectDepots(isExcluded func(*Fault) bool) protocol.DepotSet {
+	excludedDepots := newDepotSet(s.Depots.Stopped)
+	for index := range s.Faults {
+		if fault := &s.Faults[index]; fault.Process != string(devnet.RoleValidator) && isExcluded(fault) {
+			excludedDepots |= fault.selectAffectedDepots(s.getCommittee(), newDepotSet(fault.Depots))
 		}
 	}
+	return s.getCommittee().GetMembers() &^ excludedDepots
+}
+
+// getFinalHonestDepots returns the members whose stores must hold all their content at the end of the run.
+func (s *Scenario) getFinalHonestDepots() protocol.DepotSet {
+	return s.selectDepots((*Fault).isBeyondRecovery) & s.getFinalCommittee().GetMembers()
+}
+
+func (d *Deployment) listStores(depots protocol.DepotSet) (stores []history.Store) {
 	for _, node := range devnet.FilterNodes(d.Layout.ListNodes(), devnet.RoleStore) {
-		if !excludedDepots.Contains(node.DepotIndex) {
+		if depots.Contains(node.DepotIndex) {
 			stores = append(stores, history.Store{Depot: node.DepotIndex, Name: node.String(), URL: "https://" + d.Layout.GetAddress(node)})
 		}
 	}
@@ -74,8 +83,9 @@ func (s *Scenario) convertFaults(executed []*FaultEvent) (events []*history.Even
 				Kind: history.KindFault, Depot: depotIndex, InvokedAt: event.StartTime, ReturnedAt: endTime, ClockOffset: fault.ClockOffset.ToDuration(),
 			})
 			if fault.isOutage() && event.LocalValidators.Contains(depotIndex) && fault.matchesProcess(devnet.Node{Role: devnet.RoleValidator, DepotIndex: depotIndex}) {
+				startTime := event.AppliedTime.Add(fault.getEffectDelay())
 				events = append(events, &history.Event{
-					Kind: history.KindOutage, Depot: depotIndex, InvokedAt: event.AppliedTime.Add(faultEffectDelay), ReturnedAt: endTime,
+					Kind: history.KindOutage, Depot: depotIndex, InvokedAt: startTime, ReturnedAt: endTime,
 				})
 			}
 		}

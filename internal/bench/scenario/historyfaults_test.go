@@ -48,7 +48,7 @@ func TestOutageOfOneMachineNamesOnlyItsValidator(t *testing.T) {
 func TestFinalProbeOmitsStoppedAndByzantineStores(t *testing.T) {
 	deployment := &Deployment{Scenario: requireScenario(t, mixedFaults), Layout: devnet.NewLoopbackLayout(7000, protocol.DefaultDepotCount, 1)}
 	var actual []int
-	for _, store := range deployment.listStores((*Fault).isBeyondRecovery) {
+	for _, store := range deployment.listStores(deployment.selectDepots((*Fault).isBeyondRecovery)) {
 		actual = append(actual, store.Depot)
 	}
 	if expected := []int{2, 3, 4, 5}; !slices.Equal(actual, expected) {

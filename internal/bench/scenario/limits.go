@@ -18,6 +18,9 @@ const (
 	proposalRetryDelay = 20 * time.Millisecond
 	// proposalPollInterval separates two checks whether the proposal of a fault has committed.
 	proposalPollInterval = 200 * time.Millisecond
+	// An honest evaluator has validationStopCount stops, and restarts after evaluatorRestartPeriods.
+	validationStopCount     = 2
+	evaluatorRestartPeriods = 2.7
 	// usageInterval separates two usage records of a process.
 	usageInterval = 2 * time.Second
 	// sampleInterval is the resolution of the resource usage of a node or machine.
@@ -37,6 +40,8 @@ const (
 	linkProbeTimeout = 10 * time.Second
 	// faultEffectDelay is the time that a process may take to obey a signal or its conditions.
 	faultEffectDelay = 500 * time.Millisecond
+	// externalPartitionDelay is the time in which the operator of a run must start an external partition.
+	externalPartitionDelay = 8 * time.Second
 	// powerLossTimeout is the time that a process may take to drop its unsynced writes.
 	powerLossTimeout = time.Minute
 	// auditRetryTimeout plus three periods is how long an audit is repeated while its data is unavailable.

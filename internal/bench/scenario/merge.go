@@ -34,6 +34,8 @@ type merger struct {
 	machinePaths              map[string]string
 	// currentPath is the event file that is being read, and currentHost the machine that wrote it.
 	currentPath, currentHost string
+	// faults holds the elements of report.Faults.
+	faults map[faultKey]*FaultEvent
 	// linkRates maps the name of a store to the measured bytes per second of its link.
 	linkRates map[string]float64
 	// listDownloadSizes caches Scenario.listDownloadSizes.
@@ -55,6 +57,7 @@ func newMerger(scenario *Scenario) *merger {
 		usages:      map[processKey]*UsageEvent{},
 		processes:   map[string]*ProcessReport{},
 		nodeSamples: map[processKey][]*UsageEvent{},
+		faults:      map[faultKey]*FaultEvent{},
 
 		nodeSeries: map[string]sampleSeries{}, machineSeries: map[string]sampleSeries{},
 		machinePaths: map[string]string{}, linkRates: map[string]float64{},
@@ -126,7 +129,10 @@ func (m *merger) addEvent(event *Event) error {
 	case event.Usage != nil:
 		m.addUsage(event.Usage)
 	case event.Fault != nil:
-		m.report.Faults = append(m.report.Faults, event.Fault)
+		m.addFault(event.Fault)
+	case event.Replicas != nil:
+		m.report.DiskStoreCount++
+		m.report.DiskReplicaCount += event.Replicas.Count
 	case event.PairBlobCount > 0:
 		m.report.StoppedPairCount, m.report.PairBlobCount = m.report.StoppedPairCount+1, event.PairBlobCount
 	case event.Activations != nil:
@@ -180,6 +186,7 @@ func (m *merger) finishReport() *Report {
 	report.Processes = slices.SortedFunc(maps.Values(m.processes), func(a, b *ProcessReport) int { return cmp.Compare(a.Name, b.Name) })
 	m.summarizeRounds()
 	m.checkFaults()
+	m.checkReviews()
 	m.checkGrowth()
 	m.checkResidentMemory()
 	if m.scenario.Readers.CountPerStore > 0 && report.ReaderBytes == 0 {

@@ -34,10 +34,11 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 	environment.FS = disk
 	readTotals := func() Counters {
 		sentBytes, receivedBytes := link.GetByteCounts()
-		return Counters{
-			CPUSeconds: readProcessCPUSeconds(), SyncSeconds: disk.GetSyncDuration().Seconds(),
-			SentBytes: float64(sentBytes), ReceivedBytes: float64(receivedBytes),
+		totals := Counters{SentBytes: float64(sentBytes), ReceivedBytes: float64(receivedBytes)}
+		if !d.Runtime.isSimulated() {
+			totals.CPUSeconds, totals.SyncSeconds = readProcessCPUSeconds(), disk.GetSyncDuration().Seconds()
 		}
+		return totals
 	}
 	completeUsage := func(usage *UsageEvent) {
 		usage.Activations = activations.GetCounts()

@@ -62,7 +62,12 @@ func (o *observer) run(ctx context.Context) error {
 	o.measureLinks(ctx)
 	finishedRounds := make(chan *RoundEvent, o.countRounds())
 	group, ctx := errgroup.WithContext(ctx)
+	evaluating, stopEvaluators := context.WithCancel(ctx)
+	for depotIndex := range o.Rounds.EvaluatorCount {
+		group.Go(func() error { return o.runEvaluator(evaluating, depotIndex) })
+	}
 	group.Go(func() error {
+		defer stopEvaluators()
 		defer close(finishedRounds)
 		return o.followSchedule(ctx, o.reader, scheduleHandlers{
 			onSetup: func(view *client.View) error { return o.endSetup(ctx, view) },

@@ -57,7 +57,7 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	})
 	for _, node := range fault.nodes {
 		if err == nil && slices.Contains([]Action{ActionWipe, ActionRestore, ActionCorruptBlobs}, fault.Action) {
-			err = t.waitForNode(ctx, reader, node)
+			_, err = t.waitForNode(ctx, reader, node)
 		}
 	}
 	if err != nil {
@@ -66,7 +66,26 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	return nil
 }
 
-func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node devnet.Node) error {
+// checkAllReplicas applies CheckSettings.AllReplicas to the stores of this machine.
+func (t *timeline) checkAllReplicas(ctx context.Context) error {
+	for _, node := range devnet.FilterNodes(t.nodes, devnet.RoleStore) {
+		if !t.Checks.AllReplicas || !t.getFinalHonestDepots().Contains(node.DepotIndex) {
+			continue
+		}
+		recovery, cancel := context.WithTimeout(ctx, finalProbeTimeout)
+		replicaCount, err := t.waitForNode(recovery, t.reader, node)
+		cancel()
+		if err != nil {
+			return err
+		}
+		t.log.record(Event{Replicas: &ReplicasEvent{Store: node.String(), Count: replicaCount}})
+	}
+	return nil
+}
+
+// waitForNode waits until node is ready and holds its retained replicas, and returns their number.
+func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node devnet.Node) (int, error) {
+	var replicaCount int
 	err := retryUntilSuccess(ctx, func() error {
 		_, err := t.fetchMonitoring(ctx, node, daemon.PathReadiness)
 		return err
@@ -74,47 +93,51 @@ func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node 
 	for _, summary := range slices.Backward(t.listSummaries()) {
 		for _, name := range t.listTaskNames() {
 			if err == nil && node.Role == devnet.RoleStore {
-				err = retryUntilSuccess(ctx, func() error { return t.checkRound(ctx, reader.SelectTask(name), node, summary.Round) })
+				err = retryUntilSuccess(ctx, func() error {
+					count, err := t.checkRound(ctx, reader.SelectTask(name), node, summary.Round)
+					replicaCount += count
+					return err
+				})
 			}
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", node, err)
+		return 0, fmt.Errorf("%s: %w", node, err)
 	}
-	return nil
+	return replicaCount, nil
 }
 
 // checkRound is checkReplicas for a round of task, unless its blobs have expired.
-func (t *timeline) checkRound(ctx context.Context, task *client.Task, node devnet.Node, round uint64) error {
+func (t *timeline) checkRound(ctx context.Context, task *client.Task, node devnet.Node, round uint64) (int, error) {
 	if hasRound, err := hasTaskRound(ctx, task, round); !hasRound {
-		return err
+		return 0, err
 	}
 	result, err := task.Sync(ctx)
 	if err != nil || round < result.View.GetState().BlobsRetainedFrom {
-		return err
+		return 0, err
 	}
 	summary, err := task.GetSummary(ctx, round)
 	if err != nil || summary.Reason == protocol.ReasonSkipped || result.View.GetState().HasExpiredBlobs(summary) {
-		return err
+		return 0, err
 	}
 	manifest, err := task.GetManifest(ctx, round)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	config, err := task.GetConfig(ctx, manifest.Config)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	return t.checkReplicas(node, manifest, config.Schema.GetBlobSize())
 }
 
-// checkReplicas reads the blobs of manifest that node must hold from its disk. A request would
-// make the store notice the damage.
-func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest, blobSize int) error {
+// checkReplicas reads the blobs of manifest that node must hold from its disk, and counts them.
+// A request would make the store notice the damage.
+func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest, blobSize int) (count int, _ error) {
 	directory := filepath.Join(devnet.GetDataDirectory(t.Directory, node), store.BlobDirectoryName)
 	blobs, err := blobfiles.Open(blobfiles.Options{FS: vfs.Default, Directory: directory})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	roster, buffer := t.buildFullRoster(), make([]byte, blobSize)
 	for index := range manifest.Updates {
@@ -122,11 +145,12 @@ func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest, 
 		if update.Holders.Contains(node.DepotIndex) &&
 			roster.RankStores(node.DepotIndex, manifest.Round, update.Unit)[0] == roster[node.DepotIndex].Endpoints.Stores[node.StoreIndex] {
 			if err := blobs.ReadBlob(blobfiles.NewUpdateKey(manifest.Round, update), buffer); err != nil {
-				return err
+				return 0, err
 			}
+			count++
 		}
 	}
-	return nil
+	return count, nil
 }
 
 // checkAgreement requires that each healthy store of this machine, asked alone, proves the

@@ -191,6 +191,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	check := r.PromiseCheck
 	fmt.Fprintf(table, "promise check: %d blocks, %d heads, %d receipts, %d closings, %d replicas, %d recomputed models\n",
 		check.BlockCount, check.HeadCount, check.ReceiptCount, check.ClosingCount, check.ReplicaCount, check.RecomputedModelCount)
+	if check.RecomputedModelCount == 0 {
+		fmt.Fprintln(table, "the promise check recomputes a model only with files up to 1 MiB, and 32 MiB of blobs")
+	}
 	if check.UnprobedReplicaCount > 0 {
 		fmt.Fprintf(table, "incomplete: the final probe did not request %d retained replicas\n", check.UnprobedReplicaCount)
 	}

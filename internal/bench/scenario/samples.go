@@ -45,9 +45,9 @@ type SampleEvent struct {
 }
 
 // startSampler writes a SampleEvent to log at once and then periodically, until stop returns. In virtual
-// time, the counters of the operating system have no meaning.
+// time, only the bytes of a node have a meaning.
 func (r *Runtime) startSampler(log *eventLog, nodeName string, readTotals func() Counters) (stop func()) {
-	if r.isSimulated() {
+	if r.isSimulated() && nodeName == "" {
 		return func() {}
 	}
 	host, _ := os.Hostname() // Without names, all processes count as one machine.

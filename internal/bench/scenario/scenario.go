@@ -90,6 +90,8 @@ type RoundSettings struct {
 	// ReleaseInterval and Tenure are the ledger parameters.
 	ReleaseInterval uint32 `toml:"release_interval"`
 	Tenure          uint32 `toml:"tenure"`
+	// EvaluatorCount depots, from the first, have an evaluator for every task. It requires the built-in model.
+	EvaluatorCount int `toml:"evaluators"`
 	// Retention is the number of aggregated rounds whose blobs are kept, or 0 for all.
 	Retention uint64 `toml:"retention"`
 	// AuditDelayFraction is the part of a period that passes between the end of a round and
@@ -206,6 +208,9 @@ type CheckSettings struct {
 	// AllStoppedPairs reads every saved blob after a local run, once for each of the 21 pairs of stopped
 	// depots. It requires rounds.retention = 0.
 	AllStoppedPairs bool `toml:"all_stopped_pairs"`
+	// AllReplicas reads every retained replica from the disk of each honest store after the last round. A request
+	// would not show a missing one, because a store relays it.
+	AllReplicas bool `toml:"all_replicas"`
 	// MaxGrowthFactor limits the median live heap, goroutines and descriptors in the last quarter of a
 	// node's life, relative to the third quarter, if it ran for at least 4 minutes. Zero is no limit.
 	MaxGrowthFactor float64 `toml:"max_growth_factor"`
@@ -306,6 +311,7 @@ func (s *Scenario) validate() error {
 		checkRange("checks.min_any_saved_fraction", s.Checks.MinAnySavedFraction, 0, 1),
 		checkRange("checks.min_peak_fraction", s.Checks.MinPeakFraction, 0, 1),
 		s.validateLoads(),
+		s.validateEvaluators(),
 		s.Limits.validate(s.getCommittee()),
 		s.Readers.validate(),
 		s.validateFaults(),

@@ -23,7 +23,7 @@ type scheduleHandlers struct {
 }
 
 // followSchedule follows the ledger until the last measured round has finished. All
-// processes of a run get the same ordinals, without communicating.
+// processes of a run get the same ordinals, without communicating, also after a restart.
 func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, handlers scheduleHandlers) error {
 	setupConfigs := []protocol.Hash{protocol.HashValue(&reader.GetNetwork().Genesis.Config), protocol.HashValue(s.buildMissedRoundConfig())}
 	isInSetup := true
@@ -36,7 +36,7 @@ func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, ha
 			}
 			return false, err
 		}
-		isInSetup, roundNumber = false, cmp.Or(roundNumber, currentNumber)
+		isInSetup, roundNumber = false, cmp.Or(roundNumber, 1)
 		for roundNumber < currentNumber {
 			summary, err := findSummary(ctx, reader.SelectTask(protocol.DefaultTask), result.Summaries, roundNumber)
 			if err != nil {

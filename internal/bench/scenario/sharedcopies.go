@@ -146,7 +146,18 @@ func (d *Deployment) linkPastCopies(node devnet.Node) error {
 	}
 	for _, hash := range files.hashes {
 		err = errors.Join(err, os.MkdirAll(directory, 0o700),
-			os.Link(files.getPath(hash, protocol.PlainCopy), filepath.Join(directory, hash.String())))
+			linkFile(files.getPath(hash, protocol.PlainCopy), filepath.Join(directory, hash.String())))
+	}
+	return err
+}
+
+// linkFile creates a hard link, or a symbolic one if pastCopyDirectoryName leads to another filesystem.
+func linkFile(target, path string) error {
+	err := os.Link(target, path)
+	if errors.Is(err, syscall.EXDEV) {
+		if target, err = filepath.Abs(target); err == nil {
+			err = os.Symlink(target, path)
+		}
 	}
 	return err
 }

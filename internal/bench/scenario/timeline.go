@@ -63,6 +63,8 @@ type timeline struct {
 	depotMutexes [protocol.MaxDepotCount]*semaphore.Weighted
 	// completions holds, for each fault, a channel that is closed at its end.
 	completions []chan struct{}
+	// earlierEvents maps the index of a fault to its last record by an earlier process of this machine.
+	earlierEvents map[int]*FaultEvent
 	// lastStoppingFaults maps a devnet.Node to the latest *activeFault that stopped its process.
 	lastStoppingFaults sync.Map
 
@@ -77,7 +79,7 @@ type timeline struct {
 // runWithTimeline calls run beside the timeline. Unless ctx has ended by then, it waits for the
 // remaining faults and the final checks.
 func (m *machine) runWithTimeline(ctx context.Context, run func(context.Context, *machine) error) error {
-	if !m.hasFaults() && !m.Checks.AllStoppedPairs {
+	if !m.hasFaults() && !m.Checks.AllStoppedPairs && !m.Checks.AllReplicas {
 		if err := m.cluster.StartNodes(ctx, m.nodes...); err != nil {
 			return err
 		}
@@ -96,9 +98,14 @@ func (m *machine) runWithTimeline(ctx context.Context, run func(context.Context,
 	defer t.http.Close()
 	reportExit := m.cluster.OnExit
 	m.cluster.OnExit = func(process *devnet.Process) {
-		if !t.hasFullDisk(process.Name) { // A daemon exits if it cannot write its ledger.
+		// A daemon exits if it cannot write its ledger.
+		if !t.hasFullDisk(process.Name) && !t.isAwaitingPowerLoss(process.Name) {
 			reportExit(process)
 		}
+	}
+	continuations, err := t.resumeFaults()
+	if err != nil {
+		return err
 	}
 	if err := errors.Join(t.updateFaults(func() {}), m.cluster.StartNodes(ctx, m.nodes...)); err != nil {
 		return err
@@ -106,7 +113,12 @@ func (m *machine) runWithTimeline(ctx context.Context, run func(context.Context,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var group sync.WaitGroup
-	group.Go(func() { t.reportError(ctx, "timeline", t.executeFaults(ctx)) })
+	group.Go(func() {
+		t.reportError(ctx, "timeline", t.executeFaults(ctx, continuations))
+		if ctx.Err() == nil && slices.ContainsFunc(t.Faults, func(fault Fault) bool { return fault.IsExternal }) {
+			fmt.Fprintln(t.Runtime.getLogOutput(), "all faults and checks have finished")
+		}
+	})
 	if err = run(ctx, m); err != nil {
 		cancel(err)
 	}
@@ -125,8 +137,11 @@ func (t *timeline) reportError(ctx context.Context, subject string, err error) {
 }
 
 // executeFaults returns after the last measured round and the recovery from all faults.
-func (t *timeline) executeFaults(ctx context.Context) error {
+func (t *timeline) executeFaults(ctx context.Context, continuations []func(context.Context)) error {
 	var faults sync.WaitGroup
+	for _, continueFault := range continuations {
+		faults.Go(func() { continueFault(ctx) })
+	}
 	// copies holds, for each fault, a channel that is closed once its copy exists.
 	copies := make([]chan struct{}, len(t.Faults))
 	for index := range copies {
@@ -144,7 +159,7 @@ func (t *timeline) executeFaults(ctx context.Context) error {
 						t.reportError(ctx, subject, t.copyDataDirectories(index))
 					})
 				}
-				if isDue(fault.Round) {
+				if isDue(fault.Round) && t.earlierEvents[index] == nil {
 					faults.Go(func() {
 						defer close(t.completions[index])
 						if fault.Action == ActionRestore {
@@ -168,7 +183,7 @@ func (t *timeline) executeFaults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.checkAgreement(ctx)
+	return errors.Join(t.checkAgreement(ctx), t.checkAllReplicas(ctx))
 }
 
 func (t *timeline) executeFault(ctx context.Context, index int, state *protocol.State) error {
@@ -194,9 +209,20 @@ func (t *timeline) executeFault(ctx context.Context, index int, state *protocol.
 		return err
 	}
 	event.AppliedTime = time.Now()
+	t.recordFault(fault, event)
+	t.announceExternalFault(fault, "started")
+	return t.finishFault(ctx, fault, event, allowRestarts)
+}
+
+// recordFault replaces the earlier record of fault by this machine.
+func (t *timeline) recordFault(fault *activeFault, event *FaultEvent) {
 	if len(fault.nodes) > 0 || fault.isProposal() || fault.Action == ActionPartition {
-		defer t.log.record(Event{Fault: event})
+		t.log.record(Event{Fault: event})
 	}
+}
+
+// finishFault ends a started fault after its duration, and waits for the recovery.
+func (t *timeline) finishFault(ctx context.Context, fault *activeFault, event *FaultEvent, allowRestarts func()) error {
 	if fault.Duration == nil {
 		return nil
 	}
@@ -206,10 +232,22 @@ func (t *timeline) executeFault(ctx context.Context, index int, state *protocol.
 		return err
 	}
 	event.EndTime = time.Now()
-	if err := t.endFault(ctx, fault); err != nil || fault.MaxRecovery == 0 {
+	t.recordFault(fault, event)
+	t.announceExternalFault(fault, "ended")
+	if err := t.endFault(ctx, fault); err != nil {
 		return err
+	} else if fault.isExternalPowerLoss() && len(fault.nodes) > 0 {
+		return fmt.Errorf("the machine did not lose power within %v s", *fault.Duration)
 	}
 	allowRestarts()
+	return t.measureRecovery(ctx, fault, event)
+}
+
+func (t *timeline) measureRecovery(ctx context.Context, fault *activeFault, event *FaultEvent) error {
+	if fault.MaxRecovery == 0 {
+		return nil
+	}
+	defer t.recordFault(fault, event)
 	err := t.waitForRecovery(ctx, fault, event.EndTime)
 	event.Recovery = measureSeconds(event.EndTime, time.Now())
 	return err
