@@ -46,6 +46,8 @@ func TestInvalidFaultIsRefused(t *testing.T) {
 		`action = "kill", round = 1, leader = true, process = "store-1"`:      "process is store-1",
 		`action = "kill", round = 1, leader = true, max_recovery_seconds = 1`: "requires duration_seconds",
 		`action = "byzantine", round = 1, depots = [0]`:                       "behaviors must be set",
+		`action = "kill", round = 1, depots = [0], external = true`:           "action of an external fault is kill",
+		`action = "partition", round = 1, depots = [0], external = true`:      "requires duration_seconds",
 		`action = "restore", round = 1, depots = [0], copy_round = 2`:         "copy_round is 2",
 	} {
 		if _, err := parseWithFleet("faults = [{" + fault + "}]"); err == nil || !strings.Contains(err.Error(), expected) {
