@@ -77,7 +77,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | The explorer's series repeats each metric's declaration in each point: 3.2 KB per point with 16 long names. | `store/query/summaries.go` | Measured |
 | A `client.Client` with a unit key cannot download the optimizer state of `adam`, which exceeds its size limit. | `client/content.go` | Known |
 | `run_flower_client` imports torch through its package, also for a NumPy client. | `python/fedledger_trainer` | Known |
-| Scenario files and the whole-system simulation have no evaluators, so no running network has had verdicts beside hostile stores or validators. The evaluator's systemd files have not run under systemd. | `bench/scenario/`, `deploy/` | Untested |
+| The evaluator's systemd files have not run under systemd. | `deploy/` | Untested |
 
 ## Large models
 
@@ -157,7 +157,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A store that starts with an estimate of 200 MB/s for a link of 122 needs about five bursts to correct it, and overfills the queue meanwhile. | `flow/controller.go` | Seen at one of seven stores; reproduced in a fluid model |
 | Views 1 and 2 allow a proposal no transfer time, and the timers never learn it. Large governance proposals, and blocks for peers of release 0.4.0, still fail twice on a full link. | `validator/engine/shorttimer.go` | Read |
 | A store decodes a block again for the first receipt from it, about 70 ms for a full one. | `getEntryTree` in `internal/ledger/ledgerdb/` | Estimated from a profile |
-| `attest_barely` is tuned to the lag of large blobs. Small ones now overtake it, and no behavior stays just within their lag. | `bench/byzantine/limits.go` | Read |
 | A restarted validator counts the surplus of updates from 0 until the next round. As leader it then waits for a forwarded update. | `validator/engine/` | Read |
 
 ## Several stores per depot
@@ -215,8 +214,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | The repair simulation gives each roster a distinct hash and never changes the committee's members, so it covers neither a reverted removal nor inherited replicas. | `store/repair/simulation_test.go` | Known |
 | A hostile store of the harness can tag statuses only for units whose tokens it has derived. For the others, as in the first round, `endless_queue` drops the response. | `bench/byzantine/notices.go` | Read |
 | No test of invitations or notices fails if `waitForRoom` ignores `poll.hasRoom`. | `client/openings.go` | Reproduced by mutation |
-| The promise check prints "0 recomputed models" without naming its file limit of 1 MiB as the cause. | `bench/history/` | Reproduced |
-| In virtual time, `bytes_per_period` seems to omit what depots send: 4.6 MB beside 17.9 MB of `unit_bytes`. | `bench/scenario/depotusage.go` | Seen, not isolated |
 | `make golden` reached the timeout of 120 s in `has_scored_release`. | `python/fedledger_audit/golden/generate.py` | One of two runs on three busy cores, not isolated |
 | Scenario files cannot pause `default`, and have no round intervals. `task = "default"` in a fault is refused; omit the key. go-toml does not call `UnmarshalText` for string types, so each `TaskName` in TOML needs `ParseTaskName`. | `bench/scenario/` | Known |
 | `fedledger-bench generate` and `transfersim` have only seven depots. `checks.all_stopped_pairs` tries every set of f depots, 4,368 at 16. | `bench/scenario/`, `internal/testing/transfersim/` | Known |

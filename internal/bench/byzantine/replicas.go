@@ -89,7 +89,8 @@ func (s *holderStream) Read(buffer []byte) (int, error) {
 		}
 		offer := s.trackOffer(&message, func(*protocol.Envelope) Behavior {
 			return s.store.selectBehavior(s.store.offerCount.Add(1),
-				Discard, NeverAttest, AttestBarely, AttestSmallBarely, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
+				Discard, NeverAttest, AttestBarely, AttestSmallBarely, WrongNorms, SlowRead, Throttle, StallLate,
+				EndlessQueue)
 		})
 		if offer == nil || s.applyBehavior(offer, &message) {
 			s.unread.Reset()

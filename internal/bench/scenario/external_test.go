@@ -33,7 +33,8 @@ func TestRestartedMachineEndsItsPowerLossAndStaysByzantine(t *testing.T) {
 	testutil.RequireNoError(t, log.close())
 	if active := faults.listActiveActions(nodes[0].String()); !slices.Equal(active, []Action{ActionByzantine}) ||
 		len(faults.earlierEvents) != 3 {
-		t.Errorf("active faults are %q after %d executed ones, expected byzantine and 3", active, len(faults.earlierEvents))
+		t.Errorf("active faults are %q after %d executed ones, expected byzantine and 3",
+			active, len(faults.earlierEvents))
 	}
 
 	merged := newMerger(scenario)

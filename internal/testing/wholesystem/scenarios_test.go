@@ -112,6 +112,29 @@ func TestRandomSchedules(t *testing.T) {
 	}
 }
 
+// addFeatures gives a scenario of version 5 a server optimizer, weights, metrics and a tenure, by seed.
+func addFeatures(t *testing.T, text []byte, seed uint32) []byte {
+	type table = map[string]any
+	var settings table
+	testutil.RequireNoError(t, toml.Unmarshal(text, &settings))
+	optimizer := []string{"adam", "yogi"}[seed%2]
+	maps.Copy(settings["model"].(table), table{"server_optimizer": optimizer, "max_example_count": 500, "metrics": 3})
+	maps.Copy(settings["rounds"].(table), table{"tenure": 2 + seed%5, "release_interval": 3})
+	settings["checks"].(table)["all_replicas"] = true
+	return testutil.RequireValue(toml.Marshal(settings))
+}
+
+// TestRandomSchedulesWithFeatures searches for bugs, so its name keeps it out of CI.
+func TestRandomSchedulesWithFeatures(t *testing.T) {
+	for seed := uint32(*firstSeed); seed < uint32(*firstSeed+*seedCount); seed++ {
+		text := generateDepotChanges(seed, 6)
+		if seed%3 > 0 { // These seeds have tasks.
+			text = testutil.RequireValue(scenario.GenerateForVersion(seed, protocol.Version5))
+		}
+		runInParallel(t, fmt.Sprint(seed), addFeatures(t, text, seed), hostileOptions)
+	}
+}
+
 // runByzantineScenario runs the reduced byzantine.toml with depotCount depots, of which f consecutive ones collude.
 func runByzantineScenario(t *testing.T, depotCount int) {
 	type table = map[string]any
