@@ -404,3 +404,11 @@ Three runs of each build with two hostile depots, in the order of the rows. The 
 | 9d4e64b9 | **2.21**, 1.99, 2.18 | 0.42 to 1.20; 0.83 to 1.60 | 51 to 67 | 28 |
 
 The median round fell from 2.21 to 1.92 s. The goal of 2.0 s concerns the worst round, and only one run of three meets it. Receipts and CPU time did not change measurably.
+
+## Release 0.5
+
+The questions, which need the cores and links of separate machines:
+
+1. How much of the tail of Storm is the product's? Ten load machines were 74 to 90% busy, so this run has sixteen, and traces each request of the slowest units.
+2. What does each workload take on the released code?
+3. Do the promises hold at National's size under real power loss and partitions?
