@@ -412,3 +412,18 @@ The questions, which need the cores and links of separate machines:
 1. How much of the tail of Storm is the product's? Ten load machines were 74 to 90% busy, so this run has sixteen, and traces each request of the slowest units.
 2. What does each workload take on the released code?
 3. Do the promises hold at National's size under real power loss and partitions?
+
+### The tail of Storm belongs to the load machines
+
+One run of 6f156362 with trace points and sixteen load machines, stopped after the round of the storm. It saved every update, and passed both audits and the promise check, without the final probe.
+
+| Round of the storm | Ten load machines, three runs | Sixteen |
+| --- | --- | --- |
+| Their cores: busy, % | 69 to 90 | 42 to 63 |
+| Round time, s; limit | 40.1, 16.7, 34.1; 8.8 to 9.4 | 14.3; 9.2 |
+| 90% of the receipts, s | 12.9 to 13.1 | 11.5 |
+| Last tenth on one load machine, % | 50, 13, 43 | 7, its share |
+
+The round before it took 12.2 s. The traces of 626 units also explain the p99 of 9 to 10 s from last byte to receipt. Hostile depots have no queue, so they invite their units within the first seconds, serve the patch and then stall the upload. Such a unit has sent its last byte early, and waits in the honest depots' queues like one that has not started. It is served at about the same time, so the figure moved from the wait for the notice to the wait for the receipt. My guess that this wait caused the long rounds was wrong.
+
+The honest queues are empty after 10 to 11.3 s. The remaining 1 to 2 s belong to units that repeat an upload: the second hostile depot invites them first, and keeps the upload for about 0.6 s. Serving repeated uploads first would shorten that, but would also let an overload displace new units with repeated work.
