@@ -67,8 +67,15 @@ func (c *Client) GetFleetReadiness(ctx context.Context, version uint64) (*FleetR
 func (c *Client) GetArchitectureReadiness(ctx context.Context, architecture protocol.Architecture,
 	units ...protocol.PublicKey,
 ) (*FleetReadiness, error) {
-	return c.countFleet(ctx, httpapi.PathFleetArchitectures+string(architecture),
-		httpapi.Fleet{Architecture: architecture}, "architecture "+string(architecture), units...)
+	return c.SelectTask(protocol.DefaultTask).GetArchitectureReadiness(ctx, architecture, units...)
+}
+
+// GetArchitectureReadiness is Client.GetArchitectureReadiness for the trainers that run t.
+func (t *Task) GetArchitectureReadiness(ctx context.Context, architecture protocol.Architecture,
+	units ...protocol.PublicKey,
+) (*FleetReadiness, error) {
+	return t.countFleet(ctx, httpapi.PathFleetArchitectures+string(architecture)+"?task="+t.name.String(),
+		httpapi.Fleet{Architecture: architecture, Task: t.name}, "architecture "+string(architecture), units...)
 }
 
 // GetTaskReadiness is GetArchitectureReadiness for the units that have a trainer for task, which need not exist yet.

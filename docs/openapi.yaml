@@ -273,6 +273,7 @@ paths:
       summary: The recently seen units, and those whose trainers declare an architecture; unsigned and not cacheable
       parameters:
         - {name: architecture, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}, example: 3f2a9c0d1b7e4a56}
+        - {name: task, in: query, schema: {type: string, default: default}, description: "Task whose trainers count"}
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
@@ -281,6 +282,7 @@ paths:
       summary: The same counts for the units of a CBOR array of keys, of at most 1 MiB
       parameters:
         - {name: architecture, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}, example: 3f2a9c0d1b7e4a56}
+        - {name: task, in: query, schema: {type: string, default: default}, description: "Task whose trainers count"}
       requestBody: {required: true, content: {application/cbor: {}}}
       responses:
         "200": {$ref: "#/components/responses/JSON"}

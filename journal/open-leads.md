@@ -111,7 +111,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `internal/ledger/chain/sample.go` | Read |
 | If `FindSampledTask` fails until the deadline, the unit records no outcome for that round. | `contributeIfSampled` in `unit/round.go` | Read |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |
-| A report has the union of all tasks' architectures, at most six, and one last failure without a task. `replace-model` can thus count a unit whose other trainer declares the architecture. | `unit/report.go` | Known |
+| A report has at most six architectures of all tasks together, and one last failure without a task. A unit with more counts as not ready for the others. | `unit/report.go` | Known |
 | `[tasks.NAME]` without `trainer_command` takes the top-level trainer, also for an experiment whose source is another task. | `unit/task.go` | Known |
 | Abandoning one task while others are open does not close its round before the cutoff. | `internal/ledger/chain/tasks.go` | Known |
 | An eligible list is fixed, so it lacks the new key of a swapped unit. A fraction is a range of the first two key bytes, so whoever generates a key chooses its arm. A tie at the limit leaves a sample one unit short, with probability (eligible units) / 2^31 per draw. | `internal/ledger/chain/sample.go` | Known |

@@ -15,7 +15,7 @@ const (
 	// MaxReleaseLength limits Software.Release in a report.
 	MaxReleaseLength = 64
 	// MaxUnitReportSize limits an encoded SignedUnitReport.
-	MaxUnitReportSize = 372 + 4 + maxReportedTasksLength
+	MaxUnitReportSize = 372 + 4 + maxReportedTasksLength + 2 + 5*MaxArchitectureCount
 	// maxReportedTasksLength holds MaxTaskCount of the longest names.
 	maxReportedTasksLength = 33 * MaxTaskCount
 	// MaxSensorKeyLength limits MissingSensorKey in a report.
@@ -78,6 +78,9 @@ type UnitReportExtension struct {
 	Tasks string `cbor:"3,keyasint,omitempty" json:"tasks,omitempty"`
 	// MonthlyByteLimit is the unit's limit on its traffic, or zero. It is set only from protocol version 5.
 	MonthlyByteLimit uint64 `cbor:"4,keyasint,omitempty" json:"monthly_byte_limit,omitempty"`
+	// TrainerSets has, for each of Architectures, bit 0 if the trainer of DefaultTask declares it, and bit i for the
+	// i-th name in Tasks. It is zero if Tasks is empty.
+	TrainerSets [MaxArchitectureCount]uint32 `cbor:"5,keyasint,omitempty,omitzero" json:"trainer_sets,omitzero"`
 }
 
 // SignedUnitReport is a report with the signature of its unit.

@@ -299,6 +299,7 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 
 		for index, tasks := range []string{"wide next next", "next", ""} {
 			report := protocol.UnitReport{Round: 6, UnitReportExtension: protocol.UnitReportExtension{Tasks: tasks}}
+			report.Architectures[0], report.TrainerSets[0] = "0123456789abcdef", 0b10
 			body := protocol.Encode(protocol.SignUnitReport(base.Network.Network.ID, base.UnitKeys[index], report))
 			testutil.RequireValue(node.Send(httpclient.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(body)}))
 		}
@@ -314,5 +315,10 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 			Method: http.MethodPost, Path: httpapi.FormatTaskPath("next", httpapi.PathFleet), Body: bytes.NewReader(protocol.Encode(listed)),
 		})), &fleet))
 		testutil.RequireEqual(t, "counts of a list", fleet, httpapi.Fleet{SeenCount: 2, ReadyCount: 1, Task: "next"})
+		for task, expected := range map[string]uint32{"wide": 1, "default": 0} {
+			body := testutil.RequireValue(node.Send(httpclient.Request{Path: httpapi.PathFleetArchitectures + "0123456789abcdef?task=" + task}))
+			testutil.RequireNoError(t, json.Unmarshal(body, &fleet))
+			testutil.RequireEqual(t, "units with the architecture for "+task, fleet.ReadyCount, expected)
+		}
 	})
 }

@@ -84,6 +84,7 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 	var extension protocol.UnitReportExtension
 	var architectures []protocol.Architecture
 	var names []string
+	trainerSets := map[protocol.Architecture]uint32{}
 	for _, t := range d.configuredTasks {
 		if t.config.Trainer == nil {
 			continue
@@ -93,6 +94,7 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 			if !slices.Contains(architectures, architecture) {
 				architectures = append(architectures, architecture)
 			}
+			trainerSets[architecture] |= 1 << len(names)
 		}
 		names = append(names, string(t.name))
 	}
@@ -100,6 +102,9 @@ func (d *Daemon) sendDueReport(ctx context.Context) {
 	extension.MissingSensorKey, _ = d.reporter.missingSensorKey.Load().(string)
 	if d.client.GetView().GetState().Version >= protocol.Version5 {
 		extension.MonthlyByteLimit, extension.Tasks = d.config.MonthlyByteLimit, strings.Join(names[1:], " ")
+	}
+	for index := 0; index < len(extension.Architectures) && extension.Tasks != ""; index++ {
+		extension.TrainerSets[index] = trainerSets[extension.Architectures[index]]
 	}
 	if extension != d.reporter.extension {
 		d.reporter.extension, d.reporter.dueRound = extension, 0

@@ -161,3 +161,17 @@ func TestLateOutcomeKeepsANewerFailure(t *testing.T) {
 		testutil.RequireEqual(t, "unit is failing", r.isFailing, true)
 	}
 }
+
+func TestReportTellsWhichTrainerDeclaresAnArchitecture(t *testing.T) {
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		bodies := make(chan []byte, 100)
+		u.setFaults(mockstore.Fault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+			bodies <- testutil.RequireValue(io.ReadAll(request.Body))
+		}).RestrictTo(httpapi.PathUnitReports))
+		u.config.Tasks = map[protocol.TaskName]TaskConfig{"a": {Trainer: &countingTrainer{}}, "b": {Trainer: declaringTrainer{}}}
+		u.startDaemon()
+		report := testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](<-bodies)).Report
+		testutil.RequireEqual(t, "tasks, architecture and trainers", fmt.Sprint(report.Tasks, " ", report.Architectures[0], " ", report.TrainerSets),
+			"a b 0123456789abcdef [4 0 0 0 0 0]")
+	})
+}

@@ -26,6 +26,6 @@ type Fleet struct {
 	ReadyCount   uint32                `json:"ready_count"`
 	NextVersion  uint64                `json:"next_protocol_version,omitzero"`
 	Architecture protocol.Architecture `json:"architecture,omitzero"`
-	// Task is set in the FormatTaskPath of PathFleet, whose ReadyCount counts the units with a trainer for it.
+	// Task is the one whose trainers declare Architecture. Without that, ReadyCount counts the units with a trainer for it.
 	Task protocol.TaskName `json:"task,omitzero"`
 }

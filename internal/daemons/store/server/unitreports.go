@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
@@ -86,14 +87,15 @@ func (h UnitReportHandlers) serveFleet(writer http.ResponseWriter, request *http
 
 func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, request *http.Request) error {
 	architecture := protocol.Architecture(request.PathValue("architecture"))
-	if err := architecture.Validate(); err != nil {
+	task, err := protocol.ParseTaskName(cmp.Or(request.URL.Query().Get("task"), protocol.DefaultTask.String()))
+	if err := cmp.Or(architecture.Validate(), err); err != nil {
 		return err
 	}
 	counts, err := h.countFleet(request)
 	if err != nil {
 		return err
 	}
-	return httpserver.WriteJSON(writer, httpserver.CacheNever, counts.GetArchitecture(architecture))
+	return httpserver.WriteJSON(writer, httpserver.CacheNever, counts.GetArchitecture(task, architecture))
 }
 
 func (h UnitReportHandlers) serveTraffic(writer http.ResponseWriter, request *http.Request) error {

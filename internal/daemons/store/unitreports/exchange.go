@@ -42,7 +42,9 @@ func (r *Registry) listChanges(cursor uint64, maxLength int, includesSensorKeys 
 	}
 	var changes []record
 	for _, known := range r.records {
-		if known.cursor > cursor && (includesSensorKeys || known.signed.Report.MissingSensorKey+known.signed.Report.Tasks == "") {
+		extension := &known.signed.Report.UnitReportExtension
+		if known.cursor > cursor &&
+			(includesSensorKeys || *extension == protocol.UnitReportExtension{Architectures: extension.Architectures}) {
 			changes = append(changes, known)
 		}
 	}

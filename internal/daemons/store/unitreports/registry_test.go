@@ -102,10 +102,28 @@ func TestDowngradedAndSilentUnits(t *testing.T) {
 	}
 	failing, recovered := unitreports.UnitStatus{Report: newReport(4990)}, unitreports.UnitStatus{LastUpdateRound: 4999, Report: newReport(4990)}
 	downgraded, silent := unitreports.UnitStatus{LastUpdateRound: 4999, Report: newReport(4000)}, unitreports.UnitStatus{LastUpdateRound: 2983, Report: newReport(2900)}
-	fleet := unitreports.CountFleet([]unitreports.UnitStatus{failing, recovered, downgraded, silent, {}}, &protocol.State{Version: 1, Round: protocol.Round{Number: 5000}})
+	fleet := unitreports.CountFleet([]unitreports.UnitStatus{failing, recovered, downgraded, silent, {}}, &protocol.State{Version: 1, Round: protocol.Round{Number: 5000}}, protocol.NewTaskDirectory())
 	testutil.RequireEqual(t, "fleet", fleet.Version, httpapi.Fleet{SeenCount: 3, ReadyCount: 2, NextVersion: 2})
-	testutil.RequireEqual(t, "architecture", fleet.GetArchitecture(architecture), httpapi.Fleet{SeenCount: 3, ReadyCount: 2, Architecture: architecture})
+	testutil.RequireEqual(t, "architecture", fleet.GetArchitecture(protocol.DefaultTask, architecture), httpapi.Fleet{SeenCount: 3, ReadyCount: 2, Architecture: architecture})
 	testutil.RequireEqual(t, "causes", []protocol.FailureCause{failing.GetFailureCause(), recovered.GetFailureCause()}, []protocol.FailureCause{protocol.CauseLink, ""})
+}
+
+func TestArchitectureCountsOnlyForTheTasksThatItsTrainerRuns(t *testing.T) {
+	const first, second = "1111111111111111", "2222222222222222"
+	newStatus := func(extension protocol.UnitReportExtension) unitreports.UnitStatus {
+		extension.Architectures[0], extension.Architectures[1] = first, second
+		return unitreports.UnitStatus{Report: &protocol.UnitReport{Round: 1, UnitReportExtension: extension}}
+	}
+	twoTrainers := newStatus(protocol.UnitReportExtension{Tasks: "own", TrainerSets: [6]uint32{0b01, 0b10}})
+	directory := &protocol.TaskDirectory{Tasks: []protocol.TaskSpec{
+		{}, {Name: "own"}, {Name: "of-own", Source: new(protocol.TaskName("own"))}, {Name: "of-default", Source: new(protocol.DefaultTask)},
+	}}
+	statuses := []unitreports.UnitStatus{twoTrainers, twoTrainers, newStatus(protocol.UnitReportExtension{})}
+	fleet := unitreports.CountFleet(statuses, &protocol.State{}, directory)
+	for task, expected := range map[protocol.TaskName][2]uint32{"": {3, 1}, "of-default": {3, 1}, "own": {0, 2}, "of-own": {0, 2}} {
+		actual := [2]uint32{fleet.GetArchitecture(task, first).ReadyCount, fleet.GetArchitecture(task, second).ReadyCount}
+		testutil.RequireEqual(t, "ready units of task "+task.String(), actual, expected)
+	}
 }
 
 func FuzzPage(f *testing.F) {
@@ -115,8 +133,9 @@ func FuzzPage(f *testing.F) {
 	})
 	largest.Report.MissingSensorKey = strings.Repeat("k", protocol.MaxSensorKeyLength)
 	for index := range largest.Report.Architectures {
-		largest.Report.Architectures[index] = "0123456789abcdef"
+		largest.Report.Architectures[index], largest.Report.TrainerSets[index] = "0123456789abcdef", math.MaxUint32
 	}
+	largest.Report.Tasks, largest.Report.MonthlyByteLimit = strings.Repeat("t", 33*protocol.MaxTaskCount), math.MaxUint64
 	largest = protocol.SignUnitReport(protocol.Hash{}, testchain.DeriveKey("unit", 0), largest.Report)
 	f.Add(protocol.Encode(&unitreports.Page{Reports: []protocol.SignedUnitReport{*largest}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

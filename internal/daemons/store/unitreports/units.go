@@ -76,7 +76,7 @@ func (r *Registry) CountListedUnits(keys []protocol.PublicKey) (*FleetCounts, er
 			statuses = append(statuses, UnitStatus{LastUpdateRound: lastUpdateRounds[index], Report: r.FindReport(key)})
 		}
 	}
-	return CountFleet(statuses, &r.options.Ledger.GetSnapshot().State), err
+	return r.countUnits(statuses), err
 }
 
 // loadActivity returns the active units and the last finished round with an update of each. Both are immutable.
