@@ -1,8 +1,10 @@
 package aggregate
 
 import (
+	"io"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -19,14 +21,11 @@ func (r SumRange) getChunkBounds(schema *protocol.Schema) (start, end int) {
 	return r.Index * chunkCount / r.Count, (r.Index + 1) * chunkCount / r.Count
 }
 
-// Extract returns the encoding of r within data, an encoded sum under schema.
-func (r SumRange) Extract(schema *protocol.Schema, data []byte) ([]byte, error) {
-	offsets, err := IndexSum(schema, data)
-	if err != nil || r == WholeSum {
-		return data, err
-	}
+// Extract returns the encoding of r within sum, an encoded sum under schema with offsets. It reads only that range.
+func (r SumRange) Extract(schema *protocol.Schema, sum io.ReaderAt, offsets SumIndex) ([]byte, error) {
 	start, end := r.getChunkBounds(schema)
-	return slices.Concat(data[:prefixSize], data[offsets[start]:offsets[end]]), nil
+	encoded := append(sumFormat.newPrefix(), make([]byte, offsets[end]-offsets[start])...)
+	return encoded, tensor.ReadRange(sum, encoded[prefixSize:], int(offsets[start]))
 }
 
 // Add returns the encoded sum of parts, which are encodings of r. A single part is its own sum.

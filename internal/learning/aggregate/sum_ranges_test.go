@@ -24,7 +24,8 @@ func TestJoinedSumsOfRangesEqualTheReferenceSum(t *testing.T) {
 				for rangeIndex := range rangeCount {
 					sumRange, parts := SumRange{rangeIndex, rangeCount}, [][]byte{}
 					for _, sum := range sums[:partCount] {
-						parts = append(parts, testutil.RequireValue(sumRange.Extract(schema, sum)))
+						offsets := testutil.RequireValue(IndexSum(schema, sum))
+						parts = append(parts, testutil.RequireValue(sumRange.Extract(schema, bytes.NewReader(sum), offsets)))
 					}
 					ranges = append(ranges, testutil.RequireValue(sumRange.Add(schema, nil, parts)))
 				}

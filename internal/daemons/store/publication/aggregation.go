@@ -43,7 +43,8 @@ type aggregation struct {
 	// sharedResults belongs to computeOnce.
 	sharedResults sync.Map
 	// temporaryMemory bounds the sums that are being assembled or extended, and downloadMemory those in download.
-	temporaryMemory, downloadMemory *semaphore.Weighted
+	// siblingMemory bounds the running sums in addRunningSums.
+	temporaryMemory, downloadMemory, siblingMemory *semaphore.Weighted
 	// computationEnded is closed when the model is on disk, or will not be computed.
 	computationEnded   chan struct{}
 	hasPeerAttestation atomic.Bool
@@ -76,7 +77,7 @@ func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapsho
 		schema: &snapshot.Config.Schema, accumulator: work.accumulator, writer: &work.writer,
 		offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
 		temporaryMemory: semaphore.NewWeighted(maxTemporaryBytes), computationEnded: make(chan struct{}),
-		downloadMemory: semaphore.NewWeighted(maxDownloadBytes),
+		downloadMemory: semaphore.NewWeighted(maxDownloadBytes), siblingMemory: semaphore.NewWeighted(maxSiblingBytes),
 	}
 	included, blobSizes := manifest.ListIncludedUpdates(), map[protocol.DepotSet]int64{}
 	updatesByHolders := map[protocol.DepotSet][]protocol.CommittedUpdate{sumexchange.TotalHolders: included}

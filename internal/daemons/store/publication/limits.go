@@ -41,6 +41,10 @@ const (
 	maxTemporaryBytes        = 1 << 30
 	maxDownloadBytes         = 512 << 20
 	temporaryBytesPerElement = 4
+	// maxSiblingBytes limits the running sums that a store fetches from the stores of its depot, unless they belong
+	// to one holder set. fetchedBytesPerElement covers one of them and the buffers of its response.
+	maxSiblingBytes        = 1 << 30
+	fetchedBytesPerElement = 2
 	// maxAttestationSize limits one frame of an attestation stream.
 	maxAttestationSize = 512
 )

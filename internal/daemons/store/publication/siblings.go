@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
+	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
 	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
@@ -39,7 +40,7 @@ func (a *aggregation) computeSum(ctx context.Context, request SumRequest) ([]byt
 		stored, err := a.accumulator.WaitForSum(ctx, request.HolderSets[0], len(a.manifest.Updates))
 		running := runningsums.Sum{Members: stored.Members}
 		if err == nil && len(running.Members) > 0 {
-			running.Encoded, err = a.extractRange(stored.Content, request.Range)
+			running.Encoded, err = stored.Content.ReadRange(a.schema, request.Range)
 		}
 		return running.Encode(), err
 	case resourceDepotSum:
@@ -51,14 +52,6 @@ func (a *aggregation) computeSum(ctx context.Context, request SumRequest) ([]byt
 		return a.computeTotalRange(ctx, request.Range)
 	}
 	return nil, protocol.Errorf(protocol.CodeNotFound, "aggregation has no resource %.32q", request.Resource)
-}
-
-func (a *aggregation) extractRange(sum *runningsums.Content, sumRange aggregate.SumRange) ([]byte, error) {
-	data, err := sum.ReadAll()
-	if err != nil {
-		return nil, err
-	}
-	return sumRange.Extract(a.schema, data)
 }
 
 // fetchSum asks store, which may be this one. It fails as soon as a sibling does not answer probes. A live one gets
@@ -110,6 +103,13 @@ func (a *aggregation) addRunningSums(ctx context.Context, set *holderSet, sumRan
 	combined runningsums.Sum, err error,
 ) {
 	stores := a.config.Peers.ListStores(a.self.DepotIndex)
+	// A store takes no siblingMemory to serve its running sum, so siblings cannot wait for each other.
+	elementCount := int64(update.ComputeLayout(a.schema).GetLength() / sumRange.Count)
+	size := min(fetchedBytesPerElement*elementCount*int64(len(stores)), maxSiblingBytes)
+	if err := a.siblingMemory.Acquire(ctx, size); err != nil {
+		return combined, err
+	}
+	defer a.siblingMemory.Release(size)
 	request := SumRequest{resourceRunningSum, []protocol.DepotSet{set.holders}, sumRange}
 	parts, err := askStores(ctx, stores, func(ctx context.Context, index int) (runningsums.Sum, error) {
 		part, err := a.fetchRunningSum(ctx, stores[index], request)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tiles"
@@ -53,7 +54,7 @@ func (a *aggregation) computeTotal(ctx context.Context, _ *holderSet) (*complete
 // computeTotalRange adds a range of the subtotals of this depot's stores.
 func (a *aggregation) computeTotalRange(ctx context.Context, sumRange aggregate.SumRange) ([]byte, error) {
 	if total := a.sets[sumexchange.TotalHolders].result.Load(); total != nil {
-		return a.extractRange(total.Data, sumRange)
+		return total.Data.ReadRange(a.schema, sumRange)
 	}
 	return a.computeOnce(ctx, sumRange, func(ctx context.Context) ([]byte, error) {
 		setsByStore := a.assignHolderSets()
@@ -81,7 +82,11 @@ func (a *aggregation) computeSubtotal(ctx context.Context, request SumRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return request.Range.Extract(a.schema, subtotal)
+	content, err := runningsums.NewMemorySum(a.schema, subtotal)
+	if err != nil {
+		return nil, err
+	}
+	return content.ReadRange(a.schema, request.Range)
 }
 
 // sharedResult is a value of aggregation.sharedResults. lock guards data.

@@ -102,6 +102,14 @@ func (c *Content) ReadAll() ([]byte, error) {
 	return data, err
 }
 
+// ReadRange returns the encoding of sumRange within c, an encoded sum under schema. The caller does not modify it.
+func (c *Content) ReadRange(schema *protocol.Schema, sumRange aggregate.SumRange) ([]byte, error) {
+	if sumRange == aggregate.WholeSum {
+		return c.ReadAll()
+	}
+	return sumRange.Extract(schema, c, c.sumIndex)
+}
+
 // AddToSum adds c, an encoded sum or nil, to sum, which reads it by range.
 func (c *Content) AddToSum(sum *aggregate.Sum) {
 	if c != nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -33,8 +35,10 @@ const (
 	maxCachedPatches    = 4096
 	// maxPatchMemoryBytes is the part of the cache that is in memory. All further patches are on disk.
 	maxPatchMemoryBytes = 64 << 20
-	// maxPatchWorkers limits the urgent encoders and the others, each of which holds its patch in memory.
-	maxPatchWorkers = 4
+	// maxPatchWorkers and maxPatchWorkerBytes limit the urgent encoders, and the others. Each counts as twice the
+	// size of its copy, because it holds its records and their concatenation. One encoder can always run.
+	maxPatchWorkers     = 4
+	maxPatchWorkerBytes = 1 << 30
 	// publicPatchCoreShare and publicPatchBurst limit the time spent on the encodings of one address that are
 	// not free. All addresses get publicAddressShareCount times that, so one cannot exhaust it.
 	publicAddressShareCount = 4
@@ -66,6 +70,8 @@ type patchDemand struct {
 	rank uint64
 	// isUrgent marks a patch for an opening, which waits for no other encoder.
 	isUrgent bool
+	// copySize is the size of the base in bytes.
+	copySize int64
 }
 
 // encodedPatch is immutable once getPatch has returned it, except for its rank, which the cache's mutex guards.
@@ -88,8 +94,8 @@ func comparePatchValues(a, b *encodedPatch) int {
 type patchCache struct {
 	initialization sync.Once
 	encodings      singleflight.Group
-	// workerSlots bounds the running encoders, by patchDemand.isUrgent.
-	workerSlots map[bool]chan struct{}
+	// workerMemory bounds the running encoders, by patchDemand.isUrgent.
+	workerMemory map[bool]*semaphore.Weighted
 	// publicMutex admits one encoder that is not free, and guards addressBudgets. The budgets count its microseconds.
 	publicMutex    sync.Mutex
 	publicBudget   *rate.Limiter
@@ -106,8 +112,9 @@ type patchCache struct {
 }
 
 func (c *patchCache) initialize() {
-	workerCount := min(runtime.GOMAXPROCS(0), maxPatchWorkers)
-	c.workerSlots = map[bool]chan struct{}{false: make(chan struct{}, workerCount), true: make(chan struct{}, workerCount)}
+	c.workerMemory = map[bool]*semaphore.Weighted{
+		false: semaphore.NewWeighted(maxPatchWorkerBytes), true: semaphore.NewWeighted(maxPatchWorkerBytes),
+	}
 	c.publicBudget = newPatchBudget(publicAddressShareCount)
 	c.addressBudgets, _ = simplelru.NewLRU[netip.Prefix, *rate.Limiter](maxPatchBudgets, nil) // The size is positive.
 	c.patches, c.encodedKeys = map[patchKey]*encodedPatch{}, map[patchKey]bool{}
@@ -149,8 +156,10 @@ func (c *patchCache) getPatch(
 		if cached, _ := c.findPatch(demand); cached != nil {
 			return cached, nil
 		}
-		c.workerSlots[demand.isUrgent] <- struct{}{}
-		defer func() { <-c.workerSlots[demand.isUrgent] }()
+		minSize := maxPatchWorkerBytes / int64(min(runtime.GOMAXPROCS(0), maxPatchWorkers))
+		size, memory := min(max(2*demand.copySize, minSize), maxPatchWorkerBytes), c.workerMemory[demand.isUrgent]
+		_ = memory.Acquire(context.Background(), size) // It fails only with its context.
+		defer memory.Release(size)
 		encoded, err := encode()
 		if err != nil {
 			c.mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,6 +112,27 @@ func TestAnonymousRequestsForRecentBasesGetATenthOfACore(t *testing.T) {
 		testutil.RequireEqual(t, "encodings for sampled units", requestRecentPatches(true),
 			recentCount*protocol.DitheredCopyCount-anonymousCount)
 	})
+}
+
+func TestEncodersOfLargeCopiesShareALimitInBytes(t *testing.T) {
+	for copySize, expected := range map[int64]int{2 << 20: maxPatchWorkers, 205 << 20: 2, 600 << 20: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var cache patchCache
+			var encodingCount atomic.Int32
+			for index := range 2 * maxPatchWorkers {
+				key := patchKey{base: patchBase{hash: protocol.HashValue(index)}}
+				go cache.getPatch(patchDemand{key: key, freeCount: 100, copySize: copySize}, nil, func() (*encodedPatch, error) {
+					encodingCount.Add(1)
+					time.Sleep(time.Second)
+					return &encodedPatch{body: patch.JoinRecords(1, [][]byte{{0}}), cacheLimit: maxPatchMemoryBytes}, nil
+				})
+			}
+			synctest.Wait()
+			testutil.RequireEqual(t, "concurrent encoders", int(encodingCount.Load()), min(expected, runtime.GOMAXPROCS(0)))
+			time.Sleep(time.Minute)
+			testutil.RequireEqual(t, "finished encoders", encodingCount.Load(), 2*maxPatchWorkers)
+		})
+	}
 }
 
 func TestOnlyTheTargetsOfATaskThatUnitsStillNeedAreRetained(t *testing.T) {

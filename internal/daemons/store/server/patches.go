@@ -50,6 +50,7 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
 		demand := index.assessDemand(key, h.findBaseRound(index, key), isSigned)
 		demand.address = httpserver.ParseAddressPrefix(request.RemoteAddr)
+		demand.copySize = h.Models.GetFileSize(key.base.hash)
 		encoded = h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
 			return h.encodePatch(key, h.Models.OpenFile)
 		})

@@ -85,6 +85,7 @@ func (h *ModelHandlers) prepareModel(next *nextModel) {
 		target := usedCopy{hashes.GetCopyHash(variant), hashes.Quantized, state.Config, variant, state.Task}
 		key := patchKey{patchBase{state.Round.BaseModel.Quantized, variant}, target}
 		demand := patchDemand{key: key, freeCount: math.MaxInt, rank: state.Round.Number, isUrgent: true}
+		demand.copySize = h.Models.GetFileSize(key.base.hash)
 		workers.Go(func() {
 			h.patches.getPatch(demand, h.Models, func() (*encodedPatch, error) {
 				return h.encodePatch(key, next.files.OpenFile)
