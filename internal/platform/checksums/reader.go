@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 )
 
@@ -19,20 +20,11 @@ var ErrChanged = errors.New("content has changed on the local disk")
 // Blocks holds the checksum of each block of a file.
 type Blocks []uint32
 
-// ComputeBlocks also copies the content of file to hasher.
-func ComputeBlocks(file *io.SectionReader, hasher io.Writer) (checksums Blocks, err error) {
-	buffer := make([]byte, 16*blockSize)
-	for offset := int64(0); offset < file.Size(); offset += int64(len(buffer)) {
-		buffer = buffer[:min(int64(len(buffer)), file.Size()-offset)]
-		if size, err := file.ReadAt(buffer, offset); size < len(buffer) {
-			return nil, err
-		}
-		_, _ = hasher.Write(buffer) // A hash never fails.
-		for start := 0; start < len(buffer); start += blockSize {
-			checksums = append(checksums, crc32.ChecksumIEEE(buffer[start:min(start+blockSize, len(buffer))]))
-		}
+// AddData appends the checksums of the next bytes of the file. Only the last data may end within a block.
+func (b *Blocks) AddData(data []byte) {
+	for block := range slices.Chunk(data, blockSize) {
+		*b = append(*b, crc32.ChecksumIEEE(block))
 	}
-	return checksums, nil
 }
 
 // Reader fails a read of any byte of File that does not match Checksums.

@@ -1,7 +1,6 @@
 package modelfiles
 
 import (
-	"bytes"
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/platform/checksums"
@@ -24,8 +23,7 @@ func (s *Store) WriteCacheFile(content []byte) (*CacheFile, error) {
 		return nil, err
 	}
 	file := &CacheFile{store: s, path: draft.path, size: int64(len(content))}
-	// A read from memory does not fail.
-	file.blocks, _ = checksums.ComputeBlocks(io.NewSectionReader(bytes.NewReader(content), 0, file.size), io.Discard)
+	file.blocks.AddData(content)
 	if _, err := draft.WriteAt(content, 0); err != nil {
 		draft.Discard()
 		return nil, err

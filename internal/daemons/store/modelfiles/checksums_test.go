@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -66,5 +67,22 @@ func TestCorruptDraftLeavesTheCommittedFileOfItsHash(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "commit of the corrupt draft fails", draft.Commit() != nil, true)
 		testutil.RequireValue(store.VerifyFile(draft.Hashes.Model))
+	}
+}
+
+func TestVerificationYieldsTheSegmentChain(t *testing.T) {
+	store := testutil.RequireValue(Open(vfs.Default, t.TempDir(), 0, slog.New(slog.DiscardHandler)))
+	for _, size := range []int{0, 1, protocol.SegmentSize, 3*protocol.SegmentSize + 5000} {
+		content := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+		hash := protocol.HashBytes(content)
+		testutil.RequireNoError(t, putFile(store, content))
+		_, isFound := store.FindSegmentChain(hash)
+		testutil.RequireEqual(t, "an unverified file has a chain", isFound, false)
+		testutil.RequireNoError(t, testutil.RequireValue(store.OpenFile(hash)).Close())
+		actual, _ := store.FindSegmentChain(hash)
+		if expected := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(content), size)); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("chain of %d bytes is %v, expected %v", size, actual, expected)
+		}
 	}
 }

@@ -10,7 +10,6 @@ package modelfiles
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -64,6 +63,7 @@ type verification struct {
 	checkTime, modificationTime time.Time
 	size                        int64
 	checksums                   checksums.Blocks
+	chain                       protocol.SegmentChain
 }
 
 // isYoungerThan extends maxAge in proportion for a file above 64 MiB. Requests then make a store hash about 1 MB/s
@@ -166,8 +166,9 @@ func (s *Store) openVerifiedFile(path string, hash protocol.Hash, maxCheckAge ti
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		if blocks, _ = result.(checksums.Blocks); maxCheckAge > 0 {
-			s.recordVerification(hash, verification{time.Now(), file.ModificationTime, file.Size(), blocks})
+		verified, _ := result.(verification)
+		if blocks = verified.checksums; maxCheckAge > 0 {
+			s.recordVerification(hash, verified)
 		}
 	}
 	// The hash decides about the deletion, because a repair may have replaced the file since. A draft may have
@@ -183,15 +184,36 @@ func (s *Store) openVerifiedFile(path string, hash protocol.Hash, maxCheckAge ti
 	return file, nil
 }
 
+// checksummingReader adds what it reads to blocks. Its caller reads whole segments in ascending order.
+type checksummingReader struct {
+	file   io.ReaderAt
+	blocks checksums.Blocks
+}
+
+func (r *checksummingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	size, err := r.file.ReadAt(buffer, offset)
+	r.blocks.AddData(buffer[:size])
+	return size, err
+}
+
 // checkContent deletes path unless file, which was opened there, has the expected hash.
-func (s *Store) checkContent(path string, expected protocol.Hash, file *vfs.Reader) (checksums.Blocks, error) {
-	hasher := sha256.New()
-	blocks, err := checksums.ComputeBlocks(file.SectionReader, hasher)
-	if actual := protocol.Hash(hasher.Sum(nil)); err == nil && actual != expected {
+func (s *Store) checkContent(path string, expected protocol.Hash, file *vfs.Reader) (verification, error) {
+	reader := &checksummingReader{file: file.SectionReader}
+	chain, err := protocol.ComputeSegmentChain(reader, int(file.Size()))
+	if err == nil && chain.GetHash() != expected {
+		actual := chain.GetHash()
 		s.logger.Warn("deleting a corrupt model file", "hash", expected, "actual_hash", actual)
 		err = errors.Join(fmt.Errorf("model file %s had hash %s: %w", expected, actual, fs.ErrNotExist), s.deletePath(path))
 	}
-	return blocks, err
+	return verification{time.Now(), file.ModificationTime, file.Size(), reader.blocks, chain}, err
+}
+
+// FindSegmentChain returns the chain of the content with hash, if OpenFile has recently hashed that.
+func (s *Store) FindSegmentChain(hash protocol.Hash) (_ protocol.SegmentChain, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	verified, isFound := s.verifications[hash]
+	return verified.chain, isFound
 }
 
 func (s *Store) findVerification(hash protocol.Hash, file *vfs.Reader, maxCheckAge time.Duration) (_ checksums.Blocks, isFound bool) {

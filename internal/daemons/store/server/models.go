@@ -139,6 +139,9 @@ func (h *ModelHandlers) getSegmentChain(ctx context.Context, hash protocol.Hash,
 	protocol.SegmentChain, error,
 ) {
 	return h.chains.getValue(ctx, hash, maxCachedChains, func() (protocol.SegmentChain, error) {
+		if segmentChain, isFound := h.Models.FindSegmentChain(hash); isFound {
+			return segmentChain, nil
+		}
 		segmentChain, err := protocol.ComputeSegmentChain(file, int(file.Size()))
 		if err == nil && segmentChain.GetHash() != hash {
 			err = protocol.Errorf(protocol.CodeNotYetAvailable, "model file %s of this store is corrupt", hash)
