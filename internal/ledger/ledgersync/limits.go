@@ -42,6 +42,9 @@ const (
 const (
 	// scrubBytesPerSecond verifies the 200 GB of a year at full size in seven hours.
 	scrubBytesPerSecond = 8 << 20
-	// scrubInterval is the pause between two passes.
-	scrubInterval = 3 * time.Second
+	// The pause after a pass is scrubIntervalFactor times its duration, from minScrubInterval to maxScrubInterval.
+	// Each pass decompresses the unit registry, and for a large fleet that causes a garbage collection.
+	scrubIntervalFactor = 8
+	minScrubInterval    = 3 * time.Second
+	maxScrubInterval    = time.Minute
 )

@@ -171,11 +171,13 @@ func (s *Syncer) executeWrite(ctx context.Context, write func() error) error {
 }
 
 func (s *Syncer) scrubDatabase(ctx context.Context) {
-	for notify.WaitForDuration(ctx, scrubInterval) == nil {
+	for interval := minScrubInterval; notify.WaitForDuration(ctx, interval) == nil; {
+		startTime := time.Now()
 		// It fails only with ctx or during a replacement.
 		_ = s.db.Scrub(ctx, func(size int) error {
 			return notify.WaitForDuration(ctx, time.Duration(size)*time.Second/scrubBytesPerSecond)
 		})
+		interval = min(max(scrubIntervalFactor*time.Since(startTime), minScrubInterval), maxScrubInterval)
 	}
 }
 
