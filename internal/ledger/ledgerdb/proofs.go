@@ -129,6 +129,15 @@ type entryTree struct {
 	log   *checkpoint.MemoryLog
 }
 
+func newEntryTree(block *protocol.Block) *entryTree {
+	return &entryTree{block: block, log: checkpoint.NewEntryTree(block.Entries)}
+}
+
+// CacheBlock lets the first receipts from block, which is stored and immutable, omit its decoding.
+func (db *DB) CacheBlock(block *protocol.Block) {
+	db.entryTrees.Add(block.Header.Height, sync.OnceValues(func() (*entryTree, error) { return newEntryTree(block), nil }))
+}
+
 // getEntryTree builds the tree of a block once, however many receipts wait for it.
 func (db *DB) getEntryTree(height uint64) (*entryTree, error) {
 	load, isCached := db.entryTrees.Get(height)
@@ -139,7 +148,7 @@ func (db *DB) getEntryTree(height uint64) (*entryTree, error) {
 				db.entryTrees.Remove(height)
 				return nil, err
 			}
-			return &entryTree{block: &committed.Block, log: checkpoint.NewEntryTree(committed.Block.Entries)}, nil
+			return newEntryTree(&committed.Block), nil
 		})
 		if concurrent, isPresent, _ := db.entryTrees.PeekOrAdd(height, load); isPresent {
 			load = concurrent

@@ -200,6 +200,11 @@ func (l *Ledger) applyBlocks(group []delivery) error {
 		return err
 	}
 	timer.ObserveDuration()
+	for _, result := range results {
+		if len(result.Updates) > 0 {
+			l.options.DB.CacheBlock(result.Block)
+		}
+	}
 	l.retainedRounds.Store(new(l.computeRetention()))
 	l.publishView(results)
 	return nil
