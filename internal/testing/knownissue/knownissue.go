@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the open bugs that README.md lists under "Known issues".
+// Package knownissue marks the tests of the open bugs that docs/known-issues.md and README.md list.
 //
 // A check returns an error only for the symptom of its bug. It reports a failed setup with t.Fatal,
 // which fails the test as usual.
@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, title string, check func() error) {
 	t.Helper()
 	if !runCheck(t, title, check) {
-		t.Errorf("known issue %q did not occur; if it is fixed, remove this mark and its line in README.md", title)
+		t.Errorf("known issue %q did not occur; if it is fixed, remove this mark and its line in the known issues", title)
 	}
 }
 
