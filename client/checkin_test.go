@@ -311,10 +311,10 @@ func TestUnitUsesOneStoreOfItsDepotInARound(t *testing.T) {
 func countHeadRequests(stores []*mockstore.Store) (pinnedCount, plainCount *atomic.Int64) {
 	pinnedCount, plainCount = new(atomic.Int64), new(atomic.Int64)
 	setFaults(stores, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		switch request.URL.Path {
-		case httpapi.PathNotice:
+		switch path := request.URL.Path; {
+		case path == httpapi.PathNotice && request.TLS == nil:
 			plainCount.Add(1)
-		case httpapi.PathHead:
+		case path == httpapi.PathNotice || path == httpapi.PathHead:
 			pinnedCount.Add(1)
 		}
 		honest.ServeHTTP(writer, request)
@@ -422,6 +422,7 @@ func TestUnitComparesSlowStoresWithoutAHandshake(t *testing.T) {
 		testutil.RequireEqual(t, "results", len(u.results), 1)
 		testutil.RequireEqual(t, "compared depots", (<-u.results).ComparedCount, testcommittee.WeakQuorum)
 		testutil.RequireEqual(t, "handshakes", u.handshakeCount.Load(), 0)
+		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), 0)
 	})
 }
 
