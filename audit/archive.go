@@ -6,16 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
-	"slices"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/archive"
-	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -83,7 +78,7 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 	a := newAuditor(lightClient, options)
 	a.isExporting = true
 	return a.execute(ctx, func(ctx context.Context) (err error) {
-		if a.source.archive, err = openArchiveWriter(&archive.Directory{FS: durable.OS, Path: directory}, lightClient.GetNetwork(), false); err != nil {
+		if a.source.archive, err = a.openArchiveWriter(options.selectStorage(directory)); err != nil {
 			return err
 		}
 		defer a.source.archive.close()
@@ -103,12 +98,11 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 	})
 }
 
-// recordHeadFiles records the files that a new client needs for its first sync.
+// recordHeadFiles records the files that a new client needs for its first sync, beside the head.
 func (s *source) recordHeadFiles(ctx context.Context) error {
 	view := s.networkView
 	state := view.GetState()
-	// The sync has verified the head of an archive. That of the view may have other signers.
-	errs := []error{s.archive.writeFile(httpapi.PathHead, protocol.Encode(&view.Head))}
+	var errs []error
 	for index := range view.Transitions {
 		errs = append(errs, s.recordTransition(ctx, index))
 	}
@@ -189,7 +183,7 @@ func finishArchive(ctx context.Context, source *source, selected []*protocol.Sum
 	if err != nil {
 		return err
 	}
-	return source.archive.writeFile(archiveIndexPath, append(data, '\n'))
+	return source.archive.storage.CompleteExport(protocol.Encode(&source.networkView.Head), append(data, '\n'))
 }
 
 func decodeArchiveIndex(data []byte, networkID protocol.Hash, summaryCount uint64) (*archiveIndex, error) {
@@ -223,124 +217,6 @@ func checkArchivedTask(archived, selected protocol.TaskName) error {
 			selected)
 	}
 	return nil
-}
-
-// archiveWriter writes responses to an archive. It is safe for concurrent use, and the
-// methods of a nil writer do nothing.
-type archiveWriter struct {
-	directory *archive.Directory
-	lock      io.Closer
-	// isContinuous discards the responses that a reader derives from other files.
-	isContinuous bool
-}
-
-// openArchiveWriter locks directory until the result is closed.
-func openArchiveWriter(directory *archive.Directory, network *protocol.Network, isContinuous bool) (*archiveWriter, error) {
-	if err := network.CheckUnitList(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
-	}
-	genesisFile, err := network.FormatFile()
-	if err != nil {
-		return nil, err
-	}
-	// The first check keeps the lock file out of a refused directory, and the second one decides.
-	w := &archiveWriter{directory: directory, isContinuous: isContinuous}
-	if err := w.checkDirectory(network); err != nil {
-		return nil, err
-	}
-	if w.lock, err = directory.Lock(); err != nil {
-		return nil, err
-	}
-	if err = w.checkDirectory(network); err == nil {
-		err = directory.WriteFile(httpapi.PathGenesis, genesisFile)
-	}
-	if err == nil && isContinuous { // Readers would prefer the head of an interrupted export to the index.
-		err = directory.RemoveFile(httpapi.PathHead)
-	}
-	if err != nil {
-		w.close()
-		return nil, err
-	}
-	return w, nil
-}
-
-func (w *archiveWriter) checkDirectory(network *protocol.Network) error {
-	directory := w.directory
-	if w.hasFile(archiveIndexPath) {
-		return fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory.Path)
-	}
-	if w.hasFile(archive.PathIndex) && !w.isContinuous {
-		return fmt.Errorf("%w: directory %s holds a continuous archive, which only following extends", ErrInvalidOptions, directory.Path)
-	}
-	if hasFiles(directory.Path) {
-		data, _ := durable.ReadFile(durable.OS, directory.GetFilePath(httpapi.PathGenesis), protocol.MaxGenesisSize)
-		if existing, err := protocol.ParseNetwork(data); err != nil || existing.ID != network.ID {
-			return fmt.Errorf("%w: directory %s is neither empty nor an archive of this network", ErrInvalidOptions, directory.Path)
-		}
-	}
-	return nil
-}
-
-func (w *archiveWriter) hasFile(urlPath string) bool {
-	_, err := os.Stat(w.directory.GetFilePath(urlPath))
-	return err == nil
-}
-
-// close releases the lock. A complete export refuses every writer, so it keeps no lock file.
-func (w *archiveWriter) close() {
-	if w.hasFile(archiveIndexPath) {
-		_ = w.directory.RemoveFile(archive.PathLock) // Readers ignore a file that remains.
-	}
-	_ = w.lock.Close() // The file is empty.
-}
-
-// hasFiles reports whether the directory at path holds more than a new filesystem, the lock and an interrupted
-// write of the genesis file leave. The first write reports an unusable path.
-func hasFiles(path string) bool {
-	entries, _ := os.ReadDir(path)
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		if entry.Name() == "v1" {
-			return hasFiles(filepath.Join(path, entry.Name()))
-		}
-		return entry.Name() != "lost+found" && "/"+entry.Name() != archive.PathLock && entry.Name() != "genesis"+durable.TemporarySuffix
-	})
-}
-
-// holdsResponses reports whether w writes every response as a file.
-func (w *archiveWriter) holdsResponses() bool { return w != nil && !w.isContinuous }
-
-// writeFile durably writes the response for urlPath.
-func (w *archiveWriter) writeFile(urlPath string, data []byte) error {
-	if w == nil || w.isContinuous && !archive.IsPlainPath(urlPath) {
-		return nil
-	}
-	return w.directory.WriteFile(urlPath, data)
-}
-
-// writeHeaderProof writes proof, which must be valid for the head of the archive.
-func (w *archiveWriter) writeHeaderProof(proof *protocol.HeaderProof, head protocol.Checkpoint) error {
-	if err := checkpoint.VerifyHeaderProof(proof, head); err != nil {
-		return fmt.Errorf("%w: the client's head advanced during the export; repeat the export", client.ErrUnavailable)
-	}
-	return w.writeFile(httpapi.FormatHeaderProofPath(proof.Header.Height, head.Size), protocol.Encode(proof))
-}
-
-// readExisting fills buffer from the file of an interrupted export, and reports whether the
-// file has that size and hash.
-func (w *archiveWriter) readExisting(urlPath string, hash protocol.Hash, buffer []byte) bool {
-	if !w.holdsResponses() {
-		return false
-	}
-	file, err := os.Open(w.directory.GetFilePath(urlPath))
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	if info, err := file.Stat(); err != nil || info.Size() != int64(len(buffer)) {
-		return false
-	}
-	_, err = io.ReadFull(file, buffer)
-	return err == nil && protocol.HashBytes(buffer) == hash
 }
 
 // FindArchivedSummary returns the summary that covers round in the archive that lightClient reads, and whether its

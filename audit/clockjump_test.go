@@ -69,7 +69,7 @@ func (h *clockJumpHistory) appendUntilRound(t *testing.T, directory *archive.Dir
 			cancel()
 		}
 	}
-	_, err := followExport(ctx, lightClient, directory, options)
+	_, err := FollowExport(ctx, lightClient, directory.Path, options)
 	return err
 }
 

@@ -46,7 +46,7 @@ func (c *contentAuditor) downloadsResults() bool {
 
 // auditBlobs checks and adds every blob of a round.
 func (c *contentAuditor) auditBlobs(ctx context.Context, round *replayedStep) (blobs *blobAuditor, err error) {
-	err = c.source.readBlobs(ctx, round.manifest, func(readBlob blobReader) error {
+	err = c.source.readBlobs(ctx, round.manifest, round.config.Schema.GetBlobSize(), func(readBlob blobReader) error {
 		blobs = newBlobAuditor(c, round, readBlob)
 		return blobs.addAllBlobs(ctx)
 	})

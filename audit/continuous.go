@@ -12,7 +12,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/archive"
-	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -26,22 +25,19 @@ import (
 // the first round whose content has expired, so an archive has no gap. It fails at the start if it
 // could begin only after retained rounds, because later void rounds have expired.
 func FollowExport(ctx context.Context, lightClient *client.Client, directory string, options Options) (*Report, error) {
-	return followExport(ctx, lightClient, &archive.Directory{FS: durable.OS, Path: directory}, options)
-}
-
-func followExport(ctx context.Context, lightClient *client.Client, directory *archive.Directory, options Options) (*Report, error) {
 	if options.StateDirectory != "" || options.SampleSize > 0 || options.IsArchive {
 		return &Report{}, fmt.Errorf("%w: FollowExport takes no StateDirectory, SampleSize or IsArchive", ErrInvalidOptions)
 	}
 	a := newAuditor(lightClient, options)
 	a.isFollowing, a.isExporting = true, true
 	return a.execute(ctx, func(ctx context.Context) (err error) {
+		storage := options.selectStorage(directory)
 		a.source.isContinuous = true
-		if a.source.archive, err = openArchiveWriter(directory, lightClient.GetNetwork(), true); err != nil {
+		if a.source.archive, err = a.openArchiveWriter(storage); err != nil {
 			return err
 		}
 		defer a.source.archive.close()
-		writer, err := archive.OpenWriter(directory, lightClient.GetNetwork().ID, options.Task, options.IsLedgerOnly)
+		writer, err := archive.OpenWriter(storage, lightClient.GetNetwork().ID, options.Task, options.IsLedgerOnly)
 		if err != nil {
 			return err
 		}
@@ -75,7 +71,7 @@ func (a *auditor) findArchiveStart(ctx context.Context) error {
 	switch {
 	case index.LastRound > 0:
 		if firstRound != 0 && (firstRound < index.FirstRound || firstRound > index.LastRound+1) {
-			return fmt.Errorf("%w: the selection starts at round %d, but the archive holds rounds %d to %d; use a new directory",
+			return fmt.Errorf("%w: the selection starts at round %d, but the archive holds rounds %d to %d; use a new location",
 				ErrInvalidOptions, firstRound, index.FirstRound, index.LastRound)
 		}
 		a.nextRound, a.report.ResumedCount = index.LastRound+1, index.EndIndex-index.StartIndex
@@ -197,20 +193,20 @@ type appender struct {
 // linkHeads sets p.isLinked, unless the sources are behind the head of the archive. It fails with a
 // *client.ConflictError if the network has forked from the archive.
 func (p *appender) linkHeads(ctx context.Context) error {
-	head, directory := &p.writer.GetIndex().Head, p.source.archive.directory
+	head, storage := &p.writer.GetIndex().Head, p.source.archive.storage
 	if p.isLinked = p.isLinked || head.Checkpoint.Checkpoint.Size == 0; p.isLinked {
 		return nil
 	}
 	archived := &client.View{Head: *head, Checkpoint: head.Checkpoint}
 	for epoch := uint64(1); epoch <= head.Last.Header.Epoch; epoch++ {
-		path := directory.GetFilePath(httpapi.FormatTransitionPath(epoch))
-		data, err := durable.ReadFile(directory.FS, path, httpapi.MaxProofSize)
+		path := httpapi.FormatTransitionPath(epoch)
+		data, err := storage.ReadFile(path, httpapi.MaxProofSize)
 		if err != nil {
 			return err
 		}
 		transition, err := protocol.Decode[protocol.Transition](data)
 		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return fmt.Errorf("%s%s: %w", storage, path, err)
 		}
 		archived.Transitions = append(archived.Transitions, *transition)
 	}

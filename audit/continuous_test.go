@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -29,7 +31,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// appendToArchive calls followExport with a new client of history.
+// appendToArchive calls FollowExport with a new client of history.
 func appendToArchive(t *testing.T, history *testhistory.History, directory *archive.Directory, options Options) auditResult {
 	t.Helper()
 	var result auditResult
@@ -41,7 +43,8 @@ func appendToArchive(t *testing.T, history *testhistory.History, directory *arch
 			onRound(round)
 		}
 	}
-	result.Report, result.err = followExport(t.Context(), lightClient, &archive.Directory{FS: directory.FS, Path: directory.Path}, addTestClock(options))
+	options.ArchiveStorage = &archive.Directory{FS: directory.FS, Path: directory.Path}
+	result.Report, result.err = FollowExport(t.Context(), lightClient, "", addTestClock(options))
 	return result
 }
 
@@ -226,6 +229,8 @@ func TestEveryDamagedOrMissingFileFailsAContinuousArchive(t *testing.T) {
 				t.Errorf("audit passed with %s %s", name, path)
 			} else if name == "flipped" {
 				result.requireClass(t, client.ErrVerification)
+			} else if pattern := fmt.Sprintf("is truncated|unexpected EOF| of %d bytes has hash", len(original)/2); regexp.MustCompile(pattern).MatchString(result.err.Error()) != (name == "truncated") {
+				t.Errorf("error with %s %s is %v, expected that only a truncated file is called so", name, path, result.err)
 			}
 			testutil.RequireNoError(t, os.WriteFile(path, original, 0o600))
 		}

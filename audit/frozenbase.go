@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
@@ -24,8 +23,8 @@ func (s *source) fetchFrozenBase(ctx context.Context, at location, file client.M
 	}
 	if path := httpapi.FormatModelPath(base.Hash); s.archive == nil {
 		err = s.task.CopyFrozenBase(ctx, base, file.Round, io.Discard)
-	} else if !isFrozenBaseAt(s.archive.directory.GetFilePath(path), base) {
-		err = s.archive.directory.WriteParts(path, func(output io.WriterAt) error {
+	} else if !s.archive.hasFrozenBase(path, base) {
+		err = s.archive.storage.WriteParts(path, base.Size, func(output io.WriterAt) error {
 			return s.task.CopyFrozenBase(ctx, base, file.Round, io.NewOffsetWriter(output, 0))
 		})
 	}
@@ -35,8 +34,8 @@ func (s *source) fetchFrozenBase(ctx context.Context, at location, file client.M
 	return at.wrapFetchError(fmt.Sprint("frozen base ", base.Hash), err)
 }
 
-func isFrozenBaseAt(path string, base *protocol.FrozenBase) bool {
-	file, err := os.Open(path)
+func (w *archiveWriter) hasFrozenBase(path string, base *protocol.FrozenBase) bool {
+	file, err := w.storage.OpenFile(path)
 	if err != nil {
 		return false
 	}

@@ -1,6 +1,10 @@
 package audit
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/archive"
+)
 
 // Limits on requests. They are also part of the archive format, because an archive holds
 // one file per request.
@@ -8,7 +12,7 @@ const (
 	// summariesPerPage is the length of the aligned ranges of summaries.
 	summariesPerPage = 256
 	// blocksPerRange is the length of the ranges into which the blocks of a round are split.
-	blocksPerRange = 64
+	blocksPerRange = archive.RangeLength
 )
 
 // Limits on concurrency and memory.

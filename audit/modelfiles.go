@@ -2,10 +2,8 @@ package audit
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
@@ -114,20 +112,22 @@ func (s *source) fetchModelFile(ctx context.Context, file client.ModelFile, isKe
 			result = modelFile{}
 		}
 	}()
-	if result = s.archive.openExistingModel(file.Hash); result.Content != nil {
-		return result, nil
-	}
 	config, err := s.client.GetConfig(ctx, file.Config)
 	if err != nil {
 		return result, err
 	}
 	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&config.Schema)
-	scratch, err := durable.CreateScratch("", max(modelSize, quantizedSize, optimizerSize))
+	maxSize := max(modelSize, quantizedSize, optimizerSize)
+	scratch, err := durable.CreateScratch("", maxSize)
 	if err != nil {
 		return result, err
 	}
-	size, err := s.task.DownloadModel(ctx, file, scratch)
-	if result = (modelFile{io.NewSectionReader(scratch, 0, size), scratch}); err != nil {
+	path := httpapi.FormatModelPath(file.Hash)
+	size, isArchived := s.archive.copyExisting(path, file.Hash, maxSize, io.NewOffsetWriter(scratch, 0))
+	if !isArchived {
+		size, err = s.task.DownloadModel(ctx, file, scratch)
+	}
+	if result = (modelFile{io.NewSectionReader(scratch, 0, size), scratch}); err != nil || isArchived {
 		return result, err
 	}
 	return result, s.archive.writeModel(file.Hash, result)
@@ -157,26 +157,8 @@ func (w *archiveWriter) writeModel(hash protocol.Hash, content tensor.Content) e
 	if w == nil {
 		return nil
 	}
-	return w.directory.WriteParts(httpapi.FormatModelPath(hash), func(file io.WriterAt) error {
+	return w.storage.WriteParts(httpapi.FormatModelPath(hash), content.Size(), func(file io.WriterAt) error {
 		_, err := io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(content, 0, content.Size()))
 		return err
 	})
-}
-
-// openExistingModel returns a model file that the export has written, or the zero value.
-func (w *archiveWriter) openExistingModel(hash protocol.Hash) modelFile {
-	if !w.holdsResponses() {
-		return modelFile{}
-	}
-	file, err := os.Open(w.directory.GetFilePath(httpapi.FormatModelPath(hash)))
-	if err != nil {
-		return modelFile{}
-	}
-	hasher := sha256.New()
-	size, err := io.Copy(hasher, io.LimitReader(file, protocol.MaxModelFileSize))
-	if err != nil || protocol.Hash(hasher.Sum(nil)) != hash {
-		_ = file.Close() // Nothing was written.
-		return modelFile{}
-	}
-	return modelFile{io.NewSectionReader(file, 0, size), file}
 }

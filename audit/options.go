@@ -48,6 +48,8 @@ type Options struct {
 	StateDirectory string
 	// IsArchive restricts the audit to the rounds of the archive that the client reads.
 	IsArchive bool
+	// ArchiveStorage, unless nil, replaces the directory of Export and FollowExport.
+	ArchiveStorage ArchiveStorage
 	// ArchiveName identifies the copy of the archive, such as by its location. StateDirectory records
 	// the progress of each copy separately, because a verified round may be damaged in another one.
 	ArchiveName string

@@ -17,7 +17,9 @@ type blobReader func(ctx context.Context, index int, blob []byte) error
 
 // readBlobs calls auditBlobs with the reader of the blobs of manifest. A continuous archive keeps
 // them in one pack, which is written only if auditBlobs succeeds.
-func (s *source) readBlobs(ctx context.Context, manifest *protocol.Manifest, auditBlobs func(blobReader) error) error {
+func (s *source) readBlobs(ctx context.Context, manifest *protocol.Manifest, blobSize int,
+	auditBlobs func(blobReader) error,
+) error {
 	fetchBlob := func(ctx context.Context, index int, blob []byte) error {
 		return s.fetchBlob(ctx, manifest.Round, &manifest.Updates[index], blob)
 	}
@@ -33,7 +35,7 @@ func (s *source) readBlobs(ctx context.Context, manifest *protocol.Manifest, aud
 		defer body.Close()
 		return auditBlobs(newPackReader(path, body, manifest))
 	default:
-		return s.archive.directory.WriteParts(path, func(pack io.WriterAt) error {
+		return s.archive.storage.WriteParts(path, int64(len(manifest.Updates))*int64(blobSize), func(pack io.WriterAt) error {
 			return auditBlobs(func(ctx context.Context, index int, blob []byte) error {
 				if err := fetchBlob(ctx, index, blob); err != nil {
 					return err
@@ -63,7 +65,10 @@ func newPackReader(path string, body io.Reader, manifest *protocol.Manifest) blo
 				return context.Cause(ctx)
 			}
 		}
-		if _, err := io.ReadFull(rest, blob); err != nil {
+		if size, err := io.ReadFull(rest, blob); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("%w: %s is truncated: blob %d has %d of %d bytes", client.ErrUnavailable, path, index,
+				size, len(blob))
+		} else if err != nil {
 			return fmt.Errorf("%w: read %s: %w", client.ErrUnavailable, path, err)
 		}
 		close(isRead[index+1])

@@ -96,7 +96,8 @@ func (r *replayer) replayStep(ctx context.Context, step step, ranges <-chan *blo
 			err = r.applyBlock(ctx, replayed, blocks[index], signatureJobs)
 		}
 		if err == nil && replayed.blocks != nil {
-			replayed.blocks.AppendRange(blocks, encodeBlocks(blocks), &r.chain.GetSnapshot().State)
+			err = replayed.blocks.AppendRange(r.source.archive.storage, blocks, encodeBlocks(blocks),
+				&r.chain.GetSnapshot().State)
 		}
 	}
 	if err == nil {

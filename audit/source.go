@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -48,7 +49,9 @@ type source struct {
 func (s *source) recordFile(ctx context.Context, path string, data []byte) error {
 	if s.isArchive {
 		_, err := s.client.Fetch(ctx, path, int64(len(data)), func(body []byte) error {
-			if !bytes.Equal(body, data) {
+			if len(body) < len(data) && bytes.HasPrefix(data, body) {
+				return fmt.Errorf("the file is truncated after %d of %d bytes", len(body), len(data))
+			} else if !bytes.Equal(body, data) {
 				return errors.New("the file differs from the verified ledger")
 			}
 			return nil

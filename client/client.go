@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,9 @@ type Options struct {
 	// file URL, or the path of a directory. Uploads always go to the roster, and so do the reads of a
 	// client with UnitKey while its mirrors fail or are behind.
 	Mirrors []string
+	// MirrorTransports serves the mirrors of further URL schemes, by scheme, like a static web server. The host and
+	// the path of such a mirror are taken literally.
+	MirrorTransports map[string]http.RoundTripper
 	// InitialRoster, unless nil, names the stores that a client without a view asks, instead of the genesis.
 	InitialRoster *protocol.Roster
 	// PreferredDepots lists the indexes of the depots to try first. The other depots
@@ -161,7 +165,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 			return nil, fmt.Errorf("option InitialRoster: %w", err)
 		}
 	}
-	sources, err := newSourceSet(cmp.Or(options.InitialRoster, &network.Genesis.Depots), options.Mirrors, options.PreferredDepots)
+	sources, err := newSourceSet(cmp.Or(options.InitialRoster, &network.Genesis.Depots), &options)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +186,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		c.dialDatagram = new(net.Dialer).DialContext
 	}
 	c.acceptsSingleHead = options.AcceptSingleHead || len(options.Mirrors) > 0
-	c.transport = c.newTransport(options.DialContext)
+	c.transport = c.newTransport(options.DialContext, options.MirrorTransports)
 	c.archives = archive.Adapter{Next: c.sendToMirror, MarkInvalid: markInvalid, MarkInterrupted: markInterrupted}
 	c.config.Store(&cachedConfig{hash: protocol.HashValue(&network.Genesis.Config), config: &network.Genesis.Config})
 	if options.StateDirectory != "" {

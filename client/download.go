@@ -277,7 +277,8 @@ func (d *download) receiveBytes(response *http.Response, body io.Reader, offset 
 	_, err := io.Copy(d, body)
 	d.size = d.position.Load()
 	if err == nil {
-		err = markInvalid(protocol.CheckHash("content", protocol.Hash(d.hasher.Sum(nil)), d.expectedHash))
+		name := fmt.Sprintf("content of %d bytes", d.size) // A hash cannot tell a truncated file from a damaged one.
+		err = markInvalid(protocol.CheckHash(name, protocol.Hash(d.hasher.Sum(nil)), d.expectedHash))
 	} else if !errors.Is(err, ErrVerification) {
 		return markInterrupted(err)
 	}

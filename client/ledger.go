@@ -38,7 +38,7 @@ func GetTypedObject[T any](ctx context.Context, c *Client, hash protocol.Hash) (
 
 func (c *Client) fetchEncodedObject(ctx context.Context, sources []source, hash protocol.Hash, maxSize int64) ([]byte, error) {
 	return c.fetchFrom(ctx, sources, httpapi.FormatObjectPath(hash), maxSize, func(body []byte) error {
-		return protocol.CheckHash("object", protocol.HashBytes(body), hash)
+		return protocol.CheckHash(fmt.Sprintf("object of %d bytes", len(body)), protocol.HashBytes(body), hash)
 	})
 }
 

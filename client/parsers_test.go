@@ -80,7 +80,7 @@ func TestDelayedHeadDoesNotLowerTheClock(t *testing.T) {
 func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {
 	roster := newTestLedger().Network.Genesis.Depots
 	roster[0].Endpoints.Stores = []protocol.Store{{Name: "a", Address: "a.invalid:1"}, {Name: "b", Address: "b.invalid:1"}}
-	sources, err := newSourceSet(&roster, nil, []int{0})
+	sources, err := newSourceSet(&roster, &Options{PreferredDepots: []int{0}})
 	if err != nil {
 		t.Fatal(err)
 	}

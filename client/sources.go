@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -71,20 +72,20 @@ type sourceSet struct {
 	penalties map[source]penalty
 }
 
-func newSourceSet(roster *protocol.Roster, mirrors []string, preferredDepots []int) (*sourceSet, error) {
+func newSourceSet(roster *protocol.Roster, options *Options) (*sourceSet, error) {
 	s := &sourceSet{roster: roster, penalties: map[source]penalty{}, readKey: protocol.PublicKey(protocol.HashValue(rand.Uint64()))}
-	for _, depotIndex := range preferredDepots {
+	for _, depotIndex := range options.PreferredDepots {
 		if depotIndex < 0 || depotIndex >= protocol.MaxDepotCount { // A vacant slot may get a depot later.
 			return nil, fmt.Errorf("preferred depot is %d, expected 0 to %d", depotIndex, protocol.MaxDepotCount-1)
 		}
 	}
-	for _, depotIndex := range slices.Concat(preferredDepots, rand.Perm(protocol.MaxDepotCount)) {
+	for _, depotIndex := range slices.Concat(options.PreferredDepots, rand.Perm(protocol.MaxDepotCount)) {
 		if !slices.Contains(s.depotOrder, depotIndex) {
 			s.depotOrder = append(s.depotOrder, depotIndex)
 		}
 	}
-	for _, mirror := range mirrors {
-		target, err := parseMirror(mirror)
+	for _, mirror := range options.Mirrors {
+		target, err := parseMirror(mirror, options.MirrorTransports)
 		if err != nil {
 			return nil, fmt.Errorf("%w %q: %w", ErrInvalidMirror, mirror, err)
 		}
@@ -95,7 +96,14 @@ func newSourceSet(roster *protocol.Roster, mirrors []string, preferredDepots []i
 	return s, nil
 }
 
-func parseMirror(mirror string) (transport.Target, error) {
+func parseMirror(mirror string, transports map[string]http.RoundTripper) (transport.Target, error) {
+	if scheme, location, isURL := strings.Cut(mirror, "://"); isURL && transports[scheme] != nil {
+		host, path, _ := strings.Cut(strings.TrimRight(location, "/"), "/")
+		if host == "" || strings.ContainsAny(host, ":@?# ") {
+			return transport.Target{}, fmt.Errorf("the URL has the name %q, expected %s://NAME[/PATH]", host, scheme)
+		}
+		return transport.Target{URL: (&url.URL{Scheme: scheme, Host: host, Path: path}).String()}, nil
+	}
 	directory, isFileURL := strings.CutPrefix(mirror, "file://")
 	if !isFileURL && strings.Contains(mirror, "://") {
 		return transport.ParseMirrorTarget(mirror)

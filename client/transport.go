@@ -41,8 +41,8 @@ type trafficCounter struct{ sentBytes, receivedBytes, requestCount, abandonedByt
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// newTransport returns an HTTP client that counts its traffic and also reads file URLs.
-func (c *Client) newTransport(dial dialFunc) *httpclient.Client {
+// newTransport returns an HTTP client that counts its traffic and also reads file URLs and those of transports.
+func (c *Client) newTransport(dial dialFunc, transports map[string]http.RoundTripper) *httpclient.Client {
 	counter := &c.traffic
 	options := httpclient.Options{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
 	if c.unitKey != nil { // Other clients are few, and open many connections at once.
@@ -60,7 +60,7 @@ func (c *Client) newTransport(dial dialFunc) *httpclient.Client {
 			return &countingConnection{Conn: connection, counter: counter}, nil
 		},
 		WrapRoundTripper: func(next http.RoundTripper) http.RoundTripper {
-			return &mirrorRoundTripper{next: next, counter: counter}
+			return &mirrorRoundTripper{next: next, transports: transports, counter: counter}
 		},
 	}
 	return httpclient.New(stack, options)
@@ -107,14 +107,17 @@ func (c *countingConnection) Write(data []byte) (int, error) {
 }
 
 type mirrorRoundTripper struct {
-	next    http.RoundTripper
-	counter *trafficCounter
+	next       http.RoundTripper
+	transports map[string]http.RoundTripper
+	counter    *trafficCounter
 }
 
 func (t *mirrorRoundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
 	t.counter.requestCount.Add(1)
 	if request.URL.Scheme == "file" {
 		return http.NewFileTransport(http.Dir("/")).RoundTrip(request)
+	} else if custom := t.transports[request.URL.Scheme]; custom != nil {
+		return custom.RoundTrip(request)
 	}
 	return sendTrackedRequest(t.next, request)
 }

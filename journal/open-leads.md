@@ -107,7 +107,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | While `default` is overdue, changes of the network's parameters (the period, `write_quorum`, `aggregation_timeout`) wait with it. | `internal/ledger/chain/tasks.go` | Read |
-| A task that is overdue for very many rounds, or 16 samples of the maximum size, can exceed the 256 MB of a continuous archive's segment. | `internal/platform/archive/` | Known, untested |
 | A higher `sample_size` or a lower `round_interval` samples units that no round has announced, once. They check in during the second half of that round, and may miss it. | `internal/ledger/chain/sample.go` | Read |
 | If `FindSampledTask` fails until the deadline, the unit records no outcome for that round. | `contributeIfSampled` in `unit/round.go` | Read |
 | A hanging evaluation can cost another task one round per retry; retries back off to 64 rounds. A preempted download stays in memory for each task. | `unit/background.go` | Known |

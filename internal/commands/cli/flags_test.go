@@ -57,7 +57,7 @@ func TestNoCommandDropsARepeatedFlag(t *testing.T) {
 
 func TestNoCommandTakesAURLForALocalPath(t *testing.T) {
 	t.Chdir(t.TempDir())
-	const url = "s3://bucket/name"
+	const url = "gs://bucket/name"
 	checkedCount := 0
 	requireRefusal := func(arguments ...string) {
 		actual := clitest.RunCommand(t, arguments...)

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"strings"
 	"testing"
@@ -39,7 +41,7 @@ func TestTreeProvesWhatTheWholeLogProves(t *testing.T) {
 		for last := range size {
 			for first := range last + 1 {
 				writer := commitLeaves(t, &log, first, last)
-				archived := (&tileBuffer{directory: writer.directory, index: writer.GetIndex(), tiles: map[uint64][]protocol.Hash{}}).getTree()
+				archived := (&tileBuffer{storage: writer.storage, index: writer.GetIndex(), tiles: map[uint64][]protocol.Hash{}}).getTree()
 				for height := first; height <= last; height++ {
 					expected := testutil.RequireValue(checkpoint.ProveInclusion(height, size, &log))
 					testutil.RequireEqual(t, "inclusion proof", testutil.RequireValue(archived.listRoots(listSiblings(height, size))), expected)
@@ -106,4 +108,49 @@ func TestLargeSegmentIsReadOnce(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "read counts", readCounts,
 		map[string]int{formatPagePath(protocol.DefaultTask, 0): 1, formatSegmentPath(1): 1})
+}
+
+func TestTruncatedFileIsCalledTruncated(t *testing.T) {
+	data := encodeFile([]protocol.Hash{{1}, {2}})
+	for size := range len(data) {
+		_, err := decodeFile[[]protocol.Hash]("tile", data[:size])
+		testutil.RequireEqual(t, "error", err.Error(), fmt.Sprintf("tile is truncated after %d bytes", size))
+	}
+	for _, position := range []int{10, len(data) - 1} {
+		damaged := bytes.Clone(data)
+		damaged[position] ^= 1
+		_, err := decodeFile[[]protocol.Hash]("tile", damaged)
+		testutil.RequireEqual(t, "error", err.Error(), "tile does not match its checksum")
+	}
+}
+
+func TestLargeRoundHasSeveralSegments(t *testing.T) {
+	const openHeight, lastHeight = 7, 7 + 3*RangeLength + 5
+	directory := &Directory{FS: vfs.ToDurable(crashfs.New()), Path: "/archive"}
+	blocks := &Blocks{Segment: Segment{Headers: []protocol.HeaderProof{{Header: protocol.Header{Height: openHeight}}}}}
+	expected := map[string][]byte{}
+	for position, size := range []int{1, 2, segmentSplitSize, 3} {
+		start := uint64(openHeight + 1 + position*RangeLength)
+		last := &protocol.CommittedBlock{}
+		last.Block.Header.Height = min(start+RangeLength-1, lastHeight)
+		path := httpapi.FormatBlocksPath(start, last.Block.Header.Height+1)
+		expected[path] = make([]byte, size)
+		testutil.RequireNoError(t, blocks.AppendRange(directory, []*protocol.CommittedBlock{last}, expected[path], &protocol.State{}))
+	}
+	testutil.RequireEqual(t, "ranges in memory", len(blocks.Ranges), 2)
+	testutil.RequireNoError(t, writeSegment(directory, &blocks.Segment))
+	testutil.RequireNoError(t, (&Writer{storage: directory}).WritePage([]*protocol.Summary{{Round: 1, OpenHeight: openHeight, Height: lastHeight}}))
+	index := &Index{LastHeight: lastHeight}
+	index.Head.Last.State.SummaryCount = 1
+	r := &reader{index: index, markInvalid: func(err error) error { return err }, fetchFile: func(_ context.Context, path string, maxSize int) ([]byte, error) {
+		return directory.ReadFile(path, maxSize)
+	}}
+	for path, frames := range expected {
+		testutil.RequireEqual(t, "size of "+path, len(testutil.RequireValue(r.buildResponse(t.Context(), path))), len(frames))
+	}
+	for height := uint64(openHeight); height < lastHeight+RangeLength; height += RangeLength {
+		segment, position, err := r.findHeader(t.Context(), min(height, lastHeight))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "height", segment.Headers[position].Header.Height, min(height, lastHeight))
+	}
 }

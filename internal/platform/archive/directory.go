@@ -6,10 +6,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 )
 
@@ -19,8 +21,7 @@ const directoryMode = 0o755
 // PathLock is the file that excludes a second writer of either kind.
 const PathLock = "/lock"
 
-// Directory writes the files of an archive of either kind, each durably and atomically. It is
-// safe for concurrent use.
+// Directory is the Storage of a local directory.
 type Directory struct {
 	FS   durable.FS
 	Path string
@@ -35,8 +36,10 @@ func (d *Directory) GetFilePath(urlPath string) string {
 	return filepath.Join(d.Path, filepath.FromSlash(urlPath))
 }
 
-// Lock creates the directory if needed, and excludes other writers until the result is closed.
-func (d *Directory) Lock() (io.Closer, error) {
+func (d *Directory) String() string { return d.Path }
+
+// Lock creates the directory if needed, and excludes all other writers until the result is closed.
+func (d *Directory) Lock(string) (io.Closer, error) {
 	if err := durable.CheckLocalPath("archive directory", d.Path); err != nil {
 		return nil, err
 	}
@@ -47,7 +50,63 @@ func (d *Directory) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock archive %s, which another process may be writing: %w", d.Path, err)
 	}
-	return lock, nil
+	return directoryLock{lock, d}, nil
+}
+
+type directoryLock struct {
+	io.Closer
+	directory *Directory
+}
+
+// Close removes the lock file of a complete export, which refuses every writer.
+func (l directoryLock) Close() error {
+	if isComplete, _ := HasFile(l.directory, PathRounds); isComplete {
+		_ = l.directory.RemoveFile(PathLock) // Readers ignore a file that remains.
+	}
+	return l.Closer.Close()
+}
+
+// HasFiles ignores what a new filesystem has. The first write reports an unusable path.
+func (d *Directory) HasFiles() (bool, error) { return hasFiles(d.Path), nil }
+
+func hasFiles(path string) bool {
+	entries, _ := os.ReadDir(path)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		if entry.Name() == "v1" {
+			return hasFiles(filepath.Join(path, entry.Name()))
+		}
+		return !slices.Contains([]string{"lost+found", PathLock[1:], "genesis" + durable.TemporarySuffix}, entry.Name())
+	})
+}
+
+// OpenFile implements Storage.
+func (d *Directory) OpenFile(urlPath string) (io.ReadCloser, error) {
+	return d.FS.Open(d.GetFilePath(urlPath))
+}
+
+// ReadFile implements Storage.
+func (d *Directory) ReadFile(urlPath string, maxSize int) ([]byte, error) {
+	return durable.ReadFile(d.FS, d.GetFilePath(urlPath), int64(maxSize))
+}
+
+// UpdateFile also writes an unchanged file, whose last writer may have been killed before its sync.
+func (d *Directory) UpdateFile(urlPath string, update func([]byte) ([]byte, error)) error {
+	data, err := d.ReadFile(urlPath, maxRecordSize)
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		data, err = update(data)
+	}
+	if err != nil {
+		return err
+	}
+	return d.WriteFile(urlPath, data)
+}
+
+// CompleteExport implements Storage.
+func (d *Directory) CompleteExport(head, rounds []byte) error {
+	if err := d.WriteFile(httpapi.PathHead, head); err != nil {
+		return err
+	}
+	return d.WriteFile(PathRounds, rounds)
 }
 
 // RemoveFile durably removes the file for urlPath, if it exists.
@@ -64,7 +123,7 @@ func (d *Directory) RemoveFile(urlPath string) error {
 // WriteFile replaces the file for urlPath.
 func (d *Directory) WriteFile(urlPath string, data []byte) error {
 	_, err, _ := d.writes.Do(urlPath, func() (any, error) {
-		return nil, d.WriteParts(urlPath, func(file io.WriterAt) error {
+		return nil, d.WriteParts(urlPath, int64(len(data)), func(file io.WriterAt) error {
 			_, err := file.WriteAt(data, 0)
 			return err
 		})
@@ -73,7 +132,7 @@ func (d *Directory) WriteFile(urlPath string, data []byte) error {
 }
 
 // WriteParts replaces the file for urlPath with what writeContent writes, unless that fails.
-func (d *Directory) WriteParts(urlPath string, writeContent func(io.WriterAt) error) error {
+func (d *Directory) WriteParts(urlPath string, _ int64, writeContent func(io.WriterAt) error) error {
 	path := d.GetFilePath(urlPath)
 	if err := d.makeDirectory(filepath.Dir(path)); err != nil {
 		return err

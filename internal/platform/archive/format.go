@@ -5,7 +5,7 @@
 // reader trusts nothing in it: a client verifies those responses like any others.
 //
 //	/v1/index            Index; replacing it commits a round
-//	/v1/segments/HEIGHT  Segment of the round that opened at HEIGHT
+//	/v1/segments/HEIGHT  Segment of the round that opened at HEIGHT, or of a later range of a large round
 //	/v1/pages/N          []protocol.Summary from index N*PageLength
 //	/v1/tasks/T/pages/N  the same for task T, if the archive holds that instead of the default task
 //	/v1/tiles/N          the log's hashes from tlog.StoredHashIndex N*tileLength, as []protocol.Hash
@@ -18,8 +18,12 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -80,7 +84,8 @@ type timedIndex struct {
 	WriterTime protocol.Timestamp
 }
 
-// Segment holds the blocks of one round, or block 1.
+// Segment holds the blocks of one round, or block 1. If it ends before its round, each later range of that
+// round has its own segment.
 type Segment struct {
 	_ struct{} `cbor:",toarray"`
 	// Headers holds the opening header and the last one of each range, without inclusion proofs.
@@ -119,6 +124,12 @@ func encodeFile(value any) []byte {
 func decodeFile[T any](path string, data []byte) (*T, error) {
 	size := max(len(data)-len(protocol.Hash{}), 0)
 	if checksum := protocol.HashBytes(data[:size]); !bytes.Equal(checksum[:], data[size:]) {
+		// The file should hold a whole value and then a whole checksum.
+		rest, err := cbor.UnmarshalFirst(data, new(cbor.RawMessage))
+		if errors.Is(err, io.ErrUnexpectedEOF) || len(data) == 0 || err == nil && bytes.HasPrefix(
+			new(protocol.HashBytes(data[:len(data)-len(rest)]))[:], rest) {
+			return nil, fmt.Errorf("%s is truncated after %d bytes", path, len(data))
+		}
 		return nil, fmt.Errorf("%s does not match its checksum", path)
 	}
 	if path == PathIndex {

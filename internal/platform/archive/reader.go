@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -21,6 +22,9 @@ type reader struct {
 
 	// Each kind has its own cache, so that a large segment does not evict the files that lead to it.
 	records, segments fileCache
+	// splitHeights maps the opening height of a round with several segments to the end of the first, which the
+	// later ones evict.
+	splitHeights sync.Map
 }
 
 func loadFile[T any](ctx context.Context, r *reader, path string, maxSize int) (value T, err error) {
@@ -161,11 +165,29 @@ func (r *reader) findHeader(ctx context.Context, height uint64) (segment Segment
 		})
 	}
 	if err == nil {
-		segment, err = loadFile[Segment](ctx, r, formatSegmentPath(summary.OpenHeight), maxSegmentSize)
+		segment, err = r.findSegment(ctx, summary, height)
 	}
 	position = slices.IndexFunc(segment.Headers, func(proof protocol.HeaderProof) bool { return proof.Header.Height == height })
 	if err == nil && position < 0 {
 		err = fmt.Errorf("header at height %d: %w", height, fs.ErrNotExist)
 	}
 	return segment, position, err
+}
+
+// findSegment returns the segment of the round of summary that has the range after height, or else its last one.
+func (r *reader) findSegment(ctx context.Context, summary *protocol.Summary, height uint64) (Segment, error) {
+	splitHeight, isSplit := r.splitHeights.Load(summary.OpenHeight)
+	if !isSplit || height < splitHeight.(uint64) {
+		first, err := loadFile[Segment](ctx, r, formatSegmentPath(summary.OpenHeight), maxSegmentSize)
+		if err != nil || len(first.Headers) == 0 {
+			return first, err
+		}
+		endHeight := first.Headers[len(first.Headers)-1].Header.Height
+		if height < endHeight || endHeight >= summary.Height {
+			return first, nil
+		}
+		r.splitHeights.Store(summary.OpenHeight, endHeight)
+	}
+	height = min(height, summary.Height-1)
+	return loadFile[Segment](ctx, r, formatSegmentPath(height-(height-summary.OpenHeight)%RangeLength), maxSegmentSize)
 }

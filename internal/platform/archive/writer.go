@@ -1,19 +1,22 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
-	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Writer appends rounds to a continuous archive. It is not safe for concurrent use.
 type Writer struct {
-	directory *Directory
-	index     Index
+	storage Storage
+	index   Index
+	// indexFile is the content that index was read from or written as, or nil.
+	indexFile []byte
 }
 
 // Blocks is a segment with the hashes that it adds to the log.
@@ -21,17 +24,31 @@ type Blocks struct {
 	Segment
 	// Frontier holds the left siblings of the opening block, smallest first.
 	Frontier []protocol.Hash
-	// Leaves holds the hashes of the opening block and of the segment's blocks.
+	// Leaves holds the hashes of the opening block and of all blocks of the round.
 	Leaves []protocol.Hash
+	// last is the header of the last range so far, and size the sum of all ranges with their headers.
+	last *protocol.HeaderProof
+	size int64
 }
 
-// AppendRange adds blocks, whose response is frames, and after which the ledger has state.
-func (b *Blocks) AppendRange(blocks []*protocol.CommittedBlock, frames []byte, state *protocol.State) {
+// AppendRange adds blocks, whose response is frames, and after which the ledger has state. A range that would make
+// the segment too large, and each later one, is instead written to storage at once.
+func (b *Blocks) AppendRange(storage Storage, blocks []*protocol.CommittedBlock, frames []byte, state *protocol.State,
+) error {
 	for _, committed := range blocks {
 		b.Leaves = append(b.Leaves, committed.Block.Header.ComputeHash())
 	}
-	b.Headers = append(b.Headers, protocol.HeaderProof{Header: blocks[len(blocks)-1].Block.Header, State: *state})
-	b.Ranges = append(b.Ranges, frames)
+	opening := cmp.Or(b.last, &b.Headers[0])
+	b.last = &protocol.HeaderProof{Header: blocks[len(blocks)-1].Block.Header, State: *state}
+	if b.size += int64(len(frames) + len(protocol.Encode(b.last))); b.size <= segmentSplitSize || len(b.Ranges) == 0 {
+		b.Headers, b.Ranges = append(b.Headers, *b.last), append(b.Ranges, frames)
+		return nil
+	}
+	return writeSegment(storage, &Segment{Headers: []protocol.HeaderProof{*opening, *b.last}, Ranges: [][]byte{frames}})
+}
+
+func writeSegment(storage Storage, segment *Segment) error {
+	return storage.WriteFile(formatSegmentPath(segment.Headers[0].Header.Height), encodeFile(segment))
 }
 
 // Addition is a verified round whose plain files are already written.
@@ -47,30 +64,17 @@ type Addition struct {
 	Proof []protocol.Hash
 }
 
-// OpenWriter opens the archive in directory, which the caller has locked. task and isLedgerOnly apply to a new archive.
-func OpenWriter(directory *Directory, networkID protocol.Hash, task protocol.TaskName, isLedgerOnly bool,
-) (*Writer, error) {
-	w := &Writer{directory: directory, index: Index{Version: formatVersion, NetworkID: networkID,
-		IsLedgerOnly: isLedgerOnly, Task: task}}
-	data, err := durable.ReadFile(directory.FS, directory.GetFilePath(PathIndex), maxRecordSize)
+// OpenWriter opens the archive in storage, which the caller has locked. task and isLedgerOnly apply to a new archive.
+func OpenWriter(storage Storage, networkID protocol.Hash, task protocol.TaskName, isLedgerOnly bool) (*Writer, error) {
+	index := &Index{Version: formatVersion, NetworkID: networkID, IsLedgerOnly: isLedgerOnly, Task: task}
+	data, err := storage.ReadFile(PathIndex, maxRecordSize)
 	if err == nil {
-		var index *Index
-		if index, err = decodeIndex(data); err == nil {
-			w.index = *index
-		}
+		index, err = decodeIndex(data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("archive %s: %w", directory.Path, err)
+		return nil, fmt.Errorf("archive %s: %w", storage, err)
 	}
-	return w, nil
-}
-
-func readFile[T any](directory *Directory, path string) (*T, error) {
-	data, err := durable.ReadFile(directory.FS, directory.GetFilePath(path), maxRecordSize)
-	if err != nil {
-		return nil, err
-	}
-	return decodeFile[T](path, data)
+	return &Writer{storage: storage, index: *index, indexFile: data}, nil
 }
 
 // GetIndex returns the committed index, whose LastRound is zero for an empty archive.
@@ -83,10 +87,16 @@ func (w *Writer) GetHeadTime() protocol.Timestamp {
 }
 
 // WritePage writes the page that starts with the first of summaries. The pages must reach a head
-// before it is passed to Commit.
+// before it is passed to Commit. A longer page remains, because another writer's head may need it.
 func (w *Writer) WritePage(summaries []*protocol.Summary) error {
-	return w.directory.WriteFile(formatPagePath(summaries[0].Task, summaries[0].Index/PageLength),
-		encodeFile(summaries))
+	path, data := formatPagePath(summaries[0].Task, summaries[0].Index/PageLength), encodeFile(summaries)
+	return w.storage.UpdateFile(path, func(current []byte) ([]byte, error) {
+		page, err := decodeFile[[]protocol.Summary](path, current)
+		if err == nil && len(*page) > len(summaries) && bytes.Equal(encodeFile((*page)[:len(summaries)]), data) {
+			return current, nil
+		}
+		return data, nil
+	})
 }
 
 // Commit durably adds a round. After an error or a crash, the archive has it in full or not at all.
@@ -103,7 +113,8 @@ func (w *Writer) Commit(addition *Addition) error {
 		return fmt.Errorf("round %d does not follow round %d, the last of the archive", summary.FirstRound, index.LastRound)
 	}
 	index.After = nil
-	tiles := &tileBuffer{directory: w.directory, index: &index, tiles: map[uint64][]protocol.Hash{}, isChanged: map[uint64]bool{}}
+	tiles := &tileBuffer{storage: w.storage, index: &index, tiles: map[uint64][]protocol.Hash{},
+		isChanged: map[uint64]bool{}}
 	for _, blocks := range addition.Blocks {
 		for offset, leaf := range blocks.Leaves {
 			if offset == 0 && w.index.LastRound > 0 {
@@ -136,29 +147,32 @@ func (w *Writer) Commit(addition *Addition) error {
 
 func (w *Writer) writeFiles(index *Index, segments []*Blocks, tiles *tileBuffer) error {
 	for _, blocks := range segments {
-		data := encodeFile(&blocks.Segment)
-		if len(data) > maxSegmentSize {
-			return fmt.Errorf("the blocks of round %d have %d bytes, limit is %d", index.LastRound, len(data), maxSegmentSize)
-		}
-		if err := w.directory.WriteFile(formatSegmentPath(blocks.Headers[0].Header.Height), data); err != nil {
+		if err := writeSegment(w.storage, &blocks.Segment); err != nil {
 			return err
 		}
 	}
 	for number := range tiles.isChanged {
-		if err := w.directory.WriteFile(formatTilePath(number), encodeFile(tiles.tiles[number])); err != nil {
+		if err := tiles.writeTile(number); err != nil {
 			return err
 		}
 	}
-	if err := w.directory.WriteFile(PathIndex, encodeIndex(index)); err != nil {
+	data := encodeIndex(index)
+	if err := w.storage.UpdateFile(PathIndex, func(current []byte) ([]byte, error) {
+		if !bytes.Equal(current, w.indexFile) && !bytes.Equal(current, data) {
+			return nil, fmt.Errorf("another writer has extended archive %s; run only one, which continues when it is "+
+				"repeated", w.storage)
+		}
+		return data, nil
+	}); err != nil {
 		return err
 	}
-	w.index = *index
+	w.index, w.indexFile = *index, data
 	return nil
 }
 
 // tileBuffer holds the tiles that one commit reads and changes.
 type tileBuffer struct {
-	directory *Directory
+	storage   Storage
 	index     *Index
 	tiles     map[uint64][]protocol.Hash
 	isChanged map[uint64]bool
@@ -168,13 +182,36 @@ func (b *tileBuffer) getTree() tree { return tree{b.index, b.readTile} }
 
 func (b *tileBuffer) readTile(number uint64) ([]protocol.Hash, error) {
 	if _, isLoaded := b.tiles[number]; !isLoaded {
-		tile, err := readFile[[]protocol.Hash](b.directory, formatTilePath(number))
+		data, err := b.storage.ReadFile(formatTilePath(number), maxRecordSize)
+		if err != nil {
+			return nil, err
+		}
+		tile, err := decodeFile[[]protocol.Hash](formatTilePath(number), data)
 		if err != nil {
 			return nil, err
 		}
 		b.tiles[number] = *tile
 	}
 	return b.tiles[number], nil
+}
+
+// writeTile keeps the hashes that another writer has added since the tile was read.
+func (b *tileBuffer) writeTile(number uint64) error {
+	return b.storage.UpdateFile(formatTilePath(number), func(current []byte) ([]byte, error) {
+		tile := slices.Clone(b.tiles[number])
+		if other, err := decodeFile[[]protocol.Hash](formatTilePath(number), current); err == nil {
+			tile = extendTile(tile, len(*other))
+			for offset, hash := range *other {
+				tile[offset] = cmp.Or(tile[offset], hash)
+			}
+		}
+		return encodeFile(tile), nil
+	})
+}
+
+// extendTile appends zeros, which stand for the hashes before the first one of an archive.
+func extendTile(tile []protocol.Hash, minLength int) []protocol.Hash {
+	return append(tile, make([]protocol.Hash, max(minLength-len(tile), 0))...)
 }
 
 // appendLeaf stores the leaf at height, and the root of each subtree that it completes.
@@ -191,9 +228,8 @@ func (b *tileBuffer) appendLeaf(height uint64, hash protocol.Hash) (err error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		// Zeros precede the first hash of an archive. Later hashes are those of an interrupted commit.
-		tile = append(tile, make([]protocol.Hash, max(int(offset)-len(tile), 0))...)
-		b.tiles[number], b.isChanged[number] = append(tile[:offset], hash), true
+		tile = extendTile(tile, int(offset)+1) // Later hashes are those of another writer or an interrupted commit.
+		tile[offset], b.tiles[number], b.isChanged[number] = hash, tile, true
 	}
 	return nil
 }

@@ -41,6 +41,19 @@ def test_damaged_or_missing_file_fails(run_audit: RunAudit, archive: Path, patte
     assert run_audit()[0] == 3
 
 
+@pytest.mark.parametrize("pattern", ["index", "pages/*", "tiles/*", "segments/*", "packs/*"])
+def test_truncated_file_is_called_truncated(
+    run_audit: RunAudit, archive: Path, pattern: str
+) -> None:
+    path = max((archive / "v1").glob(pattern))
+    original = path.read_bytes()
+    for size in (0, len(original) // 2, len(original) - 1):
+        path.write_bytes(original[:size])
+        assert f"is truncated after {size} bytes" in str(run_audit()[1])
+    path.write_bytes(original[:-1] + bytes([original[-1] ^ 1]))
+    assert "is truncated" not in str(run_audit()[1])
+
+
 def test_index_with_a_writer_time_is_read(run_audit: RunAudit, archive: Path) -> None:
     expected, path = run_audit(), archive / "v1/index"
     timed = b"\x83\x04" + path.read_bytes()[:-32] + encode(1_800_000_000_000)

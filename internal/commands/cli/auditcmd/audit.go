@@ -102,7 +102,7 @@ func NewAuditCommand() *cobra.Command {
 	selection.register(command)
 	command.Flags().BoolVar(&selection.options.SkipsModelDownloads, "skip-model-downloads", false, "recompute the models without checking that their files are served")
 	command.Flags().StringVar(&selection.options.StateDirectory, "state", "", "check the log against the checkpoint in `DIR`, and resume from the progress recorded there")
-	command.Flags().StringVar(&archiveLocation, "archive", "", "audit the rounds of the archive at `LOCATION`, a directory or URL")
+	command.Flags().StringVar(&archiveLocation, "archive", "", "audit the rounds of the archive at `LOCATION`, a directory or an http, https or s3 URL")
 	command.Flags().BoolVar(&selection.options.FindsSuspects, "suspects", false, "list units that are repeatedly excluded or whose updates persistently stand out")
 	command.Flags().StringVar(&suspectsPath, "suspects-file", "", "like --suspects, and write the active ones to a new CSV `FILE` for a revocation")
 	command.Flags().StringVar(&namesPath, "names", "", netconfig.StopNamesUsage)

@@ -130,6 +130,7 @@ func (s *archiveState) openSyncedReader(ctx context.Context, location string, ro
 	options := client.Options{InitialRoster: roster, FailoverTimeout: cmdutil.ReaderFailoverTimeout, DialContext: cmdutil.DialContext, AcceptSingleHead: true}
 	if location != "" {
 		options.Mirrors, options.FailoverTimeout = []string{location}, archiveTimeout
+		options.MirrorTransports = cmdutil.NewMirrorTransports()
 	}
 	reader, err := client.Open(s.root.GetNetwork(), options)
 	if err != nil {

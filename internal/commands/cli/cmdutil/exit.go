@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -44,13 +45,15 @@ func MarkUsageError(err error) error {
 func GetExitCode(err error) int {
 	_, isUsage := errors.AsType[*usageError](err)
 	switch code := protocol.GetErrorCode(err); {
-	case isUsage, errors.Is(err, audit.ErrInvalidOptions), errors.Is(err, devnet.ErrInvalidDirectory):
+	case isUsage, errors.Is(err, audit.ErrInvalidOptions), errors.Is(err, devnet.ErrInvalidDirectory),
+		errors.Is(err, archive.ErrUnusable):
 		return ExitUsage
 	case errors.Is(err, client.ErrVerification):
 		return ExitFailure
 	case errors.Is(err, client.ErrExpired):
 		return ExitExpired
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded),
+		errors.Is(err, archive.ErrUnreachable):
 		return ExitUnavailable
 	case code == protocol.CodeNotFound: // A flag names a task that the verified ledger lacks.
 		return ExitUsage

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/archive/bucket"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -23,6 +25,11 @@ const ReaderFailoverTimeout = 5 * time.Second
 
 // DialContext is nil, which selects TCP, except in tests that run commands in virtual time.
 var DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+
+// NewMirrorTransports returns the client.Options.MirrorTransports of a command.
+func NewMirrorTransports() map[string]http.RoundTripper {
+	return map[string]http.RoundTripper{bucket.Scheme: bucket.NewReader()}
+}
 
 // ReaderFlags holds the flags of every command that reads a network.
 type ReaderFlags struct {
@@ -48,7 +55,7 @@ type ReaderFlags struct {
 
 func (f *ReaderFlags) Register(command *cobra.Command) {
 	f.registerOffline(command)
-	command.Flags().StringArrayVar(&f.StoreURLs, "store", nil, "read only from the store, mirror or directory at `URL` (repeatable; default: all depots)")
+	command.Flags().StringArrayVar(&f.StoreURLs, "store", nil, "read only from the store, mirror, bucket or directory at `URL` (repeatable; default: all depots)")
 }
 
 // RegisterTask adds the flag of a command that concerns one model.
@@ -107,6 +114,7 @@ func (f *ReaderFlags) OpenClient(command *cobra.Command, stateDirectory string) 
 		StateDirectory: stateDirectory, Mirrors: f.StoreURLs, Observer: f.Faults.observeEvent, CheckView: f.CheckView,
 		FailoverTimeout: max(ReaderFailoverTimeout, f.FailoverTimeout), DialContext: DialContext, AcceptSingleHead: f.AcceptsSingleHead,
 		Storage: f.UnitStorage, ResetDamagedState: f.UnitStorage != nil, InitialRoster: f.InitialRoster,
+		MirrorTransports: NewMirrorTransports(),
 	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}

@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
-from fedledger_audit.codec import I64, U64, Hash, decode, decode_json, encode
+from fedledger_audit.codec import I64, U64, Hash, decode, decode_json, encode, measure_item
 from fedledger_audit.errors import AuditError, UnavailableError, VerificationError, require
 from fedledger_audit.ledger_records import ArchiveIndex, Head, HeaderProof, Summary
 from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
@@ -27,6 +27,7 @@ from fedledger_audit.transfer import (
 
 PAGE_LENGTH = 256
 TILE_LENGTH = 4096
+RANGE_LENGTH = 64
 MAX_RECORD_SIZE = 1 << 20
 MAX_SEGMENT_SIZE = 1 << 28
 CACHED_FILE_COUNT = 48  # The pages of a search, the tiles of a proof and a few segments.
@@ -81,8 +82,18 @@ class Segment:
     ranges: tuple[bytes, ...]
 
 
+def is_truncated(data: bytes) -> bool:
+    """Reports whether data ends inside its value, or inside the checksum of that value."""
+    with suppress(VerificationError):
+        size = measure_item(data)
+        return size is None or hash_bytes(data[:size]).startswith(data[size:])
+    return False
+
+
 def decode_file(value_type: Any, data: bytes) -> object:  # noqa: ANN401
-    require(hash_bytes(data[:-32]) == data[-32:], "the file does not match its checksum")
+    if hash_bytes(data[:-32]) != data[-32:]:
+        require(not is_truncated(data), f"the file is truncated after {len(data)} bytes")
+        raise VerificationError("the file does not match its checksum")
     return decode(value_type, data[:-32])
 
 
@@ -161,6 +172,10 @@ class ContinuousArchive(Sources):
                         is_blob_expected = self.pack is not None
                         if is_blob_expected and len(blob) < blob_size and not has_framing(stream):
                             raise RetryableError("the response has no length, and is truncated")
+                        require(
+                            not is_blob_expected or len(blob) == blob_size,
+                            f"pack {round_number} is truncated after {offset + len(blob)} bytes",
+                        )
                         yield blob
                         offset, failure_count = offset + blob_size, 0
                         budget.allow_body(budget.timeout, blob_size)
@@ -185,17 +200,26 @@ class ContinuousArchive(Sources):
         summary: Summary = self._get_element(Summary, directory, PAGE_LENGTH, index)
         return summary
 
+    def _load_segment(self, height: int) -> Segment:
+        segment: Segment = self.load_file(Segment, f"/v1/segments/{height}", MAX_SEGMENT_SIZE)
+        return segment
+
     def _find_header(self, height: int) -> tuple[Segment, int]:
         """Returns the last segment that has the header at height, and its position there."""
-        open_height = 0
+        open_height = end_height = 0
         if height > 0:
             index = bisect_right(
                 range(self.index.end_index),
                 min(height, self.index.last_height - 1),
                 key=lambda index: self._get_summary(index).height,
             )
-            open_height = self._get_summary(index).open_height
-        segment: Segment = self.load_file(Segment, f"/v1/segments/{open_height}", MAX_SEGMENT_SIZE)
+            summary = self._get_summary(index)
+            open_height, end_height = summary.open_height, summary.height
+        segment = self._load_segment(open_height)
+        parent_height = min(height, end_height - 1)
+        if all(proof.header.height <= parent_height for proof in segment.headers):
+            range_count = (parent_height - open_height) // RANGE_LENGTH
+            segment = self._load_segment(open_height + range_count * RANGE_LENGTH)
         heights = [proof.header.height for proof in segment.headers]
         if height not in heights:
             raise UnavailableError(f"the archive lacks the header at height {height}")

@@ -31,6 +31,10 @@ MAX_MAP_LENGTH = 23
 T = TypeVar("T")
 
 
+class TruncationError(VerificationError):
+    """The input ends inside an item."""
+
+
 class Kind(enum.Enum):
     FLOAT = enum.auto()
     DEPOT_SET = enum.auto()
@@ -75,6 +79,16 @@ def decode(value_type: type[T], data: bytes) -> T:
     value: T = _build_value(value_type, _read_item(io.BytesIO(data), 0), name)
     require(encode(value) == data, f"{name} is not deterministic CBOR")
     return value
+
+
+def measure_item(data: bytes) -> int | None:
+    """Returns the size of the item that starts data, or None if data ends inside that item."""
+    stream = io.BytesIO(data)
+    try:
+        _read_item(stream, 0)
+    except TruncationError:
+        return None
+    return stream.tell()
 
 
 def decode_json(value_type: type[T], data: bytes) -> T:
@@ -149,7 +163,8 @@ def _read_item(stream: io.BytesIO, depth: int) -> object:
 
     def read_bytes(count: int) -> bytes:
         data = stream.read(min(count, 1 << 32))
-        require(len(data) == count, "CBOR input is truncated")
+        if len(data) < count:
+            raise TruncationError("CBOR input is truncated")
         return data
 
     require(depth <= MAX_NESTING_DEPTH, f"CBOR nesting exceeds {MAX_NESTING_DEPTH} levels")
