@@ -32,5 +32,5 @@ below 32 KiB, and is covered by the memory of its connection.
 | `PUT /v1/peer/replicas` | Store key, protocol version 1 or 2, then envelope | Counts as an offer and a message of that depot | One attestation |
 | `GET /v1/peer/blobs/{round}/{name}`, `GET /v1/peer/models/{hash}` | Store key | The depot's share of the link; 64 model transfers per depot | A file, or tracked from its eviction |
 | `GET /v1/peer/aggregations/{manifest}/attestations`, `GET /v1/peer/aggregations/{manifest}/sums/{name}` | Store key | 64 sums per depot | Shared, and tracked from its withdrawal |
-| `GET /v1/peer/aggregations/{manifest}/{resource}/{name}`, `GET /v1/peer/handovers/{roster}/{round}/{name}`, `GET /v1/peer/inventories/{round}` | The depot's own store key | Trusted | Not counted |
+| `GET /v1/peer/aggregations/{manifest}/{resource}/{name}`, `GET /v1/peer/handovers/{roster}/{round}/{name}`, `GET /v1/peer/inventories/{round}`, `GET /v1/peer/intact-below/{layout}` | The depot's own store key | Trusted | Not counted |
 | `GET /v1/peer/stored-round`, `GET /v1/peer/stored-round/{task}`, `GET /v1/peer/unit-reports/{cursor}` | Store key | One page | Small, or tracked |

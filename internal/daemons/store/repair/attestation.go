@@ -58,7 +58,14 @@ func (r *Repairer) queryStoredRound(ctx context.Context, task protocol.TaskName,
 	if r.config.Peers.IsSelf(store) {
 		return r.config.ModelSyncer.GetStoredRound(task)
 	}
-	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, httpclient.Request{Path: FormatStoredRoundPath(task)}, maxEncodedUintSize)
+	return r.queryRound(ctx, store, FormatStoredRoundPath(task))
+}
+
+// queryRound returns the round number that store serves at requestPath, or zero if it gives no valid answer.
+func (r *Repairer) queryRound(ctx context.Context, store peers.Peer, requestPath string) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, httpclient.Request{Path: requestPath}, maxEncodedUintSize)
 	if err != nil {
 		return 0
 	}

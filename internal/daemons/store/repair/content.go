@@ -66,8 +66,13 @@ func (r *Repairer) listContent(closed *localledger.ClosedRound, deletable locall
 			r.addModelFiles(content, task.Manifest.BaseModel, task.Schema)
 		}
 	}
-	// They belong to keptModelsRound.
-	content.items = slices.DeleteFunc(content.items, func(file item) bool { return r.isFetchedBySyncer(file.modelFile) })
+	content.items = slices.DeleteFunc(content.items, func(file item) bool {
+		isDeferred := r.isFetchedBySyncer(file.modelFile)
+		if isDeferred {
+			content.deferredFiles = append(content.deferredFiles, file.modelFile)
+		}
+		return isDeferred
+	})
 	_, isRoundExcused := r.excusedContent.Load(newRoundID(round))
 	for _, task := range closed.Tasks {
 		if task.Summary != nil && deletable[task.Name].HasExpiredBlobs(task.Summary) {

@@ -53,10 +53,26 @@ func (r *Repairer) refreshQueue() *layout {
 			r.updateQueue(func(q *queue) { q.reportDamage(round) })
 		}
 	}
+	r.reviewDeferredFiles()
 	_, _ = r.compareKeptModels(l) // A job logs the errors.
 	_, _ = r.compareOpenRound(l, nil)
 	r.accessQueue((*queue).updateStart)
 	return l
+}
+
+// reviewDeferredFiles returns a missing file to its round once the model syncer no longer fetches it.
+func (r *Repairer) reviewDeferredFiles() {
+	var deferredFiles map[protocol.Hash]uint64
+	r.accessQueue(func(q *queue) { deferredFiles = maps.Clone(q.deferredFiles) })
+	for hash, round := range deferredFiles {
+		if isPresent := r.config.Models.HasFile(hash); isPresent || !r.isFetchedBySyncer(hash) {
+			r.updateQueue(func(q *queue) {
+				if delete(q.deferredFiles, hash); !isPresent {
+					q.invalidateRound(round)
+				}
+			})
+		}
+	}
 }
 
 // compareContent plans content, and records the result. With listsRound it lists the disk, and otherwise it looks up
@@ -88,12 +104,8 @@ func (r *Repairer) compareContent(l *layout, content *roundContent, listsRound b
 		found.siblings = fetchInventories()
 		result = planRound(l, content, found)
 	}
-	r.updateQueue(func(q *queue) {
-		if l.key == q.layout.key { // Otherwise the round has been queued again.
-			q.removeUnchecked(content.first, content.round+1)
-			q.recordPlan(content.round, result, found.losses)
-		}
-	})
+	content.deferredFiles = slices.DeleteFunc(content.deferredFiles, r.config.Models.HasFile)
+	r.updateQueue(func(q *queue) { q.recordComparison(l, content, found, result) })
 	return result, nil
 }
 

@@ -23,6 +23,15 @@ type sibling struct {
 	isCovered bool
 }
 
+// handoverID identifies the last changes that have assigned earlier content to the stores of a depot.
+type handoverID struct {
+	_ struct{} `cbor:",toarray"`
+	// RemovalHeight is that of the last stored block that removed or renamed a store of the depot.
+	RemovalHeight uint64
+	// ChangeRound is the last round of the previous committee.
+	ChangeRound uint64
+}
+
 // layout decides which store holds a file. Unlike an upload, it ignores a short outage. It is immutable.
 type layout struct {
 	roster     *protocol.Roster
@@ -33,8 +42,7 @@ type layout struct {
 	isListed   bool
 	siblings   []sibling
 	lostStores map[storeID]bool
-	// removalHeight is that of the last stored block that removed or renamed a store of this depot.
-	removalHeight uint64
+	handover   handoverID
 	// hasSpace is true if the disk takes further blobs.
 	hasSpace bool
 	// isCurrent is true if the local ledger had caught up before it gave the roster.
@@ -58,9 +66,10 @@ func (r *Repairer) getLayout() *layout {
 	l := &layout{
 		roster: snapshot.Roster, rosterHash: snapshot.State.Roster, placement: snapshot.GetPlacement(),
 		self: storeID{self.DepotIndex, self.Name}, lostStores: map[storeID]bool{}, isCurrent: isCurrent,
-		removalHeight: r.config.Ledger.GetDB().GetRemovalHeight(self.DepotIndex),
-		hasSpace:      r.config.Blobs.CheckSpace(localledger.GetMaxBlobSize(snapshot)) == nil,
+		hasSpace: r.config.Blobs.CheckSpace(localledger.GetMaxBlobSize(snapshot)) == nil,
 	}
+	l.handover.RemovalHeight = r.config.Ledger.GetDB().GetRemovalHeight(self.DepotIndex)
+	l.handover.ChangeRound = l.placement.ChangeRound
 	r.mutex.Lock()
 	suspects := l.transferSuspects(r.progress.Suspects) // The roster may be newer than the last probe.
 	coversOutages := isCurrent && r.queue.coversOutages()
@@ -105,7 +114,7 @@ func (l *layout) applyOutages(suspects []suspect) {
 	}
 	slices.Sort(names)
 	l.isListed, l.share = slices.Contains(names, l.self.name), protocol.HashValue([]any{l.self.depotIndex, names})
-	l.key = protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores, l.removalHeight, l.placement.ChangeRound})
+	l.key = protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores, l.handover})
 }
 
 // listOtherStores returns all stores of the roster except this one.

@@ -33,6 +33,8 @@ type roundContent struct {
 	// isOpen is true until the next round opens. items may then be a subset.
 	isOpen bool
 	items  []item
+	// deferredFiles belong to a current or a pending model. They are items of keptModelsRound for as long as that holds.
+	deferredFiles []protocol.Hash
 }
 
 // inventory is what the stores of the depot have of one round.
@@ -72,6 +74,8 @@ type action struct {
 type shortfall struct {
 	// This store lacks heldBlobs, which its depot attested, substituteBlobs, which it did not, and modelFiles.
 	heldBlobs, substituteBlobs, modelFiles uint64
+	// inheritedBlobs are the substituteBlobs that a change of the committee has assigned to this store.
+	inheritedBlobs uint64
 	// absentBlobs were attested by this depot, and are in no inventory of it.
 	absentBlobs uint64
 	// absentInheritedBlobs are in no inventory of this depot, to which a change of the committee has assigned them.
@@ -83,6 +87,9 @@ type shortfall struct {
 	// isUnknown is true if the comparison has failed.
 	isUnknown bool
 }
+
+// lacksOwnFiles reports whether this store lacks content that it holds while no store is lost.
+func (s *shortfall) lacksOwnFiles() bool { return s.heldBlobs+s.inheritedBlobs+s.modelFiles > 0 }
 
 // plan is the difference between the inventories and the ledger for one round.
 type plan struct {
@@ -149,17 +156,20 @@ func planRound(l *layout, content *roundContent, found *inventory) *plan {
 
 func (s *shortfall) countMissingItem(l *layout, missing item, isOwn, isAbsent bool) {
 	isAttested := missing.attesters.Contains(l.self.depotIndex)
+	isInherited := !isAttested && missing.isBlob() && l.isHolder(missing, 0)
 	switch {
 	case !missing.isBlob():
 		s.modelFiles++
 	case isOwn && isAttested:
 		s.heldBlobs++
+	case isOwn && isInherited:
+		s.substituteBlobs, s.inheritedBlobs = s.substituteBlobs+1, s.inheritedBlobs+1
 	case isOwn:
 		s.substituteBlobs++
 	}
 	if isAbsent && isAttested {
 		s.absentBlobs++
-	} else if isAbsent && missing.isBlob() && l.isHolder(missing, 0) {
+	} else if isAbsent && isInherited {
 		s.absentInheritedBlobs++
 	}
 	if isAbsent || l.hasSpace {

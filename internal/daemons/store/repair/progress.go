@@ -17,8 +17,8 @@ import (
 // progressVersion is the format version of the progress file.
 const progressVersion = 2
 
-// progress is all that outlasts a restart. It takes no part in a deletion or in the verdict on a handover, so an old
-// or missing file costs only time.
+// progress is all that outlasts a restart. It takes no part in a deletion and replaces no comparison, so an old or
+// missing file costs only time.
 type progress struct {
 	_ struct{} `cbor:",toarray"`
 	// ScrubBelow is the end of the rounds that the scrubbing pass has yet to visit, or zero between passes.
@@ -28,8 +28,8 @@ type progress struct {
 	// IntactBelow is the round at which this store's own outage starts. After a restart, readiness awaits only the
 	// later rounds, so that it does not depend on the length of the ledger. See queue.getIntactBelow.
 	IntactBelow uint64
-	// RemovalHeight is that of the queue. A later removal voids IntactBelow.
-	RemovalHeight uint64
+	// Handover is the last one that was complete, so its files need not be read again. Any other voids IntactBelow.
+	Handover handoverID
 }
 
 // suspect is a store whose probes have failed since a time.
@@ -100,7 +100,7 @@ func (r *Repairer) loadProgress() {
 	}
 	savedID, _ := vfs.ReadFile(r.config.FS, r.getProgressPath()+"-id") // No data is no match.
 	if len(savedID) == 0 || !slices.Equal(savedID, r.computeProgressID()) {
-		r.progress.IntactBelow, r.progress.RemovalHeight = 0, 0
+		r.progress.IntactBelow, r.progress.Handover = 0, handoverID{}
 	}
 }
 
@@ -115,9 +115,9 @@ func (r *Repairer) saveProgressPeriodically(ctx context.Context) {
 		}
 		r.accessQueue(func(q *queue) {
 			if verdict.IsComplete {
-				q.removalHeight = l.removalHeight
+				q.completed = l.handover
 			}
-			r.progress.IntactBelow, r.progress.RemovalHeight = q.getIntactBelow(), q.removalHeight
+			r.progress.IntactBelow, r.progress.Handover = q.getIntactBelow(), q.completed
 			data = encodeProgress(&r.progress)
 		})
 		if slices.Equal(data, saved) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/localledger"
 	"github.com/ciderlane/fedledger/internal/network/flow"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // roundRange holds the round numbers start to end-1.
@@ -21,7 +22,9 @@ type roundState struct {
 	losses lossMap
 	// isUnchecked is true while shortfall is not a result under the current layout.
 	isUnchecked bool
-	isRunning   bool
+	// staleCount counts the calls of invalidateRound that precede the start of no finished job.
+	staleCount int
+	isRunning  bool
 	// hasFailed is true if an action of the last job has failed.
 	hasFailed bool
 	// attemptCount counts the jobs since the last one that made progress.
@@ -46,6 +49,8 @@ type job struct {
 	class class
 	// isRetry is true for a job of classHistory that is not the first check of its round.
 	isRetry bool
+	// staleCount is that of state at the start.
+	staleCount int
 	// A job plans, then waits for the admission of each action, and then for their ends.
 	isAdmitting, isDraining bool
 	// actionCount and byteCount describe the running actions.
@@ -72,13 +77,16 @@ type queue struct {
 	// reported holds the states of classReported, and blocked those that await older blocks.
 	reported, blocked map[*roundState]bool
 	lossCount         int
+	// deferredFiles holds the newest round of each missing element of a roundContent.deferredFiles.
+	deferredFiles map[protocol.Hash]uint64
 
 	// Readiness awaits no unchecked round below trustedBelow, because it was complete under an earlier key.
 	trustedBelow uint64
 	// resumedBelow is progress.IntactBelow of the previous process, or zero once there is evidence against it.
 	resumedBelow uint64
-	// removalHeight is the last layout.removalHeight whose handover was complete.
-	removalHeight uint64
+	// verified is the last handover after which the store has read all its files, and completed the last whose verdict
+	// was positive.
+	verified, completed handoverID
 	// A change of the lost stores sets needsRecheck. Once unchecked is empty, it receives the rounds below recheckBelow
 	// again, which no verdict awaits. Frequent changes thus starve neither the old rounds nor a handover.
 	needsRecheck bool
@@ -86,8 +94,8 @@ type queue struct {
 	// isStarting is true until all blobs of the depot have been found. A store takes the uploads of a sibling that is
 	// full or down, so the ledger does not tell which blobs it has lost. A later gap is the loss of the sibling.
 	isStarting, awaitsOpenRound bool
-	// hasCompleteSiblings is true if each sibling states that it lacks no blob, so that none relies on this store.
-	hasCompleteSiblings bool
+	// siblingsIntactBelow is the least getIntactBelow of the siblings. None relies on this store for an earlier round.
+	siblingsIntactBelow uint64
 
 	jobs []*job
 	// windowSize limits the running actions.
@@ -101,23 +109,22 @@ func newQueue(saved *progress) queue {
 	return queue{
 		end: 1, reported: map[*roundState]bool{}, blocked: map[*roundState]bool{}, windowSize: minWindowSize,
 		trustedBelow: saved.IntactBelow - min(saved.IntactBelow, startupRoundCount), resumedBelow: saved.IntactBelow,
-		removalHeight: saved.RemovalHeight, isStarting: true, awaitsOpenRound: true,
+		verified: saved.Handover, completed: saved.Handover, isStarting: true, awaitsOpenRound: true,
+		deferredFiles: map[protocol.Hash]uint64{},
 	}
 }
 
 // followLedger queues the rounds from first to end-1 that have not been compared under l.
 func (q *queue) followLedger(l *layout, retention localledger.Retention, first, end uint64) {
 	previous := cmp.Or(q.layout, l)
-	precedesCommittee := 0 < q.resumedBelow && q.resumedBelow <= l.placement.ChangeRound
-	// The disk may be a snapshot from before such a handover.
-	if q.isStarting && (l.removalHeight > q.removalHeight || precedesCommittee) {
+	if q.isStarting && l.handover != q.completed { // The disk may be a snapshot from before the end of that handover.
 		q.trustedBelow, q.resumedBelow = 0, 0
 	}
 	q.needsRecheck = q.needsRecheck || !maps.Equal(l.lostStores, previous.lostStores)
 	if l.key != previous.key {
 		if l.share != previous.share {
 			q.trustedBelow = 0
-		} else if q.countUncheckedRounds() == 0 {
+		} else if !q.isStarting && q.countUncheckedRounds() == 0 {
 			q.trustedBelow = q.end
 		}
 		if !q.isStarting {
@@ -195,7 +202,7 @@ func (q *queue) getState(round uint64) *roundState {
 }
 
 func (q *queue) removeIfComplete(state *roundState) {
-	if state.isRunning || state.isUnchecked || state.shortfall != (shortfall{}) || len(state.losses) > 0 {
+	if state.isRunning || state.isUnchecked || state.shortfall != (shortfall{}) || state.staleCount+len(state.losses) > 0 {
 		return
 	}
 	index, _ := q.findState(state.round)
@@ -213,10 +220,30 @@ func (q *queue) reportDamage(round uint64) {
 	q.reported[state] = true
 }
 
+// invalidateRound withholds the verdict on a handover until a job that starts later has compared round. A running
+// comparison may have listed the disk earlier.
+func (q *queue) invalidateRound(round uint64) {
+	state := q.getState(round)
+	state.staleCount, state.retryTime, q.reported[state] = state.staleCount+1, time.Time{}, true
+}
+
+// recordComparison takes the result of planRound for l, which may be older than the layout of the queue.
+func (q *queue) recordComparison(l *layout, content *roundContent, found *inventory, result *plan) {
+	if l.key != q.layout.key { // The round has been queued again.
+		return
+	}
+	q.needsRecheck = q.needsRecheck || !maps.Equal(l.lostStores, q.layout.lostStores)
+	for _, hash := range content.deferredFiles {
+		q.deferredFiles[hash] = max(q.deferredFiles[hash], content.round)
+	}
+	q.removeUnchecked(content.first, content.round+1)
+	q.recordPlan(content.round, result, found.losses)
+}
+
 // recordPlan takes the result of a comparison of round, which has seen knownLosses.
 func (q *queue) recordPlan(round uint64, result *plan, knownLosses lossMap) {
 	state := q.getState(round)
-	if round < q.resumedBelow && state.isUnchecked && result.heldBlobs+result.modelFiles > 0 {
+	if round < q.resumedBelow && state.isUnchecked && result.lacksOwnFiles() {
 		// Files were deleted while the store was stopped.
 		q.trustedBelow, q.resumedBelow, q.isStarting = 0, 0, true
 	}
@@ -300,6 +327,7 @@ func (q *queue) hasRoom(jobClass class, round uint64) bool {
 func (q *queue) startJob(started *job) *job {
 	// The retry time stays in the future unless an event during the job makes the round due again.
 	started.state.isRunning, started.state.retryTime = true, time.Unix(math.MaxInt32<<8, 0)
+	started.staleCount = started.state.staleCount
 	delete(q.reported, started.state)
 	q.jobs = append(q.jobs, started)
 	return started
@@ -334,6 +362,7 @@ func (q *queue) finishJob(j *job, now time.Time) {
 	state := j.state
 	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == j })
 	state.isRunning, state.hasFailed, state.endTime = false, j.failureCount > 0, now
+	state.staleCount -= j.staleCount
 	if j.hasProgress || q.blocked[state] {
 		state.attemptCount = 0
 	} else if j.isRetry && (state.shortfall != shortfall{} || len(state.losses) > 0) {

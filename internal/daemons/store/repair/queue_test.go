@@ -90,7 +90,9 @@ func TestRestartTrustsItsOldRoundsOnlyBesideCompleteSiblings(t *testing.T) {
 	q := newQueue(&progress{IntactBelow: 1000})
 	q.followLedger(&layout{isListed: true, siblings: []sibling{{}}}, nil, 1, 1000)
 	testutil.RequireEqual(t, "awaited rounds", q.countUncheckedRounds(), 999)
-	q.hasCompleteSiblings = true
+	q.siblingsIntactBelow = 400
+	testutil.RequireEqual(t, "awaited rounds beside an incomplete sibling", q.countUncheckedRounds(), 600)
+	q.siblingsIntactBelow = 1000
 	testutil.RequireEqual(t, "awaited rounds beside complete siblings", q.countUncheckedRounds(), startupRoundCount)
 }
 
@@ -108,13 +110,14 @@ func TestOnlyTheOwnerUnderTheSameRosterConfirmsAHandover(t *testing.T) {
 
 func TestRestartTrustsNoProgressFromBeforeARemovalOrAChangeOfTheCommittee(t *testing.T) {
 	for name, test := range map[string]struct{ removalHeight, changeRound, expectedCount uint64 }{
-		"earlier changes": {20, 999, startupRoundCount + 10},
-		"later removal":   {21, 999, 1009},
-		"later committee": {20, 1000, 1009},
+		"earlier changes":                    {20, 500, startupRoundCount + 10},
+		"later removal":                      {21, 500, 1009},
+		"later committee":                    {20, 1000, 1009},
+		"incomplete change of the committee": {20, 999, 1009},
 	} {
-		q := newQueue(&progress{IntactBelow: 1000, RemovalHeight: 20})
-		placement := protocol.Placement{ChangeRound: test.changeRound}
-		q.followLedger(&layout{isListed: true, removalHeight: test.removalHeight, placement: placement}, nil, 1, 1010)
+		q := newQueue(&progress{IntactBelow: 1000, Handover: handoverID{RemovalHeight: 20, ChangeRound: 500}})
+		handover := handoverID{RemovalHeight: test.removalHeight, ChangeRound: test.changeRound}
+		q.followLedger(&layout{isListed: true, handover: handover}, nil, 1, 1010)
 		testutil.RequireEqual(t, "awaited rounds with "+name, q.countUncheckedRounds(), test.expectedCount)
 	}
 }
@@ -151,4 +154,43 @@ func TestDamageInTheOpenRoundDoesNotBlockARetry(t *testing.T) {
 	testutil.RequireEqual(t, "round of the running job", q.selectJob(queueTestTime).state.round, 3)
 	testutil.RequireEqual(t, "early retries", len(runJobs(q, queueTestTime, 9, shortfall{})), 0)
 	testutil.RequireEqual(t, "retries", runJobs(q, queueTestTime.Add(time.Second), 9, shortfall{}), []uint64{2, 1})
+}
+
+func TestComparisonUnderEarlierLostStoresReportsNoLostDepot(t *testing.T) {
+	roster := protocol.Roster{1: {Endpoints: protocol.Endpoints{Stores: []protocol.Store{{Name: "store"}}}}}
+	before := layout{isListed: true, roster: &roster, placement: protocol.Placement{Committee: 0b11}}
+	after, q := before, newStartedQueue(2)
+	after.lostStores = map[storeID]bool{{1, "store"}: true}
+	runJobs(q, queueTestTime, 1, shortfall{})
+	q.reportDamage(1)
+	running := q.selectJob(queueTestTime)
+	q.followLedger(&after, nil, 1, 2)
+	q.recordComparison(&before, &roundContent{first: 1, round: 1}, &inventory{}, &plan{})
+	q.finishJob(running, queueTestTime)
+	testutil.RequireEqual(t, "lost depots", q.listReplacedDepots(), 0)
+	q.followLedger(&after, nil, 1, 2)
+	testutil.RequireEqual(t, "compared rounds", runJobs(q, queueTestTime, 9, shortfall{}), []uint64{1})
+	testutil.RequireEqual(t, "lost depots after the comparison", q.listReplacedDepots(), 0b10)
+}
+
+func TestOnlyALaterJobCompletesAnInvalidatedRound(t *testing.T) {
+	q := newStartedQueue(2)
+	running := q.selectJob(queueTestTime)
+	q.invalidateRound(1)
+	q.recordPlan(1, &plan{}, nil)
+	q.finishJob(running, queueTestTime)
+	for _, expected := range []bool{false, true} {
+		isComplete, _ := q.isCompleteThrough(1, protocol.Hash{})
+		testutil.RequireEqual(t, "completion", isComplete, expected)
+		runJobs(q, queueTestTime, 1, shortfall{})
+	}
+}
+
+// The ledger of a snapshot may reach the change only after the store has compared its rounds.
+func TestStartAwaitsAllRoundsAgainAfterAChangeOfTheCommittee(t *testing.T) {
+	q := newQueue(&progress{IntactBelow: 9})
+	q.followLedger(&layout{isListed: true}, nil, 1, 9)
+	runJobs(&q, queueTestTime, 9, shortfall{})
+	q.followLedger(&layout{isListed: true, key: protocol.Hash{1}, handover: handoverID{ChangeRound: 9}}, nil, 1, 10)
+	testutil.RequireEqual(t, "awaited rounds", q.countUncheckedRounds(), 9)
 }

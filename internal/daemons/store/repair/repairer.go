@@ -7,13 +7,15 @@
 //
 //   - expiry.go deletes uncommitted and expired content as the ledger advances;
 //   - scrub.go verifies all retained content, endlessly and slowly, and compacts packs;
+//   - handover.go reads all files at once after a change of the stores or depots, and gives the verdict;
 //   - probe.go samples the blobs of other stores, and declares a store lost after repair_delay, which makes
 //     substitute depots copy its blobs.
 //
 // A round covers all tasks, and is closed here once the next has opened. Content expires per task.
 //
-// Every start compares all retained rounds again. <blob directory>/repair-progress holds only the scrub cursor and the
-// starts of outages, as a CBOR array of format version, checksum and content. repair-progress-id tells it from a copy.
+// Every start compares all retained rounds again. <blob directory>/repair-progress holds only the scrub cursor, the
+// starts of outages and the last complete handover, as a CBOR array of format version, checksum and content.
+// repair-progress-id tells it from a copy.
 //
 // Call New, then Run once. The other methods are safe for concurrent use.
 package repair
@@ -113,7 +115,7 @@ func (r *Repairer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		r.runQueue, r.processReports, r.deleteContent, r.scrubContent, r.probeStores, r.watchSiblings,
-		r.saveProgressPeriodically,
+		r.verifyHandovers, r.saveProgressPeriodically,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

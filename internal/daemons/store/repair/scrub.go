@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -21,7 +23,7 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 		verifiedFiles := map[contentID]bool{}
 		kept, err := r.loadKeptModels(snapshot, func(protocol.ModelHashes) bool { return false })
 		if err == nil {
-			err = r.scrubItems(ctx, kept.items, verifiedFiles)
+			err = r.scrubItems(ctx, r.scrubLimiter, kept.items, verifiedFiles)
 		}
 		r.logFailure(ctx, "model in use was not verified", err)
 		r.openRound.mutex.Lock()
@@ -51,7 +53,7 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 
 // scrubRound leaves missing and corrupt files to a job, and compacts the packs.
 func (r *Repairer) scrubRound(ctx context.Context, content *roundContent, verifiedFiles map[contentID]bool) error {
-	err := r.scrubItems(ctx, content.items, verifiedFiles)
+	err := r.scrubItems(ctx, r.scrubLimiter, content.items, verifiedFiles)
 	r.updateQueue(func(q *queue) { q.getState(content.round) })
 	return cmp.Or(err, r.config.Blobs.CompactRound(ctx, content.round, func(size int) error {
 		return r.waitForQuota(ctx, r.scrubLimiter, size)
@@ -59,18 +61,22 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent, verifi
 }
 
 // scrubItems returns the last error. It skips the model files in verifiedFiles, to which it adds.
-func (r *Repairer) scrubItems(ctx context.Context, items []item, verifiedFiles map[contentID]bool) (lastErr error) {
+func (r *Repairer) scrubItems(ctx context.Context, limiter *rate.Limiter, items []item,
+	verifiedFiles map[contentID]bool,
+) (lastErr error) {
 	var buffer []byte
 	for _, next := range items {
 		if next.isExpired || verifiedFiles[next.contentID] || !r.hasContent(next.contentID) {
 			continue
 		}
-		if err := r.waitForQuota(ctx, r.scrubLimiter, next.size); err != nil {
+		if err := r.waitForQuota(ctx, limiter, next.size); err != nil {
 			return err
 		}
 		if next.isBlob() {
 			buffer = slices.Grow(buffer[:0], next.size)[:next.size]
-			_ = r.verifyBlob(next, buffer) // It logs a corruption.
+			if err := r.verifyBlob(next, buffer); vfs.IsResourceError(err) { // It logs a corruption.
+				lastErr = err
+			}
 			continue
 		}
 		// VerifyFile deletes a corrupt file. A read error may be transient, and this copy may be the last.

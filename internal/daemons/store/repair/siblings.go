@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
@@ -23,9 +24,12 @@ const (
 	// PatternHandover succeeds, with an empty body, if the store has the roster with that hash, is responsible for
 	// the blob under it, and has just verified and fsynced its replica.
 	PatternHandover = handoverPrefix + "{roster}/{round}/{name}"
+	// PatternIntactBelow serves an encoded round below which the store lacks no blob that it owns, or zero.
+	PatternIntactBelow = intactBelowPrefix + "{layout}"
 
-	inventoryPrefix = httpapi.PathPeerPrefix + "inventories/"
-	handoverPrefix  = httpapi.PathPeerPrefix + "handovers/"
+	intactBelowPrefix = httpapi.PathPeerPrefix + "intact-below/"
+	inventoryPrefix   = httpapi.PathPeerPrefix + "inventories/"
+	handoverPrefix    = httpapi.PathPeerPrefix + "handovers/"
 )
 
 // BuildInventory concatenates the hashKey of each blob of round that is durable and not known to be corrupt.
@@ -36,6 +40,12 @@ func (r *Repairer) BuildInventory(round uint64) (inventory []byte, err error) {
 		inventory = append(inventory, hash[:]...)
 	}
 	return inventory, err
+}
+
+// GetIntactBelow answers PatternIntactBelow.
+func (r *Repairer) GetIntactBelow(key protocol.Hash) (round uint64) {
+	r.accessQueue(func(q *queue) { round = q.getIntactBelowFor(key) })
+	return round
 }
 
 func (r *Repairer) fetchInventories(ctx context.Context, l *layout, round uint64) siblingInventory {
@@ -116,7 +126,7 @@ func (r *Repairer) ConfirmHandover(ctx context.Context, rosterHash protocol.Hash
 func (r *Repairer) watchSiblings(ctx context.Context) {
 	var answeredRoster protocol.Hash
 	for isStarting := true; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, maxRefreshInterval) {
-		l, listedName, areComplete := r.getLayout(), "", true
+		l, listedName, intactBelow := r.getLayout(), "", uint64(math.MaxUint64)
 		if l == nil || l.rosterHash == answeredRoster && !isStarting {
 			continue
 		}
@@ -124,14 +134,16 @@ func (r *Repairer) watchSiblings(ctx context.Context) {
 		for _, store := range l.siblings {
 			status, err := r.fetchStatus(ctx, store.Peer)
 			if err != nil {
-				answeredRoster = protocol.Hash{}
+				answeredRoster, intactBelow = protocol.Hash{}, 0
 			} else if status.InstanceID == r.config.InstanceID {
 				listedName = store.Name
 			}
-			areComplete = areComplete && err == nil && !status.IsDiskFull && status.MissingBlobCount == status.LostBlobCount
+			if intactBelow > 0 {
+				intactBelow = min(intactBelow, r.queryRound(ctx, store.Peer, intactBelowPrefix+l.key.String()))
+			}
 		}
 		r.accessQueue(func(q *queue) {
-			r.listedName, q.hasCompleteSiblings, isStarting = listedName, areComplete, q.isStarting
+			r.listedName, q.siblingsIntactBelow, isStarting = listedName, intactBelow, q.isStarting
 		})
 	}
 }

@@ -4,12 +4,15 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/network/diagnosis"
+	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -17,13 +20,16 @@ import (
 const (
 	// simulatedRoundStep separates the rounds with blobs, so that some are older than startupRoundCount.
 	simulatedRoundStep = 100
-	// simulatedDepotCount depots have stores that the simulation runs. The others hold nothing.
-	simulatedDepotCount = 4
+	// A committee has minSimulatedDepotCount to maxSimulatedDepotCount depots, so f is 1 or 2.
+	minSimulatedDepotCount, maxSimulatedDepotCount = 4, 7
 )
 
-var simulationSeedCount = flag.Uint64("simulation.seeds", 24, "number of seeds of the simulation of the planner")
+var (
+	firstSimulationSeed = flag.Uint64("simulation.first", 0, "first seed of the simulation of the planner")
+	simulationSeedCount = flag.Uint64("simulation.seeds", 24, "number of seeds of the simulation of the planner")
+)
 
-// simulatedDisk holds durable files.
+// simulatedDisk holds durable files. The value is false for a damaged one.
 type simulatedDisk struct {
 	files map[contentID]bool
 	saved progress
@@ -38,12 +44,21 @@ type simulatedStore struct {
 	// queue is nil while the store is down.
 	queue  *queue
 	isFull bool
-	// rosterIndex may lag behind the last roster.
+	// hasLeft is true for a store of a removed depot, which only serves its files.
+	hasLeft bool
+	// rosterIndex and lostDepots may lag behind those of the simulation.
 	rosterIndex int
+	lostDepots  protocol.DepotSet
+	// startRoster is the roster at the end of the start. A later change does not make a running store unready.
+	startRoster *simulatedRoster
+	// corruptFiles holds the damaged files that this process has read.
+	corruptFiles map[contentID]bool
 	// job has the remaining actions, which were planned under jobLayout.
 	job       *job
 	jobLayout *layout
 	actions   []action
+	// finishComparison records the running comparison, or is nil.
+	finishComparison func()
 	// confirmed is a blob whose handover a sibling has confirmed, or nil.
 	confirmed *contentID
 }
@@ -51,26 +66,36 @@ type simulatedStore struct {
 // simulatedRoster is a roster with the ledger's facts about its changes.
 type simulatedRoster struct {
 	roster         protocol.Roster
+	hash           protocol.Hash
 	changeRound    uint64
-	removalHeights [simulatedDepotCount]uint64
+	removalHeights [maxSimulatedDepotCount]uint64
+}
+
+func (r *simulatedRoster) getPlacement() protocol.Placement {
+	return protocol.Placement{Committee: r.roster.GetCommittee(), ChangeRound: r.changeRound}
 }
 
 type simulation struct {
 	t       *testing.T
 	random  *rand.Rand
 	now     time.Time
-	rosters []simulatedRoster
+	genesis protocol.Roster
+	rosters []*simulatedRoster
 	stores  []*simulatedStore
 	// rounds holds the committed blobs of the closed rounds, which are multiples of simulatedRoundStep.
 	rounds [][]item
 	// restored holds the store of each depot that has lost files and has not been ready since.
-	restored [simulatedDepotCount]*simulatedStore
+	restored [maxSimulatedDepotCount]*simulatedStore
 	// removalRounds holds the open round at the removal of the stores of each depot that still run, or zero.
-	removalRounds [simulatedDepotCount]uint64
-	counts        map[string]int
+	removalRounds [maxSimulatedDepotCount]uint64
+	// awaitsRelease is true from a change of the committee until its handover is complete.
+	awaitsRelease bool
+	// lostDepots have been down for repair_delay.
+	lostDepots protocol.DepotSet
+	counts     map[string]int
 }
 
-func (s *simulation) getRoster() *simulatedRoster { return &s.rosters[len(s.rosters)-1] }
+func (s *simulation) getRoster() *simulatedRoster { return s.rosters[len(s.rosters)-1] }
 
 func (s *simulation) getOpenRound() uint64 { return uint64(len(s.rounds))*simulatedRoundStep + 1 }
 
@@ -87,71 +112,100 @@ func (s *simulation) isListed(store *simulatedStore) bool {
 }
 
 func (s *simulation) buildLayout(store *simulatedStore) *layout {
-	known := &s.rosters[store.rosterIndex]
+	known := s.rosters[store.rosterIndex]
 	l := &layout{
-		roster: &known.roster, rosterHash: protocol.Hash{byte(store.rosterIndex)}, self: store.storeID,
-		placement:  protocol.Placement{Committee: known.roster.GetCommittee(), ChangeRound: known.changeRound},
-		lostStores: map[storeID]bool{}, removalHeight: known.removalHeights[store.depotIndex],
-		hasSpace: !store.isFull, isCurrent: true,
+		roster: &known.roster, rosterHash: known.hash, self: store.storeID, placement: known.getPlacement(),
+		lostStores: map[storeID]bool{}, hasSpace: !store.isFull, isCurrent: true,
+		handover: handoverID{RemovalHeight: known.removalHeights[store.depotIndex], ChangeRound: known.changeRound},
 	}
+	var suspects []suspect
 	for _, peer := range l.listOtherStores() {
-		if other := s.findStore(storeID{peer.DepotIndex, peer.Name}); peer.DepotIndex == store.depotIndex {
+		if peer.DepotIndex == store.depotIndex {
+			other := s.findStore(storeID{peer.DepotIndex, peer.Name})
 			l.addSibling(peer, other.queue != nil, other.isFull, store.queue.coversOutages())
+		} else if store.lostDepots.Contains(peer.DepotIndex) {
+			suspects = append(suspects, suspect{DepotIndex: peer.DepotIndex, StoreName: peer.Name, IsLost: true})
 		}
 	}
-	l.applyOutages(nil)
+	l.applyOutages(suspects)
 	return l
 }
 
 func (s *simulation) startStore(store *simulatedStore) {
 	store.queue, store.job, store.rosterIndex = new(newQueue(&store.disk.saved)), nil, len(s.rosters)-1
-	store.confirmed = nil
+	store.confirmed, store.finishComparison, store.corruptFiles = nil, nil, map[contentID]bool{}
 	store.queue.awaitsOpenRound = false // The open round has no blobs.
+	s.lostDepots = s.lostDepots.Remove(store.depotIndex)
 }
 
 // refreshStore also saves the progress.
 func (s *simulation) refreshStore(store *simulatedStore) {
 	q, l := store.queue, s.buildLayout(store)
-	q.hasCompleteSiblings = !slices.ContainsFunc(l.siblings, func(peer sibling) bool {
+	q.siblingsIntactBelow = math.MaxUint64
+	for _, peer := range l.siblings {
 		other := s.findStore(storeID{peer.DepotIndex, peer.Name})
-		return !peer.isLive || peer.isFull || countHeldBlobs(other.queue) > 0
-	})
+		q.siblingsIntactBelow = min(q.siblingsIntactBelow, other.getIntactBelow(l.key))
+	}
 	q.followLedger(l, nil, 1, s.getOpenRound())
+	if q.isStarting {
+		store.startRoster = s.rosters[store.rosterIndex]
+	}
 	q.updateStart()
 	if isComplete, _ := q.isCompleteThrough(q.end-1, protocol.Hash{}); isComplete {
-		q.removalHeight = l.removalHeight
+		q.completed = l.handover
 	}
-	store.disk.saved = progress{IntactBelow: q.getIntactBelow(), RemovalHeight: q.removalHeight}
+	store.disk.saved = progress{IntactBelow: q.getIntactBelow(), Handover: q.completed}
 }
 
-func countHeldBlobs(q *queue) (count uint64) {
-	for _, state := range q.states {
-		count += state.heldBlobs
+func (store *simulatedStore) getIntactBelow(key protocol.Hash) uint64 {
+	if store.queue == nil {
+		return 0
 	}
-	return count
+	return store.queue.getIntactBelowFor(key)
 }
 
-func (s *simulation) compareRound(store *simulatedStore) *plan {
-	q, round := store.queue, store.job.state.round
+// readFiles stands for verifyHandovers, and for a scrubbing pass.
+func (store *simulatedStore) readFiles() {
+	for id, isIntact := range store.disk.files {
+		if !isIntact {
+			store.corruptFiles[id] = true
+			store.queue.invalidateRound(id.blob.Round)
+		}
+	}
+	store.queue.verified = store.queue.layout.handover
+}
+
+// startComparison lists the disks at once. A later step records the result, and passes it to onResult.
+func (s *simulation) startComparison(store *simulatedStore, onResult func(*layout, *plan)) {
+	l, round := store.queue.layout, store.job.state.round
 	content := &roundContent{first: round - (round-1)%simulatedRoundStep, round: round}
 	if round%simulatedRoundStep == 0 {
 		content.first, content.items = round, s.rounds[round/simulatedRoundStep-1]
 	}
-	found := &inventory{local: maps.Clone(store.disk.files), siblings: siblingInventory{map[protocol.Hash]bool{}, true}}
-	maps.DeleteFunc(found.local, func(id contentID, _ bool) bool { return id.blob.Round != round })
-	for _, peer := range q.layout.siblings {
+	found := &inventory{local: map[contentID]bool{}, siblings: siblingInventory{map[protocol.Hash]bool{}, true}}
+	for id := range store.disk.files {
+		if id.blob.Round == round {
+			found.local[id] = !store.corruptFiles[id]
+		}
+	}
+	for _, peer := range l.siblings {
 		other := s.findStore(storeID{peer.DepotIndex, peer.Name})
 		found.siblings.isComplete = found.siblings.isComplete && (other.queue != nil || peer.isCovered && !peer.isLive)
-		for id, isIntact := range other.disk.files {
-			if other.queue != nil && isIntact && id.blob.Round == round {
+		for id := range other.disk.files {
+			if other.queue != nil && !other.corruptFiles[id] && id.blob.Round == round {
 				found.siblings.hashes[hashKey(id.blob)] = true
 			}
 		}
 	}
-	result := planRound(q.layout, content, found)
-	q.removeUnchecked(content.first, round+1)
-	q.recordPlan(round, result, nil)
-	return result
+	result := planRound(l, content, found)
+	store.finishComparison = func() {
+		store.queue.recordComparison(l, content, found, result)
+		store.finishComparison = nil
+		onResult(l, result)
+	}
+	if len(content.items) == 0 { // Nothing can interleave with a round without blobs.
+		store.finishComparison()
+	}
 }
 
 func (s *simulation) fetchBlob(store *simulatedStore, blob item) bool {
@@ -159,133 +213,189 @@ func (s *simulation) fetchBlob(store *simulatedStore, blob item) bool {
 		return source.queue != nil && source.disk.files[blob.contentID]
 	}) {
 		store.disk.files[blob.contentID] = true
+		delete(store.corruptFiles, blob.contentID)
 	}
 	return store.disk.files[blob.contentID]
 }
 
-// stepStore fails if its step deletes the last intact replica that the depot has of a committed blob.
+// deleteBlob fails if it deletes the last intact replica that the depot has of a committed blob.
+func (s *simulation) deleteBlob(store *simulatedStore, id contentID) {
+	wasIntact := store.disk.files[id]
+	delete(store.disk.files, id)
+	if wasIntact && id.blob.Loss == 0 && !slices.ContainsFunc(s.stores, func(other *simulatedStore) bool {
+		return other.depotIndex == store.depotIndex && other.hasLeft == store.hasLeft && other.disk.files[id]
+	}) {
+		s.t.Fatalf("%v deleted the last replica of its depot of a blob of round %d", store.storeID, id.blob.Round)
+	}
+}
+
 func (s *simulation) stepStore(store *simulatedStore) {
 	s.refreshStore(store)
-	var deletions []contentID
-	switch {
+	switch q := store.queue; {
+	case q.verified != q.layout.handover && s.random.IntN(16) == 0:
+		store.readFiles()
+	case store.finishComparison != nil:
+		store.finishComparison()
 	case store.confirmed != nil:
-		if store.queue.layout.rosterHash == store.jobLayout.rosterHash {
-			deletions = append(deletions, *store.confirmed)
+		if q.layout.rosterHash == store.jobLayout.rosterHash {
+			s.deleteBlob(store, *store.confirmed)
 			s.counts["handovers"]++
 		}
 		store.confirmed = nil
 	case store.job == nil:
-		if store.job = store.queue.selectJob(s.now); store.job != nil {
-			result := s.compareRound(store)
-			store.jobLayout, store.actions = store.queue.layout, result.actions
-			for _, key := range result.deletions {
-				deletions = append(deletions, contentID{blob: key})
-			}
+		if store.job = q.selectJob(s.now); store.job != nil {
+			s.startComparison(store, func(l *layout, result *plan) {
+				for _, key := range result.deletions {
+					s.deleteBlob(store, contentID{blob: key})
+				}
+				if store.jobLayout, store.actions = l, result.actions; len(result.actions) == 0 {
+					s.finishJob(store)
+				}
+			})
 		}
 	case len(store.actions) == 0:
-		s.compareRound(store)
-		store.queue.finishJob(store.job, s.now)
-		store.job = nil
+		s.startComparison(store, func(*layout, *plan) { s.finishJob(store) })
 	default:
-		next, l := store.actions[0], store.jobLayout
+		s.runAction(store, store.actions[0])
 		store.actions = store.actions[1:]
-		if next.kind == actionFetch {
-			s.fetchBlob(store, next.item)
-		} else if peer := l.findOwner(next.item); peer != nil && next.kind == actionHandOver {
-			owner := s.findStore(storeID{peer.DepotIndex, peer.Name})
-			if owner.queue != nil && s.buildLayout(owner).confirmsHandover(l.rosterHash, next.item) &&
-				s.fetchBlob(owner, next.item) {
-				store.confirmed = &next.contentID
-			}
-		}
 	}
-	for _, id := range deletions {
-		wasIntact := store.disk.files[id]
-		delete(store.disk.files, id)
-		if wasIntact && id.blob.Loss == 0 && !slices.ContainsFunc(s.stores, func(other *simulatedStore) bool {
-			return other.depotIndex == store.depotIndex && other.disk.files[id]
-		}) {
-			s.t.Fatalf("%v deleted the last replica of its depot of a blob of round %d", store.storeID, id.blob.Round)
+}
+
+func (s *simulation) finishJob(store *simulatedStore) {
+	store.queue.finishJob(store.job, s.now)
+	store.job = nil
+}
+
+func (s *simulation) runAction(store *simulatedStore, next action) {
+	if l := store.jobLayout; next.kind == actionFetch {
+		s.fetchBlob(store, next.item)
+	} else if peer := l.findOwner(next.item); peer != nil && next.kind == actionHandOver {
+		owner := s.findStore(storeID{peer.DepotIndex, peer.Name})
+		if owner.queue != nil && s.buildLayout(owner).confirmsHandover(l.rosterHash, next.item) &&
+			s.fetchBlob(owner, next.item) {
+			if store.confirmed = &next.contentID; owner.confirmed != nil && *owner.confirmed == next.contentID {
+				owner.confirmed = nil
+			}
 		}
 	}
 }
 
-// countAbsentBlobs counts the blobs up to lastRound that the depot attested and that none of its stores has. It
-// ignores the former stores unless includesFormerStores.
-func (s *simulation) countAbsentBlobs(depotIndex int, lastRound uint64, includesFormerStores bool) (count int) {
+// listHolders returns the depots in which a store that passes isCounted has an intact copy of blob.
+func (s *simulation) listHolders(blob item, isCounted func(*simulatedStore) bool) (holders protocol.DepotSet) {
+	for _, store := range s.stores {
+		if store.disk.files[blob.contentID] && isCounted(store) {
+			holders = holders.Add(store.depotIndex)
+		}
+	}
+	return holders
+}
+
+// countAbsentBlobs counts the blobs up to lastRound that roster assigns to the depot, and for which isPresent is false
+// at each of its stores.
+func (s *simulation) countAbsentBlobs(roster *simulatedRoster, depotIndex int, lastRound uint64,
+	isPresent func(*simulatedStore, contentID) bool,
+) (count int) {
 	for _, blob := range slices.Concat(s.rounds...) {
-		if blob.blob.Round <= lastRound && blob.attesters.Contains(depotIndex) &&
-			!slices.ContainsFunc(s.stores, func(store *simulatedStore) bool {
-				return store.depotIndex == depotIndex && store.disk.files[blob.contentID] && (includesFormerStores || s.isListed(store))
-			}) {
+		if blob.blob.Round <= lastRound && !slices.ContainsFunc(s.stores, func(store *simulatedStore) bool {
+			return store.depotIndex == depotIndex && !store.hasLeft && isPresent(store, blob.contentID)
+		}) && roster.getPlacement().SelectHolders(blob.blob.Round, blob.blob.Unit, blob.attesters, 0).Contains(depotIndex) {
 			count++
 		}
 	}
 	return count
 }
 
-// checkVerdicts acts as an operator who believes the readiness and the handover verdicts of a depot.
-func (s *simulation) checkVerdicts(depotIndex int) {
-	isHandedOver, isSiblingUnready := s.removalRounds[depotIndex] > 0, false
+// checkReadiness acts as an operator who rebuilds the next depot once the restored store of this one is ready.
+func (s *simulation) checkReadiness(depotIndex int) {
+	store := s.restored[depotIndex]
+	if store == nil || store.queue == nil || store.queue.isStarting || store.queue.countUncheckedRounds() > 0 ||
+		slices.ContainsFunc(store.queue.states, func(state *roundState) bool { return state.heldBlobs > 0 }) {
+		return
+	}
+	// Readiness reads no file, so damaged ones count.
+	isOnDisk := func(store *simulatedStore, id contentID) bool { _, isFound := store.disk.files[id]; return isFound }
+	if count := s.countAbsentBlobs(store.startRoster, depotIndex, s.getOpenRound(), isOnDisk); count > 0 {
+		s.t.Fatalf("%v is ready, but its depot lacks %d blobs", store.storeID, count)
+	}
+	s.restored[depotIndex] = nil
+	s.counts["restores"]++
+}
+
+// buildReport returns the verdict of store on the rounds up to lastRound.
+func (s *simulation) buildReport(store *simulatedStore, lastRound uint64) diagnosis.StoreReport {
+	report := diagnosis.StoreReport{DepotIndex: store.depotIndex, IsBehind: store.rosterIndex < len(s.rosters)-1}
+	if q := store.queue; q != nil && q.layout != nil && q.layout.key == s.buildLayout(store).key {
+		isComplete, _ := q.isCompleteThrough(lastRound, protocol.Hash{})
+		handover := &httpapi.Handover{Roster: q.layout.rosterHash, IsComplete: isComplete, LostDepots: q.listReplacedDepots()}
+		report.Status = &httpapi.Status{Handover: handover}
+	}
+	return report
+}
+
+// checkRemoval acts as an operator who discards the former stores of a depot once their handover is complete.
+func (s *simulation) checkRemoval(depotIndex int) {
+	lastRound := s.removalRounds[depotIndex]
+	if lastRound == 0 || slices.ContainsFunc(s.stores, func(store *simulatedStore) bool {
+		if store.depotIndex != depotIndex || !s.isListed(store) {
+			return false
+		}
+		report := s.buildReport(store, lastRound)
+		return report.IsBehind || report.Status == nil || !report.Status.Handover.IsComplete
+	}) {
+		return
+	}
+	isIntact := func(store *simulatedStore, id contentID) bool { return store.disk.files[id] && s.isListed(store) }
+	if count := s.countAbsentBlobs(s.getRoster(), depotIndex, lastRound, isIntact); count > 0 {
+		s.t.Fatalf("handover of depot %d is complete, but it lacks %d blobs", depotIndex, count)
+	}
+	s.removalRounds[depotIndex] = 0
+	s.stores = slices.DeleteFunc(s.stores, func(store *simulatedStore) bool {
+		return store.depotIndex == depotIndex && !s.isListed(store) && !store.hasLeft
+	})
+	s.counts["removals"]++
+}
+
+// checkRelease acts as an operator who discards the removed depots once they are released.
+func (s *simulation) checkRelease() {
+	current, reports := s.getRoster(), []diagnosis.StoreReport{}
 	for _, store := range s.stores {
-		if store.depotIndex == depotIndex && s.isListed(store) {
-			isCurrent, isComplete := store.queue != nil && store.rosterIndex == len(s.rosters)-1, false
-			if store.queue != nil {
-				s.refreshStore(store)
-				isComplete, _ = store.queue.isCompleteThrough(s.removalRounds[depotIndex], protocol.Hash{})
-				isSiblingUnready = isSiblingUnready || !store.isFull && store.queue.countUncheckedRounds() > 0
-			}
-			isHandedOver = isHandedOver && isCurrent && isComplete
+		if s.isListed(store) {
+			reports = append(reports, s.buildReport(store, current.changeRound))
 		}
 	}
-	// A snapshot may rely on a sibling that has space, is unready, and has yet to find what it lacks.
-	if store := s.restored[depotIndex]; store != nil && store.queue != nil && !store.queue.isStarting &&
-		countHeldBlobs(store.queue) == 0 && (store.queue.resumedBelow == 0 || !isSiblingUnready) {
-		if count := s.countAbsentBlobs(depotIndex, s.getOpenRound(), true); count == 0 {
-			s.restored[depotIndex] = nil
-			s.counts["restores"]++
-		} else if store.queue.resumedBelow == 0 || s.countReportedBlobs(depotIndex) == 0 {
-			s.t.Fatalf("%v is ready, but its depot lacks %d blobs", store.storeID, count)
+	if diagnosis.ListAwaitedDepots(&current.roster, reports) != 0 {
+		return
+	}
+	for _, blob := range slices.Concat(s.rounds[:current.changeRound/simulatedRoundStep]...) {
+		if holders := s.listHolders(blob, s.isListed); holders.Len() < current.roster.GetCommittee().GetWriteQuorum() {
+			s.t.Fatalf("removed depots are released, but only the depots %b have a blob of round %d", holders, blob.blob.Round)
 		}
 	}
-	if isHandedOver && s.restored[depotIndex] == nil {
-		if count := s.countAbsentBlobs(depotIndex, s.removalRounds[depotIndex], false); count > 0 {
-			s.t.Fatalf("handover of depot %d is complete, but it lacks %d blobs", depotIndex, count)
-		}
-		s.removalRounds[depotIndex] = 0
-		s.stores = slices.DeleteFunc(s.stores, func(store *simulatedStore) bool {
-			return store.depotIndex == depotIndex && !s.isListed(store)
-		})
-		s.counts["removals"]++
+	s.awaitsRelease = false
+	s.stores = slices.DeleteFunc(s.stores, func(store *simulatedStore) bool { return store.hasLeft })
+	if s.counts["releases"]++; s.lostDepots != 0 {
+		s.counts["releases beside a lost depot"]++
 	}
 }
 
-// countReportedBlobs counts the blobs that the running stores of the depot report as missing.
-func (s *simulation) countReportedBlobs(depotIndex int) (count uint64) {
-	for _, store := range s.stores {
-		if store.depotIndex == depotIndex && store.queue != nil {
-			count += countHeldBlobs(store.queue)
-		}
-	}
-	return count
-}
-
-// runRound gives each blob to the first running store with space of each depot. A loss of 1 marks an uncommitted one.
+// runRound gives each blob to the first running store with space of 2f + 1 depots. A loss of 1 marks an uncommitted one.
 func (s *simulation) runRound() {
 	var committed []item
+	roster := &s.getRoster().roster
+	members, quorum := slices.Collect(roster.GetCommittee().All()), roster.GetCommittee().GetWriteQuorum()
 	for unitIndex := range 5 {
 		key := blobfiles.Key{Round: s.getOpenRound() - 1 + simulatedRoundStep, Unit: protocol.PublicKey{byte(unitIndex)}}
 		key.Loss = protocol.Float32(unitIndex / 4)
 		blob := item{contentID: contentID{blob: key}}
-		for _, depotIndex := range s.random.Perm(simulatedDepotCount)[:3] {
-			for _, listed := range s.getRoster().roster.RankStores(depotIndex, key.Round, key.Unit) {
-				if store := s.findStore(storeID{depotIndex, listed.Name}); store.queue != nil && !store.isFull {
-					store.disk.files[blob.contentID], blob.attesters = true, blob.attesters.Add(depotIndex)
+		for _, index := range s.random.Perm(len(members))[:quorum] {
+			for _, listed := range roster.RankStores(members[index], key.Round, key.Unit) {
+				if store := s.findStore(storeID{members[index], listed.Name}); store.queue != nil && !store.isFull {
+					store.disk.files[blob.contentID], blob.attesters = true, blob.attesters.Add(store.depotIndex)
 					break
 				}
 			}
 		}
-		if key.Loss == 0 && blob.attesters.Len() == 3 {
+		if key.Loss == 0 && blob.attesters.Len() == quorum {
 			committed = append(committed, blob)
 		} else if key.Loss == 0 {
 			for _, store := range s.stores {
@@ -296,85 +406,167 @@ func (s *simulation) runRound() {
 	s.rounds = append(s.rounds, committed)
 }
 
-// changeRoster adds or removes a store of the depot, or changes the committee.
-func (s *simulation) changeRoster(depotIndex int) {
+func (s *simulation) appendRoster(next simulatedRoster) {
+	next.hash = protocol.HashValue(&next.roster)
+	s.rosters = append(s.rosters, &next)
+}
+
+// changeStores adds a store to the depot, removes one, or reverts a removal.
+func (s *simulation) changeStores(depotIndex int) {
 	next := *s.getRoster()
 	stores := slices.Clone(next.roster[depotIndex].Endpoints.Stores)
+	formerIndex := slices.IndexFunc(s.stores, func(store *simulatedStore) bool {
+		return store.depotIndex == depotIndex && !store.hasLeft && !s.isListed(store)
+	})
 	switch index := s.random.IntN(len(stores)); {
-	case s.random.IntN(6) == 0:
-		next.changeRound = s.getOpenRound() - 1
+	case formerIndex >= 0 && s.random.IntN(2) == 0:
+		stores = append(stores, protocol.Store{Name: s.stores[formerIndex].name})
+		s.counts["reverted removals"]++
 	case len(stores) > 1 && s.random.IntN(len(stores)) > 0:
 		stores, next.removalHeights[depotIndex] = slices.Delete(stores, index, index+1), uint64(len(s.rosters))
 		s.removalRounds[depotIndex] = s.getOpenRound()
 	default:
-		stores = append(stores, protocol.Store{Name: fmt.Sprint("added-", len(s.rosters))})
-		s.addStore(storeID{depotIndex, stores[len(stores)-1].Name})
+		stores = append(stores, s.addStore(depotIndex))
 	}
 	next.roster[depotIndex].Endpoints.Stores = stores
-	s.rosters = append(s.rosters, next)
+	s.appendRoster(next)
 }
 
-func (s *simulation) addStore(id storeID) {
-	empty := simulatedDisk{files: map[contentID]bool{}}
-	s.stores = append(s.stores, &simulatedStore{storeID: id, disk: empty, snapshot: empty.clone()})
+// changeCommittee removes the depot, or adds one in the lowest vacant slot, when the next round opens.
+func (s *simulation) changeCommittee(depotIndex int) {
+	s.runRound()
+	next := *s.getRoster()
+	next.changeRound, s.awaitsRelease = s.getOpenRound()-1, true
+	if count := next.roster.GetCommittee().Len(); s.random.IntN(maxSimulatedDepotCount-minSimulatedDepotCount) <
+		count-minSimulatedDepotCount {
+		next.roster[depotIndex], next.removalHeights[depotIndex] = protocol.Depot{}, uint64(len(s.rosters))
+		for _, store := range s.stores {
+			store.hasLeft = store.hasLeft || store.depotIndex == depotIndex
+		}
+		s.restored[depotIndex], s.removalRounds[depotIndex], s.lostDepots = nil, 0, s.lostDepots.Remove(depotIndex)
+	} else {
+		s.addDepot(&next)
+	}
+	s.appendRoster(next)
 }
 
-// injectFault loses files in at most two depots at once, so one of the three holders of each blob stays intact.
-func (s *simulation) injectFault(store *simulatedStore) {
-	isDepotBusy := s.restored[store.depotIndex] != nil
-	switch kind := s.random.IntN(12); {
-	case kind < 3 && store.queue == nil || kind == 0 && s.random.IntN(2) == 0:
-		s.startStore(store)
-	case kind < 2:
-		store.queue = nil
-	case kind < 5:
-		store.isFull = s.random.IntN(3) == 0
-	case kind == 5:
-		store.snapshot = store.disk.clone()
-	case kind < 8:
-		s.runRound()
-	case kind == 8 && !isDepotBusy && len(s.rosters) < 12:
-		s.changeRoster(store.depotIndex)
-	case kind > 8 && !isDepotBusy && s.isListed(store) && s.removalRounds[store.depotIndex] == 0 &&
-		len(slices.DeleteFunc(slices.Clone(s.restored[:]), func(other *simulatedStore) bool { return other == nil })) < 2:
-		if store.disk = store.snapshot.clone(); kind == 9 {
-			store.disk = simulatedDisk{files: map[contentID]bool{}}
-		}
-		for _, other := range s.stores { // The loss of a disk may follow any confirmation.
-			other.confirmed = nil
-		}
-		s.restored[store.depotIndex] = store
-		s.startStore(store)
+func (s *simulation) addDepot(next *simulatedRoster) {
+	depotIndex := slices.IndexFunc(next.roster[:], func(depot protocol.Depot) bool { return depot.Name == "" })
+	next.roster[depotIndex] = s.genesis[depotIndex]
+	next.roster[depotIndex].Endpoints.Stores = []protocol.Store{s.addStore(depotIndex)}
+	if next.removalHeights[depotIndex] > 0 {
+		s.counts["reused slots"]++
 	}
 }
 
-func (s *simulation) runSteps(stepCount int, hasFaults bool) {
+// addStore adds a store that is down.
+func (s *simulation) addStore(depotIndex int) protocol.Store {
+	id, empty := storeID{depotIndex, fmt.Sprint("store-", len(s.rosters))}, simulatedDisk{files: map[contentID]bool{}}
+	s.stores = append(s.stores, &simulatedStore{storeID: id, disk: empty, snapshot: empty.clone()})
+	return protocol.Store{Name: id.name}
+}
+
+// replaceDisk reports false, and changes nothing, if no other depot would have an intact copy of a blob on the disk.
+func (s *simulation) replaceDisk(store *simulatedStore, disk simulatedDisk) bool {
+	if slices.ContainsFunc(slices.Concat(s.rounds...), func(blob item) bool {
+		return store.disk.files[blob.contentID] && !disk.files[blob.contentID] &&
+			s.listHolders(blob, s.isListed).Remove(store.depotIndex) == 0
+	}) {
+		return false
+	}
+	store.disk = disk
+	for _, other := range s.stores { // The loss may follow any confirmation.
+		if other.depotIndex == store.depotIndex {
+			other.confirmed = nil
+		}
+	}
+	return true
+}
+
+// damageBlob damages no file during a handover, whose verdict covers only the damage before the change.
+func (s *simulation) damageBlob(store *simulatedStore) {
+	blobs := slices.DeleteFunc(slices.Concat(s.rounds...), func(blob item) bool { return !store.disk.files[blob.contentID] })
+	if len(blobs) > 0 && !s.awaitsRelease && s.removalRounds[store.depotIndex] == 0 {
+		damaged := store.disk.clone()
+		if damaged.files[blobs[s.random.IntN(len(blobs))].contentID] = false; s.replaceDisk(store, damaged) {
+			s.counts["damaged blobs"]++
+		}
+	}
+}
+
+func (s *simulation) injectFault(store *simulatedStore) {
+	isDepotBusy, isLost := s.restored[store.depotIndex] != nil, s.lostDepots.Contains(store.depotIndex)
+	switch kind := s.random.IntN(48); {
+	case store.hasLeft || isLost && kind > 2:
+	case kind < 24 && store.queue == nil || kind < 2:
+		s.startStore(store)
+	case kind < 6:
+		store.queue = nil
+	case kind < 15:
+		store.isFull = s.random.IntN(4) == 0
+	case kind < 24:
+		store.snapshot = store.disk.clone()
+	case kind < 28:
+		s.runRound()
+	case kind < 31:
+		s.damageBlob(store)
+	case kind < 35 && !isDepotBusy && len(s.rosters) < 24:
+		s.changeStores(store.depotIndex)
+	case kind == 35 && (!s.awaitsRelease || s.random.IntN(3) == 0):
+		s.changeCommittee(store.depotIndex)
+	case kind == 36 && s.lostDepots == 0:
+		s.lostDepots = s.lostDepots.Add(store.depotIndex)
+		for _, other := range s.stores {
+			if other.depotIndex == store.depotIndex {
+				other.queue = nil
+			}
+		}
+	case kind > 40 && !isDepotBusy && s.isListed(store) && s.removalRounds[store.depotIndex] == 0:
+		disk := store.snapshot.clone()
+		if kind < 43 {
+			disk = simulatedDisk{files: map[contentID]bool{}}
+		}
+		if s.replaceDisk(store, disk) {
+			s.restored[store.depotIndex] = store
+			s.startStore(store)
+		}
+	}
+}
+
+// runSteps injects a fault in one of faultInterval steps, or none if that is zero.
+func (s *simulation) runSteps(stepCount, faultInterval int) {
 	for range stepCount {
 		s.now = s.now.Add(50 * time.Millisecond)
 		store := s.stores[s.random.IntN(len(s.stores))]
-		if hasFaults && s.random.IntN(25) == 0 {
+		if faultInterval > 0 && s.random.IntN(faultInterval) == 0 {
 			s.injectFault(store)
-		} else if store.queue != nil {
+		} else if store.queue != nil && !store.hasLeft {
 			if s.random.IntN(4) == 0 {
-				store.rosterIndex = len(s.rosters) - 1
+				store.rosterIndex, store.lostDepots = len(s.rosters)-1, s.lostDepots
 			}
 			s.stepStore(store)
+			s.checkReadiness(store.depotIndex)
+			if s.checkRemoval(store.depotIndex); s.awaitsRelease && s.random.IntN(4) == 0 {
+				s.checkRelease()
+			}
 		}
-		s.checkVerdicts(store.depotIndex)
 	}
 }
 
-// checkConvergence ends all faults and restarts the stores, which stands for a scrubbing pass.
+// checkConvergence ends all faults, and restarts and scrubs the stores.
 func (s *simulation) checkConvergence() {
 	s.runRound()
 	for _, store := range s.stores {
-		store.isFull = false
-		s.startStore(store)
+		store.isFull, store.lostDepots = false, 0
+		if s.startStore(store); !store.hasLeft {
+			s.refreshStore(store)
+			store.readFiles()
+		}
 	}
-	for attempt := 0; slices.ContainsFunc(s.stores, func(store *simulatedStore) bool {
-		return store.queue.layout == nil || len(store.queue.states)+len(store.queue.unchecked) > 0 || !s.isListed(store)
+	for attempt := 0; s.awaitsRelease || slices.ContainsFunc(s.stores, func(store *simulatedStore) bool {
+		return len(store.queue.states)+len(store.queue.unchecked) > 0 || !s.isListed(store) && s.removalRounds[store.depotIndex] > 0
 	}); attempt++ {
-		if s.runSteps(200, false); attempt == 200 {
+		if s.runSteps(200, 0); attempt == 200 {
 			s.t.Fatal("stores have work left")
 		}
 	}
@@ -393,25 +585,34 @@ func (s *simulation) checkConvergence() {
 
 func TestPlannerLosesNoBlobInCrashesRestoresAndRosterChanges(t *testing.T) {
 	t.Parallel()
-	roster, counts := testchain.NewFixture(testchain.Options{}).Network.Genesis.Depots, map[string]int{}
-	for seed := range *simulationSeedCount {
+	genesis, counts := testchain.NewFixture(testchain.Options{}).Network.Genesis.Depots, map[string]int{}
+	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &simulation{
-				t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), counts: counts,
-				rosters: []simulatedRoster{{roster: roster}},
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), genesis: genesis, counts: counts,
 			}
-			for depotIndex := range simulatedDepotCount {
-				s.addStore(storeID{depotIndex, "store-0"})
-				s.changeRoster(depotIndex)
+			var first simulatedRoster
+			for range minSimulatedDepotCount + seed%2 {
+				s.addDepot(&first)
+			}
+			s.appendRoster(first)
+			for depotIndex := range minSimulatedDepotCount - 1 {
+				s.changeStores(depotIndex)
 			}
 			for _, store := range s.stores {
 				s.startStore(store)
 			}
-			s.runSteps(4000, true)
+			for range 4 { // Few faults let a handover complete, and many interrupt it.
+				s.runSteps(800, 8)
+				s.runSteps(800, 50)
+			}
 			s.checkConvergence()
 		})
 	}
-	if t.Log(counts); min(counts["handovers"], counts["restores"], counts["removals"]) == 0 {
-		t.Errorf("counts of events are %v, expected some of each kind", counts)
+	t.Log(counts)
+	for _, event := range []string{"handovers", "restores", "removals", "reverted removals", "releases", "reused slots", "damaged blobs"} {
+		if counts[event] == 0 {
+			t.Errorf("counts of events are %v, expected some %s", counts, event)
+		}
 	}
 }

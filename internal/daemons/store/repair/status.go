@@ -3,8 +3,6 @@ package repair
 import (
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -70,62 +68,4 @@ func (r *Repairer) GetStatus() Status {
 	status.MissingBlobCount += status.LostBlobCount
 	status.LostModelFileCount, status.Handover = uint64(len(lostModelFiles)), r.assessHandover(l)
 	return status
-}
-
-// listRemovedStores returns the former stores of this depot and of removed depots, newest first. It omits those whose
-// handover was no longer reported at the last removal. The handover of any other may have been incomplete then.
-func (r *Repairer) listRemovedStores(l *layout) []ledgerdb.FormerStore {
-	stores := slices.DeleteFunc(r.config.Ledger.GetDB().ListFormerStores(), func(former ledgerdb.FormerStore) bool {
-		return former.DepotIndex != l.self.depotIndex && l.placement.Committee.GetMembers().Contains(former.DepotIndex)
-	})
-	if index := slices.IndexFunc(stores, func(former ledgerdb.FormerStore) bool {
-		return former.Time.Add(httpapi.HandoverReportDuration) < stores[0].Time
-	}); index >= 0 {
-		return stores[:index]
-	}
-	return stores
-}
-
-// assessHandover tells whether this store holds its part of the content up to the last removal of a store of its
-// depot or change of the committee. It returns nil if there was none, or only long ago.
-func (r *Repairer) assessHandover(l *layout) *httpapi.Handover {
-	// A former store may have attested any update of the round in which it was removed.
-	snapshot, stores, lastRound := r.config.Ledger.GetSnapshot(), r.listRemovedStores(l), l.placement.ChangeRound
-	var changeTime protocol.Timestamp
-	if lastRound > 0 {
-		changeTime = snapshot.Header.Time
-		if summary, err := r.config.Ledger.GetDB().FindSummary(lastRound); err == nil {
-			changeTime = summary.Time
-		}
-	}
-	if len(stores) > 0 {
-		lastRound, changeTime = max(lastRound, stores[0].LastRound), max(changeTime, stores[0].Time)
-	} else if lastRound == 0 {
-		return nil
-	}
-	verdict, hasShortfall := r.assessContent(l, lastRound)
-	if !hasShortfall && snapshot.Header.Time > changeTime.Add(httpapi.HandoverReportDuration) {
-		return nil
-	}
-	// The comparison has skipped such a model. That of an overdue round derives from the blobs and the base model.
-	r.openRound.mutex.Lock()
-	defer r.openRound.mutex.Unlock()
-	verdict.IsComplete = verdict.IsComplete && !slices.ContainsFunc(snapshot.ListTasks(), func(task *chain.Snapshot) bool {
-		model := task.State.Round.BaseModel
-		return !r.config.Models.HasModel(model) && r.isComputingModel(snapshot, model)
-	})
-	return verdict
-}
-
-// assessContent applies queue.isCompleteThrough to the roster of l.
-func (r *Repairer) assessContent(l *layout, lastRound uint64) (_ *httpapi.Handover, hasShortfall bool) {
-	verdict, formerStores := &httpapi.Handover{Roster: l.rosterHash}, hashFormerStores(r.listRemovedStores(l))
-	// The database lacks the removals of the blocks for which the disk has no space, and of those in a gap.
-	isStored, hasGap := r.config.Ledger.GetSnapshot().State.Roster == l.rosterHash, r.config.Ledger.GetDB().GetGap() != nil
-	r.accessQueue(func(q *queue) {
-		verdict.IsComplete, hasShortfall = q.isCompleteThrough(lastRound, formerStores)
-		verdict.IsComplete = verdict.IsComplete && isStored && !hasGap && q.layout.key == l.key
-		verdict.LostDepots = q.listReplacedDepots()
-	})
-	return verdict, hasShortfall || !isStored
 }

@@ -1,10 +1,16 @@
 package repair_test
 
 import (
+	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -70,4 +76,84 @@ func startAfterTakeover(t *testing.T, c *siblingCluster) (node *teststores.Node,
 	testutil.WaitUntil(t, "the sibling has taken the blobs", func() bool { return c.countAbsentBlobs(0, blobs) == 0 })
 	time.Sleep(time.Second)
 	return node, snapshot, blobs
+}
+
+// Both stores restart, and the sibling has space again but has yet to compare the round whose blobs it lacks.
+func TestSnapshotFromBeforeATakeoverDoesNotTrustARestartingSibling(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newSiblingCluster(t, 0b11, 2, time.Hour)
+		sibling, resumed := c.Nodes[0], make(chan struct{})
+		restored, snapshot, blobs := startAfterTakeover(t, c)
+		c.StopDepots(0b11)
+		restored.FS = snapshot
+		restored.WrapFS = func(fs vfs.FS) vfs.FS { return identifiedDisk{FS: fs, inodeNumber: 1, resumed: resumed} }
+		sibling.WrapFS = func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Path == teststores.BlobDirectory+"/1" {
+					return syscall.EMFILE
+				}
+				return nil
+			}))
+		}
+		c.StartDepots(0b1)
+		time.Sleep(5 * time.Second)
+		if isReady(restored) {
+			t.Errorf("snapshot is ready, but its depot lacks %d blobs", c.countAbsentBlobs(0, blobs))
+		}
+		close(resumed)
+		sibling.Stop()
+		sibling.WrapFS = nil
+		c.StartDepots(0b11)
+		waitForReadiness(t, c.Cluster, restored)
+		testutil.RequireEqual(t, "blobs on no disk of the depot", c.countAbsentBlobs(0, blobs), 0)
+	})
+}
+
+// delayedHistoryDisk delays the listing of the rounds 2 to 9, so that no job reaches round 1 until resumed is closed.
+type delayedHistoryDisk struct {
+	vfs.FS
+	resumed chan struct{}
+}
+
+func (d delayedHistoryDisk) List(path string) ([]string, error) {
+	if isMatch, _ := filepath.Match(teststores.BlobDirectory+"/[2-9]", path); isMatch {
+		<-d.resumed
+	}
+	return d.FS.List(path)
+}
+
+func TestSnapshotFromDuringAChangeOfTheCommitteeIsReadyOnlyWithItsInheritedReplicas(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startClusterWithLongRepairDelay(t)
+		node, resumed := cluster.Nodes[6], newClosedChannel()
+		node.Stop()
+		node.WrapFS = func(fs vfs.FS) vfs.FS {
+			return delayedHistoryDisk{identifiedDisk{FS: fs, inodeNumber: 1, resumed: newClosedChannel()}, resumed}
+		}
+		node.Start()
+		blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+		cluster.WaitForModel(0b100_0000)
+		cluster.StopDepots(0b11_1111)
+		for range 270 {
+			cluster.AppendCutoff()
+		}
+		cluster.Publish()
+		waitForReadiness(t, cluster, node)
+		assigned := removeThreeAttesters(t, cluster, blobs)
+		time.Sleep(10 * time.Second)
+		waitUntilLastBlockIsOld(node)
+		node.Stop() // The disk is that of a snapshot from this moment.
+		resumed = make(chan struct{})
+		node.Start()
+		time.Sleep(10 * time.Second)
+		if isReady(node) {
+			t.Error("store is ready before it has compared the round of its inherited replicas")
+		}
+		close(resumed)
+		cluster.StartDepots(0b1_1000)
+		waitForReadiness(t, cluster, node)
+		testutil.RequireEqual(t, "missing replicas", len(slices.DeleteFunc(assigned, node.HasBlob)), 0)
+	})
 }

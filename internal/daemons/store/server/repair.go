@@ -25,6 +25,7 @@ func (h *RepairHandlers) RegisterRoutes(mux httpserver.Mux) {
 	mux.Handle("GET "+repair.FormatStoredRoundPath("{task}"), flow.ClassControl, h.serveStoredRound)
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
 	mux.Handle("GET "+repair.PatternInventory, flow.ClassControl, requireSibling(h.Peers, h.serveInventory))
+	mux.Handle("GET "+repair.PatternIntactBelow, flow.ClassControl, requireSibling(h.Peers, h.serveIntactBelow))
 }
 
 func (h *RepairHandlers) serveStoredRound(writer http.ResponseWriter, request *http.Request) error {
@@ -43,6 +44,14 @@ func (h *RepairHandlers) serveInventory(writer http.ResponseWriter, request *htt
 	inventory, err := h.Repairer.BuildInventory(round)
 	if err == nil {
 		httpserver.WriteBody(writer, "application/octet-stream", httpserver.CacheNever, inventory)
+	}
+	return err
+}
+
+func (h *RepairHandlers) serveIntactBelow(writer http.ResponseWriter, request *http.Request) error {
+	key, err := httpserver.ParsePathHash(request, "layout")
+	if err == nil {
+		httpserver.WriteValue(writer, httpserver.CacheNever, h.Repairer.GetIntactBelow(key))
 	}
 	return err
 }
