@@ -156,7 +156,7 @@ func combineFindings(findings []*NetworkHealth) *NetworkHealth {
 	health := findings[max(0, slices.IndexFunc(findings, func(f *NetworkHealth) bool { return f.State != NetworkDegraded }))]
 	namesDepots := health.State == NetworkUnknown || health.Cause == CauseTooFewValidators || health.Cause == CauseTooFewStores
 	for _, finding := range findings {
-		if finding != health && finding.State == NetworkDegraded && !(namesDepots && finding.Cause == CauseDepotFaults) {
+		if finding != health && finding.State == NetworkDegraded && (!namesDepots || finding.Cause != CauseDepotFaults) {
 			_, description, _ := strings.Cut(finding.Summary, ": ")
 			health.Summary, health.Remedy = health.Summary+"; "+description, health.Remedy+" "+finding.Remedy
 		}

@@ -1,14 +1,18 @@
 package unitcmd
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -25,9 +29,8 @@ func TestUnitCheckCountsTheRemainingRoundsOfASwapAcrossTheEndOfATenure(t *testin
 		}
 		oldKey, newKey, delegateKey := network.UnitKeys[0], testchain.DeriveKey("spare", 0), testchain.DeriveKey("delegate", 0)
 		network.Modify(func(ledger *testchain.Ledger) { ledger.AddKeys(delegateKey) })
-		network.UnitKeys[0] = newKey
 		clitest.SetUpUnit(t, network)
-		network.UnitKeys[0] = oldKey
+		testutil.RequireNoError(t, errors.Join(os.Remove("unit.key"), keyfile.Write("unit.key", newKey)))
 		commitAction(protocol.Action{SetDelegate: &protocol.SetDelegate{Key: delegateKey.GetPublicKey(), SwapsPerDay: 1}})
 		setTenure(2)
 		network.FinishRounds(2)
