@@ -80,7 +80,7 @@ const (
 )
 
 // maxStatusAge is the time without a step after which a validator is not ready. Heartbeats cause a step every second.
-// A validator whose disk has released no step for that long also stops stepping, so its peers find it stale.
+// A validator whose disk has completed no step for that long also stops stepping, so its peers find it stale.
 const maxStatusAge = 5 * time.Second
 
 // maxQueuedSteps limits the steps whose writes are not durable, and so the memory of a sync that outruns the disk.

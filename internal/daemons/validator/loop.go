@@ -44,7 +44,7 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) (e
 	// syncerWrite, unless nil, waits for an empty queue, because it uses the database and may replace the engine.
 	var syncerWrite ledgersync.Write
 	for err == nil {
-		sends := v.releaseSteps(ctx, &writer.queue, startReceiver)
+		sends := v.completeSteps(ctx, &writer.queue, startReceiver)
 		if syncerWrite != nil && writer.queue.GetLength() == 0 {
 			if err, syncerWrite = v.executeWrite(syncerWrite), nil; err != nil {
 				return err
@@ -64,7 +64,7 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) (e
 			}
 			timer.Reset(ready.Wakeup - time.Since(v.startTime))
 			sends = append(sends, writer.queue.AddStep(ready)...)
-			sends = append(sends, v.releaseSteps(ctx, &writer.queue, startReceiver)...)
+			sends = append(sends, v.completeSteps(ctx, &writer.queue, startReceiver)...)
 		}
 		writer.startWrites()
 		v.transmitSends(sends)
@@ -82,11 +82,11 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) (e
 	return err
 }
 
-// releaseSteps publishes the steps whose writes are durable, and returns their messages.
-func (v *Validator) releaseSteps(ctx context.Context, queue *engine.WriteQueue, startReceiver func(*link)) (sends []engine.Send) {
+// completeSteps publishes the steps whose writes are durable, and returns their messages.
+func (v *Validator) completeSteps(ctx context.Context, queue *engine.WriteQueue, startReceiver func(*link)) (sends []engine.Send) {
 	snapshot := v.view.Load().snapshot
-	released := queue.TakeReleased()
-	for _, ready := range released {
+	completed := queue.TakeCompleted()
+	for _, ready := range completed {
 		v.engine.MarkDurable(ready)
 		if ready.Peers != nil {
 			v.replaceLinks(ctx, ready.Peers, startReceiver)
@@ -98,8 +98,8 @@ func (v *Validator) releaseSteps(ctx context.Context, queue *engine.WriteQueue, 
 		v.reportEvents(ready)
 	}
 	v.publishLedger(snapshot)
-	if len(released) > 0 {
-		v.publishStatus(released[len(released)-1].Status)
+	if len(completed) > 0 {
+		v.publishStatus(completed[len(completed)-1].Status)
 	}
 	return sends
 }
@@ -206,7 +206,7 @@ type ledgerView struct {
 	replaced chan struct{}
 }
 
-// publishLedger requires that snapshot is the last released one. A feed sends no checkpoint before its blocks, so
+// publishLedger requires that snapshot is the last completed one. A feed sends no checkpoint before its blocks, so
 // one that exceeds snapshot waits for a later call.
 func (v *Validator) publishLedger(snapshot *chain.Snapshot) {
 	previous, checkpoint := v.view.Load(), v.engine.GetCheckpoint()

@@ -51,7 +51,7 @@ func (w *diskWriter) startWrite(finish func(), write func() error) {
 	})
 }
 
-// applyResult returns the error of a failed write, after which nothing more may be released.
+// applyResult returns the error of a failed write, after which no further step may complete.
 func (w *diskWriter) applyResult(result writeResult) error {
 	if result.err == nil {
 		result.finish()

@@ -172,8 +172,8 @@ func (in *Instance) GetProposalTime() (proposalTime time.Duration, isKnown bool)
 	return in.timers.proposalTime, in.commit != nil && in.commit.Vote.View == in.timers.proposalView
 }
 
-// HasCandidate reports whether a block is prepared, or proposed in the current view.
-func (in *Instance) HasCandidate() bool {
+// HasPendingBlock reports whether a block is prepared, or proposed in the current view.
+func (in *Instance) HasPendingBlock() bool {
 	return in.prepared != nil || in.timers.proposalView == in.view
 }
 
@@ -187,7 +187,7 @@ func (in *Instance) computeShortExpiry(conditions *Conditions) time.Duration {
 	startTime := max(in.timers.viewStart, timer.StartTime)
 	if in.timers.proposalView == in.view { // The votes cross the same queues that have delayed the proposal.
 		startTime = max(startTime, in.timers.proposalTime)
-	} else if in.view > 1 && in.view <= uint64(in.committee.GetMaxFaultyCount()) && !in.HasCandidate() &&
+	} else if in.view > 1 && in.view <= uint64(in.committee.GetMaxFaultyCount()) && !in.HasPendingBlock() &&
 		conditions.TransferTimes[in.GetLeader()] == 0 {
 		timeout = cmp.Or(timer.SilenceTimeout, timeout)
 	}

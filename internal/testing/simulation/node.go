@@ -133,7 +133,7 @@ func (n *node) runStep() {
 	n.scheduleStep(max(ready.Wakeup, n.world.now))
 }
 
-// advanceQueue starts the writes that are due, and releases the steps that are durable.
+// advanceQueue starts the writes that are due, and completes the steps that are durable.
 func (n *node) advanceQueue() {
 	if commits, checkpoint := n.queue.StartLedgerWrite(); len(commits) > 0 {
 		n.ledgerWrite = func() {
@@ -156,8 +156,8 @@ func (n *node) advanceQueue() {
 			n.queue.FinishVoteLogWrite()
 		})
 	}
-	for _, ready := range n.queue.TakeReleased() {
-		n.releaseStep(ready)
+	for _, ready := range n.queue.TakeCompleted() {
+		n.completeStep(ready)
 	}
 }
 
@@ -178,7 +178,7 @@ func (n *node) writeVotes(changes []engine.VoteChange) {
 	}
 }
 
-func (n *node) releaseStep(ready *engine.Ready) {
+func (n *node) completeStep(ready *engine.Ready) {
 	if n.engine == nil { // An observer of an earlier message has crashed the process.
 		return
 	}

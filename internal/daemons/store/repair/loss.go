@@ -93,7 +93,7 @@ func (r *Repairer) searchContent(ctx context.Context, l *layout, state *roundSta
 		!isFound && !wasLost && !r.isRetainedAfterDenials(ctx, stores, content) {
 		return false
 	}
-	if !isFound && r.isDeletedByEarlierReleases(content) {
+	if !isFound && r.isDeletedByOlderSoftware(content) {
 		if id.isBlob() {
 			id = newRoundID(state.round)
 		}
@@ -142,9 +142,9 @@ func (r *Repairer) isRetainedAfterDenials(ctx context.Context, stores []peers.Pe
 	return err == nil && !r.hasExpired(content)
 }
 
-// isDeletedByEarlierReleases reports whether the fields of the state have expired content, by which releases before 0.3
+// isDeletedByOlderSoftware reports whether the fields of the state have expired content, by which releases before 0.3
 // deleted. For a blob, this store must also lack its whole round, since that is what those releases deleted.
-func (r *Repairer) isDeletedByEarlierReleases(content item) bool {
+func (r *Repairer) isDeletedByOlderSoftware(content item) bool {
 	retention := localledger.ReadRetention(r.config.Ledger.GetSnapshot())
 	if !content.isBlob() {
 		status, err := r.applyModelRetention(content.modelFile, retention)

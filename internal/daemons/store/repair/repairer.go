@@ -82,7 +82,7 @@ type Repairer struct {
 	blobBytesPerRound localledger.TaskMap[atomic.Uint64]
 	// attestedRounds holds, for each task, the greatest round whose model n - f depots have attested.
 	attestedRounds localledger.TaskMap[atomic.Uint64]
-	// excusedContent holds the contentID of what no store has because isDeletedByEarlierReleases.
+	// excusedContent holds the contentID of what no store has because isDeletedByOlderSoftware.
 	excusedContent sync.Map
 	openRound      openRound
 	// changes announces that the queue may have a job to start or an action to admit.

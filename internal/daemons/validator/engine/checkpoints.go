@@ -38,11 +38,11 @@ func (s *checkpointState) getLatestSize() uint64 {
 func (e *Engine) GetCheckpoint() *protocol.SignedCheckpoint { return e.checkpoints.latest }
 
 // getDurableSize returns the log size up to which checkpoints are signed. It excludes a stored block while a vote at
-// its height is unreleased: the commit certificate may need that vote, and the loss of power and of the ledger would
+// its height is incomplete: the commit certificate may need that vote, and the loss of power and of the ledger would
 // undo it. Votes at later heights cause no wait.
 func (e *Engine) getDurableSize() uint64 {
-	if len(e.unreleasedVoteHeights) > 0 {
-		return min(e.storedHeight+1, e.unreleasedVoteHeights[0])
+	if len(e.incompleteVoteHeights) > 0 {
+		return min(e.storedHeight+1, e.incompleteVoteHeights[0])
 	}
 	return e.storedHeight + 1
 }

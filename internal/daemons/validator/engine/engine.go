@@ -9,7 +9,7 @@
 //	ready, err := engine.Step(now)
 //	transmit(queue.AddStep(ready))
 //	// start the writes of queue, and pass the commits of each finished ledger write to MarkStored
-//	// pass each step that queue releases to MarkDurable, and transmit its Sends
+//	// pass each step that queue completes to MarkDurable, and transmit its Sends
 //	// wait for input, the end of a write or ready.Wakeup
 package engine
 
@@ -71,12 +71,12 @@ type Engine struct {
 	application       *application
 	backlog           backlog
 
-	// durableHeight is the height of the last block of a released Ready. Storage may have later ones.
+	// durableHeight is the height of the last block of a completed Ready. Storage may have later ones.
 	durableHeight uint64
 	// storedHeight is that of the last block which is durable in Storage, and at least durableHeight.
 	storedHeight uint64
-	// unreleasedVoteHeights holds, for each unreleased Ready with hasVote, the lowest height of its votes.
-	unreleasedVoteHeights []uint64
+	// incompleteVoteHeights holds, for each incomplete Ready with hasVote, the lowest height of its votes.
+	incompleteVoteHeights []uint64
 
 	peers       peerTable
 	pool        pool
@@ -227,14 +227,14 @@ func (e *Engine) MarkStored(commits []Commit) {
 	}
 }
 
-// MarkDurable tells the engine that a WriteQueue has released ready, whose blocks it then serves.
+// MarkDurable tells the engine that a WriteQueue has completed ready, whose blocks it then serves.
 func (e *Engine) MarkDurable(ready *Ready) {
 	e.durableHeight = ready.Status.Height
 	if ready.SigningRecord != nil {
 		e.restart.hasDurableRecord = ready.SigningRecord.IsComplete
 	}
 	if ready.hasVote {
-		e.unreleasedVoteHeights = e.unreleasedVoteHeights[1:]
+		e.incompleteVoteHeights = e.incompleteVoteHeights[1:]
 	}
 }
 
@@ -270,7 +270,7 @@ func (e *Engine) collectOutput() {
 		e.restart.hasUnwrittenVote = e.restart.hasUnwrittenVote || record.GetSignedVote() != nil
 	}
 	if e.restart.hasUnwrittenVote && !e.ready.hasVote {
-		e.ready.hasVote, e.unreleasedVoteHeights = true, append(e.unreleasedVoteHeights, e.getHeight()+1)
+		e.ready.hasVote, e.incompleteVoteHeights = true, append(e.incompleteVoteHeights, e.getHeight()+1)
 	}
 	for _, send := range output.Sends {
 		recipients := make([]protocol.PublicKey, 0, send.To.Len())

@@ -45,7 +45,7 @@ type VoteChange struct {
 }
 
 // Ready holds the effects of one Step. The caller passes it to a WriteQueue, and transmits Sends or publishes
-// anything only once that releases it. If a write fails, the caller must discard the engine.
+// anything only once that completes it. If a write fails, the caller must discard the engine.
 type Ready struct {
 	// Commits and Checkpoint are one atomic write to Storage. Checkpoint may be nil, and is nil without Commits.
 	Commits    []Commit

@@ -78,7 +78,7 @@ func (e *Engine) forwardEntries() {
 	retryDelay := e.getRetryInterval() + ComputeTransferTime(len(protocol.Encode(&entries[0])))
 	e.forwarding = forwarding{height: e.getHeight(), view: e.instance.GetView(), retryTime: e.now.Monotonic + retryDelay}
 	e.scheduleWakeup(e.forwarding.retryTime)
-	if !isRetry && e.instance.HasCandidate() {
+	if !isRetry && e.instance.HasPendingBlock() {
 		return // The leader can add no entry at this height.
 	}
 	leaderKey := e.snapshot.Validators.Keys[leader]

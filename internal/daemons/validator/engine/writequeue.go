@@ -29,12 +29,12 @@ type WriteQueue struct {
 
 func (r *Ready) hasWrites() bool { return len(r.Commits) > 0 || r.SigningRecord != nil }
 
-// GetLength returns the number of unreleased steps, of which at most one has no write.
+// GetLength returns the number of incomplete steps, of which at most one has no write.
 func (q *WriteQueue) GetLength() int { return len(q.steps) }
 
 // AddStep queues ready, and returns those of its messages that depend on no write.
 func (q *WriteQueue) AddStep(ready *Ready) (immediate []Send) {
-	// The links to new peers exist only once ready is released.
+	// The links to new peers exist only once ready is complete.
 	if ready.Peers == nil && (ready.hasWrites() || len(q.steps) > 0) {
 		ready.Sends = slices.DeleteFunc(ready.Sends, func(send Send) bool {
 			isIndependent := send.Message.Consensus == nil && send.Message.RestartResponse == nil
@@ -108,15 +108,15 @@ func (q *WriteQueue) FinishVoteLogWrite() {
 	q.isVoteLogWriting, q.confirmedCount, q.appendedCount = false, q.appendedCount, max(q.appendedCount, q.appendEnd)
 }
 
-// TakeReleased removes and returns the steps whose effects may now take place, in order. The caller passes
+// TakeCompleted removes and returns the steps whose effects may now take place, in order. The caller passes
 // each to Engine.MarkDurable.
-func (q *WriteQueue) TakeReleased() []*Ready {
+func (q *WriteQueue) TakeCompleted() []*Ready {
 	q.skipEmptyStages()
 	count := q.confirmedCount
-	released := slices.Clone(q.steps[:count])
+	completed := slices.Clone(q.steps[:count])
 	q.steps = slices.Delete(q.steps, 0, count)
 	for _, position := range []*int{&q.ledgerCount, &q.appendedCount, &q.confirmedCount, &q.ledgerEnd, &q.appendEnd} {
 		*position = max(*position-count, 0)
 	}
-	return released
+	return completed
 }

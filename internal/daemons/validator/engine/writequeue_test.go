@@ -68,7 +68,7 @@ func (m *queueModel) advanceQueue() {
 			m.queue.FinishVoteLogWrite()
 		}
 	}
-	for _, ready := range m.queue.TakeReleased() {
+	for _, ready := range m.queue.TakeCompleted() {
 		for _, send := range ready.Sends {
 			if vote := send.Message.Consensus; vote != nil {
 				m.requireCoverage("commit", m.addedCommits, m.storedCommits, vote.BlockRequest.Height)
