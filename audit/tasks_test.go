@@ -125,7 +125,7 @@ func TestFollowingPassesAnOverdueRoundAndEndsWithARemovedTask(t *testing.T) {
 }
 
 func TestEveryTaskOfARandomHistoryPassesLiveAndInArchives(t *testing.T) {
-	for seed := range uint64(3) {
+	for _, seed := range []uint64{0, 1, 2, testhistory.FirstDelaySeed} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			history := testhistory.NewRandomTaskHistory(seed, 20)

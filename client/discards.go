@@ -32,7 +32,7 @@ func (t *Task) findDiscardingChange(ctx context.Context, summary *protocol.Summa
 			change.BaseRound = *record.TargetRound
 			change.description = fmt.Sprintf("operators rolled back to the model of round %d in round %d", change.BaseRound, change.Round)
 		}
-		if record.Action == "roll_back_model" || record.Action == "replace_model" {
+		if record.Action == "roll_back_model" || record.Action == "replace_model" && record.DelayRounds == 0 {
 			changes = append(changes, change)
 		}
 	}

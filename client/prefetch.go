@@ -36,12 +36,19 @@ func (c *Client) SelectPrefetchFile() (file ModelFile, isDue bool) {
 }
 
 // SelectPrefetchFile is Client.SelectPrefetchFile for a unit that the next round samples for t. It requires
-// Client.FindNextSampledTask and LoadView for the current round.
+// Client.FindNextSampledTask and LoadView for the current round. If a delayed replacement is due, and
+// GetDelayedReplacement has returned it, file is the copy of that model.
 func (t *Task) SelectPrefetchFile() (file ModelFile, isDue bool) {
+	view := t.GetView()
 	if t.name == protocol.DefaultTask {
-		return t.Client.SelectPrefetchFile()
+		view = t.Client.GetView()
 	}
-	return t.selectPrefetchFile(t.GetView())
+	file, isDue = t.selectPrefetchFile(view)
+	if loaded := t.replacement.Load(); isDue && loaded != nil && view.GetState().Delay.IsReplacementDue() &&
+		loaded.hash == view.GetState().Delay.Replacement {
+		file.Hash, file.Config, file.Variant = loaded.Model.Quantized, loaded.Config, protocol.PlainCopy
+	}
+	return file, isDue
 }
 
 func (c *Client) selectPrefetchFile(view *View) (file ModelFile, isDue bool) {

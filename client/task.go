@@ -18,6 +18,8 @@ type Task struct {
 	name protocol.TaskName
 	// view is the result of LoadView with the greatest height, and syncedView that of the latest sync. Both may be nil.
 	view, syncedView atomic.Pointer[View]
+	// replacement is the last result of GetDelayedReplacement, or nil.
+	replacement atomic.Pointer[loadedReplacement]
 }
 
 // SelectTask returns the task with name. It sends no request, so an unknown name fails the first read.

@@ -64,7 +64,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | With 30 random validation stops, the attack `hubs` still gets a release with 1.93 times the best earlier loss. Nothing warns that an evaluator lacks busy stops. | `evaluator/` | Measured; see [evaluators.md](evaluators.md). |
 | After a change of the data, the one release that an evaluator keeps is no longer the best earlier one. Releases then reach 1.21 times the best loss under attack, and 1.16 without. | `evaluator/review.go` | Measured |
 | An evaluator that has lost its data directory compares with the released model, which permits one more step of 2%. | `evaluator/review.go` | Known |
-| Stores attest a proposed model without deriving its files if they have a file with each hash. An edited proposal can pair a model with the 8-bit copy or optimizer state of another version, or set a wrong `second_moments`, after which rounds should fail until a rollback. Only `proposal show` and `submit` compare a rollback or a source model with the summaries; `sign` is offline. It needs a quorum of operators. | `store/modelsync/staging.go`, `cli/proposalcmd/check.go` | Read |
 | A `--max-example-count` far above the real counts gives weights near zero, and the divisor's minimum then makes the steps tiny. Rounds count as aggregated, and neither `status` nor the explorer shows weights. | `protocol/optimizer.go` | Read |
 | `--max-example-count` is accepted with masked counts, which keep under a third of the gain and much of the harm. | `cli/netconfig/parameters.go` | Measured; see [weighting.md](weighting.md). |
 | The default rates of `adam` and `yogi` are unmeasured with a full cohort and sliced updates, and the optimizers of `tools/cohort_study` have never run. With 2M weights, `1bit` and 8 sampled, `adam` was 2.7% behind `sgd` at round 60; four times the rate closed the gap. | `internal/learning/aggregate/optimizer.go` | One seed |
@@ -95,8 +94,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| `replace-model` with a new base takes effect within a round, but 4 GB take hours on a unit's link, so rounds are void. A fix needs an optional activation round in the proposal, in the ledger and both auditors. The committed state then announces the model, stores serve it at the priority of a prefetch, and units download it before that round. | `internal/ledger/chain/staging.go` | Known |
-| Replays of a signed proposal with its public base can hold any number of drafts of 4 GB at a store until one upload completes. | `store/modelsync/frozenbase.go` | Read |
 | Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
 | Without a frozen base, the file of `model get` has the ledger's hash and so no marks. `genesis create` and `add-task --model` need `--freeze` and `--lookup-table` again, as the manual says. | `cli/readcmd/model.go` | Read |
 | `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/proposalcmd/model_file.go` | Known |
@@ -136,8 +133,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | Compromised units can use up the signed quota for bases older than 6 × units / sample rounds. Honest units with such bases then get whole copies. Anonymous encodings within the budget count against that quota too. | `countEncodedKeys` in `store/server/patchcache.go` | Read |
 | With a full disk and 64 MiB of patches in memory, a further patch is served once and then counts as evicted. Beyond the public budget, its units get whole copies. | `store/server/patchcache.go` | Read |
-| Units cannot prefetch a pending replacement or rollback. The next round costs each sampled unit nearly a whole copy: 16 MB instead of 3 at 21M parameters. | `client/prefetch.go` | Known |
-| After `replace-model` with the same config, a small copy still counts as recent, so its unit does not prefetch for up to 14 rounds. | `training/copies.go` | Known |
+| Units cannot prefetch a pending rollback, or a replacement without a delay. The next round costs each sampled unit nearly a whole copy: 16 MB instead of 3 at 21M parameters. | `client/prefetch.go` | Known |
 | A pending download of the first model, a release or a candidate precedes the prefetch, and can cost a slow unit that round. | `unit/background.go` | Known |
 
 ## Consensus and receipts

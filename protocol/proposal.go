@@ -41,6 +41,9 @@ type Action struct {
 	AddDepot           *Depot          `cbor:"20,keyasint,omitempty" json:"add_depot,omitempty" version:"5"`
 	RemoveDepot        *RemoveDepot    `cbor:"21,keyasint,omitempty" json:"remove_depot,omitempty" version:"5"`
 	SupportDepotChange *SupportUpgrade `cbor:"22,keyasint,omitempty" json:"support_depot_change,omitempty" version:"5"`
+
+	// This action takes effect at commit.
+	CancelReplacement *CancelReplacement `cbor:"23,keyasint,omitempty" json:"cancel_replacement,omitempty" version:"5"`
 }
 
 // Validate checks that exactly one field is set.
@@ -49,7 +52,8 @@ func (a *Action) Validate() error {
 		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
 		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil, a.SetTimeOffset != nil,
 		a.Upgrade != nil, a.SupportUpgrade != nil, a.HoldRelease != nil, a.ForceRelease != nil, a.SetEncoding != nil,
-		a.AddTask != nil, a.SetTaskStatus != nil, a.AddDepot != nil, a.RemoveDepot != nil, a.SupportDepotChange != nil)
+		a.AddTask != nil, a.SetTaskStatus != nil, a.AddDepot != nil, a.RemoveDepot != nil, a.SupportDepotChange != nil,
+		a.CancelReplacement != nil)
 }
 
 // GetSupport returns the field of an action that a validator signs, or nil.
@@ -148,6 +152,8 @@ type ProposalExtension struct {
 	BaseEndpoints Hash `cbor:"3,keyasint,omitempty,omitzero" json:"base_endpoints,omitzero" version:"4"`
 	// Task is the subject of an action for which IsPerTask holds.
 	Task TaskName `cbor:"4,keyasint,omitempty,omitzero" json:"task,omitzero" version:"5"`
+	// DelayRounds is the number of rounds that open before a ReplaceModel or AddTask action takes effect.
+	DelayRounds uint32 `cbor:"5,keyasint,omitempty,omitzero" json:"delay_rounds,omitzero" version:"5"`
 }
 
 // BuildMessage returns the message that an operator or delegate signs for p.

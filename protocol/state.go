@@ -137,6 +137,7 @@ type StateExtension struct {
 	NextWindow SeedWindow `cbor:"23,keyasint,omitempty,omitzero" json:"next_window,omitzero" version:"5"`
 	// WindowResets counts the openings that will announce a NextWindow of one seed.
 	WindowResets uint8 `cbor:"24,keyasint,omitempty,omitzero" json:"window_resets,omitzero" version:"5"`
+	Delay        Delay `cbor:"25,keyasint,omitempty,omitzero" json:"delay,omitzero" version:"5"`
 }
 
 // HasExpiredBlobs reports whether the blobs of the round of summary have expired.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"encoding/binary"
 	"regexp"
 	"slices"
 	"time"
@@ -149,7 +150,7 @@ type TaskSet struct {
 	NextSample TaskSample `json:"next_sample"`
 	// Overdue holds the indexes of the tasks that still aggregate an earlier round. Their samples do not train.
 	Overdue []uint16 `json:"overdue"`
-	// ReleaseTags holds Release.ComputeTag of each of TaskDirectory.ListLiveTasks.
+	// ReleaseTags holds State.ComputeReleaseTag of each of TaskDirectory.ListLiveTasks.
 	ReleaseTags []uint16 `json:"release_tags"`
 }
 
@@ -163,7 +164,7 @@ func (s *State) SetTaskFields(task *State) {
 	s.SummaryCount, s.LastSummary, s.VoidRanges = task.SummaryCount, task.LastSummary, task.VoidRanges
 	s.Retention, s.RetentionPeriod, s.Release = task.Retention, task.RetentionPeriod, task.Release
 	s.BlobsRetainedFrom, s.VoidBlobsRetainedFrom = task.BlobsRetainedFrom, task.VoidBlobsRetainedFrom
-	s.ModelsRetainedFrom, s.IdleRounds = task.ModelsRetainedFrom, task.IdleRounds
+	s.ModelsRetainedFrom, s.IdleRounds, s.Delay = task.ModelsRetainedFrom, task.IdleRounds, task.Delay
 }
 
 // LoadTaskDirectory returns the directory of s. It does not call source unless s has tasks.
@@ -210,17 +211,18 @@ func (s *State) GetNextConfig(record *Governance) Hash {
 	return cmp.Or(s.NextConfig, s.Config)
 }
 
-// ComputeTag returns 16 bits of the hash of the released model and the candidate, plus OverrideRound.
-func (r *Release) ComputeTag() uint16 {
-	hash := HashValue([]RoundModel{r.Released, r.Candidate.Model})
-	return uint16(hash[0])<<8 + uint16(hash[1]) + uint16(r.OverrideRound)
+// ComputeReleaseTag returns 16 bits of the hash of the released model and the candidate, plus OverrideRound and 16 bits
+// of Delay.Replacement.
+func (s *State) ComputeReleaseTag() uint16 {
+	hash, order := HashValue([]RoundModel{s.Release.Released, s.Release.Candidate.Model}), binary.BigEndian
+	return order.Uint16(hash[:]) + uint16(s.Release.OverrideRound) + order.Uint16(s.Delay.Replacement[:])
 }
 
-// GetReleaseTag returns Release.ComputeTag of the task with name, or 0 if it is unknown or removed. A unit that is
+// GetReleaseTag returns ComputeReleaseTag of the task with name, or 0 if it is unknown or removed. A unit that is
 // not sampled needs LoadTask only after a change of the tag. directory is that of s.
 func (s *State) GetReleaseTag(directory *TaskDirectory, name TaskName) uint16 {
 	if name == DefaultTask {
-		return s.Release.ComputeTag()
+		return s.ComputeReleaseTag()
 	} else if index := slices.Index(directory.ListLiveTasks(), name); index >= 0 && index < len(s.Tasks.ReleaseTags) {
 		return s.Tasks.ReleaseTags[index]
 	}
@@ -273,7 +275,7 @@ type SetTaskStatus struct {
 func (a *Action) IsPerTask() bool {
 	return a.IsChangingConfig() || a.SetEncoding != nil || a.RollBackModel != nil || a.HoldRelease != nil ||
 		a.ForceRelease != nil || a.SetRetention != nil || a.AbandonRound != nil || a.AddTask != nil ||
-		a.SetTaskStatus != nil
+		a.SetTaskStatus != nil || a.CancelReplacement != nil
 }
 
 // WithNetworkParameters returns c with those parameters of network that all tasks share. It returns c itself if they

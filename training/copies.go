@@ -55,7 +55,9 @@ func (c *CopyCache) Prefetch(ctx context.Context) error {
 	view := c.Task.Client.GetView()
 	if name, isSampled, err := c.Task.FindNextSampledTask(ctx, view); !isSampled || name != c.Task.GetName() {
 		return err
-	} else if _, err := c.Task.LoadView(ctx, view); err != nil {
+	} else if view, err = c.Task.LoadView(ctx, view); err != nil {
+		return err
+	} else if _, err = c.Task.GetDelayedReplacement(ctx, view); err != nil {
 		return err
 	}
 	file, isDue := c.SelectPrefetchFile()
@@ -79,8 +81,9 @@ func (c *CopyCache) SelectPrefetchFile() (file client.ModelFile, isDue bool) {
 		return file, true
 	}
 	defer closer.Close()
-	hash := hashCopy(content)
-	isRecent := hash == c.written.Hash && c.written.Config == file.Config &&
+	hash, state := hashCopy(content), cmp.Or(c.Task.GetView(), c.Task.Client.GetView()).GetState()
+	isReplaced := state.Delay.IsReplacementDue() || c.written.Round < state.Release.ReplacedRound
+	isRecent := hash == c.written.Hash && c.written.Config == file.Config && !isReplaced &&
 		IsRecentCopy(file.Round+1-c.written.Round, int(content.Size()), c.Task.Client.GetView().GetRound().SampledCount)
 	return file, hash != file.Hash && !isRecent
 }

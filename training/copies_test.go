@@ -28,9 +28,12 @@ func TestCachePrefetchesOnlyForAnOldCopyAndKeepsTheResult(t *testing.T) {
 		getCopy := func(file client.ModelFile) { testutil.RequireValue(cache.GetCopy(t.Context(), file, &config.Schema)) }
 
 		testutil.RequireEqual(t, "requests without a copy", countRequests(prefetchCopy), 1)
-		firstFile, changed := lightClient.GetView().GetQuantizedFile(), model.Clone()
+		changed := model.Clone()
 		changed.Tensors[0].Floats[0] = 1
 		network.ReplaceModel(changed, config.Parameters.TrainerConfig)
+		testutil.RequireEqual(t, "requests with a recent copy of a replaced model", countRequests(prefetchCopy), 1)
+		firstFile := lightClient.GetView().GetQuantizedFile()
+		network.RollBackModel(0, network.Network.Genesis.Model)
 		network.FinishRounds(12)
 		testutil.RequireEqual(t, "requests at an age of 14 rounds", countRequests(prefetchCopy), 0)
 		network.FinishRounds(1)

@@ -106,6 +106,7 @@ type checker struct {
 	validatorSets       map[digest]*validatorSet
 	rosters             map[digest]*roster
 	authorities         authorities
+	announcements       map[string]announcement
 	unitRegistries      map[digest]*unitRegistry
 	heads               map[digest]*head
 	verifiedCheckpoints map[digest]bool
@@ -122,6 +123,7 @@ func Check(record *Record) Result {
 		unitLists:           map[digest]*[]publicKey{},
 		validatorSets:       map[digest]*validatorSet{},
 		rosters:             map[digest]*roster{},
+		announcements:       map[string]announcement{},
 		authorities:         authorities{delegates: map[publicKey]*delegate{}},
 		unitRegistries:      map[digest]*unitRegistry{},
 		heads:               map[digest]*head{},

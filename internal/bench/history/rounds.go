@@ -91,6 +91,7 @@ func (c *checker) replayBlock(parent, current *chainBlock, depots *roster) bool 
 	}
 	for index, task := range c.tasks[:len(current.views)] {
 		history, skipped := task.rounds[before[index].Round.Number], summaries[index]
+		c.checkDelay(history, before[index], current.views[index])
 		if history != nil && history.Phase != phaseIdle {
 			c.checkOutcome(history, current, skipped, mayWait)
 			skipped = skipped[min(1, len(skipped)):]
@@ -228,7 +229,8 @@ func (c *checker) replayEntries(parent, current *chainBlock, depots *roster, isC
 				history.certifiedModel = &statement.Model
 			}
 		case entry.Proposal != nil:
-			if history := findCurrentRound(entry.Proposal.Proposal.Extension, proposalTaskKey); history != nil {
+			isDelayed := c.replayDelay(&entry.Proposal.Proposal)
+			if history := findCurrentRound(entry.Proposal.Proposal.Extension, proposalTaskKey); history != nil && !isDelayed {
 				history.addActions(entry.Proposal.Proposal.Action)
 			}
 		}

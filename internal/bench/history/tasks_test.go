@@ -12,7 +12,7 @@ import (
 )
 
 func TestRandomTaskHistoriesHaveNoViolation(t *testing.T) {
-	for seed := range uint64(4) {
+	for _, seed := range []uint64{0, 1, 2, 3, testhistory.FirstDelaySeed, testhistory.FirstDelaySeed + 1} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			ledger := testhistory.NewRandomTaskHistory(seed, 25)

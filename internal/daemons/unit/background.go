@@ -49,9 +49,12 @@ func (d *Daemon) runBackgroundWork(stepContext context.Context, round uint64) {
 				t.saveState()
 			}
 		}
-		// It is last, because it may last until the deadline.
+		// These are last, because each may last until the deadline.
 		if err := d.prefetchNextCopy(preemptible); err != nil && stepContext.Err() == nil {
 			d.logger.Info("prefetch unfinished; the download continues in the sampled round", "cause", err)
+		}
+		for _, t := range dueTasks {
+			t.runBackgroundJob(preemptible, "frozen base of the next model is incomplete", t.fetchDelayedBase)
 		}
 	})
 }
@@ -89,7 +92,8 @@ func (t *task) scheduleBackgroundWork(round uint64) { t.dueRound = min(t.dueRoun
 func (t *task) runBackgroundJob(ctx context.Context, failureMessage string, job func(context.Context, *client.View) error) {
 	preemptible := t.background.downloadContext
 	view, err := t.loadView(preemptible)
-	if err == nil && preemptible.Err() == nil {
+	// All jobs of a task that awaits its start need its model.
+	if err == nil && preemptible.Err() == nil && (view.GetState().Delay.HasReplacement() || t.waitForDelaySlot(view)) {
 		err = job(ctx, view)
 	}
 	if err != nil && preemptible.Err() == nil {

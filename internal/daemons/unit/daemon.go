@@ -83,8 +83,10 @@ type Config struct {
 
 // Daemon is a unit. It holds what all tasks share: the client, the traffic limit, the receipts and the pending update.
 type Daemon struct {
-	config  Config
-	logger  *slog.Logger
+	config Config
+	logger *slog.Logger
+	// onHead, unless nil, gets the state of each new head.
+	onHead  atomic.Pointer[func(*protocol.State)]
 	files   *directory
 	lock    io.Closer
 	client  *client.Client
@@ -185,6 +187,9 @@ func (d *Daemon) observeEvent(event client.Event) {
 	d.outages.observeEvent(d.logger, event)
 	if event.Kind == client.EventHead || event.Kind == client.EventCatchUp {
 		d.ledgerTime.observeHead(&event.Head.Last)
+		if onHead := d.onHead.Load(); onHead != nil {
+			(*onHead)(&event.Head.Last.State)
+		}
 	}
 	d.quota.observeTime(d.ledgerTime.getBounds().earliest)
 	d.quota.enforceLimit()

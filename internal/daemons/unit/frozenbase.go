@@ -147,7 +147,7 @@ func (t *task) fetchFrozenBaseInBackground(base *protocol.FrozenBase) error {
 
 // deleteUnusedFrozenBases deletes the bases in directory that no model of any task names any longer. It
 // waits until the models of all tasks are known.
-func (d *Daemon) deleteUnusedFrozenBases(directory string) error {
+func (d *Daemon) deleteUnusedFrozenBases(ctx context.Context, directory string) error {
 	if d.taskDirectoryHash != d.client.GetView().GetState().Tasks.Directory {
 		return nil
 	}
@@ -162,6 +162,11 @@ func (d *Daemon) deleteUnusedFrozenBases(directory string) error {
 		}
 		for _, model := range append(view.GetState().Release.ListModels(), view.GetTrainingModel()) {
 			usedHashes = append(usedHashes, model.Model.FrozenBase)
+		}
+		if replacement, err := t.client.GetDelayedReplacement(ctx, view); err != nil {
+			return err
+		} else if replacement != nil {
+			usedHashes = append(usedHashes, replacement.Model.FrozenBase)
 		}
 	}
 	names, err := d.config.FS.List(directory)
@@ -182,23 +187,25 @@ func (d *Daemon) deleteUnusedFrozenBases(directory string) error {
 // model for at most one round. A unit thereby has its base before it is first sampled.
 func (t *task) maintainFrozenBases(ctx context.Context, view *client.View) error {
 	training, installed := view.GetTrainingModel(), &t.state.Model
-	err := t.deleteUnusedFrozenBases(t.baseDirectory)
+	err := t.deleteUnusedFrozenBases(ctx, t.baseDirectory)
 	ctx, cancel := context.WithTimeout(ctx, view.GetNetworkRound().GetDuration())
 	defer cancel()
-	fetchBase := func(hash, configHash protocol.Hash) error {
-		if progress := t.frozenBases[t.getFrozenBasePath(hash)]; progress != nil { // This avoids a request for the configuration.
-			return t.fetchFrozenBase(ctx, progress.FrozenBase)
-		} else if hash == (protocol.Hash{}) {
-			return nil
-		}
-		config, err := t.client.GetConfig(ctx, configHash)
-		if err != nil {
-			return err
-		}
-		return t.fetchFrozenBase(ctx, config.Schema.FrozenBase)
-	}
 	if installed.FrozenBase != training.Model.FrozenBase {
-		err = errors.Join(err, fetchBase(installed.FrozenBase, installed.Config))
+		err = errors.Join(err, t.fetchNamedBase(ctx, installed.FrozenBase, installed.Config))
 	}
-	return errors.Join(err, fetchBase(training.Model.FrozenBase, training.Config))
+	return errors.Join(err, t.fetchNamedBase(ctx, training.Model.FrozenBase, training.Config))
+}
+
+// fetchNamedBase is fetchFrozenBase for the base with hash, which may be zero, of the config with configHash.
+func (t *task) fetchNamedBase(ctx context.Context, hash, configHash protocol.Hash) error {
+	if progress := t.frozenBases[t.getFrozenBasePath(hash)]; progress != nil { // This avoids a request for the config.
+		return t.fetchFrozenBase(ctx, progress.FrozenBase)
+	} else if hash == (protocol.Hash{}) {
+		return nil
+	}
+	config, err := t.client.GetConfig(ctx, configHash)
+	if err != nil {
+		return err
+	}
+	return t.fetchFrozenBase(ctx, config.Schema.FrozenBase)
 }

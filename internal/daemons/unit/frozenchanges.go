@@ -22,6 +22,8 @@ type frozenChanges struct {
 	ForcedModel protocol.Hash `json:"forced_model,omitzero"`
 	// ForcedRound is the last round in which operators are known to have forced a release.
 	ForcedRound uint64 `json:"forced_round,omitzero"`
+	// HasDelay tells that the view announces a replacement, whose round no proposal will name.
+	HasDelay bool `json:"delay,omitzero"`
 }
 
 // mayHaveMissedReturn reports whether training may have returned to a forced release since c.Round without a
@@ -43,7 +45,8 @@ func (t *task) findFrozenChange(ctx context.Context, view *client.View, round ui
 	}
 	if changes.Rounds == nil {
 		*changes = frozenChanges{Rounds: []uint64{state.Round.Number - 1}, Height: state.Round.OpenHeight,
-			Round: state.Round.Number, ForcedModel: state.Release.Released.Model.Model}
+			Round: state.Round.Number, ForcedModel: state.Release.Released.Model.Model,
+			HasDelay: state.Delay.HasReplacement()}
 	}
 	rounds := slices.Clone(changes.Rounds)
 	if changes.Governance != state.Governance && changes.Height < view.GetHeight() {
@@ -57,16 +60,24 @@ func (t *task) findFrozenChange(ctx context.Context, view *client.View, round ui
 			}
 			switch record.Action {
 			case "roll_back_model", "replace_model":
-				rounds = append(rounds, record.Round)
+				if record.DelayRounds > 0 {
+					changes.HasDelay = true
+				} else {
+					rounds = append(rounds, record.Round)
+				}
 			case "force_release":
 				changes.ForcedRound = record.Round
 			}
 		}
 	}
 	if changes.Height <= view.GetHeight() {
-		if changes.mayHaveMissedReturn(state) {
+		if replacedRound := state.Release.ReplacedRound; changes.mayHaveMissedReturn(state) {
 			rounds = []uint64{state.Round.Number - 1}
+		} else if changes.HasDelay && replacedRound > changes.Round { // It may hide an earlier delayed one.
+			rounds = slices.DeleteFunc(rounds, func(round uint64) bool { return round < replacedRound })
+			rounds = slices.Insert(rounds, 0, replacedRound-1)
 		}
+		changes.HasDelay = state.Delay.HasReplacement()
 		if released := state.Release.Released.Model.Model; changes.ForcedRound >= changes.Round {
 			changes.ForcedModel = released
 		} else if changes.ForcedModel != released {

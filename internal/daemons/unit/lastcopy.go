@@ -41,6 +41,9 @@ func (d *Daemon) prefetchNextCopy(ctx context.Context) error {
 		return err
 	}
 	view, err := t.loadView(ctx)
+	if err == nil {
+		_, err = t.client.GetDelayedReplacement(ctx, view)
+	}
 	if err != nil {
 		return err
 	}

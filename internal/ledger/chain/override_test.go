@@ -111,12 +111,12 @@ func TestForcedReleaseThatARollbackCanRestoreIsKept(t *testing.T) {
 func TestHoldChangesTheReleaseTag(t *testing.T) {
 	ledger := newReleaseLedger(t, protocol.Version5)
 	ledger.AppendRound(4)
-	before := ledger.Chain.GetSnapshot().State.Release
+	before := ledger.Chain.GetSnapshot().State
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
-	after := ledger.AppendCutoff().Snapshot.State.Release
-	testutil.RequireEqual(t, "released model", after.Released, before.Released)
-	after.Candidate = before.Candidate
-	if after.ComputeTag() == before.ComputeTag() {
-		t.Errorf("tag is %d before and after the hold", after.ComputeTag())
+	after := ledger.AppendCutoff().Snapshot.State
+	testutil.RequireEqual(t, "released model", after.Release.Released, before.Release.Released)
+	after.Release.Candidate = before.Release.Candidate
+	if after.ComputeReleaseTag() == before.ComputeReleaseTag() {
+		t.Errorf("tag is %d before and after the hold", after.ComputeReleaseTag())
 	}
 }

@@ -32,13 +32,16 @@ func (s *Snapshot) countNominalSample(index int) uint32 {
 }
 
 // ListReleaseModels returns the models that stores keep regardless of the retention: the released
-// one, the candidate, and those that operators may release when the next round opens.
+// one, the candidate, those that operators may release when the next round opens, and a delayed replacement.
 func (s *Snapshot) ListReleaseModels() []protocol.RoundModel {
 	models := s.State.Release.ListModels()
 	for _, forced := range []*protocol.RoundModel{s.governed.ReleaseActions.Forced, s.governed.ReleaseActions.ExplicitlyForced} {
 		if forced != nil && !slices.Contains(models, *forced) {
 			models = append(models, *forced)
 		}
+	}
+	if delayed := s.GetDelayed().Replacement; delayed != nil {
+		models = append(models, protocol.RoundModel{Model: delayed.Model, Config: delayed.Config})
 	}
 	return models
 }

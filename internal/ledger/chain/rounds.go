@@ -168,6 +168,9 @@ func (b *blockBuilder) appendSummary(task *task, summary protocol.Summary) {
 // openRound finishes the rounds of the tasks, puts the pending governance changes in force and opens the next round.
 func (b *blockBuilder) openRound(seed protocol.Hash) {
 	next, header := &b.next, &b.next.Header
+	next.setGovernance(next.governed.AdvanceDelays(func(index int) bool {
+		return index < len(next.tasks) && next.tasks[index].state.Round.Phase == protocol.PhaseAggregating
+	}))
 	previous, previousGoverned := next.State.Round, next.governed
 	// finished is nil for a task that keeps its round, because it is overdue or has ended.
 	finished, hasOverdueTask := make([]*protocol.Summary, len(next.tasks)), false

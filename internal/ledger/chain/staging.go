@@ -1,8 +1,12 @@
 package chain
 
 import (
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// GetDelayed returns the change that State.Delay announces.
+func (s *Snapshot) GetDelayed() governance.Delayed { return s.governed.GetDelayed() }
 
 // CheckStaging returns a typed error unless proposal lacks only further signatures and attestations.
 func (s *Snapshot) CheckStaging(proposal *protocol.SignedProposal) error {

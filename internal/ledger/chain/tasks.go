@@ -155,7 +155,7 @@ func (b *blockBuilder) sealTasks(parent *Snapshot) {
 				set.Overdue = append(set.Overdue, uint16(index))
 			}
 			if next.governed.Current.Tasks.Tasks[index].Status != protocol.TaskRemoved {
-				set.ReleaseTags = append(set.ReleaseTags, task.state.Release.ComputeTag())
+				set.ReleaseTags = append(set.ReleaseTags, task.state.ComputeReleaseTag())
 			}
 		}
 		set.States = b.addChangedObject(&states, set.States)
@@ -191,6 +191,12 @@ func (b *blockBuilder) sealTask(parent *Snapshot, index int) {
 	if index >= len(parent.tasks) || governed.Config != parent.governed.GetTask(index).Config {
 		state.Config = b.addObject(governed.Config)
 	}
+	delayed := &governed.Delayed
+	if delayed.Replacement != nil && delayed.Delay.Replacement != state.Delay.Replacement {
+		b.addObject(delayed.Replacement)
+		b.addObject(delayed.Config)
+	}
+	state.Delay = delayed.Delay
 	var nextConfig protocol.Hash
 	if governed.NextConfig != governed.Config {
 		nextConfig = b.addObject(governed.NextConfig)

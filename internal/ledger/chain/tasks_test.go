@@ -279,7 +279,7 @@ func checkLightClientView(t *testing.T, ledger *testchain.Ledger, result *chain.
 		testutil.RequireEqual(t, "next config", nextConfig, protocol.Encode(view.GetNextSettings().Config))
 		if view.GetTaskSpec().Status != protocol.TaskRemoved {
 			testutil.RequireEqual(t, "tag", root.State.GetReleaseTag(directory, loaded.Task),
-				loaded.Release.ComputeTag())
+				loaded.ComputeReleaseTag())
 		}
 		if loaded.Round.Number < root.State.Round.Number {
 			continue
@@ -320,10 +320,11 @@ func checkAnnouncement(t *testing.T, ledger *testchain.Ledger, parent *chain.Sna
 
 func TestRandomTaskHistoriesKeepTheirInvariants(t *testing.T) {
 	counts := map[string]int{}
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 40,
 			Config: testchain.NewConfig(4)}))
+		ledger.DrawsDelays = seed >= 8
 		var restored *chain.Chain
 		var lastOpening *chain.Snapshot
 		nextRounds, pendingUpdates := map[protocol.TaskName]uint64{}, map[protocol.TaskName]uint32{}

@@ -64,6 +64,8 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 		return s.addTask(proposal.Task, action.AddTask)
 	case action.SetTaskStatus != nil:
 		return s.setTaskStatus(action.SetTaskStatus.Status)
+	case action.CancelReplacement != nil:
+		return s.checkCancellation(action.CancelReplacement)
 	case action.Upgrade != nil:
 		return s.requestUpgrade(context, action.Upgrade.Version)
 	default:

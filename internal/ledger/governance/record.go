@@ -25,6 +25,7 @@ type ProposalRecord struct {
 	IsPerTask bool              `json:"-"`
 	// TargetRound is set for a rollback and a forced release.
 	TargetRound *uint64  `json:"target_round,omitempty"`
+	DelayRounds uint32   `json:"delay_rounds,omitzero"`
 	Signers     []Signer `json:"signers"`
 	// ReplacedHeight is set by MarkReplacement.
 	ReplacedHeight uint64 `json:"replaced_height,omitzero"`
@@ -43,7 +44,7 @@ func (r *ProposalRecord) MarkReplacement(later *ProposalRecord) bool {
 }
 
 func (r *ProposalRecord) setsModel() bool {
-	return r.Action == "roll_back_model" || r.Action == "replace_model"
+	return r.Action == "roll_back_model" || r.Action == "replace_model" && r.DelayRounds == 0
 }
 
 // MarkReplacements applies MarkReplacement to records, which are oldest first, and returns them.
@@ -80,9 +81,12 @@ func ListProposalRecords(block *protocol.Block, parent, state *protocol.State, r
 		record := ProposalRecord{
 			Hash: protocol.HashValue(proposal), Height: block.Header.Height, Round: parent.Round.Number, WallTime: state.ToWallTime(block.Header.Time),
 			Sequence: proposal.Sequence, Task: proposal.Task, IsPerTask: proposal.Action.IsPerTask(),
-			Signers: listSigners(entry.Proposal, roster),
+			DelayRounds: proposal.DelayRounds, Signers: listSigners(entry.Proposal, roster),
 		}
 		record.Action, record.Description = describeAction(&proposal.Action, roster, record.Round)
+		if proposal.DelayRounds > 0 {
+			record.Description += fmt.Sprintf(", not before round %d", record.Round+uint64(proposal.DelayRounds)+1)
+		}
 		if proposal.Task != protocol.DefaultTask || proposal.Action.SetTaskStatus != nil {
 			record.Description = fmt.Sprintf("task %s: %s", proposal.Task, record.Description)
 		}
@@ -146,6 +150,8 @@ func describeAction(action *protocol.Action, roster *protocol.Roster, round uint
 		return "roll_back_model", fmt.Sprintf("roll back to the model of round %d, which discards the training of %s", action.RollBackModel.Round, discarded)
 	case action.ReplaceModel != nil:
 		return "replace_model", fmt.Sprintf("replace the model with %.16s", action.ReplaceModel.Model.Model)
+	case action.CancelReplacement != nil:
+		return "cancel_replacement", "cancel the delayed replacement of the model"
 	case action.SetDelegate != nil:
 		return "set_delegate", fmt.Sprintf("let key %.12s swap %s per day", action.SetDelegate.Key, formatUnitCount(int(action.SetDelegate.SwapsPerDay)))
 	case action.SwapUnit != nil:

@@ -140,12 +140,22 @@ func (s *State) PreviewProposal(context Context, proposal *protocol.Proposal) (*
 	if err != nil {
 		return nil, err
 	}
+	next, err := s.applyToTask(context, taskIndex, proposal)
+	if err != nil || proposal.DelayRounds == 0 {
+		return next, err
+	}
+	return s.delayProposal(next, taskIndex, proposal)
+}
+
+// applyToTask returns the state after the action of proposal, without its delay.
+func (s *State) applyToTask(context Context, taskIndex int, proposal *protocol.Proposal) (*State, error) {
 	next := s.SelectTask(taskIndex)
 	next.Record = cloneRecord(s.Record)
 	if err := next.applyAction(context, proposal); err != nil {
 		return nil, err
 	}
 	next.storeTask()
+	next.dropSupersededDelay(&proposal.Action)
 	if err := next.checkCapacity(s); err != nil {
 		return nil, err
 	}

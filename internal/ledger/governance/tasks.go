@@ -13,6 +13,7 @@ type Task struct {
 	Config, NextConfig *protocol.Config
 	Retention          protocol.Retention
 	protocol.PendingChanges
+	Delayed Delayed
 	// Keys is the list that TaskSpec.Units names.
 	Keys []protocol.PublicKey
 	// Initial is the config that TaskSpec.Initial names. LoadState does not set it.
@@ -85,6 +86,9 @@ func LoadState(state *protocol.State, roster *protocol.Roster, units *protocol.U
 		}
 		if task.NextConfig = task.Config; view.GetNextConfig(record) != view.Config {
 			task.NextConfig, err = loadConfig(source, view.GetNextConfig(record), committee)
+		}
+		if err == nil {
+			task.Delayed, err = loadDelayed(source, view.Delay)
 		}
 		err = cmp.Or(err, loadOptional(source, view.PendingChanges, &task.PendingChanges))
 		if err == nil && spec.Status != protocol.TaskRemoved {

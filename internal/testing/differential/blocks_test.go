@@ -215,12 +215,16 @@ func (m *blockMutator) compareVerdicts(t *testing.T) map[string]int {
 }
 
 // Most histories reach version 5. Each one runs a second time with tasks. The last ones have other depot counts, and
-// the last two of those change them.
+// the last two of those change them. Further ones have delays.
 func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 	const stepCount, trialsPerStep = 100, 12
 	depotCounts := append(slices.Repeat([]int{protocol.DefaultDepotCount}, 2*int(*mutationSeedCount)), 5, 4, 16, 9, 4, 6)
-	for index, depotCount := range depotCounts {
-		seed, hasTasks := uint64(index/2), index%2 == 1
+	for index, depotCount := range append(depotCounts, slices.Repeat([]int{protocol.DefaultDepotCount}, int(*mutationSeedCount)/2)...) {
+		hasDelays := index >= len(depotCounts)
+		seed, hasTasks := uint64(index/2), index%2 == 1 || hasDelays
+		if hasDelays {
+			seed = uint64(index)
+		}
 		t.Run(fmt.Sprint(seed, hasTasks, depotCount), func(t *testing.T) {
 			t.Parallel()
 			version, config := []uint64{4, 3, 5, 1, 4, 2}[seed%6], testchain.NewConfig(8)
@@ -234,8 +238,9 @@ func TestExternalAuditorsRefuseTheSameBlocks(t *testing.T) {
 				options.Version, options.DepotCount = protocol.Version5, depotCount
 			}
 			m := &blockMutator{History: testhistory.New(options), hasTasks: hasTasks,
-				hasDepotChanges: index >= len(depotCounts)-2, random: rand.New(rand.NewPCG(seed, 1))}
+				hasDepotChanges: index >= len(depotCounts)-2 && !hasDelays, random: rand.New(rand.NewPCG(seed, 1))}
 			m.AddKeys(delegateKey)
+			m.DrawsDelays = hasDelays
 			m.AppendRound(testhistory.Round{
 				IsEmpty: true, Proposals: []protocol.Action{{SetDelegate: &protocol.SetDelegate{Key: delegateKey.GetPublicKey(), SwapsPerDay: 2}}},
 			})

@@ -46,7 +46,8 @@ func compareAuditors(t *testing.T, history *testhistory.History, goURL, pythonUR
 }
 
 func TestExternalAuditorsAgreeOnEveryTask(t *testing.T) {
-	for seed := range *historyCount / 4 {
+	for index := range *historyCount / 2 {
+		seed := index/2 + index%2*testhistory.FirstDelaySeed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			history := testhistory.NewRandomTaskHistory(seed, 30)

@@ -74,7 +74,7 @@ func (f frozenBaseTest) writeCheckpoint(name string, elementCount uint32, seed u
 // replaceModel installs a base of two pieces, and returns its hash and a round that has trained on it.
 func (f frozenBaseTest) replaceModel(name string, seed uint64) (base protocol.Hash, trainedRound uint64) {
 	path := f.writeCheckpoint(name, protocol.FrozenPieceSize/4+100, seed)
-	copies := f.signProposal("replace-model "+path+" --train lora --l2-bound 1", f.operatorKeys...)
+	copies := f.signProposal("replace-model "+path+" --train lora --l2-bound 1 --delay 0s", f.operatorKeys...)
 	f.requireFailure(1, "does not belong to the frozen base", "proposal submit --model %s %s",
 		f.writeCheckpoint("other", 5, seed), copies)
 	f.runCommand("proposal submit --wait --model %s %s", path, copies)

@@ -34,3 +34,18 @@ func (h *History) RollBackModel(round uint64, model protocol.ModelHashes) {
 		ledger.AppendNext(ledger.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: snapshot.State.Round.Number}}))
 	})
 }
+
+// AnnounceModel commits a replacement with model after delayRounds. schema is inferred if it is nil.
+func (h *History) AnnounceModel(model *tensor.Model, schema *protocol.Schema, delayRounds uint32) {
+	if schema == nil {
+		schema = testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
+	}
+	h.Modify(func(ledger *testchain.Ledger) {
+		config, current := *ledger.Chain.GetSnapshot().Config, h.files
+		config.Schema = *schema
+		h.installFiles(testutil.RequireValue(aggregate.NewInitialFiles(schema, model.Encode())))
+		action := protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: config, Model: h.files.Hashes}}
+		ledger.AppendNext(ledger.SignDelayedProposal(action, delayRounds))
+		h.files = current
+	})
+}

@@ -29,6 +29,8 @@ type Ledger struct {
 
 // SharedChain is the part of a Ledger that its tasks share.
 type SharedChain struct {
+	// DrawsDelays makes DrawTaskProposal prefer the proposals that announce a change or affect an announced one.
+	DrawsDelays bool
 	*Fixture
 	Chain   *chain.Chain
 	Log     checkpoint.MemoryLog
@@ -150,11 +152,17 @@ func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
 
 // SignProposal returns the entry that proposes action with the next sequence number.
 func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
+	return l.SignDelayedProposal(action, 0)
+}
+
+// SignDelayedProposal is SignProposal with Proposal.DelayRounds.
+func (l *Ledger) SignDelayedProposal(action protocol.Action, delayRounds uint32) protocol.Entry {
 	snapshot := l.Chain.GetSnapshot()
 	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
 		Version: snapshot.State.Version, Sequence: testutil.RequireValue(snapshot.Governance.GetNextSequence(&action)),
 		ExpiryRound: math.MaxUint32, Action: action,
 	}}
+	signed.Proposal.DelayRounds = delayRounds
 	signed.Proposal.SetBase(cmp.Or(l.GetView(), snapshot).GetNextSettings().Config)
 	if action.IsPerTask() {
 		signed.Proposal.Task = l.Task

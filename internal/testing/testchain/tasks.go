@@ -71,7 +71,8 @@ func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Con
 			index < len(units); index += 1 + random.IntN(3) {
 			added.Units = append(added.Units, units[index].Key)
 		}
-		return l.SignAddTask(protocol.TaskName(fmt.Sprint("task-", root.Header.Height)), added)
+		return l.SelectTask(protocol.TaskName(fmt.Sprint("task-", root.Header.Height))).signDrawnAction(
+			protocol.Action{AddTask: &added}, random, newModel)
 	case 2, 3:
 		statuses := []protocol.TaskStatus{protocol.TaskActive, protocol.TaskActive, protocol.TaskPaused,
 			protocol.TaskRemoved}
@@ -105,7 +106,33 @@ func (l *Ledger) DrawTaskProposal(random *rand.Rand, newModel func(*protocol.Con
 			action.EnrollUnits = &protocol.EnrollUnits{Units: []protocol.Unit{unit}}
 		}
 	}
-	return task.SignProposal(action)
+	return task.signDrawnAction(action, random, newModel)
+}
+
+// signDrawnAction returns the proposal of action, which DrawsDelays may replace or delay.
+func (l *Ledger) signDrawnAction(action protocol.Action, random *rand.Rand,
+	newModel func(*protocol.Config) protocol.ModelHashes,
+) protocol.Entry {
+	if !l.DrawsDelays {
+		return l.SignProposal(action)
+	}
+	if view := l.GetView(); view != nil {
+		switch config := *view.GetNextSettings().Config; random.IntN(8) {
+		case 0, 1:
+			config.Parameters.SampleSize = 2 + random.Uint32N(20)
+			action = protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: config, Model: newModel(&config)}}
+		case 2:
+			cancellation := protocol.CancelReplacement{Replacement: view.State.Delay.Replacement}
+			action = protocol.Action{CancelReplacement: &cancellation}
+		case 3:
+			config.Parameters.MinUpdates = 1 + random.Uint32N(config.Parameters.SampleSize)
+			action = protocol.Action{ChangeParameters: &config.Parameters}
+		}
+	}
+	if action.GetInstalledConfig() == nil && random.IntN(10) > 0 {
+		return l.SignProposal(action)
+	}
+	return l.SignDelayedProposal(action, random.Uint32N(4))
 }
 
 // AppendAwaitedRound adds a task to a ledger of 8 units, and closes a round in which only the default task awaits a

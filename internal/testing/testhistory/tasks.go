@@ -25,6 +25,9 @@ func (h *History) ListTaskSummaries(task protocol.TaskName) (summaries []protoco
 	return summaries
 }
 
+// FirstDelaySeed is the lowest seed whose NewRandomTaskHistory has delayed replacements and tasks.
+const FirstDelaySeed = 100
+
 // NewRandomTaskHistory returns roundCount rounds in which random proposals add and govern tasks, and in which tasks
 // are void, overdue and idle. It starts in version 4 if seed is odd.
 func NewRandomTaskHistory(seed uint64, roundCount int) *History {
@@ -35,6 +38,7 @@ func NewRandomTaskHistory(seed uint64, roundCount int) *History {
 	}
 	h.AppendRounds(1)
 	h.AddTask("second", 3, 500, protocol.BucketCount/3)
+	h.DrawsDelays = seed >= FirstDelaySeed
 	var delayedTasks []protocol.TaskName
 	for range roundCount {
 		for range random.IntN(4) {

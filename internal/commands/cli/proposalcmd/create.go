@@ -27,6 +27,7 @@ func newProposalCreateCommand() *cobra.Command {
 		newActionCommand("hold-release", "Keep the released model at the stops, and suspend automatic returns", 0, newHoldBuilder(true)),
 		newActionCommand("resume-release", "End a hold", 0, newHoldBuilder(false)),
 		newActionCommand("force-release ROUND", "Release the model of a round, whatever its scores", 1, buildForcedRelease),
+		newActionCommand("cancel-replacement", "Cancel a replace-model whose delay has not ended", 0, buildCancellation),
 		newActionCommand("abandon ROUND", "Record the current round as void", 1, buildAbandonment),
 	}
 	for _, command := range perTaskCommands {
@@ -89,6 +90,9 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 			return err
 		}
 		proposal.Task = ledger.proposalTask
+		if err := ledger.setDelay(command, proposal); err != nil {
+			return err
+		}
 		proposal.SetBase(ledger.State.Next.Config)
 		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
 		if proposal.Version >= protocol.Version4 { // It has a Base for every other value.
@@ -222,6 +226,7 @@ func newModelActionCommand() *cobra.Command {
 			netconfig.BindEvaluators(&config.Parameters, next.Roster)
 			return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}}, nil
 		})
+	addDelayFlag(command)
 	flags.Register(command.Flags())
 	return command
 }

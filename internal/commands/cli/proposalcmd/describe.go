@@ -22,7 +22,7 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	}
 	switch action := &proposal.Action; {
 	case action.AddTask != nil:
-		printTaskAddition(writer, action.AddTask)
+		printTaskAddition(writer, proposal)
 	case action.SetTaskStatus != nil:
 		cmdutil.PrintLine(writer, "at the next round: the task is %q", action.SetTaskStatus.Status)
 	case action.EnrollUnits != nil:
@@ -58,8 +58,10 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.RollBackModel != nil:
 		cmdutil.PrintLine(writer, "at the next round: restore model %s of round %d", action.RollBackModel.Model.Model, action.RollBackModel.Round)
 	case action.ReplaceModel != nil:
-		cmdutil.PrintLine(writer, "at the next round: replace the model")
+		cmdutil.PrintLine(writer, "%s: replace the model", formatEffectTime(proposal))
 		netconfig.PrintConfig(writer, &action.ReplaceModel.Config, action.ReplaceModel.Model)
+	case action.CancelReplacement != nil:
+		cmdutil.PrintLine(writer, "at commit: cancel the delayed replacement %s", action.CancelReplacement.Replacement)
 	case action.HoldRelease != nil && action.HoldRelease.IsHeld:
 		cmdutil.PrintLine(writer, "at the next round: suspend automatic releases and returns")
 	case action.HoldRelease != nil:
@@ -154,6 +156,7 @@ func (l *GovernedLedger) printSideEffects(ctx context.Context, writer io.Writer,
 	l.printEndpointEffects(writer, proposal.Action.ReplaceDepot)
 	l.printDepotChangeEffects(writer, proposal)
 	l.printReleaseEffects(writer, proposal)
+	l.printDelayEffects(writer, proposal)
 }
 
 // printEndpointEffects names the addresses that action takes out of use. It writes nothing for nil.

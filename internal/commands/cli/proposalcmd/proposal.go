@@ -191,7 +191,7 @@ func newProposalSubmitCommand() *cobra.Command {
 	command.Flags().Uint64Var(&maxOutdatedUnitCount, "max-outdated-units", 0, "`COUNT` of units that an upgrade may stop, because they have not reported support for its version")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute,
 		"how long to wait for the commit, after the upload of a frozen base")
-	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change but a swap, an upgrade or a change of the depot count is in force")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change but a swap, an upgrade, a delayed model or a change of the depot count is in force")
 	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *GovernedLedger, file *proposalFile) error {
 		action := &file.Proposal.Action
 		if (modelPath != "") != (action.ReplaceModel != nil || action.AddTask != nil && action.AddTask.Source == nil) {

@@ -37,6 +37,7 @@ func newAddTaskCommand() *cobra.Command {
 	var f addTaskFlags
 	command := newActionCommand("add-task NAME", "Train another model, or an experiment, on the same fleet", 1, f.buildAction)
 	command.Long = addTaskDescription
+	addDelayFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&f.modelPath, "model", "", "initial model, a safetensors `FILE`")
 	cmdutil.AddTaskFlag(command, &f.source, "from-task", "start from the model, parameters and trainer of the task `NAME`")
@@ -172,8 +173,7 @@ func (f *addTaskFlags) copySource(command *cobra.Command, action *protocol.AddTa
 	return nil
 }
 
-// checkSourceModel checks that the source of action, if any, has recorded its model for the same architecture. Stores
-// check only that they hold each file, so they would attest the files of different versions as one.
+// checkSourceModel checks that the source of action, if any, has recorded its model for the same architecture.
 func (l *GovernedLedger) checkSourceModel(ctx context.Context, action *protocol.AddTask) error {
 	if action.Source == nil {
 		return nil
@@ -260,8 +260,10 @@ func (l *GovernedLedger) fetchTaskReadiness(ctx context.Context, name protocol.T
 }
 
 // printTaskAddition writes everything of action that a signature covers.
-func printTaskAddition(writer io.Writer, action *protocol.AddTask) {
-	cmdutil.PrintLine(writer, "at the next round: start the task on %s", cmdutil.FormatEligibleUnits(action.BucketCount, len(action.Units)))
+func printTaskAddition(writer io.Writer, proposal *protocol.Proposal) {
+	action := proposal.Action.AddTask
+	cmdutil.PrintLine(writer, "%s: start the task on %s", formatEffectTime(proposal),
+		cmdutil.FormatEligibleUnits(action.BucketCount, len(action.Units)))
 	for _, key := range action.Units {
 		cmdutil.PrintLine(writer, "  %s", key)
 	}

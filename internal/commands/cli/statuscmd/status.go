@@ -43,6 +43,8 @@ type statusOutput struct {
 	Handovers []handoverOutput `json:"handovers"`
 	// Tasks is absent unless a proposal has added or paused a task. The round, Release and Bounds are those of --task.
 	Tasks []taskOutput `json:"tasks,omitzero"`
+	// Delays holds the changes of all tasks that wait while units download a model.
+	Delays []delayOutput `json:"delays,omitzero"`
 	// awaitedTasks are those whose last round must be aggregated, and comparedTasks is empty or a pair.
 	awaitedTasks, comparedTasks []*taskOutput
 	// rosterHash is that of the head.
@@ -188,6 +190,9 @@ func collectStatus(ctx context.Context, task *client.Task) (*statusOutput, error
 	if output.Evaluators, err = collectEvaluators(ctx, lightClient, result.View, &config.Parameters); err != nil {
 		return output, err
 	}
+	if output.Delays, err = listDelays(ctx, lightClient, result.View); err != nil {
+		return output, err
+	}
 	output.QuantizedFrozenTensors = config.Schema.ListQuantizedFrozenTensors()
 	output.rosterHash = result.View.GetState().Roster
 	output.Handovers = listHandovers(output.Stores, output.rosterHash)
@@ -206,6 +211,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		output.PrintHead(writer)
 		printRelease(writer, &output.Release, output.Round.Number)
 	}
+	printDelays(writer, output.Delays)
 	if output.Evaluators != nil {
 		output.Evaluators.printEvaluators(writer, &output.Release)
 	}

@@ -2,10 +2,12 @@ package modelsync_test
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
@@ -77,5 +79,29 @@ func TestStoreAttestsAModelOnlyWithItsCompleteAndDurableFrozenBase(t *testing.T)
 		stageFile(files.Hashes.Model, files.Model, "")
 		actual := testutil.RequireValue(vfs.ReadFile(node.FS, teststores.GetModelPath(base.Hash)))
 		testutil.RequireEqual(t, "hash of the base after a power loss", protocol.HashBytes(actual), base.Hash)
+	})
+}
+
+func TestStalledReplaysOfAProposalHoldAtMostTwoLargeDrafts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, config := startCluster(t, teststores.Options{}), testchain.NewConfig(64)
+		baseFile := make([]byte, 66<<20)
+		base := testutil.RequireValue(protocol.HashFrozenBase(bytes.NewReader(baseFile)))
+		base.Architecture, config.Schema.FrozenBase = config.Schema.GetArchitecture(), base
+		files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, tensor.NewModel(&config.Schema).Encode()))
+		entry := cluster.SignProposal(protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}})
+		frame, node := protocol.AppendFrame(nil, protocol.Encode(entry.Proposal)), cluster.Nodes[5]
+		for _, expectedCount := range []int{1, 2, 2, 2} {
+			remainder, sender := io.Pipe()
+			defer sender.Close()
+			go func() {
+				body := io.MultiReader(bytes.NewReader(frame), bytes.NewReader(baseFile[1:]), remainder)
+				_, _ = node.Send(httpclient.Request{Method: http.MethodPut, Path: httpapi.FormatModelPath(base.Hash), Body: body})
+			}()
+			time.Sleep(100 * time.Millisecond)
+			drafts := testutil.RequireValue(node.FS.List(teststores.ModelDirectory + "/drafts"))
+			testutil.RequireEqual(t, "draft count", len(drafts), expectedCount)
+		}
 	})
 }

@@ -42,6 +42,8 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 		schema = &task.Config.Schema
 	case task != nil && task.PendingModel != nil && *model == *task.PendingModel:
 		schema = &task.GetNextSettings().Config.Schema
+	case task != nil && task.State.Delay.HasReplacement() && *model == task.GetDelayed().Replacement.Model:
+		schema = &task.GetDelayed().Config.Schema
 	default:
 		err = refusal
 	}
@@ -58,16 +60,13 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	if err == nil && model.FrozenBase != (protocol.Hash{}) && !s.hasIntactFile(model.FrozenBase) {
 		err = protocol.Errorf(protocol.CodeNotYetAvailable, "store lacks the frozen base %s", model.FrozenBase)
 	}
-	if err == nil && !s.hasIntactModel(*model) {
+	isReceived := err == nil && !s.hasIntactModel(*model)
+	if isReceived {
 		err = s.receiveModel(schema, *model, content)
 	}
-	addition := signed.Proposal.Action.AddTask
-	isComputed := model.HasDitheredCopies() || model.HasSecondMoments
-	if err == nil && replacement != nil && isComputed && (addition == nil || addition.Source == nil) {
-		err = protocol.Errorf(protocol.CodeInvalidValue,
-			"replacement model %s has dithered copies or second moments, which only a round computes", hash)
-	}
 	if err != nil || refusal != nil {
+		return nil, err
+	} else if err := s.checkOriginOnce(snapshot, &signed.Proposal, isReceived); err != nil {
 		return nil, err
 	}
 	return new(s.config.Key.Sign(signed.Proposal.BuildStagingMessage(snapshot.NetworkID))), nil
@@ -113,12 +112,19 @@ func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashe
 	if err := protocol.CheckHash("model file", protocol.Hash(hasher.Sum(nil)), model.Model); err != nil {
 		return err
 	}
+	return s.runDerivation(func() error {
+		return s.storeModel(&protocol.Config{Schema: *schema}, model,
+			newInitialModelWriter(schema, io.NewSectionReader(upload, 0, size)))
+	})
+}
+
+// runDerivation calls derive, unless maxConcurrentStagings such calls are running.
+func (s *Syncer) runDerivation(derive func() error) error {
 	defer s.stagingCount.Add(-1)
 	if s.stagingCount.Add(1) > maxConcurrentStagings {
 		return protocol.Errorf(protocol.CodeOverloaded, "store is already writing %d models", maxConcurrentStagings)
 	}
-	return s.storeModel(&protocol.Config{Schema: *schema}, model,
-		newInitialModelWriter(schema, io.NewSectionReader(upload, 0, size)))
+	return derive()
 }
 
 // newInitialModelWriter returns a function that nothing cancels: a sender that gives up finds the
@@ -135,9 +141,7 @@ func checkModelHashes(actual, expected protocol.ModelHashes) error {
 	if actual == expected {
 		return nil
 	}
-	return protocol.Errorf(protocol.CodeHashMismatch,
-		"model, 8-bit copy and optimizer state have the hashes %s, %s and %s, expected %s, %s and %s",
-		actual.Model, actual.Quantized, actual.Optimizer, expected.Model, expected.Quantized, expected.Optimizer)
+	return protocol.Errorf(protocol.CodeHashMismatch, "model has the hashes %+v, expected %+v", actual, expected)
 }
 
 // StoreInitialModel checks the file in every case, and stores it unless it has expired.

@@ -66,10 +66,10 @@ func newProposalEvent(record *governance.ProposalRecord) Event {
 		Kind: EventProposal, Round: record.Round, Height: record.Height, WallTime: record.WallTime,
 		Description: record.Description, TargetRound: record.TargetRound, Signers: record.Signers, record: record,
 	}
-	switch record.Action {
-	case "roll_back_model":
+	switch {
+	case record.Action == "roll_back_model":
 		event.Kind = EventRollback
-	case "replace_model":
+	case record.Action == "replace_model" && record.DelayRounds == 0:
 		event.Kind = EventReplacement
 	}
 	return event

@@ -52,6 +52,9 @@ func newModelIndex(snapshot *chain.Snapshot, listLastSummary func(*protocol.Stat
 			index.addCopies(state.Task, &model.Model, model.Config, false)
 		}
 		index.addCopies(state.Task, &state.Round.BaseModel, state.Config, true)
+		if delayed := task.GetDelayed().Replacement; state.Delay.IsReplacementDue() { // The next sample prefetches it.
+			index.addCopies(state.Task, &delayed.Model, delayed.Config, true)
+		}
 		if task.GetTaskSpec().Status == protocol.TaskRemoved && state.Round.Phase == protocol.PhaseIdle {
 			continue
 		}

@@ -28,8 +28,13 @@ func (s *SampledUnits) AdmitPrefetch(snapshot *chain.Snapshot, writer http.Respo
 	if requestCount > maxPrefetchesPerUnit {
 		return false, nil
 	}
-	task, _ := snapshot.FindNextSampledTask(unit)
-	_, copySize, _ := aggregate.GetFileSizes(&snapshot.SelectTask(task).Config.Schema)
+	name, _ := snapshot.FindNextSampledTask(unit)
+	task := snapshot.SelectTask(name)
+	config := task.Config
+	if task.State.Delay.IsReplacementDue() {
+		config = task.GetDelayed().Config
+	}
+	_, copySize, _ := aggregate.GetFileSizes(&config.Schema)
 	paced.class, paced.unitSize, paced.maxEarlierSize = flow.ClassPrefetch, unitSize, copySize
 	if snapshot.State.Round.Phase == protocol.PhaseAggregating { // The publication needs the link and the processor.
 		return true, errQueueTimeout

@@ -1,9 +1,11 @@
 """The sections "Genesis and height 0" and "Applying a block" of protocol.md."""
 
 from dataclasses import dataclass, replace
+from functools import partial
 
 from fedledger_audit import vrf
 from fedledger_audit.codec import has_extension
+from fedledger_audit.delays import advance_delays, commit_proposal
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.evaluators import (
     add_evaluation,
@@ -36,9 +38,11 @@ from fedledger_audit.merkle import compute_root, hash_bytes, hash_header, hash_v
 from fedledger_audit.proposal_records import (
     AbandonRound,
     AddTask,
+    CancelReplacement,
     EnrollUnits,
     Governance,
     HoldRelease,
+    Proposal,
     ReplaceModel,
     RollBack,
     RoundModel,
@@ -137,6 +141,7 @@ class Chain:
             ]
             self.state = replace(self.state, round=replace(old, phase="aggregating"))
         if self._is_opening(header):
+            advance_delays(self.task_set, partial(self._apply_proposal, header.time_ms, effects))
             evaluators = self._list_evaluators()
             results = self._open_round(header)
             self._open_reviews(evaluators)
@@ -239,16 +244,18 @@ class Chain:
                 )
                 check_version_rules(entry.proposal, self.state.version)
                 self._verify_staging(entry)
-                requested_count = sum(draw.size for draw in self.task_set.list_requested_draws())
-                self._apply_proposal(entry, header.time_ms, effects)
-                draws = self.task_set.list_requested_draws()
-                if sum(draw.size for draw in draws) > requested_count and any(
-                    draw.index for draw in draws
-                ):
-                    check_capacity(self.governor.next_active, draws)
+                apply_proposal = partial(self._apply_proposal, header.time_ms, effects)
+                commit_proposal(self.task_set, entry.proposal, apply_proposal)
 
-    def _apply_proposal(self, signed: SignedProposal, time_ms: int, effects: BlockEffects) -> None:
-        proposal, action, task_set = signed.proposal, signed.proposal.action, self.task_set
+    def _apply_proposal(self, time_ms: int, effects: BlockEffects, proposal: Proposal) -> None:
+        requested_count = sum(draw.size for draw in self.task_set.list_requested_draws())
+        self._apply_action(proposal, time_ms, effects)
+        draws = self.task_set.list_requested_draws()
+        if sum(draw.size for draw in draws) > requested_count and any(draw.index for draw in draws):
+            check_capacity(self.governor.next_active, draws)
+
+    def _apply_action(self, proposal: Proposal, time_ms: int, effects: BlockEffects) -> None:
+        action, task_set = proposal.action, self.task_set
         if isinstance(action, AddTask):
             task_set.add_task(proposal.task, action, self.state, self.governor)
             check_evaluators(action.config.parameters, (), self.governor.next_roster)
@@ -270,7 +277,7 @@ class Chain:
         elif isinstance(action, AbandonRound):
             require(not task_set.has_ended(index), "the task is removed")
             self._abandon_round(task_set.tasks[index], action, effects)
-        else:
+        elif not isinstance(action, CancelReplacement):
             require(index == 0, "the proposal names a task, but concerns the network")
             if isinstance(action, SetTimeOffset):
                 require(self.state.version > 1, "a time offset needs version 2")
@@ -464,11 +471,13 @@ class Chain:
                 task.replays = {}
         if table:
             pairs = zip(tasks, task_set.specs, strict=True)
-            releases = [t.state.release for t, spec in pairs if spec.status != "removed"]
+            states = [task.state for task, spec in pairs if spec.status != "removed"]
             tags = [
-                int.from_bytes(hash_value((r.released, r.candidate.model))[:2]) + r.override_round
-                for r in releases
-                if r
+                int.from_bytes(hash_value((r.released, r.candidate.model))[:2])
+                + r.override_round
+                + int.from_bytes(own.delay.replacement[:2] if own.delay else b"")
+                for own in states
+                if (r := own.release)
             ]
             table = replace(
                 table,

@@ -167,6 +167,12 @@ def _read_item(stream: io.BytesIO, depth: int) -> object:
             raise TruncationError("CBOR input is truncated")
         return data
 
+    def read_key() -> int:
+        key = _read_item(stream, depth + 1)
+        if type(key) is not int:
+            raise VerificationError("CBOR map key is no integer")
+        return key
+
     require(depth <= MAX_NESTING_DEPTH, f"CBOR nesting exceeds {MAX_NESTING_DEPTH} levels")
     major_type, argument = divmod(read_bytes(1)[0], 32)
     require(argument < 28, "CBOR item has an indefinite or reserved length")
@@ -182,7 +188,7 @@ def _read_item(stream: io.BytesIO, depth: int) -> object:
         case 4 if argument <= MAX_ARRAY_LENGTH:
             return [_read_item(stream, depth + 1) for _ in range(argument)]
         case 5 if argument <= MAX_MAP_LENGTH:
-            return {read_bytes(1)[0]: _read_item(stream, depth + 1) for _ in range(argument)}
+            return {read_key(): _read_item(stream, depth + 1) for _ in range(argument)}
         case 7 if argument in (20, 21):
             return argument == 21
         case 7 if argument == 22:

@@ -9,6 +9,7 @@ from fedledger_audit.errors import require_equal
 from fedledger_audit.genesis_records import ZERO
 from fedledger_audit.ledger_records import Summary
 from fedledger_audit.merkle import hash_value
+from fedledger_audit.proposal_records import ReplaceModel
 from fedledger_audit.reader import MAX_RECORD_SIZE, Reader
 from fedledger_audit.task_records import format_task_path
 from fedledger_audit.tasks import RoundResult
@@ -87,6 +88,9 @@ class DerivedFiles:
             own = task.state
             hashes |= {own.config, own.round.manifest, own.pending_changes}
             hashes |= {hash_value(task.next_config), hash_value(own) if own.task else ZERO}
+            if own.delay and (delayed := task.delayed_proposal):
+                assert isinstance(delayed.action, ReplaceModel)
+                hashes |= {own.delay.replacement, hash_value(delayed.action.config)}
         hashes.update(chain.unit_hasher.page_hashes.values())
         if self.is_export or header.height == 0:  # Segments hold the other states.
             hashes.add(header.state)

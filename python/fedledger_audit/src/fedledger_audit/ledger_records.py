@@ -185,6 +185,13 @@ class SeedWindow:
 
 
 @dataclass(frozen=True)
+class Delay:
+    rounds: U32
+    remaining_rounds: U32
+    replacement: Hash
+
+
+@dataclass(frozen=True)
 class State:
     version: U64
     round: Round
@@ -219,6 +226,7 @@ class State:
     window: Annotated[SeedWindow | None, Extension(22)] = None
     next_window: Annotated[SeedWindow | None, Extension(23)] = None
     window_resets: Annotated[U8, Extension(24)] = 0
+    delay: Annotated[Delay | None, Extension(25)] = None
 
 
 @dataclass(frozen=True)

@@ -200,6 +200,11 @@ class SupportDepotChange:
     depot_index: U8
 
 
+@dataclass(frozen=True)
+class CancelReplacement:
+    replacement: Hash
+
+
 Action = Annotated[
     EnrollUnits
     | RevokeUnits
@@ -222,7 +227,8 @@ Action = Annotated[
     | SetTaskStatus
     | Depot
     | RemoveDepot
-    | SupportDepotChange,
+    | SupportDepotChange
+    | CancelReplacement,
     Kind.UNION,
 ]
 
@@ -243,6 +249,7 @@ class Proposal:
     expiry_time_ms: Annotated[I64, Extension(2)] = 0
     base_endpoints: Annotated[Hash, Extension(3)] = ZERO
     task: Annotated[str, Extension(4)] = ""
+    delay_rounds: Annotated[U32, Extension(5)] = 0
 
 
 @dataclass(frozen=True)

@@ -10,11 +10,17 @@ from fedledger_audit.genesis_records import ZERO, Config, GenesisFile
 from fedledger_audit.governance import Governor
 from fedledger_audit.ledger_records import HeaderProof, Manifest, Summary, VoidRangePage
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.proposal_records import Governance
+from fedledger_audit.proposal_records import Governance, Proposal, ReplaceModel
 from fedledger_audit.reader import Reader
 from fedledger_audit.rounds import UpdateSet
 from fedledger_audit.samples import draw_samples
-from fedledger_audit.task_records import PendingChanges, TaskState, load_directory, load_task_state
+from fedledger_audit.task_records import (
+    DelayedReplacement,
+    PendingChanges,
+    TaskState,
+    load_directory,
+    load_task_state,
+)
 from fedledger_audit.task_set import TaskSet
 from fedledger_audit.tasks import Task
 from fedledger_audit.units import load_units
@@ -40,6 +46,10 @@ def restore_chain(reader: Reader, file: GenesisFile, proof: HeaderProof) -> Chai
         if own.round.phase == "aggregating":
             task.manifest = reader.fetch_object(Manifest, own.round.manifest)
             task.changes = reader.fetch_object(PendingChanges, own.pending_changes)
+        if own.delay and own.delay.replacement != ZERO:
+            delayed = reader.fetch_object(DelayedReplacement, own.delay.replacement)
+            action = ReplaceModel(decode(Config, fetch_object(delayed.config)), delayed.model)
+            task.delayed_proposal = Proposal(5, 0, 0, action, delayed.base, task=own.task)
         task.void_ranges.restore_pages(own, functools.partial(reader.fetch_object, VoidRangePage))
         task_set.tasks.append(task)
         if not task_set.has_ended(index):

@@ -9,7 +9,13 @@ from fedledger_audit.codec import U32, Hash, Kind, decode
 from fedledger_audit.errors import require
 from fedledger_audit.genesis_records import ZERO, ModelHashes, Retention
 from fedledger_audit.ledger_records import State
-from fedledger_audit.proposal_records import NO_CANDIDATE, HoldRelease, RollBack, RoundModel
+from fedledger_audit.proposal_records import (
+    NO_CANDIDATE,
+    ConfigBase,
+    HoldRelease,
+    RollBack,
+    RoundModel,
+)
 
 DEFAULT_TASK = ""
 TASK_NAME_PATTERN = re.compile("[a-z0-9][a-z0-9_-]{0,31}")
@@ -30,6 +36,7 @@ TASK_FIELDS = (
     "next_config",
     "pending_changes",
     "idle_rounds",
+    "delay",
 )
 
 FetchObject = Callable[[bytes], bytes]  # Returns the verified bytes of a ledger object.
@@ -73,6 +80,13 @@ class ReleaseActions:
 class PendingChanges:
     model: Annotated[ModelHashes | None, Kind.NULLABLE] = None
     release_actions: ReleaseActions = ReleaseActions()
+
+
+@dataclass(frozen=True)
+class DelayedReplacement:
+    model: ModelHashes
+    config: Hash
+    base: ConfigBase
 
 
 @dataclass(frozen=True)

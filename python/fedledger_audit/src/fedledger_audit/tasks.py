@@ -12,6 +12,7 @@ from fedledger_audit.proposal_records import (
     NO_REVIEW,
     Action,
     HoldRelease,
+    Proposal,
     ReplaceModel,
     RollBack,
     RoundModel,
@@ -68,6 +69,7 @@ class Task:
         self.initial_model = initial_model
         self.keys: frozenset[bytes] = frozenset()  # The list of eligible units.
         self.changes = PendingChanges()
+        self.delayed_proposal: Proposal | None = None  # The replacement that state.delay names.
         self.update_set = UpdateSet(state.round, set(), config)
         self.manifest: Manifest | None = None
         self.certified_model: ModelHashes | None = None

@@ -10,6 +10,7 @@ from fedledger_audit.merkle import hash_value
 from fedledger_audit.proposal_records import (
     Action,
     AddTask,
+    CancelReplacement,
     EnrollUnits,
     Proposal,
     RemoveDepot,
@@ -55,6 +56,8 @@ def check_version_rules(proposal: Proposal, version: int) -> None:
     require(proposal.version > 3 or proposal.base_endpoints == ZERO, "the base needs version 4")
     has_task = proposal.task or isinstance(action, AddTask | SetTaskStatus)
     require(proposal.version > 4 or not has_task, "a task needs version 5")
+    has_delay = proposal.delay_rounds or isinstance(action, CancelReplacement)
+    require(proposal.version > 4 or not has_delay, "a delay needs version 5")
     changes_depots = isinstance(action, Depot | RemoveDepot | SupportDepotChange)
     require(proposal.version > 4 or not changes_depots, "a change of depots needs version 5")
     if proposal.base:

@@ -1,0 +1,94 @@
+package unit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestBaseOfADelayedReplacementIsDownloadedOnceAndKeptUntilItIsCancelled(t *testing.T) {
+	base := newTestBase(1, 2)
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.setFaults(base.serveWith(nil))
+		u.startDaemon()
+		u.network.AnnounceModel(base.options.Model, base.options.Schema, 12)
+		u.runRounds(6)
+		testutil.RequireEqual(t, "presence of the base after half of the delay", u.hasBase(base), true)
+		u.stop()
+		u.startDaemon()
+		u.network.FinishRounds(1)
+		u.runRounds(1)
+		testutil.RequireEqual(t, "requested offsets", base.takeStarts(), []int{0, protocol.FrozenPieceSize})
+		delay := u.network.GetHead().Last.State.Delay
+		u.commitAction(protocol.Action{CancelReplacement: &protocol.CancelReplacement{Replacement: delay.Replacement}})
+		u.runRounds(2)
+		testutil.RequireEqual(t, "presence of the base after the cancellation", u.hasBase(base), false)
+	})
+}
+
+func TestUnitsStartTheirDownloadsOverTheFirstHalfOfADelay(t *testing.T) {
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.FS = u.fs
+		daemon := testutil.RequireValue(New(u.config))
+		defer daemon.client.Close()
+		view := *testutil.RequireValue(daemon.client.Sync(t.Context())).View
+		readyCounts := make([]int, 9)
+		for index := range 400 {
+			for elapsedCount := range uint32(len(readyCounts)) {
+				view.Head.Last.State.Delay = protocol.Delay{
+					Rounds: 8, RemainingRounds: 8 - elapsedCount, Replacement: protocol.HashValue(index),
+				}
+				if daemon.defaultTask.waitForDelaySlot(&view) {
+					readyCounts[elapsedCount]++
+				}
+			}
+		}
+		for elapsedCount, count := range readyCounts {
+			if expected := min(400, 100*(elapsedCount+1)); count < expected-30 || count > expected+30 || expected == 400 && count < 400 {
+				t.Errorf("%d of 400 downloads have started after %d of 8 rounds, expected %d", count, elapsedCount, expected)
+			}
+		}
+	})
+}
+
+func TestFirstSampleOfADelayedReplacementHasPrefetchedItsCopy(t *testing.T) {
+	runAnnouncedUnit(t, func(t *testing.T, u *testUnit, log *downloadLog) {
+		model := mockstore.NewModel(500)
+		u.network.AnnounceModel(model, nil, 1)
+		u.network.FinishRounds(1)
+		state := u.network.GetHead().Last.State
+		u.config.Key = u.network.UnitKeys[slices.IndexFunc(u.network.UnitKeys, func(key *protocol.PrivateKey) bool {
+			return state.IsSampledNext(key.GetPublicKey()) && !state.Round.IsSampled(key.GetPublicKey())
+		})]
+		u.runPrefetchWindow()
+		time.Sleep(mockstore.RoundPeriod / 4)
+		u.network.FinishRounds(1)
+		u.requireUpdateInOpenRound()
+		testutil.RequireEqual(t, "round of the replacement", u.network.GetHead().Last.State.Release.ReplacedRound,
+			state.Round.Number+1)
+		testutil.RequireEqual(t, "prefetches", log.prefetchCount.Load(), 1)
+		testutil.RequireEqual(t, "downloads at the opening", log.openingCount.Load(), 0)
+	})
+}
+
+func TestDelayedReplacementChangesFrozenValuesThatTheCopyDoesNotResolve(t *testing.T) {
+	options, _ := newFrozenOptions(protocol.Version5, false)
+	replacement := options.Model.Clone()
+	replacement.FindTensor("z.mask").Floats[1] += 1e-4
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		exactCount := u.countExactTrainings(replacement.FindTensor("z.mask").Floats)
+		u.network.ReplaceModelWithSchema(options.Model, options.Schema, "")
+		u.startDaemon()
+		u.requireUpdateInOpenRound()
+		u.network.AnnounceModel(replacement, options.Schema, 2)
+		for _, expectedCount := range []int32{0, 0, 1, 2} {
+			u.network.FinishRounds(1)
+			u.requireUpdateInOpenRound()
+			testutil.RequireEqual(t, "trainer calls with the new mask", exactCount.Load(), expectedCount)
+		}
+	})
+}
