@@ -87,7 +87,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A damaged temporary file of a complete sum or a prefix is not rebuilt. The store then needs a sum or total that three others have signed. | `store/publication/` | Read |
 | At 205M parameters, one assembly or extension of a sum runs at a time, and keeps its slot while it fetches blobs, so a slow holder delays the others. | `store/publication/` | Read |
 | After its partition, one depot logged "round is incomplete round=0", and "recomputing a model that no peer serves" for round 3. | Not isolated | One run with 205M parameters |
-| `proposal create` checks disks and traffic limits only for a proposed model. It omits changes of parameters (a switch to `adam`, a larger sample), the retention, and units with exact models. | `cli/proposalcmd/check.go` | Known |
+| `proposal create` checks disks and traffic limits only for a proposed model. It omits changes of parameters (a switch to `adam`, a larger sample), the retention, and units with exact models. | `governed/check.go` | Known |
 | The run with 205M parameters predates the limit on the memory of sums, so the goal of 3.0 GB per store is unconfirmed. | `store/publication/` | Unmeasured; see [sum-memory.md](sum-memory.md). |
 
 ## Frozen bases

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"

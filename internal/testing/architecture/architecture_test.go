@@ -49,6 +49,7 @@ var layers = [][]string{
 	{"unit", "evaluator"},
 	{"config", "daemon", "flagcheck"},
 	{"devnet"},
+	{"storestatus", "governed"},
 	{"cli"},
 	{"cmd/fedledger"},
 	{"bench", "testing"},

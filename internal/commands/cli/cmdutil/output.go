@@ -127,14 +127,6 @@ func FormatShortHash(hash protocol.Hash) string { return hash.String()[:16] }
 // FormatTime returns timestamp in RFC 3339 form, in UTC.
 func FormatTime(timestamp protocol.Timestamp) string { return timestamp.ToTime().Format(time.RFC3339) }
 
-func ListDepotNames(roster *protocol.Roster, depots protocol.DepotSet) []string {
-	names := []string{}
-	for depotIndex := range depots.All() {
-		names = append(names, roster[depotIndex].Name)
-	}
-	return names
-}
-
 func FormatEligibleUnits(bucketCount uint32, listedCount int) string {
 	switch {
 	case bucketCount > 0:

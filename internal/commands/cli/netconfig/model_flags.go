@@ -1,11 +1,6 @@
 package netconfig
 
 import (
-	"encoding/json"
-	"fmt"
-	"slices"
-	"strings"
-
 	"github.com/spf13/pflag"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
@@ -102,27 +97,4 @@ func ReadSource(path string, options tensor.SchemaOptions, version uint64) (sour
 		source, err = modelfile.ReadSource(path, options)
 	}
 	return source, cmdutil.MarkUsageError(err)
-}
-
-// CheckTrainable refuses a change from previous to config after which every round would be void.
-// A value that does not change passes, so that it cannot block the repair of another.
-func CheckTrainable(config, previous *protocol.Config, unitCount int) error {
-	parameters := &config.Parameters
-	if parameters.MinUpdates != previous.Parameters.MinUpdates && int(parameters.MinUpdates) > unitCount {
-		return fmt.Errorf("min_updates is %d, but the network has %s, so every round would be void; lower --min-updates or enroll more units first",
-			parameters.MinUpdates, cmdutil.FormatCount(unitCount, "unit"))
-	}
-	hasSameShape := func(a, b protocol.TensorSpec) bool { return a.Name == b.Name && slices.Equal(a.Shape, b.Shape) }
-	switch text := parameters.TrainerConfig; {
-	case text == previous.Parameters.TrainerConfig && slices.EqualFunc(config.Schema.Tensors, previous.Schema.Tensors, hasSameShape):
-	case slices.EqualFunc(config.Schema.Tensors, crowding.NewSchema().Tensors, hasSameShape):
-		if _, err := crowding.ParseOptions(text); err != nil {
-			return fmt.Errorf("the built-in trainer would fail in every round: %w", err)
-		}
-	case strings.HasPrefix(strings.TrimSpace(text), "{"):
-		if err := json.Unmarshal([]byte(text), new(any)); err != nil {
-			return fmt.Errorf("trainer_config starts as JSON, but is malformed: %w", err)
-		}
-	}
-	return nil
 }

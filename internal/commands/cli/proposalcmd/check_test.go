@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
@@ -82,7 +83,7 @@ func TestRetentionDurationIsRefusedAfterThePeriodChanges(t *testing.T) {
 	})
 }
 
-func createProposalBeforeLongerPeriod(t *testing.T, version uint64) (*clitest.ReaderFixture, *proposalFile) {
+func createProposalBeforeLongerPeriod(t *testing.T, version uint64) (*clitest.ReaderFixture, *governed.ProposalFile) {
 	fixture := clitest.ServeVersion(t, version)
 	file := createProposal(t, fixture, "", "endpoints depot-0 --validator-address new.invalid:1 --expires-after 1m")
 	commitPeriod(fixture, time.Hour)
@@ -197,16 +198,16 @@ func TestRoundsThatFullStoresDoNotServeCountTowardTheStartOfALifetime(t *testing
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.LoadState(t.Context()))
 		const interval = 100 * time.Hour
 		proposal := &protocol.Proposal{}
 		proposal.ExpiryTime = ledger.View.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval + time.Hour))
-		if ledger.checkLifetimeStart(proposal, time.Hour) == nil {
+		if ledger.CheckLifetimeStart(proposal, time.Hour) == nil {
 			t.Errorf("a lifetime that starts %s after the last block is accepted", interval)
 		}
-		ledger.unstored.Round = ledger.View.GetRound().Number + uint64(interval/ledger.State.Next.Config.Parameters.RoundPeriod.ToDuration())
-		testutil.RequireNoError(t, ledger.checkLifetimeStart(proposal, time.Hour))
+		ledger.Unstored.Round = ledger.View.GetRound().Number + uint64(interval/ledger.State.Next.Config.Parameters.RoundPeriod.ToDuration())
+		testutil.RequireNoError(t, ledger.CheckLifetimeStart(proposal, time.Hour))
 	})
 }
 
@@ -223,15 +224,15 @@ func TestClockThatIsAheadOfTheDepotsDoesNotExtendALifetime(t *testing.T) {
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.LoadState(t.Context()))
 		proposal := protocol.Proposal{Version: protocol.Version4}
-		ledger.setExpiry(&proposal, time.Minute)
+		ledger.SetExpiry(&proposal, time.Minute)
 		testutil.RequireEqual(t, "expiry time", proposal.ExpiryTime, depotTime+60_000)
-		file := &proposalFile{ExpiryTime: ledger.getExpiryTime(&proposal, time.Minute)}
+		file := &governed.ProposalFile{ExpiryTime: ledger.GetExpiryTime(&proposal, time.Minute)}
 		testutil.RequireEqual(t, "expiry time in the file", file.ExpiryTime, depotTime+60_000)
 		file.Proposal = proposal
 		file.Proposal.Sequence, file.Proposal.Action = 1, protocol.Action{HoldRelease: &protocol.HoldRelease{}}
-		testutil.RequireNoError(t, ledger.checkProposal(t.Context(), file))
+		testutil.RequireNoError(t, ledger.CheckProposal(t.Context(), file))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/setupcmd"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
@@ -96,18 +97,18 @@ func TestPreparedEndpointsChangeDoesNotUndoOneThatFullStoresDoNotServe(t *testin
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.LoadState(t.Context()))
-		first, second := ledger.getLatestEndpoints(0), ledger.getLatestEndpoints(0)
+		first, second := ledger.GetLatestEndpoints(0), ledger.GetLatestEndpoints(0)
 		first.Stores = []protocol.Store{first.Stores[0], {Name: "first", Address: "first.invalid:1"}}
 		second.Stores = []protocol.Store{second.Stores[0], {Name: "second", Address: "second.invalid:1"}}
-		file := &proposalFile{}
+		file := &governed.ProposalFile{}
 		file.Proposal = protocol.Proposal{Version: protocol.LatestVersion, Sequence: 2, ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: second}}}
-		file.Overwrites = ledger.hashOverwrittenValue(&file.Proposal)
+		file.Overwrites = ledger.HashOverwrittenValue(&file.Proposal)
 		network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
 		for expected, unstored := range map[string]*httpapi.UnstoredDepot{"submit it again after that one": nil, "would undo a change": {Sequence: 1, Endpoints: first}} {
-			ledger.unstored.Depots[0] = unstored
-			if _, err := ledger.commitProposal(t.Context(), file, nil); err == nil ||
+			ledger.Unstored.Depots[0] = unstored
+			if _, err := ledger.CommitProposal(t.Context(), file, nil); err == nil ||
 				!strings.Contains(err.Error(), expected) {
 				t.Errorf("error is %v, expected one with %q", err, expected)
 			}
@@ -119,7 +120,7 @@ func TestPreparedRetentionIsNotSubmittedFromAViewWithoutItsPredecessor(t *testin
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.LoadState(t.Context()))
 		var entry protocol.Entry
 		network.Modify(func(ledger *testchain.Ledger) {
@@ -129,13 +130,13 @@ func TestPreparedRetentionIsNotSubmittedFromAViewWithoutItsPredecessor(t *testin
 		network.Modify(func(ledger *testchain.Ledger) {
 			entry = ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 5}})
 		})
-		file := &proposalFile{SignedProposal: *entry.Proposal}
+		file := &governed.ProposalFile{SignedProposal: *entry.Proposal}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		_, err := ledger.commitProposal(ctx, file, nil)
+		_, err := ledger.CommitProposal(ctx, file, nil)
 		testutil.RequireEqual(t, "error code", protocol.GetErrorCode(err), protocol.CodeProposalOutOfOrder)
-		ledger.unstored.Sequence = 1
-		testutil.RequireNoError(t, ledger.checkPredecessor(&file.Proposal))
+		ledger.Unstored.Sequence = 1
+		testutil.RequireNoError(t, ledger.CheckPredecessor(&file.Proposal))
 	})
 }
 
@@ -143,17 +144,17 @@ func TestEndpointsChangeFollowsAReplacementThatFullStoresDoNotServe(t *testing.T
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.LoadState(t.Context()))
-		moved := ledger.getLatestEndpoints(0)
+		moved := ledger.GetLatestEndpoints(0)
 		moved.ValidatorAddress = "moved.invalid:1"
-		file := &proposalFile{}
+		file := &governed.ProposalFile{}
 		file.Proposal = protocol.Proposal{ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: moved}}}
-		ledger.unstored.Round, ledger.unstored.Depots[0] = 5, &httpapi.UnstoredDepot{Endpoints: moved}
-		testutil.RequireEqual(t, "endpoints", ledger.getLatestEndpoints(0), moved)
-		testutil.RequireNoError(t, ledger.checkConcurrentChanges(file))
-		ledger.unstored.Depots[0].HasPendingReplacement = true
-		if err := ledger.checkConcurrentChanges(file); err == nil || !strings.Contains(err.Error(), "when round 5 ends") {
+		ledger.Unstored.Round, ledger.Unstored.Depots[0] = 5, &httpapi.UnstoredDepot{Endpoints: moved}
+		testutil.RequireEqual(t, "endpoints", ledger.GetLatestEndpoints(0), moved)
+		testutil.RequireNoError(t, ledger.CheckConcurrentChanges(file))
+		ledger.Unstored.Depots[0].HasPendingReplacement = true
+		if err := ledger.CheckConcurrentChanges(file); err == nil || !strings.Contains(err.Error(), "when round 5 ends") {
 			t.Errorf("error is %v, expected one about the pending replacement", err)
 		}
 	})
@@ -212,15 +213,15 @@ func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testin
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 			defer reader.Close()
-			ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+			ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 			testutil.RequireNoError(t, ledger.LoadState(t.Context()))
-			endpoints, file, depot := ledger.getLatestEndpoints(0), &proposalFile{}, ledger.View.Roster[0]
+			endpoints, file, depot := ledger.GetLatestEndpoints(0), &governed.ProposalFile{}, ledger.View.Roster[0]
 			endpoints.ValidatorAddress = "changed.invalid:1"
 			if hasMoved {
 				depot.Endpoints.ValidatorAddress = "moved.invalid:1"
 			}
 			file.Proposal = protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: 100, Action: protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}}
-			file.Proposal.BaseEndpoints = ledger.hashOverwrittenValue(&file.Proposal)
+			file.Proposal.BaseEndpoints = ledger.HashOverwrittenValue(&file.Proposal)
 			network.Modify(func(ledger *testchain.Ledger) { file.AddSignature(network.Network.ID, ledger.OperatorKeys[0]) })
 			for seconds, modify := range map[time.Duration]func(*testchain.Ledger){
 				5: func(ledger *testchain.Ledger) {
@@ -235,7 +236,7 @@ func TestSubmitReportsThatAReplacementHasInvalidatedItsWaitingProposal(t *testin
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			defer cancel()
-			_, err := ledger.commitProposal(ctx, file, nil)
+			_, err := ledger.CommitProposal(ctx, file, nil)
 			if !hasMoved {
 				testutil.RequireNoError(t, err)
 			} else if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "would undo a change") || strings.Contains(err.Error(), "may still commit") {
@@ -273,7 +274,7 @@ func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 			defer reader.Close()
-			ledger, file := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}, &proposalFile{}
+			ledger, file := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}, &governed.ProposalFile{}
 			testutil.RequireNoError(t, ledger.LoadState(t.Context()))
 			file.Proposal = testCase.proposal
 			if file.Proposal.Version, file.Proposal.Sequence = protocol.LatestVersion, 1; file.Proposal.ExpiryTime != 0 {
@@ -288,7 +289,7 @@ func TestSubmitEndsOnceItsWaitingProposalCannotCommit(t *testing.T) {
 			time.AfterFunc(5*time.Second, func() { network.Modify(testCase.modify) })
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			if _, err := ledger.commitProposal(ctx, file, nil); err == nil ||
+			if _, err := ledger.CommitProposal(ctx, file, nil); err == nil ||
 				!strings.Contains(err.Error(), testCase.expected) {
 				t.Errorf("%s: error is %v, expected one with %q", name, err, testCase.expected)
 			}

@@ -1,7 +1,6 @@
 package proposalcmd
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,15 +8,12 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
 	"github.com/ciderlane/fedledger/internal/commands/cli/setupcmd"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// unlimitedExpiryRound is the ExpiryRound of a proposal with an ExpiryTime. It is the largest integer that
-// every JSON tool preserves, and exceeds the number of every round up to protocol.MaxTime.
-const unlimitedExpiryRound = 1<<53 - 1
-
 // actionBuilder returns the action of a new proposal from the arguments and the ledger.
-type actionBuilder func(command *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error)
+type actionBuilder func(command *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error)
 
 func newProposalCreateCommand() *cobra.Command {
 	perTaskCommands := []*cobra.Command{
@@ -75,102 +71,60 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		if command.Flags().Changed("task") {
 			if err := command.Flags().GetText("task", &reader.Task); err != nil {
 				return err
-			} else if err := ledger.selectTask(command.Context(), reader.Task); err != nil {
+			} else if err := ledger.SelectTask(command.Context(), reader.Task); err != nil {
 				return err
 			}
 		}
-		file := &proposalFile{NetworkID: ledger.Network.ID}
+		file := &governed.ProposalFile{NetworkID: ledger.Network.ID}
 		proposal := &file.Proposal
 		proposal.Version, proposal.Sequence = ledger.View.GetState().Version, sequence
-		ledger.setExpiry(proposal, lifetime)
-		if err := ledger.checkLifetimeStart(proposal, lifetime); err != nil {
+		ledger.SetExpiry(proposal, lifetime)
+		if err := ledger.CheckLifetimeStart(proposal, lifetime); err != nil {
 			return err
 		}
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err
 		}
-		proposal.Task = ledger.proposalTask
-		if err := ledger.setDelay(command, proposal); err != nil {
+		proposal.Task = ledger.ProposalTask
+		if err := setDelay(ledger, command, proposal); err != nil {
 			return err
 		}
 		proposal.SetBase(ledger.State.Next.Config)
-		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
+		file.Overwrites, file.RoundPeriod = ledger.HashOverwrittenValue(proposal), ledger.AssumedPeriod
 		if proposal.Version >= protocol.Version4 { // It has a Base for every other value.
 			proposal.BaseEndpoints = file.Overwrites
 		}
-		file.ExpiryTime = ledger.getExpiryTime(proposal, lifetime)
-		if file.RetentionDurations, err = ledger.findRetentionDurations(command.Context(), proposal.Action.SetRetention); err != nil {
+		file.ExpiryTime = ledger.GetExpiryTime(proposal, lifetime)
+		if file.RetentionDurations, err = ledger.FindRetentionDurations(command.Context(), proposal.Action.SetRetention); err != nil {
 			return err
 		}
 		if sequence == 0 {
 			if proposal.Sequence, err = ledger.State.Record.GetNextSequence(&proposal.Action); err != nil {
 				return err
 			}
-			proposal.Sequence = max(proposal.Sequence, getUnstoredSequence(&ledger.unstored, &proposal.Action))
+			proposal.Sequence = max(proposal.Sequence, governed.GetUnstoredSequence(&ledger.Unstored, &proposal.Action))
 		}
-		if err := ledger.checkProposal(command.Context(), file); err != nil {
+		if err := ledger.CheckProposal(command.Context(), file); err != nil {
 			return err
 		}
-		if err := ledger.checkModelFits(command.Context(), command.ErrOrStderr(), proposal); err != nil {
+		if err := checkModelFits(command.Context(), ledger, command.ErrOrStderr(), proposal); err != nil {
 			return err
 		}
 		if err := cmdutil.CreateFile(outputPath, cmdutil.FormatJSONFile(file)); err != nil {
 			return err
 		}
-		return ledger.printProposal(command.Context(), command.OutOrStdout(), file, reader.IsJSON)
+		return printProposalWithEffects(command.Context(), ledger, command.OutOrStdout(), file, reader.IsJSON)
 	}
 	return command
 }
 
-// setExpiry limits proposal, which has its version, to lifetime. A lifetime of zero ends with the current round.
-func (l *GovernedLedger) setExpiry(proposal *protocol.Proposal, lifetime time.Duration) {
-	if proposal.Version < protocol.Version4 || lifetime == 0 {
-		proposal.ExpiryRound = l.getLatestRoundNumber() + uint64(lifetime/l.State.Next.Config.Parameters.RoundPeriod.ToDuration())
-		return
-	}
-	// The last block is old in an outage, and ahead of the clock after wrong clocks.
-	ledgerTime := max(l.View.Head.Last.Header.Time, l.getCorrectedTime().Add(l.View.GetState().TimeOffset))
-	proposal.ExpiryRound, proposal.ExpiryTime = unlimitedExpiryRound, ledgerTime.Add(protocol.NewMilliseconds(lifetime))
-}
-
-// checkLifetimeStart refuses a lifetime that starts long after the last block. A stall looks like clocks that are
-// all ahead, which would extend the lifetime by that interval.
-func (l *GovernedLedger) checkLifetimeStart(proposal *protocol.Proposal, lifetime time.Duration) error {
-	const toleratedInterval = 24 * time.Hour
-	if proposal.ExpiryTime == 0 {
-		return nil
-	}
-	unstoredDuration := time.Duration(l.getLatestRoundNumber()-l.View.GetNetworkRound().Number) * l.State.Next.Config.Parameters.RoundPeriod.ToDuration()
-	interval := proposal.ExpiryTime.ToTime().Sub(l.View.Head.Last.Header.Time.ToTime()) - lifetime - unstoredDuration
-	if interval <= max(lifetime, toleratedInterval) {
-		return nil
-	}
-	return fmt.Errorf("the clock is %s ahead of the last block, so the proposal could outlive --expires-after %s by that time; "+
-		"correct the clocks, or if the ledger has stalled for that long, pass --expires-after %dh", interval.Round(time.Minute), lifetime, interval/time.Hour+2)
-}
-
-// getLatestRoundNumber includes the rounds that full stores do not serve.
-func (l *GovernedLedger) getLatestRoundNumber() uint64 {
-	return max(l.View.GetNetworkRound().Number, l.unstored.Round)
-}
-
-// getExpiryTime returns the wall time at which lifetime ends. If proposal counts rounds, it adds the rest of the
-// last one, which the ledger also permits at an unchanged period.
-func (l *GovernedLedger) getExpiryTime(proposal *protocol.Proposal, lifetime time.Duration) protocol.Timestamp {
-	expiryTime := l.getCorrectedTime().Add(protocol.NewMilliseconds(lifetime))
-	if proposal.ExpiryTime == 0 {
-		return expiryTime.Add(l.State.Next.Config.Parameters.RoundPeriod)
-	}
-	return expiryTime
-}
-
-func buildEnrollment(_ *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+func buildEnrollment(_ *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 	units, err := netconfig.ReadUnitList(arguments[0], true)
-	netconfig.HideStopNames(units, &ledger.State.Next.Config.Parameters)
+	governed.HideStopNames(units, &ledger.State.Next.Config.Parameters)
 	return protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: units}}, err
 }
 
-func buildRevocation(_ *cobra.Command, arguments []string, _ *GovernedLedger) (protocol.Action, error) {
+func buildRevocation(_ *cobra.Command, arguments []string, _ *governed.Ledger) (protocol.Action, error) {
 	units, err := netconfig.ReadUnitList(arguments[0], false)
 	action := &protocol.RevokeUnits{}
 	for _, unit := range units {
@@ -182,7 +136,7 @@ func buildRevocation(_ *cobra.Command, arguments []string, _ *GovernedLedger) (p
 func newParametersActionCommand() *cobra.Command {
 	var flags netconfig.ParameterFlags
 	command := newActionCommand("parameters", "Change the given parameters and keep the others", 0,
-		func(_ *cobra.Command, _ []string, ledger *GovernedLedger) (protocol.Action, error) {
+		func(_ *cobra.Command, _ []string, ledger *governed.Ledger) (protocol.Action, error) {
 			parameters, err := flags.OverrideParameters(ledger.State.Next.Config.Parameters)
 			netconfig.BindEvaluators(&parameters, ledger.State.Next.Roster)
 			if err == nil && protocol.HashValue(&parameters) == protocol.HashValue(&ledger.State.Next.Config.Parameters) {
@@ -194,7 +148,7 @@ func newParametersActionCommand() *cobra.Command {
 	return command
 }
 
-func buildDepotReplacement(_ *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+func buildDepotReplacement(_ *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 	depotIndex, err := findDepotByName(&ledger.View.Roster, arguments[0])
 	if err != nil {
 		return protocol.Action{}, err
@@ -203,23 +157,23 @@ func buildDepotReplacement(_ *cobra.Command, arguments []string, ledger *Governe
 	return protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: depotIndex, Depot: depot}}, err
 }
 
-func buildRollback(command *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+func buildRollback(command *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 	round, err := cmdutil.ParseUnsigned("ROUND", arguments[0], 64)
 	if err != nil {
 		return protocol.Action{}, err
 	}
-	target, err := ledger.findRollbackTarget(command.Context(), round)
+	target, err := ledger.FindRollbackTarget(command.Context(), round)
 	return protocol.Action{RollBackModel: target}, err
 }
 
 func newModelActionCommand() *cobra.Command {
 	var flags netconfig.ModelFlags
 	command := newActionCommand("replace-model MODEL.safetensors", "Replace the model and its schema", 1,
-		func(_ *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+		func(_ *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 			next := &ledger.State.Next
 			flags.SchemaOptions.Replaced = &next.Config.Schema
 			config, files, err := flags.BuildConfig(arguments[0], next.Roster.GetCommittee(), next.Config.Parameters,
-				ledger.View.GetState().Version, ledger.countEligibleUnits(ledger.proposalTask))
+				ledger.View.GetState().Version, ledger.CountEligibleUnits(ledger.ProposalTask))
 			if err != nil {
 				return protocol.Action{}, err
 			}
@@ -231,7 +185,7 @@ func newModelActionCommand() *cobra.Command {
 	return command
 }
 
-func buildDelegation(_ *cobra.Command, arguments []string, _ *GovernedLedger) (protocol.Action, error) {
+func buildDelegation(_ *cobra.Command, arguments []string, _ *governed.Ledger) (protocol.Action, error) {
 	key, err := cmdutil.ParseKeyArgument("KEY", arguments[0])
 	if err != nil {
 		return protocol.Action{}, err
@@ -240,7 +194,7 @@ func buildDelegation(_ *cobra.Command, arguments []string, _ *GovernedLedger) (p
 	return protocol.Action{SetDelegate: &protocol.SetDelegate{Key: key, SwapsPerDay: uint32(swapsPerDay)}}, err
 }
 
-func buildSwap(_ *cobra.Command, arguments []string, _ *GovernedLedger) (protocol.Action, error) {
+func buildSwap(_ *cobra.Command, arguments []string, _ *governed.Ledger) (protocol.Action, error) {
 	var keys [3]protocol.PublicKey
 	for index, name := range []string{"DELEGATE_KEY", "OLD_KEY", "NEW_KEY"} {
 		var err error
@@ -251,12 +205,12 @@ func buildSwap(_ *cobra.Command, arguments []string, _ *GovernedLedger) (protoco
 	return protocol.Action{SwapUnit: &protocol.SwapUnit{Delegate: keys[0], OldKey: keys[1], NewKey: keys[2]}}, nil
 }
 
-func buildAbandonment(_ *cobra.Command, arguments []string, _ *GovernedLedger) (protocol.Action, error) {
+func buildAbandonment(_ *cobra.Command, arguments []string, _ *governed.Ledger) (protocol.Action, error) {
 	round, err := cmdutil.ParseUnsigned("ROUND", arguments[0], 64)
 	return protocol.Action{AbandonRound: &protocol.AbandonRound{Round: round}}, err
 }
 
-func buildUpgrade(_ *cobra.Command, arguments []string, _ *GovernedLedger) (protocol.Action, error) {
+func buildUpgrade(_ *cobra.Command, arguments []string, _ *governed.Ledger) (protocol.Action, error) {
 	version, err := cmdutil.ParseUnsigned("VERSION", arguments[0], 64)
 	if err == nil {
 		err = protocol.CheckVersion("the upgrade", version, protocol.LatestVersion)
@@ -268,12 +222,12 @@ func newEndpointsActionCommand() *cobra.Command {
 	var validatorAddress string
 	var setStores, removedStores []string
 	command := newActionCommand("endpoints DEPOT", "Change a depot's stores and addresses; its operator alone signs", 1,
-		func(_ *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+		func(_ *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 			depotIndex, err := findDepotByName(&ledger.View.Roster, arguments[0])
 			if err != nil {
 				return protocol.Action{}, err
 			}
-			endpoints := ledger.getLatestEndpoints(depotIndex)
+			endpoints := ledger.GetLatestEndpoints(depotIndex)
 			if validatorAddress != "" {
 				endpoints.ValidatorAddress = validatorAddress
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
@@ -51,22 +52,22 @@ func computeDefaultDelay(config *protocol.Config, baseSize int64, unitCount int,
 }
 
 // setDelay sets the delay of proposal from the flag of command, or else from the size of its model.
-func (l *GovernedLedger) setDelay(command *cobra.Command, proposal *protocol.Proposal) error {
-	config, period := proposal.Action.GetInstalledConfig(), l.State.Next.Config.Parameters.RoundPeriod
+func setDelay(ledger *governed.Ledger, command *cobra.Command, proposal *protocol.Proposal) error {
+	config, period := proposal.Action.GetInstalledConfig(), ledger.State.Next.Config.Parameters.RoundPeriod
 	if config == nil {
 		return nil
 	}
 	var baseSize int64
-	if base := config.Schema.FrozenBase; base != nil && base.Hash != l.State.Current.Config.Schema.FrozenBase.GetHash() {
+	if base := config.Schema.FrozenBase; base != nil && base.Hash != ledger.State.Current.Config.Schema.FrozenBase.GetHash() {
 		baseSize = base.Size
 	}
-	unitCount := len(l.State.Next.Units.Active)
+	unitCount := len(ledger.State.Next.Units.Active)
 	if added := proposal.Action.AddTask; added == nil {
-		unitCount = l.countEligibleUnits(proposal.Task)
+		unitCount = ledger.CountEligibleUnits(proposal.Task)
 	} else if added.BucketCount > 0 || len(added.Units) > 0 {
 		unitCount = len(added.Units) + int(int64(unitCount)*int64(added.BucketCount)/protocol.BucketCount)
 	}
-	defaultRounds := computeDefaultDelay(config, baseSize, unitCount, l.State.GetCommittee(), period.ToDuration())
+	defaultRounds := computeDefaultDelay(config, baseSize, unitCount, ledger.State.GetCommittee(), period.ToDuration())
 	if proposal.Action.AddTask != nil { // The first sample of a task prefetches its copy in an idle round.
 		defaultRounds -= min(1, defaultRounds)
 	}
@@ -85,7 +86,7 @@ func (l *GovernedLedger) setDelay(command *cobra.Command, proposal *protocol.Pro
 			cmdutil.FormatCount(unitCount, "unit"))
 	}
 	if proposal.DelayRounds > 0 {
-		l.assumedPeriod = period
+		ledger.AssumedPeriod = period
 	}
 	return nil
 }
@@ -98,21 +99,21 @@ func formatEffectTime(proposal *protocol.Proposal) string {
 	return "after a delay of " + cmdutil.FormatCount(int(proposal.DelayRounds), "round")
 }
 
-func buildCancellation(_ *cobra.Command, _ []string, ledger *GovernedLedger) (protocol.Action, error) {
+func buildCancellation(_ *cobra.Command, _ []string, ledger *governed.Ledger) (protocol.Action, error) {
 	delay := ledger.State.GetDelayed().Delay
 	if !delay.HasReplacement() {
-		return protocol.Action{}, cmdutil.NewUsageError("task %s has no delayed replacement", ledger.proposalTask)
+		return protocol.Action{}, cmdutil.NewUsageError("task %s has no delayed replacement", ledger.ProposalTask)
 	}
 	return protocol.Action{CancelReplacement: &protocol.CancelReplacement{Replacement: delay.Replacement}}, nil
 }
 
 // printDelayEffects names the delayed changes that proposal supersedes, or makes invalid.
-func (l *GovernedLedger) printDelayEffects(writer io.Writer, proposal *protocol.Proposal) {
-	next, err := l.previewProposal(*proposal)
-	for index := 0; err == nil && index < len(l.State.Next.Tasks.Tasks); index++ { // checkProposal reports err.
-		if cause := findDelayConflict(l.State, next, index); cause != nil && proposal.Action.CancelReplacement == nil {
+func printDelayEffects(ledger *governed.Ledger, writer io.Writer, proposal *protocol.Proposal) {
+	next, err := ledger.PreviewProposal(*proposal)
+	for index := 0; err == nil && index < len(ledger.State.Next.Tasks.Tasks); index++ { // CheckProposal reports err.
+		if cause := findDelayConflict(ledger.State, next, index); cause != nil && proposal.Action.CancelReplacement == nil {
 			cmdutil.PrintLine(writer, "warning: this drops the delayed change of task %s: %v",
-				l.State.Next.Tasks.Tasks[index].Name, cause)
+				ledger.State.Next.Tasks.Tasks[index].Name, cause)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package proposalcmd
 
 import (
-	"context"
 	"io"
 	"slices"
 	"strings"
@@ -10,11 +9,11 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/setupcmd"
-	"github.com/ciderlane/fedledger/internal/network/diagnosis"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func buildDepotAddition(_ *cobra.Command, arguments []string, _ *GovernedLedger) (protocol.Action, error) {
+func buildDepotAddition(_ *cobra.Command, arguments []string, _ *governed.Ledger) (protocol.Action, error) {
 	depot, err := setupcmd.ReadDepotDescriptor(arguments[0])
 	return protocol.Action{AddDepot: &depot}, err
 }
@@ -22,7 +21,7 @@ func buildDepotAddition(_ *cobra.Command, arguments []string, _ *GovernedLedger)
 func newDepotRemovalCommand() *cobra.Command {
 	removal := &protocol.RemoveDepot{}
 	command := newActionCommand("remove-depot DEPOT", "Remove a depot, or cancel its pending addition", 1,
-		func(_ *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+		func(_ *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 			removal.Name = arguments[0]
 			_, err := findDepotByName(ledger.State.GetPeerRoster(), removal.Name)
 			return protocol.Action{RemoveDepot: removal}, err
@@ -32,52 +31,12 @@ func newDepotRemovalCommand() *cobra.Command {
 	return command
 }
 
-// checkDepotChange refuses change, which may be nil, unless a quorum of the resulting committee is running and, for a
-// removal, holds all its content. A joining depot counts as running, because the change waits for it.
-func (l *GovernedLedger) checkDepotChange(ctx context.Context, change *protocol.DepotChange) error {
-	if change == nil {
-		return nil
-	}
-	roster := l.State.Current.Roster
-	next := change.ApplyToRoster(roster).GetCommittee()
-	var running, incomplete protocol.DepotSet
-	for _, store := range l.fetchStoreOutputs(ctx) {
-		if store.DepotIndex < 0 {
-			continue
-		}
-		status := store.Status
-		if status != nil && !store.IsBehind && !status.IsDiskFull && status.IsValidatorReachable &&
-			status.ValidatorFault == "" {
-			running = running.Add(store.DepotIndex)
-		}
-		if status == nil || store.Health == diagnosis.HealthCatchingUp ||
-			status.Handover != nil && !status.Handover.IsComplete {
-			incomplete = incomplete.Add(store.DepotIndex)
-		}
-	}
-	if change.JoiningDepot != nil {
-		running, incomplete = running.Add(int(change.DepotIndex)), 0
-	}
-	checkQuorum := func(depots protocol.DepotSet, condition string) error {
-		if count := (depots & next.GetMembers()).Len(); count < next.GetQuorum() {
-			return protocol.Errorf(protocol.CodeNotYetAvailable,
-				"after the change, %d of %d depots would %s, and %d are needed; see `fedledger status` for %q",
-				count, next.Len(), condition, next.GetQuorum(), cmdutil.ListDepotNames(roster, next.GetMembers()&^depots))
-		}
-		return nil
-	}
-	if err := checkQuorum(running, "have a voting validator and a store that takes uploads"); err != nil {
-		return err
-	}
-	return checkQuorum(running&^incomplete, "hold all their replicas")
-}
-
 // printDepotChangeEffects writes nothing unless proposal validly adds or removes a depot.
-func (l *GovernedLedger) printDepotChangeEffects(writer io.Writer, proposal *protocol.Proposal) {
+func printDepotChangeEffects(ledger *governed.Ledger, writer io.Writer, proposal *protocol.Proposal) {
 	if proposal.Action.AddDepot == nil && proposal.Action.RemoveDepot == nil {
 		return
 	}
-	next, err := l.previewProposal(*proposal)
+	next, err := ledger.PreviewProposal(*proposal)
 	if err != nil {
 		return
 	} else if next.Record.DepotChange == nil {
@@ -85,11 +44,11 @@ func (l *GovernedLedger) printDepotChangeEffects(writer io.Writer, proposal *pro
 		return
 	}
 	roster := next.Record.DepotChange.ApplyToRoster(next.Next.Roster)
-	before, after := l.State.GetCommittee(), roster.GetCommittee()
+	before, after := ledger.State.GetCommittee(), roster.GetCommittee()
 	cmdutil.PrintLine(writer, "changes the depots from %d to %d, the quorum from %d to %d, and the tolerated faulty depots "+
 		"from %d to %d; sets write_quorum to %d", before.Len(), after.Len(), before.GetQuorum(), after.GetQuorum(),
 		before.GetMaxFaultyCount(), after.GetMaxFaultyCount(), after.GetWriteQuorum())
-	genesis := &l.Network.Genesis.Depots
+	genesis := &ledger.Network.Genesis.Depots
 	keptCount, quorum := countKeptDepots(genesis, roster), genesis.GetCommittee().GetWeakQuorum()
 	if keptCount < quorum {
 		cmdutil.PrintLine(writer, "warning: the number of genesis depots that keep a store address is %d, and a unit that "+

@@ -8,12 +8,13 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // printProposal writes everything that a signature on file covers.
-func printProposal(writer io.Writer, file *proposalFile) {
+func printProposal(writer io.Writer, file *governed.ProposalFile) {
 	proposal := &file.Proposal
 	cmdutil.PrintLine(writer, "proposal %s for network %s", protocol.HashValue(proposal), file.NetworkID)
 	cmdutil.PrintLine(writer, "sequence %d, expires %s, signatures: %d", proposal.Sequence, formatExpiry(proposal), len(file.Signatures))
@@ -76,7 +77,7 @@ func printProposal(writer io.Writer, file *proposalFile) {
 			cmdutil.PrintLine(writer, "  the new unit becomes active f + 1 rounds after that, if the network tolerates f faulty depots")
 		}
 	case action.SetRetention != nil:
-		cmdutil.PrintLine(writer, "at commit: %s; older content is deleted permanently", netconfig.FormatRetention(*action.SetRetention))
+		cmdutil.PrintLine(writer, "at commit: %s; older content is deleted permanently", governed.FormatRetention(*action.SetRetention))
 	case action.SetTimeOffset != nil:
 		cmdutil.PrintLine(writer, "at commit: validators add %s to their clocks", action.SetTimeOffset.Offset.ToDuration())
 	case action.AbandonRound != nil:
@@ -97,37 +98,37 @@ func formatExpiry(proposal *protocol.Proposal) string {
 	switch roundText := fmt.Sprint("after round ", proposal.ExpiryRound); {
 	case proposal.ExpiryTime == 0:
 		return roundText
-	case proposal.ExpiryRound < unlimitedExpiryRound:
+	case proposal.ExpiryRound < governed.UnlimitedExpiryRound:
 		return fmt.Sprintf("%s or at ledger time %s", roundText, cmdutil.FormatTime(proposal.ExpiryTime))
 	default:
 		return "at ledger time " + cmdutil.FormatTime(proposal.ExpiryTime)
 	}
 }
 
-// printProposal writes file with the names of its signers and the parameters that change.
-func (l *GovernedLedger) printProposal(ctx context.Context, writer io.Writer, file *proposalFile, isJSON bool) error {
-	file.Readiness = l.fetchReadiness(ctx, &file.Proposal)
+// printProposalWithEffects writes file with the names of its signers and the parameters that change.
+func printProposalWithEffects(ctx context.Context, ledger *governed.Ledger, writer io.Writer, file *governed.ProposalFile, isJSON bool) error {
+	file.Readiness = ledger.FetchReadiness(ctx, &file.Proposal)
 	if isJSON {
 		return cmdutil.WriteJSON(writer, file)
 	}
 	printProposal(writer, file)
-	roster, action := l.State.Current.Roster, &file.Proposal.Action
+	roster, action := ledger.State.Current.Roster, &file.Proposal.Action
 	_, threshold, err := governance.GetAuthority(roster, action)
 	if err != nil {
 		return err
 	}
 	if action.ChangeParameters != nil && file.Proposal.Base == nil {
-		printChanges(writer, &l.State.Next.Config.Parameters, action.ChangeParameters)
+		printChanges(writer, &ledger.State.Next.Config.Parameters, action.ChangeParameters)
 	}
-	l.printSideEffects(ctx, writer, &file.Proposal)
-	printRetentionEffect(writer, l.View.GetState(), l.State.Next.Config.Parameters.RoundPeriod, action)
-	if err := l.printDeletions(ctx, writer, action.SetRetention); err != nil {
+	printSideEffects(ctx, ledger, writer, &file.Proposal)
+	printRetentionEffect(writer, ledger.View.GetState(), ledger.State.Next.Config.Parameters.RoundPeriod, action)
+	if err := printDeletions(ctx, ledger, writer, action.SetRetention); err != nil {
 		return err
 	}
-	printUpdateSizeEffect(writer, l.State.GetCommittee(), l.State.Next.Config, &file.Proposal)
-	printTimeOffsetEffect(writer, l.View, action)
+	printUpdateSizeEffect(writer, ledger.State.GetCommittee(), ledger.State.Next.Config, &file.Proposal)
+	printTimeOffsetEffect(writer, ledger.View, action)
 	if file.Readiness != nil {
-		l.printReadiness(writer, file.Readiness)
+		printReadiness(ledger, writer, file.Readiness)
 	}
 	for _, signature := range file.Signatures {
 		signer := "delegate " + signature.Key.String()
@@ -150,21 +151,21 @@ func printChanges(writer io.Writer, base, proposed *protocol.Parameters) {
 }
 
 // printSideEffects names the effects of proposal that depend on the state of the network.
-func (l *GovernedLedger) printSideEffects(ctx context.Context, writer io.Writer, proposal *protocol.Proposal) {
-	l.printOutdatedDepots(ctx, writer, proposal.Action.Upgrade)
-	l.printUnitEffects(writer, proposal)
-	l.printEndpointEffects(writer, proposal.Action.ReplaceDepot)
-	l.printDepotChangeEffects(writer, proposal)
-	l.printReleaseEffects(writer, proposal)
-	l.printDelayEffects(writer, proposal)
+func printSideEffects(ctx context.Context, ledger *governed.Ledger, writer io.Writer, proposal *protocol.Proposal) {
+	printOutdatedDepots(ctx, ledger, writer, proposal.Action.Upgrade)
+	printUnitEffects(ledger, writer, proposal)
+	printEndpointEffects(ledger, writer, proposal.Action.ReplaceDepot)
+	printDepotChangeEffects(ledger, writer, proposal)
+	printReleaseEffects(ledger, writer, proposal)
+	printDelayEffects(ledger, writer, proposal)
 }
 
 // printEndpointEffects names the addresses that action takes out of use. It writes nothing for nil.
-func (l *GovernedLedger) printEndpointEffects(writer io.Writer, action *protocol.ReplaceDepot) {
-	if action == nil || !l.State.GetCommittee().Contains(int(action.DepotIndex)) {
+func printEndpointEffects(ledger *governed.Ledger, writer io.Writer, action *protocol.ReplaceDepot) {
+	if action == nil || !ledger.State.GetCommittee().Contains(int(action.DepotIndex)) {
 		return
 	}
-	previous, proposed := l.getNextEndpoints(action.DepotIndex), &action.Depot.Endpoints
+	previous, proposed := ledger.GetNextEndpoints(action.DepotIndex), &action.Depot.Endpoints
 	if previous.ValidatorAddress != proposed.ValidatorAddress {
 		cmdutil.PrintLine(writer, "removes the validator at %s", previous.ValidatorAddress)
 	}
@@ -176,8 +177,8 @@ func (l *GovernedLedger) printEndpointEffects(writer io.Writer, action *protocol
 }
 
 // printUnitEffects names the effects of an enrollment or revocation that its author may not expect.
-func (l *GovernedLedger) printUnitEffects(writer io.Writer, proposal *protocol.Proposal) {
-	units := l.State.Next.Units
+func printUnitEffects(ledger *governed.Ledger, writer io.Writer, proposal *protocol.Proposal) {
+	units := ledger.State.Next.Units
 	if enrollment := proposal.Action.EnrollUnits; enrollment != nil {
 		for _, unit := range enrollment.Units {
 			if _, err := units.FindUnit(unit.Key); err == nil {
@@ -193,8 +194,8 @@ func (l *GovernedLedger) printUnitEffects(writer io.Writer, proposal *protocol.P
 				cmdutil.PrintLine(writer, "unit %s is already revoked; if a delegate swapped it, its replacement stays enrolled", key)
 			}
 		}
-		minUpdates := l.State.Next.Config.Parameters.MinUpdates
-		if next, err := l.previewProposal(*proposal); err == nil && len(next.Next.Units.Active) < int(minUpdates) {
+		minUpdates := ledger.State.Next.Config.Parameters.MinUpdates
+		if next, err := ledger.PreviewProposal(*proposal); err == nil && len(next.Next.Units.Active) < int(minUpdates) {
 			cmdutil.PrintLine(writer, "leaves %s, so rounds are void until min_updates (%d) is lowered or units are enrolled", cmdutil.FormatCount(len(next.Next.Units.Active), "unit"), minUpdates)
 		}
 	}

@@ -6,10 +6,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func buildEncodingChange(_ *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+func buildEncodingChange(_ *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 	encoding, err := protocol.ParseEncoding(arguments[1])
 	if err != nil {
 		return protocol.Action{}, cmdutil.NewUsageError("%w", err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
@@ -52,11 +53,11 @@ func checkEarlyCommit(t *testing.T, respond mockstore.Fault) {
 			t.Fatal(err)
 		}
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		if err := ledger.LoadState(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		height, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, nil)
+		height, err := ledger.CommitProposal(t.Context(), &governed.ProposalFile{SignedProposal: *entry.Proposal}, nil)
 		if expected := network.GetHead().Last.Header.Height; err != nil || height != expected {
 			t.Fatalf("proposal committed at height %d with error %v, expected height %d", height, err, expected)
 		}
@@ -114,12 +115,12 @@ func TestRollbackThroughTooFewNamedStoresNamesTheRemedy(t *testing.T) {
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext, Mirrors: mirrors}))
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.LoadState(t.Context()))
-		action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.findRollbackTarget(t.Context(), 0))}
+		action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.FindRollbackTarget(t.Context(), 0))}
 		var entry protocol.Entry
 		network.Modify(func(ledger *testchain.Ledger) { entry = ledger.SignProposal(action) })
-		_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, nil)
+		_, err := ledger.CommitProposal(t.Context(), &governed.ProposalFile{SignedProposal: *entry.Proposal}, nil)
 		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "name stores of 5 depots") {
 			t.Errorf("error is %v, expected an unavailability that names the remedy", err)
 		}
@@ -131,9 +132,9 @@ func TestFailedSubmissionStatesWhetherTheProposalCanCommit(t *testing.T) {
 		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 			reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 			defer reader.Close()
-			ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+			ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 			testutil.RequireNoError(t, ledger.LoadState(t.Context()))
-			action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.findRollbackTarget(t.Context(), 0))}
+			action := protocol.Action{RollBackModel: testutil.RequireValue(ledger.FindRollbackTarget(t.Context(), 0))}
 			if isSubmitted {
 				action = protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}
 			}
@@ -142,7 +143,7 @@ func TestFailedSubmissionStatesWhetherTheProposalCanCommit(t *testing.T) {
 			for _, store := range network.Stores {
 				store.SetFault(mockstore.RefuseWith(protocol.CodeOverloaded).RestrictTo(path))
 			}
-			_, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, nil)
+			_, err := ledger.CommitProposal(t.Context(), &governed.ProposalFile{SignedProposal: *entry.Proposal}, nil)
 			if text := fmt.Sprint(err); !errors.Is(err, client.ErrUnavailable) ||
 				strings.Contains(text, "not submitted") == isSubmitted || strings.Contains(text, "may still commit") != isSubmitted {
 				t.Errorf("error with %s refused is %v, expected an unavailability that states one outcome", path, err)

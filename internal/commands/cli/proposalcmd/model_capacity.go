@@ -6,7 +6,8 @@ import (
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/protocol"
@@ -37,20 +38,20 @@ func computeFirstRoundSizes(config *protocol.Config, storedBase protocol.Hash, u
 }
 
 // checkModelFits names the stores and counts the units that lack the capacity for a model that proposal installs.
-func (l *GovernedLedger) checkModelFits(ctx context.Context, writer io.Writer, proposal *protocol.Proposal) error {
+func checkModelFits(ctx context.Context, ledger *governed.Ledger, writer io.Writer, proposal *protocol.Proposal) error {
 	config := proposal.Action.GetInstalledConfig()
 	if config == nil {
 		return nil
 	}
-	sizes := computeFirstRoundSizes(config, l.View.GetRound().BaseModel.FrozenBase, len(l.State.Next.Units.Active))
-	if readiness, err := l.Client.GetTrafficReadiness(ctx, sizes.traffic, l.getListedUnits(proposal)...); err != nil {
+	sizes := computeFirstRoundSizes(config, ledger.View.GetRound().BaseModel.FrozenBase, len(ledger.State.Next.Units.Active))
+	if readiness, err := ledger.Client.GetTrafficReadiness(ctx, sizes.traffic, ledger.GetListedUnits(proposal)...); err != nil {
 		cmdutil.PrintLine(writer, "warning: the traffic limits of the units are unknown: %v", err)
 	} else if readiness.NotReadyCount > 0 {
 		cmdutil.PrintLine(writer, "warning: %d of %d recently seen units have a monthly limit below the %s of their first "+
 			"round; raise their monthly_limit_mb, or copy a new frozen base to them",
 			readiness.NotReadyCount, readiness.NotReadyCount+readiness.ReadyCount, cmdutil.FormatBytes(sizes.traffic))
 	}
-	return checkDiskSpace(writer, l.fetchStoreOutputs(ctx), sizes, l.State.GetCommittee().GetMaxFaultyCount())
+	return checkDiskSpace(writer, ledger.FetchStoreOutputs(ctx), sizes, ledger.State.GetCommittee().GetMaxFaultyCount())
 }
 
 // checkDiskSpace warns of each store without sizes.maxDisk. It fails only if more depots lack sizes.minDisk than may

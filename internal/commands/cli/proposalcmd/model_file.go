@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/modelfile"
 	"github.com/ciderlane/fedledger/protocol"
@@ -44,8 +45,8 @@ func readInstalledFiles(action *protocol.Action, path string) (modelFile []byte,
 
 // prepareStaging returns the model file that a proposal installs from the checkpoint at path, or nil if path is
 // empty. It uploads the frozen base, which may take so long that it then reads the ledger again.
-func (l *GovernedLedger) prepareStaging(
-	ctx context.Context, progress io.Writer, file *proposalFile, path string,
+func prepareStaging(
+	ctx context.Context, ledger *governed.Ledger, progress io.Writer, file *governed.ProposalFile, path string,
 ) ([]byte, error) {
 	if path == "" {
 		return nil, nil
@@ -54,13 +55,13 @@ func (l *GovernedLedger) prepareStaging(
 	if err != nil || base == nil {
 		return modelFile, err
 	}
-	err = l.State.CheckSignatures(l.getContext(), &file.SignedProposal, l.State.GetCommittee().GetQuorum())
+	err = ledger.State.CheckSignatures(ledger.GetContext(), &file.SignedProposal, ledger.State.GetCommittee().GetQuorum())
 	if err != nil {
 		return nil, err
 	}
 	cmdutil.PrintLine(progress, "uploading the frozen base of %s to the stores that lack it", cmdutil.FormatBytes(uint64(base.Size())))
-	if err := l.Client.StageFrozenBase(ctx, &file.SignedProposal, base); err != nil {
+	if err := ledger.Client.StageFrozenBase(ctx, &file.SignedProposal, base); err != nil {
 		return nil, err
 	}
-	return modelFile, l.LoadState(ctx)
+	return modelFile, ledger.LoadState(ctx)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -19,30 +19,14 @@ import (
 // maxProposalFileSize allows for the JSON form of the largest proposal.
 const maxProposalFileSize = 8 * protocol.MaxProposalSize
 
-// proposalFile is the JSON file that operators pass around to sign.
-type proposalFile struct {
-	NetworkID protocol.Hash `json:"network_id"`
-	protocol.SignedProposal
-	// Overwrites is the result of hashOverwrittenValue when the proposal was created.
-	Overwrites protocol.Hash `json:"overwrites,omitzero"`
-	// RoundPeriod is the period with which a duration was converted to rounds, or zero.
-	RoundPeriod protocol.Milliseconds `json:"round_period_ms,omitzero"`
-	// RetentionDurations is the time for which a retention kept blobs and models when the proposal was created.
-	RetentionDurations *netconfig.RetentionDurations `json:"retention_ms,omitzero"`
-	// ExpiryTime is the end of the proposal's lifetime, or zero. A longer period moves ExpiryRound beyond it.
-	ExpiryTime protocol.Timestamp `json:"expiry_time_ms,omitzero"`
-	// Readiness is set only in the output of a command.
-	Readiness *readinessOutput `json:"fleet_readiness,omitzero"`
-}
-
 func NewCommand() *cobra.Command {
 	return cmdutil.NewGroupCommand("proposal", "Create, inspect, sign, submit and list governance proposals",
 		newProposalCreateCommand(), newProposalShowCommand(), newProposalSignCommand(), newProposalSubmitCommand(), newProposalListCommand())
 }
 
 // readProposalFile parses the proposal at path and checks the signatures that it has.
-func readProposalFile(path string, network *protocol.Network) (*proposalFile, error) {
-	file, err := cmdutil.ReadJSONFile[proposalFile](path, maxProposalFileSize)
+func readProposalFile(path string, network *protocol.Network) (*governed.ProposalFile, error) {
+	file, err := cmdutil.ReadJSONFile[governed.ProposalFile](path, maxProposalFileSize)
 	if err != nil {
 		return nil, err
 	}
@@ -65,8 +49,8 @@ func readProposalFile(path string, network *protocol.Network) (*proposalFile, er
 }
 
 // mergeProposalFiles returns the proposal of which paths are copies, with all their signatures.
-func mergeProposalFiles(paths []string, network *protocol.Network) (*proposalFile, error) {
-	var merged *proposalFile
+func mergeProposalFiles(paths []string, network *protocol.Network) (*governed.ProposalFile, error) {
+	var merged *governed.ProposalFile
 	for _, path := range paths {
 		file, err := readProposalFile(path, network)
 		if err != nil {
@@ -87,12 +71,12 @@ func mergeProposalFiles(paths []string, network *protocol.Network) (*proposalFil
 
 // readProposalCopies merges the copies at paths and drops, with a warning, each signature of an
 // unauthorized key. Signing works offline, so it cannot refuse a wrong or retired key.
-func (l *GovernedLedger) readProposalCopies(warnings io.Writer, paths []string) (*proposalFile, error) {
-	file, err := mergeProposalFiles(paths, l.Network)
+func readProposalCopies(ledger *governed.Ledger, warnings io.Writer, paths []string) (*governed.ProposalFile, error) {
+	file, err := mergeProposalFiles(paths, ledger.Network)
 	if err != nil {
 		return nil, err
 	}
-	keys, _, err := governance.GetAuthority(l.State.Current.Roster, &file.Proposal.Action)
+	keys, _, err := governance.GetAuthority(ledger.State.Current.Roster, &file.Proposal.Action)
 	if err != nil {
 		return nil, err
 	}
@@ -109,19 +93,19 @@ func (l *GovernedLedger) readProposalCopies(warnings io.Writer, paths []string) 
 }
 
 // runOnProposalCopies returns the body of a command whose arguments are copies of one proposal.
-func runOnProposalCopies(reader *cmdutil.ReaderFlags, run func(*cobra.Command, *GovernedLedger, *proposalFile) error) func(*cobra.Command, []string) error {
+func runOnProposalCopies(reader *cmdutil.ReaderFlags, run func(*cobra.Command, *governed.Ledger, *governed.ProposalFile) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, paths []string) error {
 		ledger, err := OpenGovernedLedger(command, reader)
 		if err != nil {
 			return err
 		}
 		defer ledger.Client.Close()
-		file, err := ledger.readProposalCopies(command.ErrOrStderr(), paths)
+		file, err := readProposalCopies(ledger, command.ErrOrStderr(), paths)
 		if err != nil {
 			return err
 		}
 		if file.Proposal.Action.AddTask == nil {
-			if err := ledger.selectTask(command.Context(), file.Proposal.Task); err != nil {
+			if err := ledger.SelectTask(command.Context(), file.Proposal.Task); err != nil {
 				return err
 			}
 		}
@@ -137,11 +121,11 @@ func newProposalShowCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	reader.Register(command)
-	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *GovernedLedger, file *proposalFile) error {
-		if err := ledger.printProposal(command.Context(), command.OutOrStdout(), file, reader.IsJSON); err != nil {
+	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governed.Ledger, file *governed.ProposalFile) error {
+		if err := printProposalWithEffects(command.Context(), ledger, command.OutOrStdout(), file, reader.IsJSON); err != nil {
 			return err
 		}
-		return ledger.checkProposal(command.Context(), file)
+		return ledger.CheckProposal(command.Context(), file)
 	})
 	return command
 }
@@ -192,25 +176,25 @@ func newProposalSubmitCommand() *cobra.Command {
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute,
 		"how long to wait for the commit, after the upload of a frozen base")
 	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change but a swap, an upgrade, a delayed model or a change of the depot count is in force")
-	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *GovernedLedger, file *proposalFile) error {
+	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governed.Ledger, file *governed.ProposalFile) error {
 		action := &file.Proposal.Action
 		if (modelPath != "") != (action.ReplaceModel != nil || action.AddTask != nil && action.AddTask.Source == nil) {
 			return cmdutil.NewUsageError("--model is required for a proposal that was created from a model file, and only for one")
 		}
-		ledger.printSideEffects(command.Context(), command.ErrOrStderr(), &file.Proposal)
-		if err := ledger.printDeletions(command.Context(), command.ErrOrStderr(), file.Proposal.Action.SetRetention); err != nil {
+		printSideEffects(command.Context(), ledger, command.ErrOrStderr(), &file.Proposal)
+		if err := printDeletions(command.Context(), ledger, command.ErrOrStderr(), file.Proposal.Action.SetRetention); err != nil {
 			return err
 		}
-		if err := ledger.checkUpgradeReadiness(command.Context(), &file.Proposal.Action, maxOutdatedUnitCount); err != nil {
+		if err := ledger.CheckUpgradeReadiness(command.Context(), &file.Proposal.Action, maxOutdatedUnitCount); err != nil {
 			return err
 		}
-		modelFile, err := ledger.prepareStaging(command.Context(), command.ErrOrStderr(), file, modelPath)
+		modelFile, err := prepareStaging(command.Context(), ledger, command.ErrOrStderr(), file, modelPath)
 		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
-		height, err := ledger.commitProposal(ctx, file, modelFile)
+		height, err := ledger.CommitProposal(ctx, file, modelFile)
 		if err != nil {
 			return err
 		}
@@ -222,7 +206,31 @@ func newProposalSubmitCommand() *cobra.Command {
 		if err != nil || !shouldWait {
 			return err
 		}
-		return ledger.waitForOpening(command.Context(), command.ErrOrStderr(), height)
+		return waitForOpening(command.Context(), ledger, command.ErrOrStderr(), height)
 	})
 	return command
+}
+
+func OpenGovernedLedger(command *cobra.Command, reader *cmdutil.ReaderFlags) (*governed.Ledger, error) {
+	lightClient, err := reader.OpenClient(command, "")
+	if err != nil {
+		return nil, err
+	}
+	ledger := &governed.Ledger{Network: lightClient.GetNetwork(), Client: lightClient.SelectTask(protocol.DefaultTask)}
+	if err := ledger.LoadState(command.Context()); err != nil {
+		_ = lightClient.Close() // The client has no stored state.
+		return nil, err
+	}
+	return ledger, nil
+}
+
+// waitForOpening returns once a round has opened at or after height.
+func waitForOpening(ctx context.Context, ledger *governed.Ledger, progress io.Writer, height uint64) error {
+	round := ledger.Client.GetView().GetNetworkRound()
+	if round.OpenHeight >= height {
+		return nil
+	}
+	cmdutil.PrintLine(progress, "waiting for the end of round %d, whose deadline is %s", round.Number, cmdutil.FormatTime(ledger.Client.GetView().GetState().ToWallTime(round.Deadline)))
+	_, err := ledger.Client.WaitForRound(ctx, round.Number)
+	return err
 }

@@ -1,23 +1,22 @@
 package proposalcmd
 
 import (
-	"context"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func newHoldBuilder(isHeld bool) actionBuilder {
-	return func(*cobra.Command, []string, *GovernedLedger) (protocol.Action, error) {
+	return func(*cobra.Command, []string, *governed.Ledger) (protocol.Action, error) {
 		return protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: isHeld}}, nil
 	}
 }
 
-func buildForcedRelease(command *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+func buildForcedRelease(command *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 	round, err := cmdutil.ParseUnsigned("ROUND", arguments[0], 64)
 	if err != nil {
 		return protocol.Action{}, err
@@ -26,29 +25,20 @@ func buildForcedRelease(command *cobra.Command, arguments []string, ledger *Gove
 	return protocol.Action{ForceRelease: &model}, err
 }
 
-// checkForcedRelease compares actual with the summary of its round, which the chain cannot do.
-func (l *GovernedLedger) checkForcedRelease(ctx context.Context, actual protocol.RoundModel) error {
-	expected, err := l.Client.GetRoundModel(ctx, actual.Round)
-	if err == nil && actual != expected {
-		return fmt.Errorf("proposal releases %+v, but the ledger has %+v", actual, expected)
-	}
-	return err
-}
-
 // printReleaseEffects names the effects on the released model that the author of proposal may not expect.
-func (l *GovernedLedger) printReleaseEffects(writer io.Writer, proposal *protocol.Proposal) {
-	state, action := l.View.GetState(), &proposal.Action
+func printReleaseEffects(ledger *governed.Ledger, writer io.Writer, proposal *protocol.Proposal) {
+	state, action := ledger.View.GetState(), &proposal.Action
 	if action.ForceRelease != nil && state.Version != protocol.Version1 && !state.Release.IsHeld {
 		cmdutil.PrintLine(writer, "the next candidate that scores no worse replaces it; hold-release prevents that")
 	}
 	if state.Version == protocol.Version1 || action.RollBackModel == nil && action.ReplaceModel == nil {
 		return
 	}
-	next, err := l.previewProposal(*proposal)
-	if err != nil { // checkProposal reports it.
+	next, err := ledger.PreviewProposal(*proposal)
+	if err != nil { // CheckProposal reports it.
 		return
 	}
-	released, scheduled, forced := state.Release.Released.Round, l.State.ReleaseActions.Forced, next.ReleaseActions.Forced
+	released, scheduled, forced := state.Release.Released.Round, ledger.State.ReleaseActions.Forced, next.ReleaseActions.Forced
 	switch {
 	case forced == nil || forced.Round == released:
 		cmdutil.PrintLine(writer, "stops keep the model of round %d until the next release", released)

@@ -3,13 +3,13 @@ package proposalcmd
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -17,68 +17,42 @@ import (
 func newRetentionActionCommand() *cobra.Command {
 	var flags netconfig.RetentionFlags
 	command := newActionCommand("retention", "Set how long updates and models are kept", 0,
-		func(command *cobra.Command, _ []string, ledger *GovernedLedger) (protocol.Action, error) {
-			var roundCounts [netconfig.ContentKindCount]uint64
-			for kind, value := range [...]netconfig.RetentionValue{netconfig.ContentBlobs: flags.Blobs, netconfig.ContentModels: flags.Models} {
+		func(command *cobra.Command, _ []string, ledger *governed.Ledger) (protocol.Action, error) {
+			var roundCounts [governed.ContentKindCount]uint64
+			for kind, value := range [...]netconfig.RetentionValue{governed.ContentBlobs: flags.Blobs, governed.ContentModels: flags.Models} {
 				if roundCounts[kind] = value.RoundCount; value.Duration == 0 {
 					continue
 				}
 				var err error
-				if roundCounts[kind], err = ledger.countRetentionRounds(command.Context(), netconfig.ContentKind(kind), value.Duration); err != nil {
+				if roundCounts[kind], err = ledger.CountRetentionRounds(command.Context(), governed.ContentKind(kind), value.Duration); err != nil {
 					return protocol.Action{}, err
 				}
-				ledger.assumedPeriod = ledger.State.Next.Config.Parameters.RoundPeriod
+				ledger.AssumedPeriod = ledger.State.Next.Config.Parameters.RoundPeriod
 			}
-			return protocol.Action{SetRetention: &protocol.Retention{BlobRounds: roundCounts[netconfig.ContentBlobs], ModelRounds: roundCounts[netconfig.ContentModels]}}, nil
+			return protocol.Action{SetRetention: &protocol.Retention{BlobRounds: roundCounts[governed.ContentBlobs], ModelRounds: roundCounts[governed.ContentModels]}}, nil
 		})
 	flags.Register(command.Flags())
 	cmdutil.MarkRequired(command, "retain-blobs", "retain-models")
 	return command
 }
 
-// findRetentionDurations returns the least time for which retention keeps content, or nil if retention is nil.
-func (l *GovernedLedger) findRetentionDurations(ctx context.Context, retention *protocol.Retention) (*netconfig.RetentionDurations, error) {
-	if retention == nil {
-		return nil, nil
-	}
-	effects, err := l.computeRetentionEffects(ctx, *retention)
-	return &netconfig.RetentionDurations{effects[netconfig.ContentBlobs].duration, effects[netconfig.ContentModels].duration}, err
-}
-
-// checkRetention refuses a retention that would delete content sooner than its signers were shown.
-func (l *GovernedLedger) checkRetention(ctx context.Context, file *proposalFile) error {
-	retention := file.Proposal.Action.SetRetention
-	actual, err := l.findRetentionDurations(ctx, retention)
-	if err != nil {
-		return err
-	}
-	// For a file without the field, they were shown the count multiplied by the period.
-	shown := cmp.Or(file.RetentionDurations, new(netconfig.ComputeRetentionDurations(*retention, l.State.Next.Config.Parameters.RoundPeriod)))
-	for kind := range actual {
-		if actual[kind] < shown[kind] {
-			return fmt.Errorf("the proposal was created for (%s), but shorter rounds reduce that to (%s); create it again", shown, actual)
-		}
-	}
-	return nil
-}
-
 // printDeletions writes how long retention keeps content, and what its commit deletes. It writes nothing for nil.
-func (l *GovernedLedger) printDeletions(ctx context.Context, writer io.Writer, retention *protocol.Retention) error {
-	durations, err := l.findRetentionDurations(ctx, retention)
+func printDeletions(ctx context.Context, ledger *governed.Ledger, writer io.Writer, retention *protocol.Retention) error {
+	durations, err := ledger.FindRetentionDurations(ctx, retention)
 	if durations == nil || err != nil {
 		return err
 	}
-	_, period, err := l.getUpcomingPeriods(ctx)
+	_, period, err := ledger.GetUpcomingPeriods(ctx)
 	if err != nil {
 		return err
 	}
 	cmdutil.PrintLine(writer, "with round-period %s, that is at least: %s", period.ToDuration(), durations)
-	effects, err := l.computeRetentionEffects(ctx, *retention)
+	effects, err := ledger.ComputeRetentionEffects(ctx, *retention)
 	if err != nil {
 		return err
 	}
-	for kind, name := range [...]string{netconfig.ContentBlobs: "updates", netconfig.ContentModels: "unused models"} {
-		if summary := effects[kind].lastDeleted; summary != nil {
+	for kind, name := range [...]string{governed.ContentBlobs: "updates", governed.ContentModels: "unused models"} {
+		if summary := effects[kind].LastDeleted; summary != nil {
 			cmdutil.PrintLine(writer, "the commit deletes %s up to round %d, which ended at %s", name, summary.Round, cmdutil.FormatTime(summary.Time.Add(-summary.TimeOffset)))
 		} else {
 			cmdutil.PrintLine(writer, "the commit deletes no %s of the rounds so far", name)
@@ -104,8 +78,8 @@ func printRetentionEffect(writer io.Writer, state *protocol.State, period protoc
 	case scaled == state.Retention:
 	case state.Version == protocol.Version1:
 		cmdutil.PrintLine(writer, "warning: in protocol version 1, the shorter period shortens the retention from (%s) to (%s); to prevent that, first commit: %s",
-			netconfig.FormatRetentionDuration(state.Retention, period), netconfig.FormatRetentionDuration(state.Retention, newPeriod), netconfig.FormatRetention(scaled))
+			governed.FormatRetentionDuration(state.Retention, period), governed.FormatRetentionDuration(state.Retention, newPeriod), governed.FormatRetention(scaled))
 	default:
-		cmdutil.PrintLine(writer, "the retention keeps its duration, and therefore needs more disk space: %s", netconfig.FormatRetention(scaled))
+		cmdutil.PrintLine(writer, "the retention keeps its duration, and therefore needs more disk space: %s", governed.FormatRetention(scaled))
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/knownissue"
@@ -26,7 +26,7 @@ import (
 )
 
 // createProposal returns the file of `proposal create arguments`, which it writes to proposal.json.
-func createProposal(t *testing.T, f *clitest.ReaderFixture, expectedText, arguments string) *proposalFile {
+func createProposal(t *testing.T, f *clitest.ReaderFixture, expectedText, arguments string) *governed.ProposalFile {
 	t.Helper()
 	testutil.RequireNoError(t, os.RemoveAll("proposal.json"))
 	f.RunReader(t, cmdutil.ExitSuccess, expectedText, strings.Fields("proposal create "+arguments+" --output proposal.json")...)
@@ -137,9 +137,9 @@ func TestRetentionCountsAShorterPeriodThatFullStoresDoNotServe(t *testing.T) {
 		}
 		reader := testutil.RequireValue(client.Open(network.Network, client.Options{DialContext: network.DialContext}))
 		defer reader.Close()
-		ledger := &GovernedLedger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
+		ledger := &governed.Ledger{Network: network.Network, Client: reader.SelectTask(protocol.DefaultTask)}
 		testutil.RequireNoError(t, ledger.LoadState(t.Context()))
-		testutil.RequireEqual(t, "rounds of two minutes", testutil.RequireValue(ledger.countRetentionRounds(t.Context(), netconfig.ContentBlobs, 120_000)), 60)
+		testutil.RequireEqual(t, "rounds of two minutes", testutil.RequireValue(ledger.CountRetentionRounds(t.Context(), governed.ContentBlobs, 120_000)), 60)
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testcommittee"

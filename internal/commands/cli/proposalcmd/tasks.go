@@ -1,17 +1,15 @@
 package proposalcmd
 
 import (
-	"context"
-	"fmt"
 	"io"
 	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -54,7 +52,7 @@ func newAddTaskCommand() *cobra.Command {
 	return command
 }
 
-func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 	action := &protocol.AddTask{}
 	name, err := protocol.ParseTaskName(arguments[0])
 	if err != nil {
@@ -64,11 +62,11 @@ func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, l
 	if err != nil {
 		return protocol.Action{}, err
 	}
-	if err := ledger.selectTask(command.Context(), f.source); err != nil {
+	if err := ledger.SelectTask(command.Context(), f.source); err != nil {
 		return protocol.Action{}, err
 	}
 	base := ledger.State.Next.Config.Parameters
-	sampleSize, minUpdates := f.scaleSample(&base, eligibleCount, ledger.countEligibleUnits(f.source))
+	sampleSize, minUpdates := f.scaleSample(&base, eligibleCount, ledger.CountEligibleUnits(f.source))
 	if f.modelPath != "" {
 		config := protocol.Config{Parameters: protocol.NewParameters(base.RoundPeriod.ToDuration(), nil)}
 		base = config.WithNetworkParameters(&base).Parameters
@@ -87,7 +85,7 @@ func (f *addTaskFlags) buildAction(command *cobra.Command, arguments []string, l
 		err = cmdutil.NewUsageError("a flag changes a parameter that all tasks share; use `proposal create parameters` for it")
 	}
 	netconfig.BindEvaluators(&action.Config.Parameters, ledger.State.Next.Roster)
-	ledger.proposalTask = name
+	ledger.ProposalTask = name
 	return protocol.Action{AddTask: action}, err
 }
 
@@ -127,7 +125,7 @@ func (f *addTaskFlags) scaleSample(base *protocol.Parameters, eligibleCount, bas
 	return sampleSize, uint32(max(1, uint64(sampleSize)*min(uint64(base.MinUpdates), baseSize)/baseSize))
 }
 
-func (f *addTaskFlags) loadModel(action *protocol.AddTask, base protocol.Parameters, ledger *GovernedLedger, eligibleCount int) error {
+func (f *addTaskFlags) loadModel(action *protocol.AddTask, base protocol.Parameters, ledger *governed.Ledger, eligibleCount int) error {
 	committee, version := ledger.State.GetCommittee(), ledger.View.GetState().Version
 	config, files, err := f.BuildConfig(f.modelPath, committee, base, version, eligibleCount)
 	if err == nil {
@@ -139,7 +137,7 @@ func (f *addTaskFlags) loadModel(action *protocol.AddTask, base protocol.Paramet
 
 // copySource starts action from the selected task of ledger. The encoding follows the new sample size.
 func (f *addTaskFlags) copySource(command *cobra.Command, action *protocol.AddTask, base protocol.Parameters,
-	ledger *GovernedLedger, eligibleCount int,
+	ledger *governed.Ledger, eligibleCount int,
 ) (err error) {
 	model, source := ledger.View.GetReleasedModel(), ledger.State.Next.Config
 	if command.Flags().Changed("round") {
@@ -173,90 +171,14 @@ func (f *addTaskFlags) copySource(command *cobra.Command, action *protocol.AddTa
 	return nil
 }
 
-// checkSourceModel checks that the source of action, if any, has recorded its model for the same architecture.
-func (l *GovernedLedger) checkSourceModel(ctx context.Context, action *protocol.AddTask) error {
-	if action.Source == nil {
-		return nil
-	}
-	source := l.Client.SelectTask(*action.Source)
-	view, err := source.LoadView(ctx, l.View)
-	if err != nil {
-		return err
-	}
-	model, isFound, err := source.FindRetainedModel(ctx, view, action.Model)
-	if err != nil {
-		return err
-	} else if !isFound {
-		return fmt.Errorf("proposal starts from %+v, which is no retained model of task %s", action.Model, *action.Source)
-	}
-	config, err := source.GetConfig(ctx, model.Config)
-	if err == nil && config.Schema.HashWithoutEncodings() != action.Config.Schema.HashWithoutEncodings() {
-		return fmt.Errorf("proposal starts from the model of round %d, which has another architecture", model.Round)
-	}
-	return err
-}
-
 func newTaskStatusCommand(name, short string, status protocol.TaskStatus) *cobra.Command {
-	return newActionCommand(name+" NAME", short, 1, func(command *cobra.Command, arguments []string, ledger *GovernedLedger) (protocol.Action, error) {
+	return newActionCommand(name+" NAME", short, 1, func(command *cobra.Command, arguments []string, ledger *governed.Ledger) (protocol.Action, error) {
 		task, err := protocol.ParseTaskName(arguments[0])
 		if err != nil {
 			return protocol.Action{}, cmdutil.NewUsageError("%w", err)
 		}
-		return protocol.Action{SetTaskStatus: &protocol.SetTaskStatus{Status: status}}, ledger.selectTask(command.Context(), task)
+		return protocol.Action{SetTaskStatus: &protocol.SetTaskStatus{Status: status}}, ledger.SelectTask(command.Context(), task)
 	})
-}
-
-// selectTask makes the client, the view and the state of l those of the task with name.
-func (l *GovernedLedger) selectTask(ctx context.Context, name protocol.TaskName) error {
-	index, err := l.State.Next.Tasks.FindTask(name)
-	if err != nil {
-		return cmdutil.NewUsageError("%w", err)
-	} else if index >= len(l.State.Current.Tasks.Tasks) {
-		return protocol.Errorf(protocol.CodeRoundNotOpen, "task %s starts when the next round opens; try again then", name)
-	}
-	l.Client, l.State, l.proposalTask, l.newestSummaries = l.Client.SelectTask(name), l.State.SelectTask(index), name, nil
-	l.View, err = l.Client.LoadView(ctx, l.View)
-	return err
-}
-
-// countEligibleUnits returns the number of active units that the task with name can sample in the next round.
-func (l *GovernedLedger) countEligibleUnits(name protocol.TaskName) (count int) {
-	index, _ := l.State.Next.Tasks.FindTask(name) // selectTask has found it.
-	for _, unit := range l.State.Next.Units.Active {
-		if l.State.Next.Tasks.Tasks[index].ContainsUnit(unit.Key, l.State.GetTask(index).Keys) {
-			count++
-		}
-	}
-	return count
-}
-
-// getListedUnits returns the only units that may train the model that proposal installs, or nil if it has no such list.
-func (l *GovernedLedger) getListedUnits(proposal *protocol.Proposal) []protocol.PublicKey {
-	if action := proposal.Action.AddTask; action != nil {
-		return action.Units
-	} else if index, err := l.State.Next.Tasks.FindTask(proposal.Task); err == nil {
-		return l.State.GetTask(index).Keys
-	}
-	return nil
-}
-
-// fetchTaskReadiness returns the largest count of the task with name and of its sources, whose trainers also run it.
-func (l *GovernedLedger) fetchTaskReadiness(ctx context.Context, name protocol.TaskName, source *protocol.TaskName,
-	units []protocol.PublicKey,
-) (*client.FleetReadiness, error) {
-	readiness, err := l.Client.GetTaskReadiness(ctx, name, units...)
-	if err != nil || source == nil {
-		return readiness, err
-	}
-	index, err := l.State.Next.Tasks.FindTask(*source)
-	if err != nil {
-		return nil, err
-	}
-	inherited, err := l.fetchTaskReadiness(ctx, *source, l.State.Next.Tasks.Tasks[index].Source, units)
-	if err == nil && readiness.ReadyCount >= inherited.ReadyCount {
-		return readiness, nil
-	}
-	return inherited, err
 }
 
 // printTaskAddition writes everything of action that a signature covers.

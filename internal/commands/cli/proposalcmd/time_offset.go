@@ -9,7 +9,8 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/internal/network/diagnosis"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -20,8 +21,8 @@ func measureLedgerLead(view *client.View, stores []storestatus.Output) (lead pro
 	return protocol.Milliseconds(view.GetWallTime() - median), isKnown
 }
 
-func buildTimeOffset(command *cobra.Command, _ []string, ledger *GovernedLedger) (protocol.Action, error) {
-	lead, isKnown := measureLedgerLead(ledger.View, ledger.fetchStoreOutputs(command.Context()))
+func buildTimeOffset(command *cobra.Command, _ []string, ledger *governed.Ledger) (protocol.Action, error) {
+	lead, isKnown := measureLedgerLead(ledger.View, ledger.FetchStoreOutputs(command.Context()))
 	state := ledger.View.GetState()
 	switch {
 	case !isKnown:

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/parallel"
 	"github.com/ciderlane/fedledger/protocol"
@@ -70,11 +71,11 @@ func newGenesisCreateCommand() *cobra.Command {
 		}
 		model.Parameters.SelectCopies(config)
 		netconfig.BindEvaluators(&config.Parameters, &genesis.Depots)
-		netconfig.HideStopNames(genesis.Units, &config.Parameters)
+		governed.HideStopNames(genesis.Units, &config.Parameters)
 		genesis.Config, genesis.Model = *config, files.Hashes
 		genesis.Retention = retention.BuildRetention(config.Parameters.RoundPeriod)
 		network, err := protocol.NewNetwork(genesis)
-		if err := cmp.Or(err, genesis.CheckKeyStrength(), netconfig.CheckTrainable(config, &protocol.Config{}, len(genesis.Units))); err != nil {
+		if err := cmp.Or(err, genesis.CheckKeyStrength(), governed.CheckTrainable(config, &protocol.Config{}, len(genesis.Units))); err != nil {
 			return cmdutil.NewUsageError("%w", err)
 		}
 		modelOutputPath := filepath.Join(filepath.Dir(outputPath), initialModelFileName)
@@ -116,7 +117,7 @@ func newGenesisShowCommand() *cobra.Command {
 			if network.CheckUnitList() != nil {
 				unitCount = "unit list omitted"
 			}
-			cmdutil.PrintLine(writer, "%s, %s", unitCount, netconfig.FormatRetention(genesis.Retention))
+			cmdutil.PrintLine(writer, "%s, %s", unitCount, governed.FormatRetention(genesis.Retention))
 			netconfig.PrintConfig(writer, &genesis.Config, genesis.Model)
 			printQuorums(writer, genesis)
 			printNetworkStatus(writer, network)

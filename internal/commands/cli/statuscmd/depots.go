@@ -9,7 +9,8 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/network/diagnosis"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
@@ -64,7 +65,7 @@ func collectCommittee(ctx context.Context, lightClient *client.Client, view *cli
 		}
 		if isLastRise {
 			hasLowerTolerance, output.hasRecentRise = true, isRecent
-			output.Unrotated = cmdutil.ListDepotNames(&view.Roster, listKeptKeys(previous, &view.Roster))
+			output.Unrotated = governed.ListDepotNames(&view.Roster, listKeptKeys(previous, &view.Roster))
 		}
 		for depotIndex := range protocol.DepotSet(before &^ after).All() {
 			if _, isMember := view.Roster.GetStoreKeys().FindDepot(previous[depotIndex].StoreKey); !isMember {
@@ -74,7 +75,7 @@ func collectCommittee(ctx context.Context, lightClient *client.Client, view *cli
 	}
 	if output.hasRecentChange { // After that, only a depot with an incomplete handover reports it.
 		awaited := diagnosis.ListAwaitedDepots(&view.Roster, storestatus.ListReports(stores))
-		output.Awaited = cmdutil.ListDepotNames(&view.Roster, awaited)
+		output.Awaited = governed.ListDepotNames(&view.Roster, awaited)
 		output.IsUnasked = !slices.ContainsFunc(stores, func(store storestatus.Output) bool { return store.DepotIndex >= 0 })
 	}
 	return output, nil
@@ -99,7 +100,7 @@ func (c *committeeOutput) describePendingChange(change *protocol.DepotChange, vi
 	if c.Leaving = view.Roster[change.DepotIndex].Name; change.JoiningDepot != nil {
 		c.Joining = change.JoiningDepot.Name
 	}
-	c.Unready = cmdutil.ListDepotNames(next, next.GetCommittee().GetMembers()&^change.Supporters)
+	c.Unready = governed.ListDepotNames(next, next.GetCommittee().GetMembers()&^change.Supporters)
 	switch {
 	case !change.HasSupport(&view.Roster):
 		c.pendingCause = fmt.Sprintf("once %d of the %d resulting depots, including a new one, have caught up; "+

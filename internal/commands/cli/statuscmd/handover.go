@@ -7,8 +7,8 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/proposalcmd"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/internal/network/diagnosis"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -61,7 +61,7 @@ func checkPendingReplacements(ctx context.Context, lightClient *client.Client, r
 	if err != nil || opening.State.Governance == view.GetState().Governance {
 		return err
 	}
-	ledger := &proposalcmd.GovernedLedger{Network: lightClient.GetNetwork(), Client: lightClient.SelectTask(protocol.DefaultTask)}
+	ledger := &governed.Ledger{Network: lightClient.GetNetwork(), Client: lightClient.SelectTask(protocol.DefaultTask)}
 	if err := ledger.LoadState(ctx); err != nil {
 		return err
 	} else if ledger.View.GetState().Roster != rosterHash {

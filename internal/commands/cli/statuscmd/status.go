@@ -14,7 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/readcmd"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/internal/network/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -255,5 +255,5 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		rows.AddRow(depot, store.URL, condition, status.Height, status.Round.Number, status.MissingBlobCount,
 			cmdutil.FormatBytes(status.DiskFreeBytes), daysLeft)
 	}
-	return errors.Join(tasksErr, rows.Flush(), printReleases(writer, output.Stores))
+	return errors.Join(tasksErr, rows.Flush(), printSoftware(writer, output.Stores))
 }

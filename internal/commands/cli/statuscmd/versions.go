@@ -8,7 +8,8 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
-	"github.com/ciderlane/fedledger/internal/commands/cli/storestatus"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
+	"github.com/ciderlane/fedledger/internal/commands/storestatus"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -29,7 +30,7 @@ func fetchProtocolOutput(ctx context.Context, lightClient *client.Client, view *
 	}
 	output := &protocolOutput{Version: view.GetState().Version, PendingVersion: record.Upgrade.Version}
 	output.quorum = view.Roster.GetCommittee().GetQuorum()
-	output.Supporters = cmdutil.ListDepotNames(&view.Roster, record.Upgrade.Supporters)
+	output.Supporters = governed.ListDepotNames(&view.Roster, record.Upgrade.Supporters)
 	return output, nil
 }
 
@@ -52,8 +53,8 @@ func formatSoftware(software *protocol.Software) string {
 	return fmt.Sprintf("%.*s, versions 1 to %d", protocol.MaxReleaseLength, software.Release, max(software.LatestVersion, protocol.Version1))
 }
 
-// printReleases lists what the reachable stores say that they and their validators run.
-func printReleases(writer io.Writer, stores []storestatus.Output) error {
+// printSoftware lists what the reachable stores say that they and their validators run.
+func printSoftware(writer io.Writer, stores []storestatus.Output) error {
 	cmdutil.PrintLine(writer, "")
 	rows := cmdutil.NewTable(writer, "DEPOT", "STORE", "STORE RELEASE", "VALIDATOR RELEASE")
 	for _, store := range stores {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/cli/netconfig"
+	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -29,7 +30,7 @@ func TestEnrollmentPublishesOnlyPublicNames(t *testing.T) {
 			proposal, err := os.ReadFile("enroll.json")
 			testutil.RequireNoError(t, err)
 			testutil.RequireEqual(t, "proposal has the name", strings.Contains(string(proposal), unit.Name), !isPrivate)
-			err = netconfig.CheckStopNames(&protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{unit}}}, &config.Parameters)
+			err = governed.CheckStopNames(&protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{unit}}}, &config.Parameters)
 			testutil.RequireEqual(t, "a proposal with the name is refused", err != nil, isPrivate)
 
 			enrolledKey := history.Network.Genesis.Units[0].Key.String()
@@ -42,12 +43,12 @@ func TestEnrollmentPublishesOnlyPublicNames(t *testing.T) {
 func TestStopIsFoundByItsPrivateNameAfterASwap(t *testing.T) {
 	oldKey, newKey, otherKey := protocol.PublicKey{1}, protocol.PublicKey{2}, protocol.PublicKey{3}
 	registry := &protocol.UnitRegistry{
-		Active:  []protocol.Unit{{Key: otherKey, Name: netconfig.FormatPseudonym(otherKey)}},
-		Revoked: []protocol.Unit{{Key: oldKey, Name: netconfig.FormatPseudonym(oldKey)}},
+		Active:  []protocol.Unit{{Key: otherKey, Name: governed.FormatPseudonym(otherKey)}},
+		Revoked: []protocol.Unit{{Key: oldKey, Name: governed.FormatPseudonym(oldKey)}},
 	}
 	state := &governance.State{Next: governance.Settings{Units: registry}, Record: &protocol.Governance{}}
-	state.Record.WaitingUnits = []protocol.WaitingUnit{{Unit: protocol.Unit{Key: newKey, Name: netconfig.FormatPseudonym(oldKey)}}}
-	names := netconfig.StopNames{netconfig.FormatPseudonym(oldKey): "Estación Central"}
+	state.Record.WaitingUnits = []protocol.WaitingUnit{{Unit: protocol.Unit{Key: newKey, Name: governed.FormatPseudonym(oldKey)}}}
+	names := netconfig.StopNames{governed.FormatPseudonym(oldKey): "Estación Central"}
 	if found := findUnits(state, names, "ESTACION"); len(found) != 2 || found[0].Key != newKey || !found[1].IsRevoked {
 		t.Errorf("the name finds %+v, expected the new and the revoked unit", found)
 	}

@@ -1,150 +1,33 @@
-package proposalcmd
+package governed
 
 import (
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// GovernedLedger is a client with the verified governance objects of its head.
-type GovernedLedger struct {
-	Network *protocol.Network
-	// Client, view and state are those of the task of selectTask.
-	Client *client.Task
-	View   *client.View
-	// proposalTask is that task, or the one that an actionBuilder adds.
-	proposalTask protocol.TaskName
-	// State includes the changes that take effect when the next round opens.
-	State *governance.State
-	// unstored is what full stores know beyond view.
-	unstored httpapi.UnstoredLedger
-	// clockLead is how far the local clock is known to be ahead of the depots' clocks.
-	clockLead protocol.Milliseconds
-	// assumedPeriod is set by an actionBuilder whose action is right only with that round period.
-	assumedPeriod protocol.Milliseconds
-	// newestSummaries holds the summaries that were loaded from view backward, and roundPeriods the period by configuration hash.
-	newestSummaries []protocol.Summary
-	roundPeriods    map[protocol.Hash]protocol.Milliseconds
-}
-
-func OpenGovernedLedger(command *cobra.Command, reader *cmdutil.ReaderFlags) (*GovernedLedger, error) {
-	lightClient, err := reader.OpenClient(command, "")
-	if err != nil {
-		return nil, err
-	}
-	ledger := &GovernedLedger{Network: lightClient.GetNetwork(), Client: lightClient.SelectTask(protocol.DefaultTask)}
-	if err := ledger.LoadState(command.Context()); err != nil {
-		_ = lightClient.Close() // The client has no stored state.
-		return nil, err
-	}
-	return ledger, nil
-}
-
-func (l *GovernedLedger) LoadState(ctx context.Context) error {
-	result, err := l.Client.SyncAll(ctx)
-	if err != nil {
-		return err
-	}
-	l.View, l.roundPeriods = result.View, map[protocol.Hash]protocol.Milliseconds{}
-	l.loadStoreReports(ctx)
-	opening, err := l.Client.GetHeader(ctx, l.View.GetNetworkRound().OpenHeight)
-	if err != nil {
-		return err
-	}
-	state := &opening.State
-	roster, err := client.GetTypedObject[protocol.Roster](ctx, l.Client.Client, state.Roster)
-	if err != nil {
-		return err
-	}
-	units, err := l.Client.GetUnits(ctx, state.Units)
-	if err != nil {
-		return err
-	}
-	if l.State, _, err = governance.LoadState(state, roster, units, l.Client.NewObjectSource(ctx)); err != nil {
-		return err
-	}
-	return l.applyRoundProposals(ctx)
-}
-
-// applyRoundProposals advances l.state from the opening of the current round. Only its blocks reveal the
-// pending changes of units and depots.
-func (l *GovernedLedger) applyRoundProposals(ctx context.Context) error {
-	records, err := l.Client.ListProposals(ctx, l.View.GetNetworkRound().OpenHeight, l.View.GetHeight())
-	if err != nil {
-		return err
-	}
-	for _, record := range slices.CompactFunc(records, func(a, b client.ProposalRecord) bool { return a.Height == b.Height }) {
-		parent, err := l.Client.GetHeader(ctx, record.Height-1)
-		if err != nil {
-			return err
-		}
-		blocks, err := l.Client.GetBlocks(ctx, record.Height, record.Height+1)
-		if err != nil {
-			return err
-		}
-		block := &blocks[0].Block
-		for _, entry := range block.Entries {
-			if entry.Proposal == nil {
-				continue
-			}
-			proposal, position := &entry.Proposal.Proposal, governance.NewContext(l.Network.ID, &parent.State, block.Header.Time)
-			if proposal.Action.AddTask == nil {
-				task, err := parent.State.LoadTask(proposal.Task, l.Client.NewObjectSource(ctx))
-				if err != nil {
-					return err
-				}
-				position = position.WithTask(task)
-			}
-			if l.State, err = l.State.PreviewProposal(position, proposal); err != nil {
-				return fmt.Errorf("proposal at height %d: %w", record.Height, err)
-			}
-		}
-	}
-	return nil
-}
-
-func (l *GovernedLedger) getContext() governance.Context {
-	return governance.NewContext(l.Network.ID, &l.View.Head.Last.State, l.View.Head.Last.Header.Time).WithTask(l.View.GetState())
-}
-
-func (l *GovernedLedger) findRollbackTarget(ctx context.Context, round uint64) (*protocol.RollBack, error) {
-	target, err := l.Client.GetRoundModel(ctx, round)
-	if err != nil {
-		return nil, err
-	}
-	config, err := l.Client.GetConfig(ctx, target.Config)
-	if err != nil {
-		return nil, err
-	}
-	return &protocol.RollBack{Round: round, Model: target.Model, Schema: config.Schema.HashWithoutEncodings()}, nil
-}
-
-// commitProposal submits signed and returns the height of the block that holds it.
-func (l *GovernedLedger) commitProposal(ctx context.Context, file *proposalFile, modelFile []byte) (uint64, error) {
+// CommitProposal submits signed and returns the height of the block that holds it.
+func (l *Ledger) CommitProposal(ctx context.Context, file *ProposalFile, modelFile []byte) (uint64, error) {
 	signed := &file.SignedProposal
-	if err := l.State.CheckSignatures(l.getContext(), signed, l.State.GetCommittee().GetQuorum()); err != nil {
+	if err := l.State.CheckSignatures(l.GetContext(), signed, l.State.GetCommittee().GetQuorum()); err != nil {
 		return 0, err
 	}
-	if err := l.checkProposal(ctx, file); modelFile != nil &&
+	if err := l.CheckProposal(ctx, file); modelFile != nil &&
 		protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
 		return l.restageModel(ctx, signed, modelFile, err)
 	} else if err != nil {
 		return 0, err
 	}
-	if err := l.checkPredecessor(&signed.Proposal); err != nil {
+	if err := l.CheckPredecessor(&signed.Proposal); err != nil {
 		return 0, err
 	}
 	if modelFile != nil {
@@ -170,7 +53,7 @@ func (l *GovernedLedger) commitProposal(ctx context.Context, file *proposalFile,
 
 // findEarlyCommit returns refusal unless the ledger holds proposal. A proposal that commits
 // through the first depot, or another submission, is a replay by the time that it reaches the others.
-func (l *GovernedLedger) findEarlyCommit(ctx context.Context, signed *protocol.SignedProposal, refusal error) (uint64, error) {
+func (l *Ledger) findEarlyCommit(ctx context.Context, signed *protocol.SignedProposal, refusal error) (uint64, error) {
 	const checkpointTimeout = 10 * time.Second
 	ctx, cancel := notify.WithActiveTimeout(ctx, checkpointTimeout)
 	defer cancel()
@@ -182,7 +65,7 @@ func (l *GovernedLedger) findEarlyCommit(ctx context.Context, signed *protocol.S
 
 // restageModel uploads the model of a replacement that has committed, possibly without its file,
 // and returns its height. It returns refusal if another proposal has used the sequence number.
-func (l *GovernedLedger) restageModel(
+func (l *Ledger) restageModel(
 	ctx context.Context, signed *protocol.SignedProposal, modelFile []byte, refusal error,
 ) (uint64, error) {
 	records, err := l.Client.ListProposals(ctx, 0, l.View.GetHeight())
@@ -198,7 +81,7 @@ func (l *GovernedLedger) restageModel(
 }
 
 // stageModel uploads the model to a quorum, so that it survives as a saved update does.
-func (l *GovernedLedger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelFile []byte) error {
+func (l *Ledger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelFile []byte) error {
 	depotCount, err := l.Client.StageModel(ctx, signed, modelFile)
 	if err == nil && depotCount < l.State.GetCommittee().GetQuorum() {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "%d depots stored the model, expected at least %d", depotCount, l.State.GetCommittee().GetQuorum())
@@ -206,7 +89,7 @@ func (l *GovernedLedger) stageModel(ctx context.Context, signed *protocol.Signed
 	return err
 }
 
-func (l *GovernedLedger) waitForProposal(ctx context.Context, signed *protocol.SignedProposal) (uint64, error) {
+func (l *Ledger) waitForProposal(ctx context.Context, signed *protocol.SignedProposal) (uint64, error) {
 	const pollInterval = 200 * time.Millisecond
 	encoded, hasRival, resubmissionHeight := protocol.Encode(&signed.Proposal), false, uint64(0)
 	usesSequence := func(entry protocol.Entry) bool {
@@ -297,16 +180,5 @@ func checkStillValid(signed *protocol.SignedProposal, view *client.View) error {
 			err = protocol.Errorf(protocol.CodeForbidden, "a remove-depot or a replace-depot retired key %s before the proposal could commit; submit it again if enough other keys have signed it", signature.Key)
 		}
 	}
-	return err
-}
-
-// waitForOpening returns once a round has opened at or after height.
-func (l *GovernedLedger) waitForOpening(ctx context.Context, progress io.Writer, height uint64) error {
-	round := l.Client.GetView().GetNetworkRound()
-	if round.OpenHeight >= height {
-		return nil
-	}
-	cmdutil.PrintLine(progress, "waiting for the end of round %d, whose deadline is %s", round.Number, cmdutil.FormatTime(l.Client.GetView().GetState().ToWallTime(round.Deadline)))
-	_, err := l.Client.WaitForRound(ctx, round.Number)
 	return err
 }
