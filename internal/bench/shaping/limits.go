@@ -9,6 +9,9 @@ const (
 	// maxSegmentSize is the most that one connection transfers before the next one's turn.
 	// It holds one TLS record.
 	maxSegmentSize = 17 << 10
+	// tlsAlertSize is the largest write that delays only later ones, as in a kernel's buffer. An http.Server that stops
+	// sends alerts with its mutex held, and a wait for that mutex stops a virtual clock.
+	tlsAlertSize = 24
 	// burstSize lets a link make up for timers that fire late.
 	burstSize = 256 << 10
 	// maxDatagramQueueDelay is the queue of a router. Connections wait instead, as TCP would.

@@ -119,7 +119,11 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 func (c *limitedConnection) Write(data []byte) (writtenSize int, err error) {
 	for writtenSize < len(data) && err == nil {
 		size := getSegmentSize(c.link.egress, len(data)-writtenSize)
-		waitForTokens(c.link.egress, size)
+		if len(data) > tlsAlertSize {
+			waitForTokens(c.link.egress, size)
+		} else {
+			c.link.egress.ReserveN(time.Now(), size)
+		}
 		size, err = c.Conn.Write(data[writtenSize : writtenSize+size])
 		writtenSize += size
 	}
