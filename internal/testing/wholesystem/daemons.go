@@ -59,7 +59,9 @@ func (s *system) startDaemons(ctx context.Context) (stop func()) {
 		s.daemons.Go(func() {
 			err := s.root.RunWithUnitObserver(unitIndex, func(observe func(client.Event)) (err error) {
 				for ; err == nil && ctx.Err() == nil; _ = notify.WaitForDuration(ctx, time.Second/2) {
-					err = s.runDaemon(ctx, daemonIndex, unitIndex, observe)
+					if err = s.runDaemon(ctx, daemonIndex, unitIndex, observe); daemonIndex == 0 {
+						_ = notify.WaitForDuration(ctx, s.options.DaemonOutage) // The loop checks ctx.
+					}
 				}
 				return err
 			})
@@ -113,6 +115,9 @@ func (s *system) runDaemon(ctx context.Context, daemonIndex, unitIndex int, obse
 			}
 		} else if errors.Is(event.Err, client.ErrVerification) {
 			report.InvalidResponseCount++
+		}
+		if event.Kind == client.EventReceipt && daemonIndex == 0 && report.StartCount == 1 && s.options.DaemonOutage > 0 {
+			_ = p.Signal(syscall.SIGTERM) // It never fails.
 		}
 		isBeforeWrite := slices.Contains(eventsBeforeWrites, event.Kind)
 		if daemonIndex > 0 && s.options.DaemonLinkMbits == 0 && isBeforeWrite && random.Float64() < crashProbability {

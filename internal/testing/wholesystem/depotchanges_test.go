@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/wholesystem"
 	"github.com/ciderlane/fedledger/protocol"
@@ -66,6 +67,70 @@ faults = [
 func TestExternalDepotChangesBesideCrashes(t *testing.T) {
 	t.Parallel()
 	requireNoViolation(t, generateDepotChanges(2, 3), hostileOptions)
+}
+
+// Each remaining depot has a full store until the end. Both stores of depot 2 are full for a while, which delays the
+// release. The removed depot is erased after it, and then every blob is read with each depot stopped in turn.
+func TestExternalDepotIsRemovedWhileStoresAreFull(t *testing.T) {
+	t.Parallel()
+	result := requireNoViolation(t, []byte(`version = 2
+seed = 1
+rounds = { count = 7, period_seconds = 5, sample_size = 12, min_updates = 3, retention = 0, repair_delay_seconds = 600 }
+model = { parameters = 1_000 }
+depots = { count = 5, stores = 2 }
+fleet = { units = 20, arrival_seconds = { kind = "uniform", min = 0, max = 2 } }
+checks = { all_stopped_pairs = true }
+faults = [
+  { action = "full_disk", round = 2, depots = [0, 1, 2, 3], process = "store-0", free_mib = 400 },
+  { action = "full_disk", round = 2, depots = [2], process = "store-1", free_mib = 400, duration_seconds = 15 },
+  { action = "full_disk", round = 2, depots = [4], process = "store-1", free_mib = 400 },
+  { action = "remove_depot", round = 3, depots = [4] },
+]
+`), wholesystem.Options{})
+	if result.PairBlobCount == 0 {
+		t.Error("no blob was read after the change")
+	}
+}
+
+// The daemon knows the depots 0 to 3. When it returns, two of them are erased and two others have joined.
+func TestExternalUnitDaemonReturnsAfterSeveralDepotChanges(t *testing.T) {
+	t.Parallel()
+	const firstRoundAfterChanges = 9
+	result := requireNoViolation(t, []byte(`version = 2
+seed = 1
+rounds = { count = 12, period_seconds = 5, sample_size = 13, min_updates = 3, retention = 0 }
+model = { parameters = 1_000 }
+depots = { count = 6, initial_count = 4 }
+fleet = { units = 12, arrival_seconds = { kind = "uniform", min = 0, max = 2 } }
+faults = [
+  { action = "add_depot", round = 2, depots = [4] },
+  { action = "remove_depot", round = 3, depots = [0] },
+  { action = "add_depot", round = 4, depots = [0] },
+  { action = "add_depot", round = 5, depots = [5] },
+  { action = "remove_depot", round = 6, depots = [1] },
+  { action = "remove_depot", round = 7, depots = [0] },
+]
+`), wholesystem.Options{DaemonCount: 1, DaemonOutage: 45 * time.Second})
+	daemon := result.Daemons[0]
+	if rounds := daemon.ReceiptRounds; daemon.StartCount != 2 || len(rounds) < 3 || rounds[1] < firstRoundAfterChanges {
+		t.Errorf("daemon has receipts in the rounds %v after %d starts, expected two or more from round %d after 2",
+			rounds, daemon.StartCount, firstRoundAfterChanges)
+	}
+}
+
+// The wiped store closes its connections while its link is full.
+func TestExternalWipeBehindALimitedLink(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, []byte(`version = 2
+seed = 1
+rounds = { count = 3, period_seconds = 10, sample_size = 20, min_updates = 3, retention = 0 }
+model = { parameters = 100_000 }
+depots = { count = 4, link_mbits = [8] }
+fleet = { units = 20, arrival_seconds = { kind = "uniform", min = 0, max = 0.1 } }
+faults = [
+  { action = "wipe", round = 2, offset_seconds = 1, duration_seconds = 1, depots = [1], max_recovery_seconds = 20 },
+]
+`), wholesystem.Options{})
 }
 
 // TestRandomDepotChanges searches for bugs, so its name keeps it out of CI.

@@ -53,6 +53,8 @@ type Options struct {
 	// DaemonLinkMbits, unless zero, limits the link of each daemon. Instead of crashing, a daemon then loses its
 	// copy of the model when it learns in an unsampled round that the next one samples it.
 	DaemonLinkMbits float64
+	// DaemonOutage is the time for which the first daemon is stopped after its first receipt.
+	DaemonOutage time.Duration
 }
 
 // Result is the report of the scenario, whose promise check includes the unit daemons.
