@@ -12,7 +12,7 @@ type RemoveDepot struct {
 
 // DepotChange is a committed addition or removal of a depot. It takes effect when a round opens without an overdue
 // task, once a quorum of the resulting committee supports it, including a joining depot. A validator gives its support
-// only while it is able to vote, so the new committee starts with a quorum.
+// only while it is able to vote, and anew in each round, so the new committee starts with a quorum.
 type DepotChange struct {
 	_          struct{} `cbor:",toarray"`
 	DepotIndex uint8    `json:"depot_index"`

@@ -87,6 +87,9 @@ func (c *checker) checkCommittee(before *state, current *chainBlock, depots rost
 		}
 	}
 	if members == listMembers(depots) {
+		if change != nil && current.state.Round.Number != before.Round.Number {
+			change.supporters = 0
+		}
 		return
 	}
 	c.authorities.depotChange = nil

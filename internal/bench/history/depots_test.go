@@ -6,6 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestRandomChangesOfDepotsPass(t *testing.T) {
@@ -40,4 +41,21 @@ func TestChangeOfDepotsWithoutAuthorityIsDetected(t *testing.T) {
 		run.editBlock(defect.height, func(v *committedBlock) { v.Block.Entries = v.Block.Entries[defect.start:defect.end] })
 		requireViolation(t, run, RuleAuthority, defect.fragment)
 	}
+}
+
+func TestChangeOfDepotsWithTheSupportOfAnEarlierRoundIsDetected(t *testing.T) {
+	ledger := testhistory.New(testchain.Options{UnitCount: testUnitCount})
+	ledger.AppendRounds(1)
+	ledger.AppendNext(ledger.SignDepotRemoval("depot-6"))
+	var supports []protocol.Entry
+	for depotIndex := range 5 {
+		supports = append(supports, ledger.SignDepotChangeSupport(depotIndex))
+	}
+	ledger.AppendNext(supports[:4]...)
+	ledger.AppendRounds(1)
+	supportHeight := ledger.AppendNext(supports...).Block.Header.Height
+	ledger.AppendRounds(2)
+	run := recordRun(t, ledger, nil, time.Minute)
+	run.editBlock(supportHeight, func(v *committedBlock) { v.Block.Entries = v.Block.Entries[4:] })
+	requireViolation(t, run, RuleAuthority, "without the support")
 }

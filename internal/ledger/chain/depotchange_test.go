@@ -43,10 +43,10 @@ func TestAdditionAwaitsTheJoiningValidatorAndTheNewQuorum(t *testing.T) {
 	for _, supporters := range [][]int{{0, 1, 2, 3, 4}, {0, 1, 4, 2}} {
 		ledger := newLedgerWithDepots(4)
 		ledger.AppendNext(ledger.SignDepotAddition("added"))
-		for _, depotIndex := range supporters {
+		for index := range supporters {
 			ledger.AppendRound(2)
 			requireCommittee(t, ledger, 0b1111)
-			appendSupports(ledger, depotIndex)
+			appendSupports(ledger, supporters[:index+1]...)
 		}
 		requireCommittee(t, ledger, 0b1111)
 		lastRound := getRound(ledger).Number
@@ -62,11 +62,11 @@ func TestRemovalCountsNoSupportOfALeavingOrReplacedValidator(t *testing.T) {
 	ledger.AppendNext(ledger.SignDepotRemoval("depot-2"))
 	appendSupports(ledger, 0, 1, 2, 3, 4)
 	ledger.AppendRound(2)
-	appendSupports(ledger, 5)
+	appendSupports(ledger, 0, 1, 3, 4, 5)
 	ledger.AppendNext(ledger.SignDepotReplacement(0, "replacement"))
 	ledger.AppendRound(2)
 	requireCommittee(t, ledger, 0b1111111)
-	appendSupports(ledger, 0)
+	appendSupports(ledger, 0, 1, 3, 4, 5)
 	ledger.AppendRound(2)
 	requireCommittee(t, ledger, 0b1111011)
 	testutil.RequireEqual(t, "write_quorum", ledger.Chain.GetSnapshot().Config.Parameters.WriteQuorum, 3)
@@ -75,6 +75,20 @@ func TestRemovalCountsNoSupportOfALeavingOrReplacedValidator(t *testing.T) {
 	ledger.AppendRound(2)
 	testutil.RequireEqual(t, "name in the reused slot", ledger.Chain.GetSnapshot().Roster[2].Name, "added")
 	testutil.RequireEqual(t, "write_quorum", ledger.Chain.GetSnapshot().Config.Parameters.WriteQuorum, 5)
+}
+
+func TestSupportForADepotChangeExpiresWithItsRound(t *testing.T) {
+	ledger := newLedgerWithDepots(7)
+	ledger.AppendNext(ledger.SignDepotRemoval("depot-6"))
+	for _, supporters := range [][]int{{0, 1, 2, 3}, {4}, {1, 2, 3, 4}} {
+		appendSupports(ledger, supporters...)
+		ledger.AppendRound(2)
+		requireCommittee(t, ledger, 0b1111111)
+	}
+	appendSupports(ledger, 1, 2, 3, 4, 5)
+	ledger.AppendRound(2)
+	requireCommittee(t, ledger, 0b111111)
+	requireRestorable(t, ledger)
 }
 
 func TestInvalidDepotChangesAreRefused(t *testing.T) {
@@ -132,6 +146,7 @@ func TestOverdueTaskPostponesADepotChange(t *testing.T) {
 	ledger.Append(deadline)
 	requireCommittee(t, ledger, 0b1111111)
 	other := ledger.SelectTask("other")
+	appendSupports(ledger, 1, 2, 3, 4, 5)
 	ledger.AppendNext(ledger.CertifyModel(testchain.DeriveModel(1)))
 	ledger.AppendCutoff()
 	requireCommittee(t, ledger, 0b1111110)

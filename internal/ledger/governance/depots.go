@@ -79,12 +79,14 @@ func (s *State) setDepotChangeSupporters(supporters protocol.DepotSet) {
 
 // advanceDepotChange returns the state from which the round after roundNumber opens. Its Next has the pending
 // DepotChange if that takes effect. An overdue task postpones the change, because its manifest needs the old committee.
+// Support lasts for one round, since a validator may have failed by the next opening.
 func (s *State) advanceDepotChange(roundNumber uint64, hasOverdueTask bool) *State {
 	advanced := s.SelectTask(0)
 	advanced.Record = cloneRecord(s.Record)
 	advanced.setDepotChangeSupporters(s.Record.DepotChange.Supporters &^ s.listRekeyedValidators())
 	change := advanced.Record.DepotChange
 	if hasOverdueTask || !change.HasSupport(s.Next.Roster) {
+		advanced.setDepotChangeSupporters(0)
 		return advanced
 	}
 	roster, config := change.ApplyToRoster(s.Next.Roster), *advanced.Next.Config

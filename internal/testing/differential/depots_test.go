@@ -39,7 +39,7 @@ func TestExternalAuditorsFollowChangesOfDepots(t *testing.T) {
 	}
 }
 
-// Depots change in the same blocks as tasks, evaluators and parameters. Seed 3 starts a tenure as f falls.
+// Depots change in the same blocks as tasks, evaluators and parameters.
 func TestExternalAuditorsRefuseTheSameBlocksAroundChangesOfDepots(t *testing.T) {
 	for seed := range *mutationSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -52,7 +52,7 @@ func TestExternalAuditorsRefuseTheSameBlocksAroundChangesOfDepots(t *testing.T) 
 			delegate := &protocol.SetDelegate{Key: delegateKey.GetPublicKey(), SwapsPerDay: 2}
 			m.AppendRound(testhistory.Round{IsEmpty: true, Proposals: []protocol.Action{{SetDelegate: delegate}}})
 			drawKinds := func() { m.hasDepotChanges, m.hasEvaluators = m.random.IntN(3) > 0, m.random.IntN(8) == 0 }
-			for range 200 {
+			for step := range 200 {
 				for range 5 {
 					drawKinds()
 					m.addRandomTrial()
@@ -61,6 +61,12 @@ func TestExternalAuditorsRefuseTheSameBlocksAroundChangesOfDepots(t *testing.T) 
 				for index := range entries {
 					drawKinds()
 					entries[index] = m.drawEntry(time)
+				}
+				if snapshot := m.Chain.GetSnapshot(); snapshot.Governance.DepotChange != nil && step%8 == 0 {
+					missing := snapshot.GetPeerRoster().GetCommittee().GetMembers() &^ snapshot.Governance.DepotChange.Supporters
+					for depotIndex := range missing.All() { // Single supports seldom reach a quorum within one round.
+						entries = append(entries, m.SignDepotChangeSupport(depotIndex))
+					}
 				}
 				if result := m.Append(time, m.BuildNext(time, entries...).Block.Entries...); result.HasOpenedRound {
 					testutil.RequireValue(chain.Restore(m.Network, &result.Block.Header, m.GetObject))
@@ -96,4 +102,19 @@ func TestExternalAuditorsRefuseChangesOfDepotsBeforeVersion5(t *testing.T) {
 		m.addTrial(block)
 		m.compareVerdicts(t)
 	}
+}
+
+func TestExternalAuditorsFollowATenureThatStartsAsTheToleranceFalls(t *testing.T) {
+	t.Parallel()
+	history := testhistory.New(testchain.Options{UnitCount: 16, Config: testchain.NewConfig(4)})
+	history.AppendRounds(1)
+	parameters := history.Chain.GetSnapshot().Config.Parameters
+	parameters.Tenure = 4
+	history.AppendNext(history.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+	history.AppendDepotChange(history.SignDepotRemoval("depot-6"))
+	history.AppendRounds(3)
+	testutil.RequireEqual(t, "f", history.Chain.GetSnapshot().GetCommittee().GetMaxFaultyCount(), 1)
+	url := history.StartServer(t, nil)
+	testutil.RequireEqual(t, "summary count",
+		len(compareAuditors(t, history, url, url, audit.Options{})), len(history.Summaries))
 }

@@ -15,7 +15,7 @@ func (e *Engine) supportUpgrade(now consensus.Instant) {
 		return
 	}
 	action := protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(e.depotIndex)}}
-	e.Submit(now, e.depotIndex, e.signSupport(upgrade.Sequence, action))
+	e.Submit(now, e.depotIndex, e.signSupport(upgrade.Sequence, math.MaxUint64, action))
 }
 
 // supportDepotChange repeats this validator's support for a pending change of the committee, while it could vote and
@@ -29,14 +29,14 @@ func (e *Engine) supportDepotChange(now consensus.Instant) {
 	}
 	e.supportTime = e.now.Monotonic + e.getRetryInterval()
 	action := protocol.Action{SupportDepotChange: &protocol.SupportUpgrade{DepotIndex: uint8(e.peerIndex)}}
-	entries := e.signSupport(change.Sequence, action)
+	entries := e.signSupport(change.Sequence, e.snapshot.State.Round.Number, action) // No later round can replay it.
 	e.Submit(now, e.peerIndex, entries)
 	e.broadcastMessage(&Message{Entries: entries})
 }
 
-func (e *Engine) signSupport(sequence uint64, action protocol.Action) []protocol.Entry {
+func (e *Engine) signSupport(sequence, expiryRound uint64, action protocol.Action) []protocol.Entry {
 	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
-		Version: e.snapshot.State.Version, Sequence: sequence, ExpiryRound: math.MaxUint64, Action: action,
+		Version: e.snapshot.State.Version, Sequence: sequence, ExpiryRound: expiryRound, Action: action,
 	}}
 	signed.AddSignature(e.snapshot.NetworkID, e.config.Key)
 	return []protocol.Entry{{Proposal: signed}}

@@ -43,5 +43,11 @@ func TestSupportOfADepotChangeWaitsForTheDurableSigningRecord(t *testing.T) {
 	e.requireMode(ModeVoting)
 	testutil.RequireEqual(t, "support before the write", hasSupport(recovered) || hasSupport(e.runLedgerWrite()), false)
 	e.MarkDurable(recovered)
-	testutil.RequireEqual(t, "support after the write", hasSupport(e.runLedgerWrite()), true)
+	ready := e.runLedgerWrite()
+	testutil.RequireEqual(t, "support after the write", hasSupport(ready), true)
+	for _, send := range ready.Sends {
+		for _, entry := range send.Message.Entries {
+			testutil.RequireEqual(t, "expiry_round", entry.Proposal.Proposal.ExpiryRound, e.snapshot.State.Round.Number)
+		}
+	}
 }

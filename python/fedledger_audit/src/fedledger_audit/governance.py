@@ -136,7 +136,7 @@ class Governor:
             return False
         index, joining = self.change.depot_index, self.change.joining_depot
         supporters = self._drop_changed_validators(self.change.supporters, self.next_roster)
-        self.change = replace(self.change, supporters=supporters)
+        self.change = replace(self.change, supporters=0)
         roster = replace_slot(self.next_roster, index, joining or VACANT)
         ready = [member for member in list_members(roster) if supporters >> member & 1]
         has_quorum = len(ready) >= compute_quorum(len(list_members(roster)))
