@@ -136,6 +136,9 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 	for _, record := range governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State,
 		parent.Roster) {
 		if !record.IsPerTask || record.Task == r.source.task.GetName() {
+			if view := parent.SelectTask(record.Task); view != nil {
+				record.OverdueRounds = record.Round - view.State.Round.Number
+			}
 			replayed.proposals = append(replayed.proposals, record)
 		}
 	}

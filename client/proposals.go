@@ -121,7 +121,8 @@ func (s *proposalSearch) fetchRecords(ctx context.Context, height uint64) ([]Pro
 	if err != nil {
 		return nil, err
 	}
-	return governance.ListProposalRecords(&blocks[0].Block, &parent.State, &proof.State, roster), nil
+	records := governance.ListProposalRecords(&blocks[0].Block, &parent.State, &proof.State, roster)
+	return records, governance.CountOverdueRounds(records, &parent.State, s.client.NewObjectSource(ctx))
 }
 
 // loadOnce calls load once for each key of cache.

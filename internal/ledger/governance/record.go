@@ -29,12 +29,29 @@ type ProposalRecord struct {
 	Signers     []Signer `json:"signers"`
 	// ReplacedHeight is set by MarkReplacement.
 	ReplacedHeight uint64 `json:"replaced_height,omitzero"`
+	// OverdueRounds is the number of rounds by which the round of Task was behind Round. CountOverdueRounds sets it.
+	OverdueRounds uint64 `json:"-"`
+}
+
+// CountOverdueRounds completes those of records, the proposals of the block after parent, that set a model.
+func CountOverdueRounds(records []ProposalRecord, parent *protocol.State, source protocol.ObjectSource) error {
+	for index := range records {
+		if record := &records[index]; record.setsModel() && len(parent.Tasks.Overdue) > 0 {
+			view, err := parent.LoadTask(record.Task, source)
+			if err != nil {
+				return err
+			}
+			record.OverdueRounds = record.Round - view.Round.Number
+		}
+	}
+	return nil
 }
 
 // MarkReplacement reports whether later sets the model of the same next round as r, which then never
 // trains. It corrects r for the first such proposal.
 func (r *ProposalRecord) MarkReplacement(later *ProposalRecord) bool {
-	if r.ReplacedHeight != 0 || r.Round != later.Round || r.Task != later.Task || !r.setsModel() || !later.setsModel() {
+	if r.ReplacedHeight != 0 || r.Round < later.Round-later.OverdueRounds || r.Task != later.Task ||
+		!r.setsModel() || !later.setsModel() {
 		return false
 	}
 	request, _, _ := strings.Cut(r.Description, ",")

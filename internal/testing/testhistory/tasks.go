@@ -63,3 +63,16 @@ func NewRandomTaskHistory(seed uint64, roundCount int) *History {
 	}
 	return h
 }
+
+// AppendOverdueRollbacks commits a rollback of task, which is open, in each of two rounds of the network while the task
+// awaits one model. The second replaces the first.
+func (h *History) AppendOverdueRollbacks(name protocol.TaskName) {
+	task := h.SelectTask(name)
+	view := task.GetView()
+	target := protocol.RollBack{Model: view.GetTaskSpec().Initial.Model, Schema: view.Config.Schema.HashWithoutEncodings()}
+	for range 2 {
+		h.AppendNext(task.SignProposal(protocol.Action{RollBackModel: &target}))
+		h.AppendRound(Round{DelayedTasks: []protocol.TaskName{name}})
+	}
+	h.AppendRounds(1)
+}

@@ -1,12 +1,14 @@
 package proposalcmd
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -52,5 +54,18 @@ func TestVerdictNamesAnOverdueTaskThatIsRemoved(t *testing.T) {
 		f.AppendRound(testhistory.Round{DelayedTasks: []protocol.TaskName{"a"}})
 		time.Sleep(time.Until(f.Chain.GetSnapshot().Header.Time.ToTime()))
 		f.RunReader(t, cmdutil.ExitSuccess, "Degraded: round 5 of task a has no model", "status")
+	})
+}
+
+func TestListAndAuditSayThatARollbackWasReplacedWhileItsTaskWasOverdue(t *testing.T) {
+	clitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := serveFleet(t)
+		commitCreatedProposal(t, f, "start the task", "add-task a --from-task default")
+		f.AppendRounds(3)
+		f.AppendOverdueRollbacks("a")
+		for _, arguments := range [][]string{{"proposal", "list"}, {"audit", "--task", "a"}} {
+			output := f.RunReader(t, cmdutil.ExitSuccess, "roll back", arguments...).Stdout
+			testutil.RequireEqual(t, "replaced rollbacks in "+arguments[0], strings.Count(output, "training never used"), 1)
+		}
 	})
 }

@@ -99,7 +99,8 @@ func (h *history) linkEvents(db *ledgerdb.DB, start int) error {
 				event.baseRound = target.FirstRound - 1
 			}
 		}
-		for earlier := index - 1; earlier >= 0 && event.record != nil && h.events[earlier].Round == event.Round; earlier-- {
+		for earlier := index - 1; earlier >= 0 && event.record != nil &&
+			h.events[earlier].Round >= event.Round-event.record.OverdueRounds; earlier-- {
 			if h.events[earlier].record == nil {
 				continue
 			}
@@ -161,7 +162,8 @@ func loadProposalRecords(db *ledgerdb.DB, block *protocol.Block) ([]governance.P
 		return nil, err
 	}
 	records := governance.ListProposalRecords(block, parent, state, roster)
-	return records, nameChangedParameters(db, parent, block, records)
+	return records, cmp.Or(nameChangedParameters(db, parent, block, records),
+		governance.CountOverdueRounds(records, parent, db.GetObject))
 }
 
 // loadParentRoster returns the state before the block at height, and the roster that committed that block.

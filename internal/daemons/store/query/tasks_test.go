@@ -110,3 +110,14 @@ func TestStoreJudgesTheUpdatesOfEveryTask(t *testing.T) {
 	testutil.RequireEqual(t, "verdict", collector.GetReport().NetworkHealth.Summary,
 		"Degraded: round 3 of task other was void with 0 saved updates, and 2 are needed")
 }
+
+func TestRollbackThatIsReplacedWhileItsTaskIsOverdueSaysSo(t *testing.T) {
+	source := testhistory.New(testchain.Options{UnitCount: 20, Config: testchain.NewConfig(4)})
+	source.AddTask("other", 3, 700, 0)
+	source.AppendRounds(3)
+	source.AppendOverdueRollbacks("other")
+	ledger := testutil.RequireValue(openLedger(t, source.Ledger).GetLedger("other"))
+	events := testutil.RequireValue(ledger.ListEvents(newestPosition, "rollbacks")).Items
+	testutil.RequireEqual(t, "replacing heights",
+		[]uint64{events[1].record.ReplacedHeight, events[0].record.ReplacedHeight}, []uint64{events[0].Height, 0})
+}
