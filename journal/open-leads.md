@@ -220,7 +220,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 **A failed witness.** In the package `client_test`, use `mockstore.RunInVirtualTime` with a model of
 `5 * largeElementCount` elements. Store 1 gets `mockstore.NeverRespond()`, and store 2 is stopped. Store 0 gets a
-fault on `/v1/uploads/` that reads the segments with `transport.ReadSegments`. At the start, and after each of the first
+fault on `/v1/uploads/` that reads the segments with `httpserver.ReadSegments`. At the start, and after each of the first
 12, it calls `httpserver.WriteProgress` with proofs that `protocol.SignProgress` makes for the depots 0, 1 and 2. It
 then discards the rest and blocks. Measure the duration of `Client.Submit`.
 

@@ -42,7 +42,7 @@ type namedModel struct {
 }
 
 func (f *inferenceFlags) register(command *cobra.Command) {
-	f.ReaderFlags.Register(command)
+	f.Register(command)
 	f.RegisterTask(command)
 	f.sensor.Register(command)
 	flags := command.Flags()
