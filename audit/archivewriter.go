@@ -52,7 +52,8 @@ func (a *auditor) openArchiveWriter(storage archive.Storage) (*archiveWriter, er
 	if err := w.checkLocation(network); err != nil {
 		return nil, err
 	}
-	if w.lock, err = storage.Lock(fmt.Sprintf("%s of task %s of network %s", kind, a.options.Task, network.ID)); err != nil {
+	purpose := fmt.Sprintf("%s of task %s of network %s", kind, a.options.Task, network.ID)
+	if w.lock, err = storage.Lock(purpose); err != nil {
 		return nil, err
 	}
 	if err = w.checkLocation(network); err == nil {

@@ -35,7 +35,8 @@ func (s *source) readBlobs(ctx context.Context, manifest *protocol.Manifest, blo
 		defer body.Close()
 		return auditBlobs(newPackReader(path, body, manifest))
 	default:
-		return s.archive.storage.WriteParts(path, int64(len(manifest.Updates))*int64(blobSize), func(pack io.WriterAt) error {
+		size := int64(len(manifest.Updates)) * int64(blobSize)
+		return s.archive.storage.WriteParts(path, size, func(pack io.WriterAt) error {
 			return auditBlobs(func(ctx context.Context, index int, blob []byte) error {
 				if err := fetchBlob(ctx, index, blob); err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -23,6 +24,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/archive/bucket"
 	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/s3test"
@@ -245,6 +247,22 @@ func (f *bucketFixture) testOutage(t *testing.T) {
 	})
 	clitest.RequireOutput(t, 0, "warning: retrying after: write s3://", f.formatWriter(archiveKinds["continuous"], formatLocation("outage")))
 	clitest.RequireOutput(t, 0, " s: 4 rounds", "audit --archive "+formatLocation("outage"))
+
+	var requestCount atomic.Int64
+	f.UseProxy(t, func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
+		if requestCount.Add(1) > 1 {
+			s3test.WriteError(writer, http.StatusInternalServerError, "InternalError")
+			return
+		}
+		server.ServeHTTP(writer, request)
+	})
+	storage := testutil.RequireValue(bucket.Open(t.Context(), formatLocation("outage"), bucket.Options{MaxRetryCount: 2}))
+	for range 2 {
+		if err := storage.WriteFile("/file", nil); !errors.Is(err, archive.ErrUnreachable) {
+			t.Errorf("error is %v, expected %v", err, archive.ErrUnreachable)
+		}
+	}
+	testutil.RequireEqual(t, "request count", requestCount.Load(), 1+3+1)
 }
 
 // pausedWriter is a command whose writes wait in a proxy.

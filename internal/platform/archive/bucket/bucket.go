@@ -66,6 +66,8 @@ type Bucket struct {
 	claim []byte
 	// outageTime is the Unix time of the last call of Options.OnOutage.
 	outageTime atomic.Int64
+	// hasFailed keeps later requests from repeating the wait of one that has exceeded Options.MaxRetryCount.
+	hasFailed atomic.Bool
 }
 
 // Open returns the storage at location, which starts with Scheme. It fails quickly unless the bucket can be listed.
@@ -98,7 +100,8 @@ func Open(ctx context.Context, location string, options Options) (_ *Bucket, err
 
 // planRetry returns the delay after the failureCount failures of a request, the last of which was err, or else err.
 func (b *Bucket) planRetry(failureCount int, err error) (time.Duration, error) {
-	if b.options.MaxRetryCount > 0 && failureCount > b.options.MaxRetryCount {
+	if b.options.MaxRetryCount > 0 && failureCount > b.options.MaxRetryCount || b.hasFailed.Load() {
+		b.hasFailed.Store(true)
 		return 0, err
 	}
 	now, last := time.Now().Unix(), b.outageTime.Load()
