@@ -105,6 +105,6 @@ address of an eighth of the units, one run saved all 286 updates of three rounds
 ## Not bounded
 
 The kernel accepts a receive buffer of bytes whether or not the store reads them. Connections without TLS got
-[their rate](bug-kx4-plain-connections.md) later. An RSA web certificate makes each handshake of a browser costlier. If a flood exceeds both the handshake
+[their rate](bugs/kx4-plain-connections.md) later. An RSA web certificate makes each handshake of a browser costlier. If a flood exceeds both the handshake
 rate and the memory limit, a unit at its address gets only its share of the turns, and must try again or use another depot.
 Each further address gets its own rate of large responses, up to the link, and of handshakes.

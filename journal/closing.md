@@ -27,4 +27,4 @@ depend on the sample size.
 The costs: a late unit must reach three depots instead of one. Beyond the fault model, three hostile depots could make it report a saved update
 as late, which used to need five validators. The update would stay saved.
 
-Protocol version 4 has [the proof of absence](bug-w9-three-denials.md).
+Protocol version 4 has [the proof of absence](bugs/w9-three-denials.md).

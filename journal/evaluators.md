@@ -1,6 +1,6 @@
 # Evaluators
 
-**Problem.** [No rule on the units' scores](bug-w2-harmful-release.md) tells a harmful candidate with false gains from a good one with false losses. The target, with 30 held-out stops per depot, was that no release has more than 1.15 times the loss of the best earlier one.
+**Problem.** [No rule on the units' scores](bugs/w2-harmful-release.md) tells a harmful candidate with false gains from a good one with false losses. The target, with 30 held-out stops per depot, was that no release has more than 1.15 times the loss of the best earlier one.
 
 **Result.** With 30 random stops the target is missed: 1.35, and 1.93 if those stops stay in the fleet. With the five busiest stops among the 30 it is met, except after a change of the data: 1.21, where an honest network has 1.16. [learning.md](../docs/learning.md#evaluators) has the table.
 

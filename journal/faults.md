@@ -124,7 +124,7 @@ The test of adopted streams, which went with that mechanism in 8a483504, detecte
 - Two hostile depots still cost a unit one failover timeout each, for its download and for its upload, until it has penalized them.
 - A depot that serves a large file just within one failover timeout, or delays only its response headers, is not demoted.
 - `byzantine.toml` has little slack: its slowest round used 10.6 s of 12 s, so it needs a machine with free cores.
-- The full-disk scenario fills the disks to the stores' reserve. Disks without a free byte are [S5](bug-s5-exhausted-disk.md).
+- The full-disk scenario fills the disks to the stores' reserve. Disks without a free byte are [S5](bugs/s5-exhausted-disk.md).
 
 ## On separate machines
 

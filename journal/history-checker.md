@@ -8,7 +8,7 @@ The checker was written from the promises, `docs/protocol.md` and `docs/model-fo
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
-| How much of the chain to reimplement | The round rules, and [later](bug-t10-coverage-gaps.md) the seeds and the signers of proposals. Units, keys and parameters come from the signed state objects. | A full replay of governance: much more code, for rules that no promise names. |
+| How much of the chain to reimplement | The round rules, and [later](bugs/t10-coverage-gaps.md) the seeds and the signers of proposals. Units, keys and parameters come from the signed state objects. | A full replay of governance: much more code, for rules that no promise names. |
 | How to date a commit | It lies between a lower bound (the offers of its updates, or its time less the allowed skew) and the first time that anyone held its checkpoint. | The block time alone. A block can be proposed during a stall and committed after it. |
 | How to test "two liars and two down" | Every honest holder must serve the blob at the end. | Stopping pairs of depots, which `faults/stopped-pairs.toml` already does. |
 | How to expose a client that goes backward | A reader that restarts with one store at a time. | The fleet alone: it compares three depots and never restarts. |

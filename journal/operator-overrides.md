@@ -22,4 +22,4 @@ operators had withdrawn.
 | The unit lists the proposals since its model | About four requests per proposal, including blocks, on a cellular link |
 | **`override_round` in the state** | Chosen. It costs at most 5 bytes per head, and a unit compares it with its own record. |
 
-A unit that missed an override [looks up its model](bug-k150-missed-override.md), and compares the next release with that.
+A unit that missed an override [looks up its model](bugs/k150-missed-override.md), and compares the next release with that.

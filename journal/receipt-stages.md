@@ -102,7 +102,7 @@ Two depots, in virtual time, in ms as median / p99. The behaviors begin with the
 - **Hostile entry stores, for p99.** A fifth of the units sent their update to one, and repeated it up to 0.68 s later.
 - **Three fsyncs per block, beside the slow validator.** Four blocks need 6 s, and skipping the stopped leaders
   adds a second. Two fsyncs would need a checkpoint signature before its block is durable, or no
-  [confirmation](bug-kl1-forgotten-vote.md).
+  [confirmation](bugs/kl1-forgotten-vote.md).
 
 ## Tried and not kept
 

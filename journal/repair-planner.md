@@ -30,8 +30,8 @@ A store cannot tell a restart from an unmarked snapshot of its disk, which may l
 
 | Option | Assessment |
 | --- | --- |
-| Save nothing, and await all rounds and all siblings at each start | Undoes [K121](bug-k121-readiness-awaits-all-rounds.md) and [K421](bug-k421-snapshot-during-a-handover.md): about 20 minutes per year of rounds, and no restart beside a stopped sibling. Rejected. |
-| Witnesses at other depots | The former protocol, with [bugs](bug-k602-takeover-count-after-the-start.md) of its own |
+| Save nothing, and await all rounds and all siblings at each start | Undoes [K121](bugs/k121-readiness-awaits-all-rounds.md) and [K421](bugs/k421-snapshot-during-a-handover.md): about 20 minutes per year of rounds, and no restart beside a stopped sibling. Rejected. |
+| Witnesses at other depots | The former protocol, with [bugs](bugs/k602-takeover-count-after-the-start.md) of its own |
 | Delay each takeover by a lease | Restarts longer than the lease gain nothing, and a rebuilt full store needs its sibling within seconds. |
 | **The siblings are the witnesses** | If each is up, has space and lacks no blob, none relies on this store. Otherwise it compares all rounds, and copies the blobs of a sibling that is down. |
 

@@ -42,7 +42,7 @@ outputs in advance and withhold at will leave their target 126 of the expected 1
 costs about two 80-byte proofs per round. The seed is known during the preceding round, so a key that
 is enrolled in that round can be chosen to be in its first sample, but in no later one.
 
-Each seed is now used one round later; see [advance-notice.md](advance-notice.md). Version 4 [demotes a depot that withholds](bug-kx11-sampling-and-overrides.md).
+Each seed is now used one round later; see [advance-notice.md](advance-notice.md). Version 4 [demotes a depot that withholds](bugs/kx11-sampling-and-overrides.md).
 
 ## Sample
 

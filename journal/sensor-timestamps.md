@@ -18,4 +18,4 @@ What remains unknown is caught by its effect: days a month apart, hours with two
 
 Go 1.26.8 embeds IANA release 2025c, and prefers the system's database, which is often older. We found no maintained Go module with newer data, and the repository holds no third-party data. A comparison of all zones of 2025c with 2026f, from 2021 to 2030, showed 15 names that differ. `zonerules.go` states those changes, and yields to a database that has them.
 
-Go has no call that prefers its embedded database, so a system with release 2021a still put Mexico City on summer time. The table therefore holds POSIX TZ rules, which can also express Cairo's and Nuuk's seasons, and goes back to 2021a. Compared hour by hour with 2026c, 2021a with the table agrees from May 2025 to 2030 in all zones but two in Antarctica and those that changed after 2026c. [It now goes back to 2011](bug-w10-outdated-zones.md). Refusing an outdated database would have stopped units that can be corrected.
+Go has no call that prefers its embedded database, so a system with release 2021a still put Mexico City on summer time. The table therefore holds POSIX TZ rules, which can also express Cairo's and Nuuk's seasons, and goes back to 2021a. Compared hour by hour with 2026c, 2021a with the table agrees from May 2025 to 2030 in all zones but two in Antarctica and those that changed after 2026c. [It now goes back to 2011](bugs/w10-outdated-zones.md). Refusing an outdated database would have stopped units that can be corrected.

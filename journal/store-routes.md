@@ -3,9 +3,9 @@
 Earlier fixes bounded one route at a time, and each check found another. This review, by reading, asks of every route: is authority
 checked before costly work, is decoding proportional to the bytes received, is every retained buffer counted, and does every slot have a
 share per key or address? `TestEveryRouteIsReviewed` fails for a route that is missing here.
-The [messages of validators](bug-g1-unrequested-blocks.md) have their own table.
+The [messages of validators](bugs/g1-unrequested-blocks.md) have their own table.
 
-All public routes are within the listener's limits per address on connections, [their rate](bug-kx4-plain-connections.md), request bytes and response bytes. `protocol.Decode` allocates
+All public routes are within the listener's limits per address on connections, [their rate](bugs/kx4-plain-connections.md), request bytes and response bytes. `protocol.Decode` allocates
 in proportion to its input. "Tracked" means that the buffer counts toward the listener's 128 MiB, which evicts by address. A "small" body is
 below 32 KiB, and is covered by the memory of its connection.
 
@@ -19,7 +19,7 @@ below 32 KiB, and is covered by the memory of its connection.
 | `GET /v1/receipts/{round}/{unit}` | - | An old one is charged as 256 KB | Small |
 | `GET /v1/summaries/{start}/{end}`, `GET /v1/tasks/{task}/summaries/{start}/{end}`, `GET /tile/`, `GET /v1/objects/{hash}`, `GET /v1/blocks/{start}/{end}`, `GET /v1/commits/{start}` | Range | Charged by size, also for a partial read | Tracked; one block at a time |
 | `GET /v1/blobs/{round}/{unit}` | Manifest | Manifests load on one core, in turn for each address. The relay's memory covers only the fetch. | A file, or tracked |
-| `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent, and [last beyond its share](bug-g9-whole-downloads-on-thin-links.md); a patch budget per address | A file, or tracked from its eviction |
+| `GET /v1/models/{hash}`, `GET /v1/models/{hash}/patches/{base}/{segment}` | Sample, before a signature | Three admitted downloads per unit, charged as sent, and [last beyond its share](bugs/g9-whole-downloads-on-thin-links.md); a patch budget per address | A file, or tracked from its eviction |
 | `PUT /v1/uploads/{round}/{unit}/{blob}` | Signature, sample | One request and four blobs per unit; credit for one round trip | Segments, within 96 MiB |
 | `POST /v1/proposals`, `PUT /v1/models/{hash}` | Shape, then signatures | One decoder per route, in turn for each address; a staging slot only for the complete, right file; a frozen base is read only up to its first wrong piece | The request is tracked |
 | `POST /v1/tasks/{task}/fleet`, `POST /v1/fleet/architectures/{architecture}`, `POST /v1/fleet/traffic/{size}` | 1 MiB | One list at a time, in turn for each address; two lookups in memory per key | The request is tracked |

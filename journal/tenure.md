@@ -31,7 +31,7 @@ A key can be chosen against the k seeds of the window, the revealed one, and tho
 
 The wait is for the highest tenure, so that a later proposal cannot undercut it. `TestChosenKeyGainsNoTenure` has five orders of these events.
 
-One gain is inherent in any tenure. A depot that withholds a seed chooses between two draws of 1/k of the sample, which last k rounds. By calculation, that gains √k times as many unit-rounds as before. The [demotion](bug-kx11-sampling-and-overrides.md) still limits how often.
+One gain is inherent in any tenure. A depot that withholds a seed chooses between two draws of 1/k of the sample, which last k rounds. By calculation, that gains √k times as many unit-rounds as before. The [demotion](bugs/kx11-sampling-and-overrides.md) still limits how often.
 
 ## Loss and attacks
 

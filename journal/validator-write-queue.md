@@ -4,7 +4,7 @@
 
 With two depots down, every quorum needs each remaining validator. If one of those had an fsync of 0.5 s, a light round took 13 to 18 s instead of 0.65 s, and 69 s with an fsync of 2 s.
 
-The loop ran a step, waited for its writes, and only then sent anything. A block cost five serial fsyncs: an append and its [confirmation](bug-kl1-forgotten-vote.md) for each of two votes, and the ledger. Heartbeats waited too, so the slow validator counted as a third stale one, and nobody skipped the two stopped leaders.
+The loop ran a step, waited for its writes, and only then sent anything. A block cost five serial fsyncs: an append and its [confirmation](bugs/kl1-forgotten-vote.md) for each of two votes, and the ledger. Heartbeats waited too, so the slow validator counted as a third stale one, and nobody skipped the two stopped leaders.
 
 ## The limit
 

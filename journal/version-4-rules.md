@@ -10,7 +10,7 @@ were compared by argument, and only the chosen ones were built.
 | Validators refuse a late proposal without a rule | The time must be signed, and a hostile proposer could still include it |
 | A change of the period voids all open proposals | One depot's or a delegate's proposal would depend on the operators, and it would still end early |
 | Sign a wall time | After wrong clocks, the last block is ahead of it, so the `time-offset` that repairs them would be expired |
-| **Sign a ledger time** | Chosen. `create` counts from the later of the last block and its own clock, [checked against the depots](bug-k109-wrong-clock-extends-lifetime.md), plus the offset. |
+| **Sign a ledger time** | Chosen. `create` counts from the later of the last block and its own clock, [checked against the depots](bugs/k109-wrong-clock-extends-lifetime.md), plus the offset. |
 
 `expiry_round` stays: a proposal that was signed before the upgrade remains valid, and `--expires-after 0s` uses it.
 Stores keep a staged model until a round number. Staging needs the operators' next sequence number, so no change of the
@@ -29,15 +29,15 @@ It no longer does. Each abandonment needs five operators, so nobody else can fil
 
 ## Proofs of absence
 
-The block that closes a round [commits to the units without an update](bug-w9-three-denials.md).
+The block that closes a round [commits to the units without an update](bugs/w9-three-denials.md).
 
 ## Concurrent changes of endpoints
 
-A proposal can [sign the endpoints that it overwrites](bug-k240-waiting-proposals-undo-each-other.md).
+A proposal can [sign the endpoints that it overwrites](bugs/k240-waiting-proposals-undo-each-other.md).
 
 ## Withheld seeds
 
-A depot that withholds its seed [loses its turns](bug-kx11-sampling-and-overrides.md).
+A depot that withholds its seed [loses its turns](bugs/kx11-sampling-and-overrides.md).
 
 ## Units of release 0.3
 
@@ -48,4 +48,4 @@ therefore refuses the upgrade until every enrolled unit has reported support, or
 
 ## Left out
 
-[KX8](bug-kx8-replayed-blobs.md), [S10](bug-s10-blocked-releases.md) and the rest of [K242](bug-k242-wrong-clocks-in-a-stall-extend-lifetime.md) have their reasons.
+[KX8](bugs/kx8-replayed-blobs.md), [S10](bugs/s10-blocked-releases.md) and the rest of [K242](bugs/k242-wrong-clocks-in-a-stall-extend-lifetime.md) have their reasons.

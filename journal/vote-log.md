@@ -15,7 +15,7 @@ needs five other validators, so it could not end with two depots down.
 | Append, fsync, then store the synced size in the header without an fsync | One fsync, and damage differs from an interrupted append. Chosen. |
 
 One case remained undetected: a power loss before the header is written back, together with damage to
-exactly the last append. [A second fsync](bug-kl1-forgotten-vote.md) has since closed it.
+exactly the last append. [A second fsync](bugs/kl1-forgotten-vote.md) has since closed it.
 
 ## What the separation needed
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The fault scenarios ran as real processes with periods from 3 s. They [needed 24 free cores](bug-t1-fault-scenarios-need-cores.md), so a failure could mean a bug or a busy machine. CI ran them with reduced fleets and
+The fault scenarios ran as real processes with periods from 3 s. They [needed 24 free cores](bugs/t1-fault-scenarios-need-cores.md), so a failure could mean a bug or a busy machine. CI ran them with reduced fleets and
 without their recovery limits, and checked those limits in a second step. A search over many schedules needed an idle machine for a minute per schedule. No fault scenario had a real unit daemon.
 
 ## Design
@@ -69,7 +69,7 @@ No run found a bug in the product. The runs were spread over the redesigns of ch
 
 ## CI
 
-The fault scenarios and the seeded bugs now run beside the installation of tools. The five files with limits of recovery time [still also run with real processes](bug-t5-recovery-limits-in-ci.md).
+The fault scenarios and the seeded bugs now run beside the installation of tools. The five files with limits of recovery time [still also run with real processes](bugs/t5-recovery-limits-in-ci.md).
 Byzantine depots and full disks do so only in `make slow`.
 
 The other 51 external tests took 2,447 s and 2,761 core-seconds in all, two at a time on four cores of a busy machine. One failed there, because PyTorch needed over 17 s to start beside a release build; it passed alone on those cores.
