@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: fedledger store
-  version: "0.4.0"
+  version: "0.5.0"
   license: {name: Apache License 2.0, identifier: Apache-2.0}
   description: |
     The public API of every store. protocol.md defines the named CBOR types and frames, and how
