@@ -19,9 +19,8 @@ type Replication struct {
 	ownIndex   int
 	liveDepots protocol.DepotSet
 	holders    [protocol.MaxDepotCount]holder
-	// leases is ascending by leaseEndTime.
-	leases []*Job
-	jobs   []*Job
+	leases     []*Job
+	jobs       []*Job
 }
 
 // SetDepots sets the committee, the own depot, and the other depots that answer probes.
@@ -40,11 +39,12 @@ func (r *Replication) StartRound() {
 }
 
 // TryAdmit reports whether the upload of job may start, and if so expects its missingCount
-// segments. Bytes that a unit has yet to send hold no credit beyond a round trip, so slow and
-// compromised units cannot exhaust it.
+// segments. Bytes that a unit has yet to send hold no credit beyond a round trip, so slow and compromised units cannot
+// exhaust it. Slow disks extend that to their time for the blob, or late units would complete faster than those write.
 func (r *Replication) TryAdmit(now time.Time, job *Job, missingCount int) bool {
 	r.leases = slices.DeleteFunc(r.leases, func(leased *Job) bool { return !now.Before(leased.leaseEndTime) })
 	leasedSize, readyCount := 0, 0
+	var writeDurations [protocol.MaxDepotCount]time.Duration
 	for _, leased := range r.leases {
 		leasedSize += leased.leaseSize
 	}
@@ -52,11 +52,13 @@ func (r *Replication) TryAdmit(now time.Time, job *Job, missingCount int) bool {
 		if r.isTrusted(now, job, depotIndex) && r.holders[depotIndex].getLoad(leasedSize) < 1 {
 			readyCount++
 		}
+		writeDurations[depotIndex] = r.holders[depotIndex].disk.estimateWriteDuration(job.getSize())
 	}
 	if readyCount < min(job.HolderCount, r.liveDepots.Len()) {
 		return false
 	}
-	job.leaseSize, job.leaseEndTime = missingCount*protocol.SegmentSize, now.Add(leaseDuration)
+	job.leaseSize = missingCount * protocol.SegmentSize
+	job.leaseEndTime = now.Add(max(leaseDuration, r.getHonestBound(writeDurations)))
 	r.leases = append(r.leases, job)
 	return true
 }

@@ -445,6 +445,24 @@ func TestUnitsThatSendNothingHoldCreditForOneLease(t *testing.T) {
 	}
 }
 
+func TestLeaseLastsAsLongAsSlowDisksNeedForTheBlob(t *testing.T) {
+	const writeDuration = time.Second
+	d := newReplicationDriver()
+	for depotIndex := range d.depots {
+		d.holders[depotIndex].disk = diskWindow{Window: Window{size: testBlobSize, baseDelay: writeDuration}, isLimiting: true}
+	}
+	var admittedCount int
+	for range 10 * writeDuration / AdvanceInterval {
+		d.now = d.now.Add(AdvanceInterval)
+		for d.TryAdmit(d.now, &Job{HolderCount: 4, SegmentCount: testSegmentCount}, testSegmentCount) {
+			admittedCount++
+		}
+	}
+	if admittedCount != 10 {
+		t.Errorf("%d silent units were admitted in the time of 10 writes, expected 10", admittedCount)
+	}
+}
+
 func TestSlowDisksStayBusyWithAShortQueue(t *testing.T) {
 	const diskRate, duration = 10e6, 2 * time.Minute
 	d := newReplicationDriver()

@@ -68,6 +68,14 @@ func (w *diskWindow) getLoad(addedSize int) float64 {
 	return w.GetLoad(addedSize)
 }
 
+// estimateWriteDuration returns the time that a blob of size bytes takes of a limiting disk, and otherwise zero.
+func (w *diskWindow) estimateWriteDuration(size int) time.Duration {
+	if !w.isLimiting {
+		return 0
+	}
+	return time.Duration(float64(w.baseDelay) * min(1, float64(size)/w.getSize()))
+}
+
 // recordAttestation is RecordCompletion for a blob that was attested delay after its last acknowledgement.
 func (w *diskWindow) recordAttestation(size int, delay time.Duration) {
 	w.peakBacklog = max(w.peakBacklog, w.Backlog, minWindowSize)
