@@ -89,6 +89,13 @@ func (s *Scheduler) CountRequests(work flow.Work) int {
 	return s.state.CountRequests(work)
 }
 
+// HasExcessBacklog is flow.Admission.HasExcessBacklog.
+func (s *Scheduler) HasExcessBacklog() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.HasExcessBacklog()
+}
+
 // GetDecisionCounts returns flow.Admission.DecisionCounts.
 func (s *Scheduler) GetDecisionCounts() flow.DecisionCounts {
 	s.mutex.Lock()

@@ -177,6 +177,13 @@ func (a *Admission) CountRequests(work Work) int {
 	return a.queues[work].requestCount
 }
 
+// HasExcessBacklog reports whether so many excess downloads wait that openings and invitations start only as trials.
+func (a *Admission) HasExcessBacklog() bool {
+	excess := &a.queues[workExcessDownload]
+	return excess.requestCount > 0 &&
+		excess.requestCount > excessDownloadsPerPatch*excess.getFirst(nil).Link.CountRecentPatches()
+}
+
 // RecordCompletion records that the started work has had the processor, which has room for creditCount requests.
 func (a *Admission) RecordCompletion(creditCount int) { a.creditCount = creditCount }
 
@@ -316,8 +323,7 @@ func (a *Admission) takeResources(now time.Time, next *AdmissionRequest) bool {
 	case next.Work == WorkPrefetch:
 		return excess.requestCount == 0
 	case next.Work == WorkOpening || next.Work == WorkInvitation:
-		if excess.requestCount > 0 && now.Before(a.trialOpeningTime) &&
-			excess.requestCount > excessDownloadsPerPatch*excess.getFirst(nil).Link.CountRecentPatches() {
+		if now.Before(a.trialOpeningTime) && a.HasExcessBacklog() {
 			return false
 		}
 		a.trialOpeningTime = now.Add(maxTrialOpeningInterval)

@@ -45,8 +45,9 @@ func (s *Store) startNotices() {
 	history := s.history.Load()
 	service := notices.NewService(notices.Options{
 		NetworkID: history.Network.ID, Key: s.privateKey, Ledger: noticeLedger{history},
-		AdmitInvitations: func(ctx context.Context) {
+		AdmitInvitations: func(ctx context.Context) int {
 			_ = s.busyChanged.WaitUntil(ctx, func() bool { return !s.isBusy.Load() }) // The service checks ctx.
+			return notices.InvitationsPerAdmission
 		},
 		GetHead: func() *protocol.Head {
 			history.mutex.Lock()
@@ -82,7 +83,7 @@ func (h *History) announceSamples(ctx context.Context, service *notices.Service)
 				units = append(units, key.GetPublicKey())
 			}
 		}
-		service.AnnounceSample(ctx, state.NextSeed, units, 0)
+		service.AnnounceSample(state.NextSeed, units)(ctx)
 		_ = h.changed.WaitUntil(ctx, func() bool { return h.GetHead().Last.State.Round.Number > state.Round.Number })
 		service.OpenRound()
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"math"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/notice"
@@ -42,6 +44,8 @@ func (u *invitee) getPosition() int { return max(0, u.entryIndex-u.sample.takenC
 // invitationQueue orders the units that wait for an invitation. Only a token gets an entry, so no flood lengthens it.
 type invitationQueue struct {
 	queued notify.Signal
+	// exchangeCount samples have running key exchanges. While it is positive, it has the effect of isAnnouncing.
+	exchangeCount atomic.Int32
 
 	mutex sync.Mutex
 	// samples holds the opened and the announced one. Either may be nil.
@@ -66,35 +70,48 @@ func (q *invitationQueue) newInvitation(unit *invitee) *notice.Invitation {
 	return unit.tokens.NewInvitation(unit.status, unit.request.Sequence, milliseconds)
 }
 
-// AnnounceSample computes the tokens of units for the round that opens next. A unit whose secret is not cached needs
-// a key exchange, which waits for exchangeDelay. It gets no token, and so holds long polls, if ctx ends before.
-func (s *Service) AnnounceSample(ctx context.Context, seed protocol.Hash, units []protocol.PublicKey,
-	exchangeDelay time.Duration,
-) {
+// AnnounceSample computes the tokens of units for the round that opens next. A unit whose secret is not cached has none
+// until exchangeKeys reaches it. That continues after the opening, until the next one or the end of its context.
+func (s *Service) AnnounceSample(seed protocol.Hash, units []protocol.PublicKey) (exchangeKeys func(context.Context)) {
+	q := &s.invitations
 	announced := &sample{byInvitationToken: map[notice.Nonce]*invitee{}, handshakeTokens: map[notice.Nonce]struct{}{}}
-	s.invitations.mutex.Lock()
-	s.invitations.samples[1] = announced
-	s.invitations.mutex.Unlock()
+	q.mutex.Lock()
+	q.samples[1] = announced
+	q.mutex.Unlock()
 	var uncached []protocol.PublicKey
 	for _, unit := range units {
 		if secret, isCached := s.secrets.Get(unit); isCached {
-			s.invitations.addTokens(announced, secret.DeriveTokens(s.options.NetworkID, seed))
+			q.addTokens(announced, secret.DeriveTokens(s.options.NetworkID, seed))
 		} else {
 			uncached = append(uncached, unit)
 		}
 	}
-	s.invitations.mutex.Lock()
-	s.invitations.isAnnouncing = false
-	s.invitations.mutex.Unlock()
-	_ = notify.WaitForDuration(ctx, exchangeDelay) // The loop checks ctx.
-	for index, unit := range uncached {
-		if index%keyExchangesPerAdmission == 0 && cmp.Or(ctx.Err(), s.options.AdmitKeyExchanges(ctx)) != nil {
-			return
+	q.mutex.Lock()
+	q.isAnnouncing = false
+	q.mutex.Unlock()
+	return func(ctx context.Context) {
+		q.exchangeCount.Add(1)
+		defer q.exchangeCount.Add(-1)
+		for batch := range slices.Chunk(uncached, keyExchangesPerAdmission) {
+			if cmp.Or(ctx.Err(), s.options.AdmitKeyExchanges(ctx)) != nil || !q.hasSample(announced) {
+				return
+			}
+			for _, unit := range batch {
+				secret, isCached := s.secrets.Get(unit) // The exchanges of the other sample may have added it.
+				if !isCached {
+					secret = notice.ComputeSecret(s.options.Key, unit)
+					s.secrets.Add(unit, secret)
+				}
+				q.addTokens(announced, secret.DeriveTokens(s.options.NetworkID, seed))
+			}
 		}
-		secret := notice.ComputeSecret(s.options.Key, unit)
-		s.secrets.Add(unit, secret)
-		s.invitations.addTokens(announced, secret.DeriveTokens(s.options.NetworkID, seed))
 	}
+}
+
+func (q *invitationQueue) hasSample(announced *sample) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Contains(q.samples[:], announced)
 }
 
 // addTokens ignores nil.
@@ -165,7 +182,7 @@ func (q *invitationQueue) addRequest(request receivedRequest) *notice.Invitation
 		}
 		return q.newInvitation(unit)
 	}
-	if q.isAnnouncing {
+	if q.isAnnouncing || q.exchangeCount.Load() > 0 {
 		return nil
 	}
 	return &notice.Invitation{Nonce: request.Nonce, Status: notice.StatusUnknown}
@@ -202,12 +219,12 @@ func (q *invitationQueue) hasInvitees() bool {
 //
 // If the opened round isOver, its units have checked in by themselves, and their invitations would only delay the
 // publication. They get their status at their next request.
-func (q *invitationQueue) takeInvitees(delay time.Duration, hasRoom, isOver bool,
+func (q *invitationQueue) takeInvitees(maxCount int, delay time.Duration, hasRoom, isOver bool,
 ) map[*notice.Invitation]receivedRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	taken := map[*notice.Invitation]receivedRequest{}
-	for q.busyDuration += delay; len(q.queue) > 0 && len(taken) < InvitationsPerAdmission; q.queue = q.queue[1:] {
+	for q.busyDuration += delay; len(q.queue) > 0 && len(taken) < maxCount; q.queue = q.queue[1:] {
 		unit, status := q.queue[0], notice.StatusConnect
 		if unit.sample.isOpened {
 			status, unit.sample.takenCount = notice.StatusOpened, unit.sample.takenCount+1
@@ -225,10 +242,11 @@ func (q *invitationQueue) takeInvitees(delay time.Duration, hasRoom, isOver bool
 func (s *Service) sendInvitations(ctx context.Context, socket net.PacketConn) {
 	for s.invitations.queued.WaitUntil(ctx, s.invitations.hasInvitees) == nil && ctx.Err() == nil {
 		startTime := time.Now()
-		s.options.AdmitInvitations(ctx)
+		unitCount := s.options.AdmitInvitations(ctx)
 		delay, head := time.Since(startTime), s.options.GetHead()
 		isOver := head != nil && head.Last.Header.Time >= head.Last.State.Round.Deadline
-		for invitation, request := range s.invitations.takeInvitees(delay, s.options.HasSpareConnections(), isOver) {
+		taken := s.invitations.takeInvitees(unitCount, delay, s.options.HasSpareConnections(), isOver)
+		for invitation, request := range taken {
 			s.sendResponse(socket, request, protocol.Encode(invitation), s.metrics.invitations)
 		}
 	}

@@ -21,9 +21,9 @@ type invitationFixture struct {
 	*fixture
 	socket net.Conn
 	// admissions receives one element for each batch that the store has room for.
-	admissions                chan struct{}
-	isNearLimit, isOverloaded atomic.Bool
-	sequence                  uint16
+	admissions                          chan struct{}
+	isNearLimit, isOverloaded, isSingle atomic.Bool
+	sequence                            uint16
 }
 
 func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) {
@@ -31,7 +31,13 @@ func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) 
 		f := &invitationFixture{fixture: newFixture(t), admissions: make(chan struct{}, 100)}
 		f.service = notices.NewService(notices.Options{
 			NetworkID: f.Network.ID, Key: f.StoreKeys[0], Ledger: f, GetHead: f.head.Load,
-			AdmitInvitations:    func(ctx context.Context) { _ = notify.WaitForChannel(ctx, f.admissions) },
+			AdmitInvitations: func(ctx context.Context) int {
+				_ = notify.WaitForChannel(ctx, f.admissions)
+				if f.isSingle.Load() {
+					return 1
+				}
+				return notices.InvitationsPerAdmission
+			},
 			HasSpareConnections: func() bool { return !f.isNearLimit.Load() },
 			AdmitKeyExchanges: func(context.Context) error {
 				if f.isOverloaded.Load() {
@@ -41,7 +47,7 @@ func runInvitationTest(t *testing.T, test func(*testing.T, *invitationFixture)) 
 			},
 		})
 		units := []protocol.PublicKey{f.UnitKeys[0].GetPublicKey(), f.UnitKeys[1].GetPublicKey()}
-		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units, 0)
+		f.service.AnnounceSample(protocol.Hash{1}, units)(t.Context())
 		f.socket = f.connect(t)
 		test(t, f)
 	})
@@ -104,7 +110,7 @@ func TestRequestWithoutATokenIsNeverQueued(t *testing.T) {
 		requireStatuses(t, actual, notice.StatusUnknown, notice.StatusUnknown)
 		f.service.OpenRound()
 		requireStatuses(t, f.listStatuses(withHandshakeToken.FormatDatagram()))
-		f.service.AnnounceSample(t.Context(), protocol.Hash{2}, nil, 0)
+		f.service.AnnounceSample(protocol.Hash{2}, nil)(t.Context())
 		requireStatuses(t, f.listStatuses(withHandshakeToken.FormatDatagram()), notice.StatusUnknown)
 	})
 }
@@ -135,7 +141,7 @@ func TestOverloadedStoreHasTokensOnlyForCachedSecrets(t *testing.T) {
 	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
 		f.isOverloaded.Store(true)
 		units := []protocol.PublicKey{f.UnitKeys[2].GetPublicKey(), f.UnitKeys[0].GetPublicKey()}
-		f.service.AnnounceSample(t.Context(), protocol.Hash{1}, units, 0)
+		f.service.AnnounceSample(protocol.Hash{1}, units)(t.Context())
 		actual := f.listStatuses(f.formatRequest(2, notice.KindInvitation), f.formatRequest(0, notice.KindInvitation))
 		requireStatuses(t, actual, notice.StatusUnknown, notice.StatusQueued)
 	})
@@ -198,5 +204,29 @@ func TestUnitsOfAnExpiredRoundGetTheirStatusOnlyOnRequest(t *testing.T) {
 		close(f.admissions)
 		requireStatuses(t, f.listStatuses())
 		requireStatuses(t, f.listStatuses(f.formatRequest(0, notice.KindInvitation)), notice.StatusOpened)
+	})
+}
+
+func TestKeyExchangesContinueAfterTheOpeningAndEndAtTheNext(t *testing.T) {
+	for openingCount, expected := range map[int]notice.InvitationStatus{1: notice.StatusQueued, 2: notice.StatusUnknown} {
+		runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+			exchangeKeys := f.service.AnnounceSample(protocol.Hash{1}, []protocol.PublicKey{f.UnitKeys[2].GetPublicKey()})
+			for range openingCount {
+				f.service.OpenRound()
+				f.service.AnnounceSample(protocol.Hash{2}, nil)
+			}
+			exchangeKeys(t.Context())
+			requireStatuses(t, f.listStatuses(f.formatRequest(2, notice.KindInvitation)), expected)
+		})
+	}
+}
+
+func TestAdmissionOfOneUnitSendsOneInvitation(t *testing.T) {
+	runInvitationTest(t, func(t *testing.T, f *invitationFixture) {
+		f.isSingle.Store(true)
+		f.service.OpenRound()
+		f.listStatuses(f.formatRequest(0, notice.KindInvitation), f.formatRequest(1, notice.KindInvitation))
+		f.admissions <- struct{}{}
+		requireStatuses(t, f.listStatuses(), notice.StatusOpened)
 	})
 }

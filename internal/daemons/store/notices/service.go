@@ -43,8 +43,8 @@ type Options struct {
 
 	// Admit blocks until datagrams may use the processor for about as long as a TLS handshake. It fails only with ctx.
 	Admit func(ctx context.Context) error
-	// AdmitInvitations blocks until the store has room for InvitationsPerAdmission more units, or ctx ends.
-	AdmitInvitations func(ctx context.Context)
+	// AdmitInvitations blocks until the store has room for unitCount more units, or ctx ends.
+	AdmitInvitations func(ctx context.Context) (unitCount int)
 	// AdmitKeyExchanges blocks until the processor has room for keyExchangesPerAdmission. It fails only with ctx.
 	AdmitKeyExchanges func(ctx context.Context) error
 	// HasSpareConnections permits the invitations before the opening.
@@ -92,7 +92,7 @@ func NewService(options Options) *Service {
 		options.AdmitKeyExchanges = context.Context.Err
 	}
 	if options.AdmitInvitations == nil {
-		options.AdmitInvitations = func(context.Context) {}
+		options.AdmitInvitations = func(context.Context) int { return InvitationsPerAdmission }
 	}
 	if options.HasSpareConnections == nil {
 		options.HasSpareConnections = func() bool { return true }
