@@ -65,6 +65,9 @@ func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, m
 		ctx = withMaxBodySize(ctx, maxSize)
 	}
 	err := c.trySources(ctx, sources, "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
+		if err := c.waitForReadRoom(ctx, source); err != nil {
+			return err
+		}
 		return c.streamResponse(ctx, source, limits, httpclient.Request{Path: path}, func(response *http.Response, reader io.Reader) error {
 			if !isSmall { // Several sources may send a small body at once.
 				if err := attempt.Activate(getExpectedSize(response, maxSize, false)); err != nil {

@@ -34,6 +34,19 @@ type storeTokens struct {
 	*notice.Tokens
 	// sequence is that of the latest request for an invitation.
 	handshakeCount, sequence atomic.Uint32
+	// queueMilliseconds is the notice.Invitation.Delay of the latest confirmation in the current wait.
+	queueMilliseconds atomic.Uint32
+}
+
+// getQueueDelay returns the time that store claims to need for the units in front of this one in the sample of seed.
+func (c *Client) getQueueDelay(seed protocol.Hash, store source) time.Duration {
+	counts := &c.handshakeCounts
+	counts.mutex.Lock()
+	defer counts.mutex.Unlock()
+	if tokens := counts.byStoreKey[store.target.Key]; tokens != nil && counts.seed == seed {
+		return time.Duration(tokens.queueMilliseconds.Load()) * time.Millisecond
+	}
+	return 0
 }
 
 func (c *Client) getTokens(seed protocol.Hash, storeKey protocol.PublicKey) *storeTokens {
@@ -95,7 +108,9 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*signedHead, err
 			s.seed.Store(seed)
 		}
 	}
-	if status == notice.StatusUnknown {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	} else if status == notice.StatusUnknown {
 		ctx = httpclient.WithPollHandshakes(ctx)
 	} else {
 		ctx = context.WithValue(c.attachTokens(ctx, seed.hash), sampledKey{}, true)
@@ -117,6 +132,19 @@ func (s *pollSet) checkIn(ctx context.Context, stores []source, delay time.Durat
 		}
 		delay = flow.Backoff{Min: s.client.getRoundPeriod() / 4, Max: 24 * time.Hour}.DrawDelay(count)
 	}
+}
+
+// estimateQueueDelay returns the time after the opening until the first of the polled stores invites the unit. It is
+// zero unless f + 1 have confirmed their queues, so hostile stores cannot raise it above that of an honest one.
+func (s *pollSet) estimateQueueDelay() time.Duration {
+	seed, delay := s.seed.Load(), time.Duration(math.MaxInt64)
+	if seed == nil || len(s.polls) < s.client.GetCommittee().GetWeakQuorum() {
+		return 0
+	}
+	for _, poll := range s.polls {
+		delay = min(delay, s.client.getQueueDelay(seed.hash, poll.source))
+	}
+	return delay
 }
 
 // announcedSeed selects the sample of the round after afterRound.
@@ -164,6 +192,7 @@ func (c *Client) waitForInvitation(ctx context.Context, store source, seed proto
 		return notice.StatusUnknown, err
 	}
 	tokens := c.getTokens(seed, store.target.Key)
+	defer tokens.queueMilliseconds.Store(0)
 	schedule.hedgeDelay = c.getRaceConfig().HedgeDelay
 	if schedule.maxSilence = 2 * schedule.hedgeDelay; c.routes.isSilenceOverload(store.target.Key, schedule.hedgeDelay) {
 		schedule.maxSilence = max(schedule.maxSilence, plainTimeoutFactor*c.getFailoverTimeout())
@@ -194,6 +223,7 @@ func (c *Client) waitForInvitation(ctx context.Context, store source, seed proto
 				schedule.isUnconfirmed, err = false, os.ErrDeadlineExceeded
 			case sequence > confirmedSequence:
 				confirmedSequence = sequence
+				tokens.queueMilliseconds.Store(uint32(invitation.Delay))
 				c.routes.recordResult(routeDatagram, true, 0)
 				resendDelay := schedule.recordConfirmation(time.Since(startTime), invitation.Delay)
 				err = socket.SetReadDeadline(time.Now().Add(resendDelay))

@@ -409,3 +409,78 @@ func TestCheckInOfAQueuedUnitMovesOnFromASilentDepot(t *testing.T) {
 		}
 	})
 }
+
+// reportQueueDelay makes the stores of depotIndexes confirm each request for the sample of seed with delay. It returns
+// the set of those that have received one.
+func (u *invitedUnit) reportQueueDelay(seed protocol.Hash, delay time.Duration, depotIndexes ...int) *atomic.Uint32 {
+	var askedDepots atomic.Uint32
+	for _, depotIndex := range depotIndexes {
+		secret := notice.ComputeSecret(u.network.StoreKeys[depotIndex], u.network.UnitKeys[0].GetPublicKey())
+		tokens := secret.DeriveTokens(u.network.Network.ID, seed)
+		u.network.Stores[depotIndex].SetDatagramFault(func(honest []byte) [][]byte {
+			if invitation, err := protocol.Decode[notice.Invitation](honest); err == nil {
+				askedDepots.Or(1 << depotIndex)
+				milliseconds := uint16(delay.Milliseconds())
+				honest = protocol.Encode(tokens.NewInvitation(notice.StatusQueued, invitation.Sequence, milliseconds))
+			}
+			return [][]byte{honest}
+		})
+	}
+	return &askedDepots
+}
+
+func TestUnitKeepsItsThreeQueuesForTheReportedDelay(t *testing.T) {
+	for queueDelay, isKept := range map[time.Duration]bool{time.Minute: true, time.Second: false} {
+		runInvitedUnitWithPeriod(t, 20*time.Second, func(t *testing.T, u *invitedUnit) {
+			askedDepots := u.reportQueueDelay(u.GetView().GetState().NextSeed, queueDelay, 0, 1, 2, 3, 4, 5, 6)
+			ctx, cancel := context.WithTimeout(t.Context(), u.GetTimeLeft()+30*time.Second)
+			defer cancel()
+			_, _ = u.WaitForRound(ctx, u.round)
+			testutil.RequireEqual(t, "only three depots were asked", protocol.DepotSet(askedDepots.Load()).Len() == 3, isKept)
+		})
+	}
+}
+
+func TestUploadSkipsStoresWhoseQueuesOutlastTheDeadline(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setBusy(u.network.Stores[1:], true)
+		u.waitForOpening(t, u.GetTimeLeft())
+		testutil.RequireValue(u.GetModel(t.Context(), u.GetView().GetTrainingFile()))
+		setBusy(u.network.Stores[1:], false)
+		time.Sleep(u.GetTimeLeft() - 10*time.Second)
+		u.network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/uploads/"))
+		u.reportQueueDelay(u.GetView().GetRound().Seed, time.Minute, 1, 2, 3, 4, 5, 6)
+		ctx, cancel := context.WithTimeout(t.Context(), u.GetTimeLeft())
+		defer cancel()
+		update, _ := newUpdate(u.network, u.network.UnitKeys[0], 1)
+		_, _ = u.Submit(ctx, u.network.UnitKeys[0], update)
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(1), 0)
+	})
+}
+
+func TestConfigOfASampledUnitOpensNoFurtherConnectionWithoutAnInvitation(t *testing.T) {
+	runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
+		setBusy(u.network.Stores[1:], true)
+		u.waitForOpening(t, u.GetTimeLeft())
+		setFaults(u.network.Stores[:1], mockstore.NeverRespond())
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		_, _ = u.GetConfig(ctx, protocol.Hash{1})
+		testutil.RequireEqual(t, "handshakes", u.countHandshakes(1), 0)
+	})
+}
+
+func TestFirstDownloadOfAUnitWaitsForAnInvitation(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{RoundPeriod: period}, func(t *testing.T, network *mockstore.Network) {
+		synctest.Wait()
+		network.FinishRounds(1)
+		synctest.Wait()
+		u := &invitedUnit{returningUnit: newReturningUnit(t, network)}
+		setBusy(network.Stores[:], true)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := u.GetModel(ctx, u.GetView().GetTrainingFile()); err == nil {
+			t.Error("download succeeded, expected it to wait for the busy stores")
+		}
+	})
+}

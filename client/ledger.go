@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/network/httpapi"
@@ -69,6 +70,7 @@ func (c *Client) GetConfig(ctx context.Context, hash protocol.Hash) (*protocol.C
 	if cached.hash == hash {
 		return cached.config, nil
 	}
+	ctx = context.WithValue(ctx, sparingReadKey{}, &atomic.Bool{})
 	used, older := &cachedConfig{hash: hash}, slices.Insert(slices.Clone(cached.older), 0, cachedConfig{hash: cached.hash, config: cached.config})
 	if index := slices.IndexFunc(older, func(other cachedConfig) bool { return other.hash == hash }); index >= 0 {
 		used.config = older[index].config

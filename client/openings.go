@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
@@ -49,14 +51,34 @@ func (c *Client) waitForRoom(ctx context.Context, store source) error {
 	return c.renewInvitation(ctx, store)
 }
 
+// sparingReadKey marks the context of a read that a whole sample may send at an opening. Its value is an *atomic.Bool,
+// which the first request sets.
+type sparingReadKey struct{}
+
+// waitForReadRoom lets only the first request of such a read connect without an invitation.
+func (c *Client) waitForReadRoom(ctx context.Context, store source) error {
+	hasAsked, isSparing := ctx.Value(sparingReadKey{}).(*atomic.Bool)
+	if isSparing && hasAsked.Swap(true) && c.openingPolls.Load() != nil {
+		return c.waitForRoom(ctx, store)
+	}
+	return nil
+}
+
 // waitForUploadRoom precedes an upload to a store that has not served the download. An earlier invitation does not
 // count: if the first store is late because all are busy, the repeated work would make them later still.
 //
 // It fails only with ctx, and takes a fraction of the time left. Invitations follow all downloads, so one store that
-// stalls the upload would otherwise cost the update while the others are busy until the deadline.
+// stalls the upload would otherwise cost the update while the others are busy until the deadline. It
+// continues while store reports a queue beyond the deadline: the upload would then only displace that of another unit.
 func (c *Client) waitForUploadRoom(ctx context.Context, store source) error {
-	waitContext, cancel := context.WithTimeout(ctx, c.GetTimeLeft()/uploadInvitationDivisor)
+	waitContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer time.AfterFunc(c.GetTimeLeft()/uploadInvitationDivisor, func() {
+		if timeLeft := c.GetTimeLeft(); c.getQueueDelay(c.GetView().GetNetworkRound().Seed, store) > timeLeft {
+			_ = notify.WaitForDuration(waitContext, timeLeft+c.getFailoverTimeout())
+		}
+		cancel()
+	}).Stop()
 	if poll := c.findOpeningPoll(store); poll != nil && !poll.hasEnded() {
 		_ = c.waitForRoom(waitContext, store)
 	} else {
@@ -67,7 +89,7 @@ func (c *Client) waitForUploadRoom(ctx context.Context, store source) error {
 
 // renewInvitation fails only with ctx. After any other failure, store is asked directly.
 func (c *Client) renewInvitation(ctx context.Context, store source) error {
-	if c.routes.areDatagramsProven() {
+	if c.routes.areDatagramsPlausible() {
 		schedule := &invitationSchedule{connectionDelay: math.MaxInt64, isRenewal: true}
 		_, _ = c.waitForInvitation(ctx, store, c.GetView().GetNetworkRound().Seed, schedule)
 	}

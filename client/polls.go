@@ -111,9 +111,13 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *signedHe
 	if period := protocol.NewMilliseconds(c.getRoundPeriod()); isSampledNext {
 		s.requests.Go(func() { s.checkIn(ctx, sources, roundDelay+drawCheckInOffset(period).ToDuration()) })
 	}
-	overdueTimer := time.After(roundDelay + 2*timeout)
+	dueTime, overdueTimer := time.Now().Add(roundDelay), time.After(roundDelay+2*timeout)
+	// A further poll would cost the busy stores datagrams, and take the position of the oldest from the unit.
+	isQueued := func() bool { return max(0, time.Since(dueTime)) < s.estimateQueueDelay() }
 	for minPollCount, hedgeTimer := 1, time.After(hedgeDelay); len(s.polls) > 0 || len(s.idleSources) > 0; {
-		s.startPolls(ctx, max(minPollCount, len(s.polls)+1))
+		if !isQueued() {
+			s.startPolls(ctx, max(minPollCount, len(s.polls)+1))
+		}
 		select {
 		case poll := <-s.results:
 			if poll.err == nil {
@@ -134,8 +138,10 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *signedHe
 				return nil
 			}
 		case <-hedgeTimer:
-			s.reportOutage(sources, failures)
-			s.prepareHedge()
+			if !isQueued() {
+				s.reportOutage(sources, failures)
+				s.prepareHedge()
+			}
 			hedgeTimer = time.After(s.hedgeInterval)
 		case <-ctx.Done():
 			return nil

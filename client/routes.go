@@ -55,6 +55,8 @@ type routeSet struct {
 	// datagramLatency is that of the latest answer.
 	datagramStores  map[protocol.PublicKey]bool
 	datagramLatency time.Duration
+	// hasDatagramSilence is set from the first timeout of an invitation.
+	hasDatagramSilence bool
 }
 
 func (s *routeSet) isPaused(tried route) bool {
@@ -70,6 +72,14 @@ func (s *routeSet) areDatagramsProven() bool {
 	return s.routes[routeDatagram].isProven
 }
 
+// areDatagramsPlausible also holds until that route has first failed, as in the first round of a network.
+func (s *routeSet) areDatagramsPlausible() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.routes[routeDatagram]
+	return state.isProven || !s.hasDatagramSilence && state.failureCount == 0
+}
+
 func (s *routeSet) recordDatagramAnswer(storeKey protocol.PublicKey, latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -83,6 +93,7 @@ func (s *routeSet) recordDatagramSilence(storeKey protocol.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.datagramStores, storeKey)
+	s.hasDatagramSilence = true
 }
 
 // isSilenceOverload reports whether the silence of a store more likely means overload than a firewall. Some store must
