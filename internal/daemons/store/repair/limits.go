@@ -12,6 +12,8 @@ const (
 	minFileCost = 16 << 10
 	// burstSize is the number of bytes that the rate limits admit at once.
 	burstSize = 4 << 20
+	// scrubBatchInterval is the time in which scrubbing gains the quota for half of burstSize.
+	scrubBatchInterval = time.Second * burstSize / 2 / scrubBytesPerSecond
 	// maxPause is the longest time for which a transfer yields to an aggregation or to uploads.
 	maxPause = time.Second
 	// A retry without progress delays the next by retryCost, and by failureCost for each failed action.

@@ -60,6 +60,14 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent, verifi
 	}))
 }
 
+// waitForScrubBatch lets limiter accumulate the quota of many files if it lacks that for size bytes. The wakeup of an
+// idle process costs more CPU time than the verification of a small blob.
+func waitForScrubBatch(ctx context.Context, limiter *rate.Limiter, size int) {
+	if limiter.Limit() != rate.Inf && limiter.Tokens() < float64(max(size, minFileCost)) {
+		_ = notify.WaitForDuration(ctx, scrubBatchInterval) // The next wait reports the end of ctx.
+	}
+}
+
 // scrubItems returns the last error. It skips the model files in verifiedFiles, to which it adds.
 func (r *Repairer) scrubItems(ctx context.Context, limiter *rate.Limiter, items []item,
 	verifiedFiles map[contentID]bool,
@@ -69,6 +77,7 @@ func (r *Repairer) scrubItems(ctx context.Context, limiter *rate.Limiter, items 
 		if next.isExpired || verifiedFiles[next.contentID] || !r.hasContent(next.contentID) {
 			continue
 		}
+		waitForScrubBatch(ctx, limiter, next.size)
 		if err := r.waitForQuota(ctx, limiter, next.size); err != nil {
 			return err
 		}
