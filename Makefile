@@ -32,7 +32,7 @@ external:
 slow:
 	go test -tags external -p 1 -parallel $$((($$(nproc) + 7) / 8)) -timeout 3h -run '^Test(EachBehaviorAlone|ScenariosAtTheirStatedLimits|OpenBug)' ./...
 
-# Records the golden data of the newest protocol version again. Run it only before that version's release.
+# Records the golden data of the newest protocol version. A new version first needs its own directory here.
 golden:
 	python python/fedledger_audit/golden/generate.py bin/golden
 	rm -rf testdata/golden-v5

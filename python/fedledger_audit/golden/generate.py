@@ -3,9 +3,10 @@
 The data directories and the receipt are those after the first rounds. The network then resumes,
 trains with every encoding and optimizer, with and without weights, metrics and evaluators, releases
 a model, returns to it, commits every kind of proposal but upgrade and time-offset, corrects a
-rollback, adds and removes a depot, and runs four tasks, two of them with a tenure. It is exported
-as the archive of the default task, and as a continuous archive of the last rounds of the task
-"second", which has a frozen base.
+rollback, adds and removes a depot, delays and cancels replacements, and runs four tasks, two of
+them with a tenure. It is exported as the archive of the default task, and as a continuous archive
+of the last rounds of the task "second", which has a frozen base. The directory "final" has the data
+directories after all that, with a delayed replacement pending.
 """
 
 import json
@@ -82,6 +83,13 @@ class Network:
         report = json.loads(self.run_command(f"audit --ledger-only --json --task {task}"))
         return list(report["rounds"])
 
+    def wait_for_delays(self) -> None:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while "delays" in json.loads(self.run_command("status --json")):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"a delay has not ended in {TIMEOUT_SECONDS} s")
+            time.sleep(0.2)
+
     def wait_for_round(
         self, is_expected: Callable[[RoundRecord], bool], task: str = "default"
     ) -> int:
@@ -151,9 +159,12 @@ def add_frozen_base(network: Network) -> None:
     save_file(tensors, network.directory / "adapted.safetensors")
     network.commit_proposal(
         "replace-model adapted.safetensors --task second --freeze base --l2-bound 1 "
-        "--encoding 1bit/8"
+        "--encoding 1bit/8 --delay 1s"
     )
-    network.wait_for_round(is_aggregated, "second")
+    network.wait_for_delays()
+    released_round = network.wait_for_round(is_aggregated, "second")
+    network.commit_proposal(f"force-release {released_round} --task second")
+    network.commit_proposal("parameters --task second --replay-window 5")
 
 
 def copy_data_directories(network: Network, output_directory: Path) -> None:
@@ -163,6 +174,15 @@ def copy_data_directories(network: Network, output_directory: Path) -> None:
     for name, source in COPIED_PATHS.items():
         copy = shutil.copytree if (network.directory / source).is_dir() else shutil.copy
         copy(network.directory / source, output_directory / name)
+
+
+def copy_final_directories(network: Network, output_directory: Path) -> None:
+    """Copies a unit that has trained the task "second" on its frozen base."""
+    copies = network.directory.glob("unit-*/unit-data/tasks/second/last-copy.bin")
+    unit_directory = max(copies, key=lambda path: path.stat().st_mtime).parents[2]
+    shutil.copytree(unit_directory, output_directory / "unit")
+    for name in ("validator", "store"):
+        shutil.copytree(network.directory / COPIED_PATHS[name], output_directory / name)
 
 
 def change_membership(network: Network) -> None:
@@ -245,6 +265,30 @@ def correct_rollback(network: Network, released_round: int) -> None:
         raise RuntimeError(f"the rollbacks after round {last_round} committed in different rounds")
 
 
+def delay_replacements(network: Network) -> None:
+    """Cancels one replacement, invalidates one, and rolls back during the delay of a third.
+
+    Their model has too many short tensors to align them all.
+    """
+    tensors = load_file(network.directory / "batchnorm.safetensors")
+    tensors |= {f"short.{index}": np.zeros(3, np.float32) for index in range(20)}
+    save_file(tensors, network.directory / "short.safetensors")
+    replacement = (
+        "replace-model short.safetensors --freeze '*frozen*' --l2-bound 1,0.5,8 --encoding 1bit"
+    )
+    delay = f"--delay {4 * PERIOD_SECONDS}s"
+    network.commit_proposal(f"{replacement} --delay 1h")
+    rollback_round = network.wait_for_round(is_aggregated)
+    network.commit_proposal("cancel-replacement")
+    network.commit_proposal(f"{replacement} {delay} --sample-size 2")
+    network.commit_proposal("parameters --min-updates 3")
+    network.wait_for_delays()
+    network.commit_proposal(f"{replacement} {delay}")
+    network.commit_proposal(f"rollback {rollback_round}")
+    network.wait_for_delays()
+    network.wait_for_round(is_aggregated)
+
+
 def run_tasks(network: Network) -> tuple[int, int]:
     """Returns a range of rounds in which "second" is idle, overdue and rolled back."""
     network.commit_proposal("parameters --sample-size 1 --min-updates 1 --tenure 3")
@@ -257,7 +301,13 @@ def run_tasks(network: Network) -> tuple[int, int]:
     small_sample = f"--from-task second --round {source_round} --sample-size 1 --min-updates 1"
     network.commit_proposal("resume-task second")
     network.commit_proposal(f"add-task listed {small_sample} --units listed.csv --round-interval 2")
-    network.commit_proposal(f"add-task fraction {small_sample} --fraction 0.9 --tenure 2")
+    network.commit_proposal(
+        f"add-task fraction {small_sample} --fraction 0.9 --tenure 2 --delay 1s"
+    )
+    network.wait_for_delays()
+    network.commit_proposal(
+        "replace-model adapted.safetensors --task second --freeze base --l2-bound 2 --delay 1h"
+    )
     rollback_round = network.wait_for_round(is_aggregated, "second")
     network.commit_proposal("parameters --aggregation-timeout 1ms")
     network.commit_proposal(f"rollback {rollback_round} --task second")
@@ -318,6 +368,7 @@ def record_network(network: Network, output_directory: Path) -> None:
         next(line for line in devnet.stdout if line.startswith("round"))
         commit_proposals(network)
         exchange_depot(network, daemons)
+        delay_replacements(network)
         first_round, last_round = run_tasks(network)
         output = shlex.quote(str(output_directory))
         network.run_command(f"archive --output {output}/archive")
@@ -325,6 +376,11 @@ def record_network(network: Network, output_directory: Path) -> None:
             f"archive --task second --follow --first-round {first_round} "
             f"--last-round {last_round} --output {output}/task-archive"
         )
+        for task in ("default", "second"):
+            network.commit_proposal(f"retention --task {task} --retain-blobs 6 --retain-models 6")
+        for _ in range(2):
+            network.wait_for_round(is_aggregated)
+    copy_final_directories(network, output_directory / "final")
 
 
 def main() -> None:
