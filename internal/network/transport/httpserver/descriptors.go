@@ -28,6 +28,9 @@ type descriptorBudget struct {
 	countUpperBound int
 	// roomTime is when TakeRoomForUnits may succeed again.
 	roomTime time.Time
+	// A listener limited its rate to one connection per acceptInterval at throttleTime.
+	acceptInterval time.Duration
+	throttleTime   time.Time
 }
 
 // selectBudget returns the budget of the listener at address. Connections in memory take no descriptor.
@@ -173,7 +176,16 @@ func (b *descriptorBudget) takeRoomForUnits(unitCount int) bool {
 	} else if busyCount > b.maxConnections/2 || b.roomTime.Sub(now) > evictionCycleDuration/4 {
 		return false
 	}
-	duration := evictionCycleDuration * time.Duration(unitCount) / time.Duration(b.maxConnections)
-	b.roomTime = now.Add(max(0, b.roomTime.Sub(now)) + duration)
+	interval := evictionCycleDuration / time.Duration(b.maxConnections)
+	if now.Sub(b.throttleTime) < evictionCycleDuration { // Further units would only time out in the kernel's backlog.
+		interval = max(interval, min(b.acceptInterval, minAnonymousShareDivisor*interval))
+	}
+	b.roomTime = now.Add(max(0, b.roomTime.Sub(now)) + time.Duration(unitCount)*interval)
 	return true
+}
+
+func (b *descriptorBudget) recordAcceptInterval(interval time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.acceptInterval, b.throttleTime = interval, time.Now()
 }

@@ -93,3 +93,21 @@ func TestUnitsGetRoomAtTheRateAtWhichConnectionsEnd(t *testing.T) {
 		testutil.RequireEqual(t, "units", []int{burstCount, laterCount, countUnits()}, []int{51, 10, 0})
 	})
 }
+
+func TestUnitsGetRoomAtTheRateOfAThrottledListener(t *testing.T) {
+	for interval, expected := range map[time.Duration]int{50 * time.Millisecond: 11, time.Minute: 7} {
+		synctest.Test(t, func(t *testing.T) {
+			var budget descriptorBudget
+			defer budget.addTable(newConnectionTable(200), 200)()
+			countUnits := func() (unitCount int) {
+				for ; budget.takeRoomForUnits(1); unitCount++ {
+				}
+				return unitCount
+			}
+			budget.recordAcceptInterval(interval)
+			throttledCount := countUnits()
+			time.Sleep(evictionCycleDuration)
+			testutil.RequireEqual(t, "units", []int{throttledCount, countUnits()}, []int{expected, 51})
+		})
+	}
+}

@@ -45,7 +45,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		l.nextAcceptTime = time.Now()
 	}
 	count, anonymousCount := l.table.countConnections()
-	l.nextAcceptTime = l.nextAcceptTime.Add(evictionCycleDuration / time.Duration(max(1, anonymousCount, count/minAnonymousShareDivisor)))
+	interval := evictionCycleDuration / time.Duration(max(1, anonymousCount, count/minAnonymousShareDivisor))
+	l.nextAcceptTime = l.nextAcceptTime.Add(interval)
+	l.table.budget.recordAcceptInterval(interval)
 	return connection, nil
 }
 
