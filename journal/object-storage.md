@@ -47,6 +47,8 @@ Blobs arrive in any order, so a pack passes through a scratch file. The SDK's re
 
 Peak resident memory for one round with a pack of 1.4 GB, on 32 cores: writing takes 427 MB to a directory and 626 MB to a bucket, and auditing 393 and 391 MB.
 
+The times are in [docs/archives.md](../docs/archives.md#object-storage). They come from a busy machine; none was taken on a quiet one or over a real link.
+
 With real processes and a devnet, seven `SIGKILL`s of the writer, two writers at once and a `SIGKILL` of the server left an archive of 23 rounds that both auditors passed. A server stopped for 135 s delayed a running writer and no more; a new writer gave up after 15 s, and a reader after 60 s.
 
 **A wrong guess.** A new export has no blobs to reuse, so skipping their lookup seemed to save a request each. But an export downloads its content first and reads it back for the audit, and the test of expiry failed.

@@ -41,6 +41,9 @@ func BenchmarkArchiveLocations(b *testing.B) {
 			if !isCached {
 				body, _ = responses.LoadOrStore(request.URL.Path, history.GetResponse(request.URL.Path))
 			}
+			if body.([]byte) == nil {
+				writer.WriteHeader(http.StatusNotFound)
+			}
 			_, _ = writer.Write(body.([]byte))
 		}))
 		b.Cleanup(store.Close)
@@ -50,7 +53,8 @@ func BenchmarkArchiveLocations(b *testing.B) {
 				b.Fatal(output.String())
 			}
 		}
-		runCommand(b, "audit --store %s", store.URL)
+		// This fills the cache, and outlasts the slow first writes of the server.
+		runCommand(b, "archive --store %s --output %s", store.URL, formatLocation("warm-up-"+size.name))
 		for _, kind := range [][2]string{{"continuous", "--follow"}, {"export", ""}} {
 			for _, storage := range [][2]string{{"directory", ""}, {"bucket", formatLocation("")}} {
 				name := size.name + "/" + kind[0] + "/" + storage[0]
