@@ -64,6 +64,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | With 30 random validation stops, the attack `hubs` still gets a release with 1.93 times the best earlier loss. Nothing warns that an evaluator lacks busy stops. | `evaluator/` | Measured; see [evaluators.md](evaluators.md). |
 | After a change of the data, the one release that an evaluator keeps is no longer the best earlier one. Releases then reach 1.21 times the best loss under attack, and 1.16 without. | `evaluator/review.go` | Measured |
 | An evaluator that has lost its data directory compares with the released model, which permits one more step of 2%. | `evaluator/review.go` | Known |
+| Stores do not attest `force-release`, so only `proposal show`, `submit` and the auditors compare its hashes with the summaries. An edited one needs a quorum of operators. | `ledger/governance/staging.go` | Read |
 | A `--max-example-count` far above the real counts gives weights near zero, and the divisor's minimum then makes the steps tiny. Rounds count as aggregated, and neither `status` nor the explorer shows weights. | `protocol/optimizer.go` | Read |
 | `--max-example-count` is accepted with masked counts, which keep under a third of the gain and much of the harm. | `cli/netconfig/parameters.go` | Measured; see [weighting.md](weighting.md). |
 | The default rates of `adam` and `yogi` are unmeasured with a full cohort and sliced updates, and the optimizers of `tools/cohort_study` have never run. With 2M weights, `1bit` and 8 sampled, `adam` was 2.7% behind `sgd` at round 60; four times the rate closed the gap. | `internal/learning/aggregate/optimizer.go` | One seed |
@@ -94,6 +95,8 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
+| A delayed change that has become invalid is dropped without an event in the explorer or `proposal list`, and neither shows the round in which one took effect. | `store/query/events.go` | Known |
+| A holder of f + 1 signatures and a public base can evict the operator's upload from two addresses, because only two bodies above 64 MiB fit the limit on signed bodies. | `network/transport/httpserver/buffers.go` | Read |
 | Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
 | Without a frozen base, the file of `model get` has the ledger's hash and so no marks. `genesis create` and `add-task --model` need `--freeze` and `--lookup-table` again, as the manual says. | `cli/readcmd/model.go` | Read |
 | `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/proposalcmd/model_file.go` | Known |

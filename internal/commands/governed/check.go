@@ -47,7 +47,11 @@ func (l *Ledger) CheckProposal(ctx context.Context, file *ProposalFile) error {
 		return l.checkRetention(ctx, file)
 	}
 	if action.IsChangingConfig() {
-		return CheckTrainable(next.Next.Config, l.State.Next.Config, l.CountEligibleUnits(l.ProposalTask))
+		config, err := file.Proposal.MergeConfig(l.State.Next.Config) // next lacks that of a delayed replacement.
+		if err != nil {
+			return err
+		}
+		return CheckTrainable(&config, l.State.Next.Config, l.CountEligibleUnits(l.ProposalTask))
 	} else if action.AddTask != nil {
 		return cmp.Or(CheckTrainable(&action.AddTask.Config, &protocol.Config{}, len(next.Next.Units.Active)),
 			l.checkSourceModel(ctx, action.AddTask))

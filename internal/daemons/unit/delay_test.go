@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -90,5 +91,45 @@ func TestDelayedReplacementChangesFrozenValuesThatTheCopyDoesNotResolve(t *testi
 			u.requireUpdateInOpenRound()
 			testutil.RequireEqual(t, "trainer calls with the new mask", exactCount.Load(), expectedCount)
 		}
+	})
+}
+
+func TestUnsampledUnitDownloadsTheBaseThatAnotherTaskAnnounces(t *testing.T) {
+	t.Run("new task", func(t *testing.T) { checkAnnouncedBase(t, true) })
+	t.Run("replacement", func(t *testing.T) { checkAnnouncedBase(t, false) })
+}
+
+func checkAnnouncedBase(t *testing.T, isNewTask bool) {
+	base := newTestBase(1, 1)
+	runInVirtualTime(t, taskOptions, func(t *testing.T, u *testUnit) {
+		u.config.Tasks = map[protocol.TaskName]TaskConfig{"second": {Trainer: &countingTrainer{}}}
+		u.setFaults(base.serveWith(nil))
+		runRounds := func(count int) {
+			for range count {
+				u.network.FinishRounds(1)
+				time.Sleep(mockstore.RoundPeriod)
+			}
+		}
+		if u.startDaemon(); !isNewTask {
+			u.network.AddTask("second", 1, func(action *protocol.AddTask) { action.Config.Parameters.SampleSize = 1 })
+			runRounds(1)
+			u.network.Modify(func(ledger *testchain.Ledger) {
+				ledger.AppendNext(ledger.SelectTask("second").SignTaskStatus(protocol.TaskPaused))
+			})
+			runRounds(4)
+		}
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			config := *ledger.GetView().Config
+			config.Schema, config.Parameters.SampleSize = *base.options.Schema, 1
+			model := protocol.ModelHashes{}
+			model.FrozenBase = config.Schema.FrozenBase.Hash
+			action := protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: config, Model: model}}
+			if isNewTask {
+				action = protocol.Action{AddTask: &protocol.AddTask{Config: config, Model: model}}
+			}
+			ledger.AppendNext(ledger.SelectTask("second").SignDelayedProposal(action, 8))
+		})
+		runRounds(5)
+		testutil.RequireEqual(t, "presence of the base", u.hasBase(base), true)
 	})
 }

@@ -91,6 +91,8 @@ func TestExternalDelayedReplacementVoidsNoRound(t *testing.T) {
 		}
 	}
 	requireText(f.runCommand("proposal create %s --output default.json", action), "after a delay of 27 rounds")
+	f.requireFailure(1, "every round would be void",
+		"proposal create %s --sample-size 7 --min-updates 7 --output refused.json", action)
 	f.runCommand("proposal submit --model adapted.safetensors %s",
 		f.signProposal(action+" --delay "+*replacementDelay, f.operatorKeys...))
 	requireText(f.runCommand("status"), "pending: task default replaces its model with")
