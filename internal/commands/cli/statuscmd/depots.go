@@ -133,7 +133,7 @@ func (c *committeeOutput) checkCompletion() error {
 
 func (c *committeeOutput) printChanges(writer io.Writer) {
 	if err := c.checkCompletion(); err != nil {
-		cmdutil.PrintLine(writer, "%s", strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": "))
+		cmdutil.PrintLine(writer, "%s", describeWaitReason(err))
 	}
 	for _, name := range c.Removed {
 		if c.IsUnasked {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -121,7 +122,7 @@ func waitUntilHealthy(command *cobra.Command, flags *cmdutil.ReaderFlags, timeou
 		if !errors.Is(err, client.ErrUnavailable) || !time.Now().Before(deadline) {
 			return output, err
 		}
-		if reason := err.Error(); reason != lastReason {
+		if reason := describeWaitReason(err); reason != lastReason {
 			lastReason = reason
 			cmdutil.PrintLine(command.ErrOrStderr(), "waiting: %s", reason)
 		}
@@ -129,6 +130,11 @@ func waitUntilHealthy(command *cobra.Command, flags *cmdutil.ReaderFlags, timeou
 			return output, err
 		}
 	}
+}
+
+// describeWaitReason returns the message of err without the prefix of client.ErrUnavailable.
+func describeWaitReason(err error) string {
+	return strings.TrimPrefix(err.Error(), client.ErrUnavailable.Error()+": ")
 }
 
 func (s *statusOutput) checkHealth() error {

@@ -46,6 +46,9 @@ func TestStatusWaitsForEachStoreAndItsValidator(t *testing.T) {
 			if isHealthy := strings.HasPrefix(expected, "all"); (result.ExitCode == cmdutil.ExitSuccess) != isHealthy || !strings.Contains(result.Stdout+result.Stderr, expected) {
 				t.Errorf("result is %+v, expected one with %q", result, expected)
 			}
+			if strings.HasPrefix(expected, "is ") && !strings.Contains(result.Stderr, "waiting: store at ") {
+				t.Errorf("stderr is %q, expected the store directly after \"waiting: \"", result.Stderr)
+			}
 		})
 	}
 }
