@@ -46,16 +46,14 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| A slot is reused before the removed depot's release, its store is unreachable, and only that store has a blob. The other depots count the blob as lost and report a complete handover, so only the new depot of that slot delays the release. | `listRemovedStores` in `store/repair/status.go` | Read |
-| A hostile depot that answers probes blocks the release of a removed depot until it is replaced or removed. It never reports a complete handover, or omits `lost_depots`, so that the substitutes of a lost depot do not count. | `internal/network/diagnosis/handover.go` | Known; the omission is read. |
-| Support for a change does not expire, so a removal that has waited long can take effect after a supporter has failed, and stall rounds. | `internal/ledger/governance/depots.go` | Read |
+| A hostile depot that answers probes blocks the release of a removed depot until it is replaced or removed. It never reports a complete handover, or omits `lost_depots`, so that the substitutes of a lost depot do not count. | `internal/network/diagnosis/handover.go` | Known; see [verified-handovers.md](verified-handovers.md#what-remains). |
 | A client counts each known address as one depot. If the DNS names of several removed depots resolve to one hostile store, it supplies several of the f + 1 heads. The manual forbids that, but nothing checks it. | `client/discovery.go` | Read |
 | A unit with state that knows fewer than f + 1 running depots refuses to sync until it has `mirror_urls`. | `client/discovery.go` | Known |
 | A validator's support needs its store's feed, but not its models. A large frozen base can still be downloading when the depot joins, and its store counts as a fault until then. | `validator/engine/upgrade.go` | Read |
 | A release is derived from the current reports. After the loss of a disk within 30 days of it, `status` calls the removed depot "not released" until the repair ends. | `cli/statuscmd/depots.go` | Read |
 | `status` judges key rotation only against the last committee with a lower f, and cannot know whether old keys were destroyed. | `cli/statuscmd/depots.go` | Known |
 | A removed store tries to fetch and recompute each new model, and logs warnings, until it is stopped. | `store/modelsync/` | Reproduced |
-| No test has a change while stores are full, a handover at full size, or a unit daemon that returns after changes; its client is tested. Floods of compromised units reach only the depots of the genesis, and the exhaustive models have a fixed committee. | | Untested |
+| No test has a handover at full size, in which each store reads all its files once. Floods of compromised units reach only the depots of the genesis, and the exhaustive models have a fixed committee. | | Untested |
 
 ## Evaluators, optimizers and metrics
 
@@ -187,11 +185,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | A store that restarts beside a stopped sibling copies that sibling's whole share, and is unready until it has or the sibling returns. | `coversOutages` in `store/repair/verdicts.go` | Known; see [repair-planner.md](repair-planner.md#a-restart-or-a-snapshot). |
-| An unmarked snapshot can be ready without old blobs that it had fetched for a full sibling, if that sibling has space again, restarts at the same time and has not yet found them missing. The sibling is unready meanwhile. | `store/repair/siblings.go` | Read |
-| An unmarked snapshot from between a change of the depots and the end of its handover is ready before it has compared its old rounds, so possibly without inherited replicas. Deleting `repair-progress`, as the manual says, avoids that. | `getIntactBelow` in `store/repair/verdicts.go` | Read |
-| The content of a closed round omits a model that is current or pending. If that model is still missing when the next replaces it, it counts only in a later round, which the handover verdict ignores. Only a scrub finds a missing pending model that was superseded. | `listContent` in `store/repair/content.go` | Read |
-| A job that began under an older set of lost stores can clear `isUnchecked` of its round, because the layout key omits that set. `LostDepots` may then be reported before that round's substitute replicas exist. | `compareContent` in `store/repair/driver.go` | Read |
-| The handover verdict lists blobs without reading them. Only a former store's handover request, a read or a scrub finds silent damage at a successor. | `store/repair/verdicts.go` | Read |
+| A change of depots that waits, as for a newcomer that never starts, adds up to n entries of support to `proposal list` in each round. | `validator/engine/upgrade.go` | Known |
 | A throttling source can hold one fetch for 10 s plus 8 s per MiB, also in the open round. | `store/repair/fetch.go` | Read, unmeasured |
 
 ## Processor time of stores
@@ -206,10 +200,8 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | The task rules of the Python auditor and of the history checker were not written independently of the ledger's, so their agreement is weaker evidence. | `python/fedledger_audit`, `bench/history/` | Known |
 | The history checker may refuse a download of an idle task's base model. | `checkDownloads` in `bench/history/clients.go` | Read |
-| A wipe or a kill with `depots.link_mbits` stops the virtual clock in `net/http.(*Server).trackConn`. The holder of the server's mutex probably sleeps in the shaped link. | `internal/testing/wholesystem/`, `bench/shaping/` | Reproduced with a scaled `scenarios/links/rebuild.toml` |
 | The warm-up round of `national-28-stores-reduced.toml` was void, so the scenario has never passed. Both measured rounds saved every update. | `scenarios/targets/` | One run on six cores at a load average of 100 |
 | No test runs a validator of 0.4.0 beside compact proposals, or stores of 0.4.0 beside new ones within a depot. | `validator/compact.go`, `internal/testing/e2e/rolling_upgrade_test.go` | The first is tested only by omitting the query parameter. One manual run of the second passed. |
-| The repair simulation gives each roster a distinct hash and never changes the committee's members, so it covers neither a reverted removal nor inherited replicas. | `store/repair/simulation_test.go` | Known |
 | A hostile store of the harness can tag statuses only for units whose tokens it has derived. For the others, as in the first round, `endless_queue` drops the response. | `bench/byzantine/notices.go` | Read |
 | No test of invitations or notices fails if `waitForRoom` ignores `poll.hasRoom`. | `client/openings.go` | Reproduced by mutation |
 | `make golden` reached the timeout of 120 s in `has_scored_release`. | `python/fedledger_audit/golden/generate.py` | One of two runs on three busy cores, not isolated |

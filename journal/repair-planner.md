@@ -43,6 +43,7 @@ The file that identifies the original stays too. An inode number inside the file
 that sibling's whole share, or waits for it, and stops at a quarter of free disk. A snapshot can be ready beside a sibling that
 has space again, restarted at the same time, and has not yet found what it lacks; that sibling is unready and repairs itself.
 Requiring a ready sibling would close this, but make each restart of a whole depot await all rounds.
+[A later change](verified-handovers.md) closed it without that cost.
 
 ## Rebuild
 

@@ -105,7 +105,7 @@ func (r *Repairer) verifyHandovers(ctx context.Context) {
 	}
 }
 
-// verifyRounds reads the files of the rounds below end and of the kept models, and returns the end of those that remain.
+// verifyRounds reads the files of the rounds below end and of the kept models. It returns the end of the unread ones.
 func (r *Repairer) verifyRounds(ctx context.Context, end uint64) (uint64, error) {
 	limiter, verifiedFiles := rate.NewLimiter(rate.Inf, burstSize), map[contentID]bool{}
 	verifyContent := func(content *roundContent) error {

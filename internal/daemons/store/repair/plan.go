@@ -33,7 +33,7 @@ type roundContent struct {
 	// isOpen is true until the next round opens. items may then be a subset.
 	isOpen bool
 	items  []item
-	// deferredFiles belong to a current or a pending model. They are items of keptModelsRound for as long as that holds.
+	// deferredFiles belong to a current or a pending model. They are items of keptModelsRound meanwhile.
 	deferredFiles []protocol.Hash
 }
 

@@ -202,7 +202,8 @@ func (q *queue) getState(round uint64) *roundState {
 }
 
 func (q *queue) removeIfComplete(state *roundState) {
-	if state.isRunning || state.isUnchecked || state.shortfall != (shortfall{}) || state.staleCount+len(state.losses) > 0 {
+	if state.isRunning || state.isUnchecked || state.staleCount > 0 || state.shortfall != (shortfall{}) ||
+		len(state.losses) > 0 {
 		return
 	}
 	index, _ := q.findState(state.round)

@@ -26,7 +26,7 @@ const (
 
 var (
 	firstSimulationSeed = flag.Uint64("simulation.first", 0, "first seed of the simulation of the planner")
-	simulationSeedCount = flag.Uint64("simulation.seeds", 24, "number of seeds of the simulation of the planner")
+	simulationSeedCount = flag.Uint64("simulation.seeds", 48, "number of seeds of the simulation of the planner")
 )
 
 // simulatedDisk holds durable files. The value is false for a damaged one.
@@ -49,6 +49,8 @@ type simulatedStore struct {
 	// rosterIndex and lostDepots may lag behind those of the simulation.
 	rosterIndex int
 	lostDepots  protocol.DepotSet
+	// withholders are lost only for this store.
+	withholders protocol.DepotSet
 	// startRoster is the roster at the end of the start. A later change does not make a running store unready.
 	startRoster *simulatedRoster
 	// corruptFiles holds the damaged files that this process has read.
@@ -61,6 +63,8 @@ type simulatedStore struct {
 	finishComparison func()
 	// confirmed is a blob whose handover a sibling has confirmed, or nil.
 	confirmed *contentID
+	// resumeTime ends a delay of the job.
+	resumeTime time.Time
 }
 
 // simulatedRoster is a roster with the ledger's facts about its changes.
@@ -90,9 +94,13 @@ type simulation struct {
 	removalRounds [maxSimulatedDepotCount]uint64
 	// awaitsRelease is true from a change of the committee until its handover is complete.
 	awaitsRelease bool
+	hasFaults     bool
 	// lostDepots have been down for repair_delay.
 	lostDepots protocol.DepotSet
-	counts     map[string]int
+	// revertRemoval is nil, or is called at revertTime.
+	revertRemoval func()
+	revertTime    time.Time
+	counts        map[string]int
 }
 
 func (s *simulation) getRoster() *simulatedRoster { return s.rosters[len(s.rosters)-1] }
@@ -123,7 +131,7 @@ func (s *simulation) buildLayout(store *simulatedStore) *layout {
 		if peer.DepotIndex == store.depotIndex {
 			other := s.findStore(storeID{peer.DepotIndex, peer.Name})
 			l.addSibling(peer, other.queue != nil, other.isFull, store.queue.coversOutages())
-		} else if store.lostDepots.Contains(peer.DepotIndex) {
+		} else if (store.lostDepots | store.withholders).Contains(peer.DepotIndex) {
 			suspects = append(suspects, suspect{DepotIndex: peer.DepotIndex, StoreName: peer.Name, IsLost: true})
 		}
 	}
@@ -205,6 +213,11 @@ func (s *simulation) startComparison(store *simulatedStore, onResult func(*layou
 	}
 	if len(content.items) == 0 { // Nothing can interleave with a round without blobs.
 		store.finishComparison()
+	} else if isIdle := len(store.queue.unchecked) == 0; s.hasFaults && s.random.IntN(4) == 0 && isIdle {
+		store.resumeTime = s.now.Add(time.Second) // The disk is slow, and a depot may be lost meanwhile.
+		if len(l.siblings) == 0 {
+			store.withholders = protocol.DepotSet(0).Add(s.random.IntN(maxSimulatedDepotCount))
+		}
 	}
 }
 
@@ -234,6 +247,7 @@ func (s *simulation) stepStore(store *simulatedStore) {
 	switch q := store.queue; {
 	case q.verified != q.layout.handover && s.random.IntN(16) == 0:
 		store.readFiles()
+	case s.now.Before(store.resumeTime):
 	case store.finishComparison != nil:
 		store.finishComparison()
 	case store.confirmed != nil:
@@ -276,6 +290,32 @@ func (s *simulation) runAction(store *simulatedStore, next action) {
 			if store.confirmed = &next.contentID; owner.confirmed != nil && *owner.confirmed == next.contentID {
 				owner.confirmed = nil
 			}
+			if s.hasFaults && s.revertRemoval == nil && s.restored[store.depotIndex] == nil && s.random.IntN(16) == 0 {
+				s.delayConfirmation(store, owner)
+			}
+		}
+	}
+}
+
+// delayConfirmation removes owner for as long as its confirmation to store is under way.
+func (s *simulation) delayConfirmation(store, owner *simulatedStore) {
+	original, next := s.getRoster(), *s.getRoster()
+	endpoints := &next.roster[owner.depotIndex].Endpoints
+	if !s.isListed(store) || !s.isListed(owner) {
+		return
+	}
+	endpoints.Stores = slices.DeleteFunc(slices.Clone(endpoints.Stores), func(listed protocol.Store) bool {
+		return listed.Name == owner.name
+	})
+	next.removalHeights[owner.depotIndex], s.removalRounds[owner.depotIndex] = uint64(len(s.rosters)), s.getOpenRound()
+	s.appendRoster(next)
+	s.revertTime, store.resumeTime = s.now.Add(20*time.Second), s.now.Add(20*time.Second)
+	s.revertRemoval = func() {
+		if s.revertRemoval = nil; s.getRoster().hash == protocol.HashValue(&next.roster) && slices.Contains(s.stores, owner) {
+			next.roster = original.roster
+			s.appendRoster(next)
+			store.rosterIndex = len(s.rosters) - 1
+			s.counts["reverted removals"]++
 		}
 	}
 }
@@ -330,6 +370,25 @@ func (s *simulation) buildReport(store *simulatedStore, lastRound uint64) diagno
 		report.Status = &httpapi.Status{Handover: handover}
 	}
 	return report
+}
+
+// checkVerdict checks the statement of a store without siblings, whether or not an operator acts on it.
+func (s *simulation) checkVerdict(store *simulatedStore) {
+	l := store.queue.layout
+	if store.rosterIndex < len(s.rosters)-1 || len(l.siblings) > 0 {
+		return
+	}
+	if isComplete, _ := store.queue.isCompleteThrough(l.placement.ChangeRound, protocol.Hash{}); !isComplete {
+		return
+	}
+	lostDepots := store.queue.listReplacedDepots()
+	for _, blob := range slices.Concat(s.rounds[:l.placement.ChangeRound/simulatedRoundStep]...) {
+		isIntact, isOnDisk := store.disk.files[blob.contentID]
+		if (!isOnDisk || !isIntact && s.awaitsRelease) && l.isHolder(blob, lostDepots) {
+			s.t.Fatalf("%v is complete beside the lost depots %b, but lacks a blob of round %d", store.storeID, lostDepots,
+				blob.blob.Round)
+		}
+	}
 }
 
 // checkRemoval acts as an operator who discards the former stores of a depot once their handover is complete.
@@ -421,7 +480,6 @@ func (s *simulation) changeStores(depotIndex int) {
 	switch index := s.random.IntN(len(stores)); {
 	case formerIndex >= 0 && s.random.IntN(2) == 0:
 		stores = append(stores, protocol.Store{Name: s.stores[formerIndex].name})
-		s.counts["reverted removals"]++
 	case len(stores) > 1 && s.random.IntN(len(stores)) > 0:
 		stores, next.removalHeights[depotIndex] = slices.Delete(stores, index, index+1), uint64(len(s.rosters))
 		s.removalRounds[depotIndex] = s.getOpenRound()
@@ -435,6 +493,9 @@ func (s *simulation) changeStores(depotIndex int) {
 // changeCommittee removes the depot, or adds one in the lowest vacant slot, when the next round opens.
 func (s *simulation) changeCommittee(depotIndex int) {
 	s.runRound()
+	for _, store := range s.stores {
+		s.damageBlob(store)
+	}
 	next := *s.getRoster()
 	next.changeRound, s.awaitsRelease = s.getOpenRound()-1, true
 	if count := next.roster.GetCommittee().Len(); s.random.IntN(maxSimulatedDepotCount-minSimulatedDepotCount) <
@@ -497,7 +558,7 @@ func (s *simulation) damageBlob(store *simulatedStore) {
 func (s *simulation) injectFault(store *simulatedStore) {
 	isDepotBusy, isLost := s.restored[store.depotIndex] != nil, s.lostDepots.Contains(store.depotIndex)
 	switch kind := s.random.IntN(48); {
-	case store.hasLeft || isLost && kind > 2:
+	case store.hasLeft || isLost && kind > 7:
 	case kind < 24 && store.queue == nil || kind < 2:
 		s.startStore(store)
 	case kind < 6:
@@ -514,20 +575,29 @@ func (s *simulation) injectFault(store *simulatedStore) {
 		s.changeStores(store.depotIndex)
 	case kind == 35 && (!s.awaitsRelease || s.random.IntN(3) == 0):
 		s.changeCommittee(store.depotIndex)
-	case kind == 36 && s.lostDepots == 0:
+	case kind > 35 && kind < 39 && s.lostDepots == 0 && s.awaitsRelease:
 		s.lostDepots = s.lostDepots.Add(store.depotIndex)
 		for _, other := range s.stores {
 			if other.depotIndex == store.depotIndex {
 				other.queue = nil
 			}
 		}
-	case kind > 40 && !isDepotBusy && s.isListed(store) && s.removalRounds[store.depotIndex] == 0:
+	case kind > 38 && (!isDepotBusy || s.restored[store.depotIndex].isFull) && s.isListed(store) &&
+		s.removalRounds[store.depotIndex] == 0:
 		disk := store.snapshot.clone()
-		if kind < 43 {
-			disk = simulatedDisk{files: map[contentID]bool{}}
+		if kind < 43 && !isDepotBusy {
+			disk, store.isFull = simulatedDisk{files: map[contentID]bool{}}, kind < 42
 		}
 		if s.replaceDisk(store, disk) {
 			s.restored[store.depotIndex] = store
+			if kind >= 43 && s.random.IntN(2) == 0 { // The whole depot restarts, and has space again.
+				for _, other := range s.stores {
+					if other.depotIndex == store.depotIndex && !other.hasLeft {
+						other.isFull = false
+						s.startStore(other)
+					}
+				}
+			}
 			s.startStore(store)
 		}
 	}
@@ -535,8 +605,11 @@ func (s *simulation) injectFault(store *simulatedStore) {
 
 // runSteps injects a fault in one of faultInterval steps, or none if that is zero.
 func (s *simulation) runSteps(stepCount, faultInterval int) {
+	s.hasFaults = faultInterval > 0
 	for range stepCount {
-		s.now = s.now.Add(50 * time.Millisecond)
+		if s.now = s.now.Add(50 * time.Millisecond); s.revertRemoval != nil && !s.now.Before(s.revertTime) {
+			s.revertRemoval()
+		}
 		store := s.stores[s.random.IntN(len(s.stores))]
 		if faultInterval > 0 && s.random.IntN(faultInterval) == 0 {
 			s.injectFault(store)
@@ -544,8 +617,12 @@ func (s *simulation) runSteps(stepCount, faultInterval int) {
 			if s.random.IntN(4) == 0 {
 				store.rosterIndex, store.lostDepots = len(s.rosters)-1, s.lostDepots
 			}
+			if s.hasFaults && len(s.rounds) > 0 && store.job == nil && s.random.IntN(8) == 0 { // A report starts a job.
+				store.queue.reportDamage(uint64(1+s.random.IntN(len(s.rounds))) * simulatedRoundStep)
+			}
 			s.stepStore(store)
 			s.checkReadiness(store.depotIndex)
+			s.checkVerdict(store)
 			if s.checkRemoval(store.depotIndex); s.awaitsRelease && s.random.IntN(4) == 0 {
 				s.checkRelease()
 			}
@@ -556,8 +633,9 @@ func (s *simulation) runSteps(stepCount, faultInterval int) {
 // checkConvergence ends all faults, and restarts and scrubs the stores.
 func (s *simulation) checkConvergence() {
 	s.runRound()
+	s.revertRemoval = nil
 	for _, store := range s.stores {
-		store.isFull, store.lostDepots = false, 0
+		store.isFull, store.lostDepots, store.withholders = false, 0, 0
 		if s.startStore(store); !store.hasLeft {
 			s.refreshStore(store)
 			store.readFiles()

@@ -157,3 +157,28 @@ func TestSnapshotFromDuringAChangeOfTheCommitteeIsReadyOnlyWithItsInheritedRepli
 		testutil.RequireEqual(t, "missing replicas", len(slices.DeleteFunc(assigned, node.HasBlob)), 0)
 	})
 }
+
+func TestStoresThatRestartTogetherDoNotAwaitTheirOldRounds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, resumed := newSiblingCluster(t, 0b1, 2, time.Hour), newClosedChannel()
+		for _, node := range c.ListNodes(0b1) {
+			node.WrapFS = func(fs vfs.FS) vfs.FS { return identifiedDisk{FS: fs, inodeNumber: 1, resumed: resumed} }
+		}
+		c.startStores()
+		c.commitUploads(c.NewBlobs(12, testchain.FirstQuorum))
+		for range 270 {
+			c.AppendCutoff()
+		}
+		c.Publish()
+		time.Sleep(5 * time.Second)
+		c.StopDepots(0b1)
+		resumed = make(chan struct{})
+		defer close(resumed)
+		c.StartDepots(0b1)
+		time.Sleep(5 * time.Second)
+		for _, node := range c.ListNodes(0b1) {
+			testutil.RequireEqual(t, "readiness before the comparison of round 1", isReady(node), true)
+		}
+	})
+}

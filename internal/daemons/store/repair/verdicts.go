@@ -71,7 +71,7 @@ func (q *queue) getIntactBelow() uint64 {
 	return end
 }
 
-// getIntactBelowFor answers a sibling whose layout has key. A full store may rely on it for blobs not yet found missing.
+// getIntactBelowFor answers a sibling whose layout has key. A full store may rely on it for any round.
 func (q *queue) getIntactBelowFor(key protocol.Hash) uint64 {
 	if q.layout == nil || q.layout.key != key || !q.layout.hasSpace {
 		return 0
