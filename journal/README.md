@@ -93,6 +93,7 @@ Each file records one design decision: the problem, every option with its number
 - [CPU and memory of the data path](data-path.md)
 - [CPU and memory of a compact round](compact-bottlenecks.md)
 - [Depot CPU per period](depot-cpu.md)
+- [Tuning after the runs on separate machines](tuning.md)
 
 ## Models and aggregation
 

@@ -81,8 +81,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| Up to eight encoders each hold a patch twice, without a limit in bytes. | `store/server/patches.go` | Read |
-| With several stores per depot, the ranges and subtotals of siblings are in memory without a limit in bytes. | `store/publication/siblings.go` | Read |
+| With several stores per depot, each keeps its subtotal in memory, and that of each sibling that it replaces. | `store/publication/total.go` | Read |
 | A damaged temporary file of a complete sum or a prefix is not rebuilt. The store then needs a sum or total that three others have signed. | `store/publication/` | Read |
 | At 205M parameters, one assembly or extension of a sum runs at a time, and keeps its slot while it fetches blobs, so a slow holder delays the others. | `store/publication/` | Read |
 | After its partition, one depot logged "round is incomplete round=0", and "recomputing a model that no peer serves" for round 3. | Not isolated | One run with 205M parameters |
@@ -143,8 +142,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | With saturated processors, a burst has 46 to 53 blocks under the batch rule, against 23 to 31 under the former one. Median receipts took 1.1 to 3.0 s against 1.2 to 2.3 s, and depots 10.6 to 14.6 core-seconds against 11.9 to 13.5. | `validator/engine/` | Three alternating runs: 1,400 units, 10,000 parameters, a period of 10 s, four shared cores. The times are inconclusive at a load average of 60 to 185. |
 | In National on 28 stores, the median receipt still waits 2 s, and the last follows the last byte by 1.3 s. | `validator/engine/`, not traced | One run with compact proposals; see [phase-tables.md](phase-tables.md#national-on-28-stores-and-storm). |
-| In one of those runs, about one block in six committed above view 1 in every round. One leader probably stayed marked as late. | `validator/engine/lateleaders.go` | Seen once, not isolated |
-| If a third leader misses a view with the same count as two late ones, nobody is skipped until the hostile ones fail again. | `validator/engine/lateleaders.go` | Known |
+| An honest leader that missed a view stays late until a third quarter of a round has entries, which costs one message delay per rotation. | `validator/engine/lateleaders.go` | Read; it matches one of those runs, in which one block in six committed above view 1. See [tuning.md](tuning.md#consecutive-hostile-leaders). |
 | A leader that proposes just inside the short timer is never marked as late, and adds 20 to 70 ms to the median. | `validator/engine/lateleaders.go` | Reproduced in virtual time |
 | Two hostile leaders that begin to fail at the last update add 0.5 to 0.6 s to the round. | `validator/engine/shorttimer.go` | Calculated from a trace in the middle of a burst |
 | After a stall, 8 of 9 first deliveries of a compact proposal lacked entries, which cost a further round trip. Repeated uploads probably give validators different certificates of one update. | `validator/compact.go` | Reproduced in virtual time: 4 depots, 3 blocks of 532 to 741 entries. The cause is not isolated. |
@@ -152,7 +150,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A slow validator signed its checkpoint 1.5 s instead of 0.5 s after the commit. Its ledger write had extra fsyncs, probably from Pebble's log rotation. | `internal/ledger/ledgerdb/` | One of five rounds, not isolated |
 | A store that starts with an estimate of 200 MB/s for a link of 122 needs about five bursts to correct it, and overfills the queue meanwhile. | `flow/controller.go` | Seen at one of seven stores; reproduced in a fluid model |
 | Views 1 and 2 allow a proposal no transfer time, and the timers never learn it. Large governance proposals, and blocks for peers of release 0.4.0, still fail twice on a full link. | `validator/engine/shorttimer.go` | Read |
-| A store decodes a block again for the first receipt from it, about 70 ms for a full one. | `getEntryTree` in `internal/ledger/ledgerdb/` | Estimated from a profile |
 | A restarted validator counts the surplus of updates from 0 until the next round. As leader it then waits for a forwarded update. | `validator/engine/` | Read |
 
 ## Several stores per depot
@@ -193,6 +190,8 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | The scrub of model files takes 9% of the stores' CPU time in a reduced Large. `checkContent` takes 6% in Default at half its size, mostly for the scrub. | `store/repair/`, `store/modelfiles/modelfiles.go` | Profiled |
+| With a million units, garbage collection is 31% of a validator's CPU time. Each cycle scans the names of all units, and the heap has a sixth of headroom. | `daemon/memory.go` | Profiled in Storm, before the ledger's scrub paused longer |
+| Each read of a packed blob stats and opens its pack, which is half of the scrub of small blobs. | `store/blobfiles/`, `vfs.SharedFiles` | Profiled in Storm |
 
 ## Tests and the harness
 

@@ -44,8 +44,7 @@ Publication took 17.6 s before and 9.7 s after, which on this machine shows no m
 
 ## What remains
 
-- Up to eight patch encoders each hold a patch twice while `JoinRecords` runs.
-- With several stores per depot, the ranges in exchange between siblings and the subtotals are in memory, without a limit in bytes.
+- Patch encoders and the running sums of siblings [now have limits in bytes](tuning.md#each-change). A store's subtotal stays in memory.
 - A store keeps a sum in memory if its file would take the space of the next model or of a round's blobs. The first version
   checked only the reserve of model files. The tests of `publication` with a memory limit of zero showed that it then refused updates.
 - A damaged file of a running sum is dropped. If that of a complete sum is damaged, the store downloads the total that three other depots sign.
