@@ -8,6 +8,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Phase tables on separate machines](phase-tables.md)
 - [Open leads](open-leads.md)
+- [The independent promise check of release 0.5](promise-check-0.5.md)
 - [The independent promise check of release 0.3](promise-check.md)
 - [Targets of release 0.3](release-0.3-targets.md)
 - [Targets of release 0.2](release-targets.md)

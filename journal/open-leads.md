@@ -40,6 +40,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A link that slows tenfold costs at most 4 s and three changes of source, once. With downloads of 58 KB at 0.5 Mbit/s the old rate stays, and each download changes its source once. | `flow/race.go` | Reproduced; see [below](#reproductions). |
 | Two hostile depots that throttle downloads to just within three hedge delays keep them. A round of Default then takes 2.1 to 2.3 s. | `flow/race.go` | Reproduced in virtual time; see [burst-consensus.md](burst-consensus.md). |
 | A small upload at a throttling entry depot is repeated after 250 to 770 ms, not after a few measured round trips. The delay also covers a slow uplink, which small uploads never measure. | `flow/race.go` | Known |
+| A reader that started during an outage of all depots, beside two hostile ones, finished following the ledger 60 s after the others. | Not isolated | One of 20 restarts on separate machines; see [promise-check-0.5.md](promise-check-0.5.md#finds). |
 | The health query has its own fan-out instead of `hedge.AskAll`. | `store/query/health.go` | Read |
 
 ## Changes of depots
@@ -198,10 +199,12 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
 | The task rules of the Python auditor and of the history checker were not written independently of the ledger's, so their agreement is weaker evidence. | `python/fedledger_audit`, `bench/history/` | Known |
+| `TestRandomSchedules` with seed 971006 has an abandoned round that must aggregate. Hostile stores delay the staging of a replacement by 30 s, and the generator allows later proposals only three periods of 3 s. | `bench/scenario/generate.go` | One run; see [promise-check-0.5.md](promise-check-0.5.md#finds). |
+| No scenario has a frozen base or a delayed replacement, and the final probe requests no frozen base. | `bench/scenario/`, `bench/history/probecontent.go` | Untested under faults |
 | The history checker may refuse a download of an idle task's base model. | `checkDownloads` in `bench/history/clients.go` | Read |
 | The warm-up round of `national-28-stores-reduced.toml` was void, so the scenario has never passed. Both measured rounds saved every update. | `scenarios/targets/` | One run on six cores at a load average of 100 |
 | No test runs a validator of 0.4.0 beside compact proposals, or stores of 0.4.0 beside new ones within a depot. | `validator/compact.go`, `internal/testing/e2e/rolling_upgrade_test.go` | The first is tested only by omitting the query parameter. One manual run of the second passed. |
-| A hostile store of the harness can tag statuses only for units whose tokens it has derived. For the others, as in the first round, `endless_queue` drops the response. | `bench/byzantine/notices.go` | Read |
+| A hostile store of the harness can tag statuses only for units whose tokens it has derived. For the others, as under overload, `endless_queue` drops the response. | `bench/byzantine/notices.go` | Read |
 | No test of invitations or notices fails if `waitForRoom` ignores `poll.hasRoom`. | `client/openings.go` | Reproduced by mutation |
 | `make golden` reached the timeout of 120 s in `has_scored_release`. | `python/fedledger_audit/golden/generate.py` | One of two runs on three busy cores, not isolated |
 | Scenario files cannot pause `default`, and have no round intervals. `task = "default"` in a fault is refused; omit the key. go-toml does not call `UnmarshalText` for string types, so each `TaskName` in TOML needs `ParseTaskName`. | `bench/scenario/` | Known |
