@@ -30,6 +30,9 @@ type Update struct {
 	// Blob holds Size bytes, and supports concurrent reads.
 	Blob io.ReaderAt
 	Size int64
+	// DownloadDuration and TrainingDuration are optional, and only inform the operators of depots. Submit sends them
+	// if TrainingDuration is positive.
+	DownloadDuration, TrainingDuration time.Duration
 
 	// chain is nil unless SignUpdate has hashed the blob.
 	chain *protocol.SegmentChain
@@ -80,7 +83,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	}
 	c.emitEvent(source{depotIndex: -1}, Event{Kind: EventSubmit, Round: envelope.Round, Envelope: envelope})
 	s := c.newSubmission(envelope)
-	s.key, s.update = key, update
+	s.key, s.update, s.startTime = key, update, time.Now()
 	if s.chain, err = update.getSegmentChain(); err != nil {
 		return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
 	}
@@ -122,11 +125,12 @@ func (s *submission) run(ctx context.Context, race *flow.Race) (*protocol.Receip
 // One depot at a time gets the blob, while the long polls for a
 // receipt at earlier depots continue and can end it.
 type submission struct {
-	client   *Client
-	key      *protocol.PrivateKey
-	update   *Update
-	envelope *protocol.Envelope
-	chain    protocol.SegmentChain
+	client    *Client
+	key       *protocol.PrivateKey
+	update    *Update
+	envelope  *protocol.Envelope
+	chain     protocol.SegmentChain
+	startTime time.Time
 
 	sentBytes       [protocol.MaxDepotCount]atomic.Int64
 	hasSentLastByte atomic.Bool
@@ -259,10 +263,16 @@ func (s *submission) uploadTo(ctx context.Context, store source, attempt *hedge.
 		if s.sentBytes[store.depotIndex].Load() >= maxUploadCopiesPerDepot*s.update.Size {
 			return errUploadQuota
 		}
-		hasProgress, err := s.sendSegments(ctx, store, http.Header{
+		header := http.Header{
 			httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},
 			httpapi.HeaderUploadLength:  {strconv.FormatInt(s.update.Size, 10)},
-		}, attempt)
+		}
+		if s.update.TrainingDuration > 0 {
+			header.Set(httpapi.HeaderDurations, httpapi.FormatDurations(httpapi.UnitDurations{
+				Download: s.update.DownloadDuration, Training: s.update.TrainingDuration, Upload: time.Since(s.startTime),
+			}))
+		}
+		hasProgress, err := s.sendSegments(ctx, store, header, attempt)
 		code := getResponseCode(err)
 		isResumable := code == protocol.CodeOffsetMismatch || code == protocol.CodeTruncated || code == "" && !isTimeout(err)
 		if err == nil || !hasProgress || !isResumable || ctx.Err() != nil || resumeCount == maxUploadResumes {

@@ -214,6 +214,10 @@ paths:
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/unit"
         - $ref: "#/components/parameters/blob"
+        - name: Fedledger-Durations
+          in: header
+          schema: {type: string, pattern: "^[0-9]+,[0-9]+,[0-9]+$"}
+          description: Milliseconds of the download, of the training, and of the upload before this request. A malformed value is ignored.
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "204": {description: The store has the whole blob}
@@ -383,6 +387,10 @@ paths:
     get:
       operationId: getExplorerRound
       summary: A round and its units
+      description: >-
+        A finished round has `phases`. Its `download`, `training`, `upload` and `commit` each have `count`, `p50_ms` and `p90_ms`, and
+        `commit` also `last_ms`. The first three are durations that units claim. `commit`, `cutoff_ms` and `publication_ms` count from the
+        opening. A phase without a value is absent.
       parameters:
         - $ref: "#/components/parameters/explorer_task"
         - $ref: "#/components/parameters/round"

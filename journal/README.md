@@ -163,6 +163,7 @@ Each file records one design decision: the problem, every option with its number
 - [One health verdict](network-health.md)
 - [A complete list of proposals](proposal-list.md)
 - [Explorer queries](explorer.md)
+- [Phases of a round for operators](round-phases.md)
 - [Unit reports and newer versions](unit-reports.md)
 - [A unit repairs its own files](unit-file-repair.md)
 

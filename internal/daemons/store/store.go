@@ -176,6 +176,9 @@ func (s *Store) openWritePath() (err error) {
 	})
 	s.uploads = upload.NewService(upload.Options{
 		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
+		OnDurations: func(envelope *protocol.Envelope, durations httpapi.UnitDurations) {
+			s.queries.Service.RecordDurations(envelope, durations)
+		},
 	})
 	return nil
 }

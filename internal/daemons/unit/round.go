@@ -102,6 +102,7 @@ func (t *task) contributeUpdate(ctx, untilDeadline context.Context, view *client
 	if err := t.checkFeasibility(view, config); err != nil {
 		return err
 	}
+	downloadStartTime := time.Now()
 	if err := client.RetryWhileUnavailable(untilDeadline, func() error {
 		return t.fetchFrozenBase(untilDeadline, config.Schema.FrozenBase)
 	}); err != nil {
@@ -111,10 +112,13 @@ func (t *task) contributeUpdate(ctx, untilDeadline context.Context, view *client
 	if err != nil {
 		return err
 	}
+	trainingStartTime := time.Now()
 	signed, err := t.trainUpdate(ctx, view, config, base)
 	if err != nil {
 		return err
 	}
+	signed.DownloadDuration = trainingStartTime.Sub(downloadStartTime)
+	signed.TrainingDuration = time.Since(trainingStartTime)
 	// The trainer has just run this model.
 	if view.GetState().Version == protocol.Version1 && !t.config.SkipModelAfterTraining && !t.isModelExact() {
 		if err := t.installModel(ctx, view, view.GetTrainingFile(), base, 0); err != nil {

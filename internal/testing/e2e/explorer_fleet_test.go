@@ -177,7 +177,7 @@ func (f *fleetExplorer) listPageTexts() map[string][]string {
 	return map[string][]string{
 		"/":                                {"20,000", "Candidate of round 12: clearly worse"},
 		"/rounds?end=20":                   {"17–26", "Model discarded", "Rollback"},
-		"/rounds/7":                        {"The training of this round was discarded", rollback + signers},
+		"/rounds/7":                        {"The training of this round was discarded", rollback + signers, "Update savedSince the opening"},
 		"/rounds/14":                       {"Return to the released model of round 8", signers + "Validators"},
 		"/governance":                      {"Enroll 1 unit" + signers + "Operators", "Release the model of round 4", rollback},
 		"/blocks/2":                        {"enroll_units", signers + "Operators"},

@@ -94,6 +94,7 @@ func BenchmarkQueries(b *testing.B) {
 					testutil.RequireValue(query.execute()) // The indexes are measured by the cold queries.
 					for b.Loop() {
 						ledger.manifests.Purge()
+						ledger.phases.Purge()
 						result, err := query.execute()
 						testutil.RequireNoError(b, err)
 						body, err := json.Marshal(result)

@@ -117,7 +117,11 @@ func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 		testutil.RequireEqual(t, "metrics", actual, map[string]float64{
 			"network_health too_few_stores stalled": 1, "network_validators": 0, "network_stores": 0,
 			"network_depot_change_pending": 0,
-			"task_overdue_rounds":          0, "round_sampled_units": 30, "round_saved_updates": 30, "round_participation_ratio": 1, "round_median_loss": 1,
+			"task_overdue_rounds":          0, "round_sampled_units": 30, "round_saved_updates": 30,
+			"round_phase_seconds commit 0.5": 0.001, "round_phase_seconds commit 0.9": 0.001, "round_timed_units": 0,
+			"round_phase_seconds commit 1": 0.001, "round_phase_seconds cutoff 1": 9.999,
+			"round_phase_seconds publication 1": 10,
+			"round_participation_ratio":         1, "round_median_loss": 1,
 			"release_verdict no_worse": 0, "release_verdict clearly_better": 0, "release_verdict ungated": 0, "release_verdict not_better": 0, "release_verdict too_few_scores": 0,
 			"release_missing_evaluators": 0, "release_unapproved": 0,
 			"release_round": 8, "release_verdict clearly_worse": 1, "release_scores": 60, "release_held_out_loss_ratio": math.Exp(1),

@@ -33,6 +33,9 @@ const (
 	// maxCachedManifests is the number of decoded manifests in memory: about 0.4 MB each for
 	// a sample of 2,000 units.
 	maxCachedManifests = 16
+	// maxTimedRounds limits the rounds, of all tasks together, whose phases are in memory: 24 bytes for each upload
+	// at this store.
+	maxTimedRounds = 288
 	// maxCachedFaultLists is the number of thresholds that the explorer offers for silent units.
 	maxCachedFaultLists = 3
 	// healthLifetime is how long all readers share one status request to each store, and

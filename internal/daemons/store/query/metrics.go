@@ -69,6 +69,9 @@ func (l *Ledger) collectRoundMetrics(sink gaugeSink) {
 	if summary.IncludedCount > 0 {
 		sink.addGauge("round_median_loss", "Median training loss of the last finished round.", float64(summary.MedianLoss.ToFloat()), nil)
 	}
+	if phases, err := l.describePhases(summary); err == nil {
+		phases.collectMetrics(sink)
+	}
 	statistics, _ := l.loadStatistics(summary) // The metrics of the ledger database report an error.
 	for _, metric := range statistics {
 		sink.addGauge("round_metric_values", "Included updates with a value of a metric in the last finished round.",

@@ -24,6 +24,8 @@ type Service struct {
 	ledger    *localledger.Ledger
 	reports   UnitReports
 	histories localledger.TaskMap[historyIndex]
+	durations durationLog
+	phases    *lru.Cache[taskRound, *Phases]
 	// core admits one query at a time, so readers cannot starve the rounds of CPU. It guards the
 	// fields below.
 	core       httpserver.AddressMutex
@@ -38,6 +40,8 @@ func NewService(source *localledger.Ledger, reports UnitReports) *Service {
 	s := &Service{ledger: source, reports: reports}
 	s.manifests, _ = lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
 	s.faultLists, _ = lru.New[faultListID, []UnitHealth](maxCachedFaultLists)
+	s.durations.rounds, _ = lru.New[taskRound, [3][]protocol.Milliseconds](maxTimedRounds)
+	s.phases, _ = lru.New[taskRound, *Phases](maxTimedRounds)
 	s.histories.GetValue(protocol.DefaultTask).current.installedModels = []installedModel{{model: source.GetNetwork().Genesis.Model}}
 	return s
 }

@@ -34,6 +34,8 @@ type RoundDetails struct {
 	Metrics []protocol.MetricStatistics `json:"metrics,omitempty"`
 	// LacksMetrics is true while the store, which fetches older blocks, has the manifest but not that object.
 	LacksMetrics bool `json:"lacks_metrics,omitzero"`
+	// Phases is nil unless the round is finished and has a manifest, and while the store fetches its blocks.
+	Phases *Phases `json:"phases,omitempty"`
 }
 
 // ManifestDetails describes the manifest of a round. While the round is open, it describes
@@ -80,6 +82,9 @@ func (l *Ledger) DescribeRound(roundNumber uint64, filter Filter, offset uint64)
 	}
 	if err == nil && manifest != nil {
 		details.Manifest, err = l.describeManifest(manifest, filter, offset)
+	}
+	if err == nil && manifest != nil && summary != nil {
+		details.Phases, err = omitIfIncomplete(l.describePhases(summary))
 	}
 	return details, err
 }

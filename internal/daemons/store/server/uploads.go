@@ -43,6 +43,7 @@ func parseUploadRequest(writer http.ResponseWriter, request *http.Request) (uplo
 	parsed := upload.Request{
 		Authorization: authorization, OnAuthenticated: func() { httpserver.ProtectConnection(request, envelope.Unit) },
 		BlobSize: -1, Sender: sender{writer, request},
+		Durations: httpapi.ParseDurations(request.Header.Get(httpapi.HeaderDurations)),
 	}
 	witnesses := request.Header.Get(httpapi.HeaderWitnesses)
 	parsed.IsResumed = witnesses != "" && witnesses != "0"

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -29,6 +30,8 @@ type Options struct {
 	StoreKey   protocol.PublicKey
 	Holder     *replication.Holder
 	Replicator *replication.Replicator
+	// OnDurations gets the durations of a unit that has completed its upload here, at most once per round.
+	OnDurations func(*protocol.Envelope, httpapi.UnitDurations)
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -65,6 +68,8 @@ type Request struct {
 	Sender   replication.Sender
 	// IsResumed is the claim of the unit that other depots hold a part of the blob.
 	IsResumed bool
+	// Durations is nil unless the unit has sent them.
+	Durations *httpapi.UnitDurations
 }
 
 // HandleRequest returns nil once the blob is durable at this store, or its update committed.
@@ -120,7 +125,7 @@ func declineSegments(ctx context.Context, round *replication.Round, sender repli
 }
 
 func (s *Service) receiveSegments(ctx context.Context, round *replication.Round, slot *slot, request Request) error {
-	signed := &request.Authorization.Envelope
+	signed, startTime := &request.Authorization.Envelope, time.Now()
 	incoming, err := s.options.Holder.OpenIncomingBlob(round, &signed.Envelope)
 	if err != nil {
 		return err
@@ -136,6 +141,10 @@ func (s *Service) receiveSegments(ctx context.Context, round *replication.Round,
 	upload := &replication.Upload{Envelope: signed, Incoming: incoming, Sender: request.Sender, IsResumed: request.IsResumed, IsRepeated: slot.wasAdmitted}
 	err = s.options.Replicator.ReceiveUpload(ctx, upload)
 	slot.segmentCount, slot.wasAdmitted = slot.segmentCount+upload.SegmentCount, slot.wasAdmitted || upload.WasAdmitted
+	if durations := request.Durations; err == nil && durations != nil && upload.SegmentCount > 0 && !slot.hasDurations {
+		durations.Upload, slot.hasDurations = durations.Upload+time.Since(startTime), true
+		s.options.OnDurations(&signed.Envelope, *durations)
+	}
 	return err
 }
 

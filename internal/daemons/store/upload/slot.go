@@ -22,6 +22,8 @@ type slot struct {
 	// The fields below belong to the owner. The unit has sent segmentCount segments.
 	segmentCount int
 	wasAdmitted  bool
+	// hasDurations is true once Options.OnDurations has been called.
+	hasDurations bool
 }
 
 func newSlot() *slot {

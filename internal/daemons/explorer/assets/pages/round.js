@@ -74,6 +74,24 @@ function createMetricsCard(metrics) {
   ], metrics));
 }
 
+function createPhasesCard({ download, training, upload, commit, cutoff_ms: cutoff, publication_ms: publication }) {
+  const rows = [
+    ["Download", "Duration", download], ["Training", "Duration", training], ["Upload", "Duration", upload],
+    ["Update saved", "Since the opening", commit], ["Cutoff", "Since the opening", cutoff && { last_ms: cutoff }],
+    ["Model published", "Since the opening", publication && { last_ms: publication }],
+  ].filter(([, , values]) => values).map(([name, origin, values]) => ({ name, origin, ...values }));
+  const formatSeconds = (milliseconds) => `${(milliseconds / 1000).toFixed(2)} s`;
+  const columns = [["Units", "count", formatCount], ["50%", "p50_ms"], ["90%", "p90_ms"], ["Last", "last_ms"]];
+  return createCard("Phases", undefined,
+    createNote(upload ? "Durations are the claims of the units that uploaded to this store. The other times are on the ledger."
+      : "This store has no download, training and upload times of this round. Another store may have some."),
+    createTable([
+      { title: "Phase", getCell: ({ name, origin }) => [name, html.small({}, origin)] },
+      ...columns.map(([title, key, format = formatSeconds]) =>
+        ({ title, isNumeric: true, getCell: (row) => (key in row ? format(row[key]) : undefined) })),
+    ], rows));
+}
+
 function createBoundsCard({ bounds }) {
   return createCard("Bounds", undefined,
     createNote("A bound limits how far one update can move the model. It is too loose if the median norm is below 10% of it, "
@@ -139,7 +157,9 @@ export async function loadPage({ id, query, overview }) {
       details.metrics && createMetricsCard(details.metrics),
       details.lacks_metrics && createCard("Metrics", undefined, createIncompleteNote()),
       createRecordCard(details),
-      details.manifest && [createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
+      details.manifest && createUnitsCard(round, details, query),
+      details.phases && createPhasesCard(details.phases),
+      details.manifest && createBoundsCard(details.manifest),
       createVerificationCard(overview, ...selectCommand(round, details)),
     ],
   };
