@@ -134,6 +134,15 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.addTask(voidSummary)
 			f.LastSummary, f.Header.UpdateCount = voidSummary, 5
 		}},
+		{0, CauseTooFewUpdates, "Stalled: round 7 of task default", func(f *healthFixture) { // Task b trained earlier.
+			f.addTask(&protocol.Summary{Round: 6}).Phase, f.LastSummary = protocol.PhaseIdle, voidSummary
+		}},
+		{0, CauseTooFewUpdates, "Stalled: round 7 of task default", func(f *healthFixture) { // Task b was never due.
+			f.addTask(nil).Phase, f.LastSummary = protocol.PhaseIdle, voidSummary
+		}},
+		{0, CauseTooFewUpdates, "Degraded: round 7 of task default", func(f *healthFixture) {
+			f.addTask(&protocol.Summary{Round: 7}).Phase, f.LastSummary = protocol.PhaseIdle, voidSummary
+		}},
 		{0, CauseNone, "Healthy", func(f *healthFixture) { // Operators have lowered min_updates.
 			f.LastSummary = &protocol.Summary{Round: 7, Reason: protocol.ReasonTooFewUpdates, CommittedCount: 2}
 		}},

@@ -45,21 +45,25 @@ func (a *assessment) lacksUpdates(task *TaskObservation) bool {
 }
 
 // checkUpdates declares a stall only if no task trains, and the updates of the current round may suffice for none.
+// A task that is not due counts as training only if no void round has followed its last one.
 func (a *assessment) checkUpdates() *NetworkHealth {
 	var descriptions []string
+	var voidRound, trainingRound uint64
 	state, maxUpdateCount := NetworkStalled, uint32(0)
 	for _, task := range a.Tasks {
 		if a.lacksUpdates(&task) {
-			maxUpdateCount += task.MinUpdates - 1
+			maxUpdateCount, voidRound = maxUpdateCount+task.MinUpdates-1, max(voidRound, task.LastSummary.Round)
 			descriptions = append(descriptions, fmt.Sprintf("%s was void with %d saved updates, and %d are needed",
 				a.formatRound(&task, task.LastSummary.Round), task.LastSummary.CommittedCount, task.MinUpdates))
-		} else if task.IsActive && !a.isOverdue(&task) {
+		} else if task.IsActive && task.Round.Phase != protocol.PhaseIdle && !a.isOverdue(&task) {
 			state = NetworkDegraded
+		} else if task.LastSummary != nil && !a.isOverdue(&task) {
+			trainingRound = max(trainingRound, task.LastSummary.Round)
 		}
 	}
 	if len(descriptions) == 0 {
 		return nil
-	} else if a.Header.UpdateCount > maxUpdateCount {
+	} else if a.Header.UpdateCount > maxUpdateCount || trainingRound >= voidRound {
 		state = NetworkDegraded
 	}
 	return newHealth(state, CauseTooFewUpdates,
