@@ -91,11 +91,17 @@ func findEqualTensor(schema *protocol.Schema, entry *headerEntry) *protocol.Tens
 // inheritMarks fills in what the files of c do not declare from options.Replaced. The file of a network's model
 // declares nothing, because its hash is fixed. A schema from before version 5 has no marks, and is not aligned.
 func (c *Checkpoint) inheritMarks(options *SchemaOptions) {
-	for index := 0; index < len(c.entries) && options.Replaced != nil && options.Replaced.Groups[0].IsAligned; index++ {
+	if options.Replaced == nil || !options.Replaced.Groups[0].IsAligned {
+		return
+	}
+	// A schema does not list the tensors of its base. With an equal architecture, they are all that it lacks.
+	architecture := (&protocol.Schema{Tensors: openEntries(c.entries).ListSpecs()}).GetArchitecture()
+	hasEqualArchitecture := architecture == options.Replaced.GetArchitecture()
+	for index := range c.entries {
 		entry := &c.entries[index]
 		if spec := findEqualTensor(options.Replaced, entry); spec != nil && spec.Group != protocol.FrozenGroup {
 			entry.isLookupTable = cmp.Or(entry.isLookupTable, new(spec.IsLookupTable))
-		} else if spec != nil && !entry.hasFrozenList && len(options.FrozenPatterns) == 0 {
+		} else if (spec != nil || hasEqualArchitecture) && !entry.hasFrozenList && len(options.FrozenPatterns) == 0 {
 			entry.isFrozen = true
 		}
 	}

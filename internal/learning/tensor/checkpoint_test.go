@@ -227,3 +227,21 @@ func FuzzCheckpoint(f *testing.F) {
 		testutil.RequireEqual(t, "tensors", describeEntries(&rewritten), describeEntries(&checkpoint))
 	})
 }
+
+// The library safetensors drops the metadata of a file that a user loads and saves.
+func TestReplacementWithoutMarksKeepsTheFrozenBase(t *testing.T) {
+	tensors := map[string]rawTensor{"base": {"F32", maxInlineFrozenSize/4 + 1}, "lora": {"F32", 8}}
+	replaced, _, _, err := buildCheckpoint(t, `"fedledger_frozen":"[\"base\"]"`, tensors).InferSchema(SchemaOptions{Version: 5})
+	testutil.RequireNoError(t, err)
+	inferSchema := func(metadata string, trainedPatterns ...string) *protocol.Schema {
+		options := SchemaOptions{Version: 5, Replaced: replaced, TrainedPatterns: trainedPatterns}
+		schema, _, _, err := buildCheckpoint(t, metadata, tensors).InferSchema(options)
+		testutil.RequireNoError(t, err)
+		return schema
+	}
+	testutil.RequireEqual(t, "schema", inferSchema(""), replaced)
+	testutil.RequireEqual(t, "base with --train", inferSchema("", "*").FrozenBase, nil)
+	testutil.RequireEqual(t, "base with an empty list", inferSchema(`"fedledger_frozen":"[]"`).FrozenBase, nil)
+	tensors["head"] = rawTensor{"F32", 8}
+	testutil.RequireEqual(t, "base of another architecture", inferSchema("").FrozenBase, nil)
+}
