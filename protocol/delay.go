@@ -17,6 +17,9 @@ type Delay struct {
 // HasReplacement reports whether d announces a replacement.
 func (d *Delay) HasReplacement() bool { return d.Replacement != Hash{} }
 
+// IsStart reports whether d announces the start of a task.
+func (d *Delay) IsStart() bool { return d.Rounds > 0 && !d.HasReplacement() }
+
 // IsReplacementDue reports whether the next round of the task starts from the announced replacement, unless a
 // proposal of this round intervenes.
 func (d *Delay) IsReplacementDue() bool { return d.HasReplacement() && d.RemainingRounds == 0 }

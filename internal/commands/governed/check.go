@@ -41,6 +41,11 @@ func (l *Ledger) CheckProposal(ctx context.Context, file *ProposalFile) error {
 	if file.ExpiryTime != 0 && l.getCorrectedTime() > file.ExpiryTime {
 		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired at %s", file.ExpiryTime.ToTime().Format(time.RFC3339))
 	}
+	if index, _ := next.Next.Tasks.FindTask(file.Proposal.Task); file.Proposal.DelayRounds > 0 {
+		if err := next.FindInvalidDelays()[index]; err != nil {
+			return fmt.Errorf("the proposal will be invalid after the delayed changes that are due before it: %w", err)
+		}
+	}
 	if action.AddDepot != nil || action.RemoveDepot != nil {
 		return l.checkDepotChange(ctx, next.Record.DepotChange)
 	} else if action.SetRetention != nil {

@@ -104,6 +104,22 @@ func TestDelayedTaskStartsUnlessOperatorsHaveSetItsStatus(t *testing.T) {
 	}
 }
 
+func TestPauseCancelsTheDelayedStartOfATask(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 60, Config: testchain.NewConfig(5)}))
+	ledger.AppendNext()
+	task := ledger.SelectTask("added")
+	ledger.AppendNext(task.SignDelayedProposal(protocol.Action{AddTask: new(newAddTask(5, 0))}, 2))
+	ledger.AppendCutoff()
+	testutil.RequireNoError(t, checkNextEntry(ledger, task.SignTaskStatus(protocol.TaskPaused)))
+	ledger.AppendNext(task.SignTaskStatus(protocol.TaskPaused))
+	for range 4 {
+		ledger.AppendCutoff()
+		testutil.RequireEqual(t, "status", task.GetView().GetTaskSpec().Status, protocol.TaskPaused)
+	}
+	ledger.AppendNext(signReplacement(task, 5))
+	testchain.RequireCode(t, checkNextEntry(ledger, task.SignTaskStatus(protocol.TaskPaused)), protocol.CodeInvalidValue)
+}
+
 func TestDelayNeedsVersion5AndANewModel(t *testing.T) {
 	old, ledger := newReleaseLedger(t, protocol.Version4).Ledger, newReleaseLedger(t, protocol.Version5).Ledger
 	testchain.RequireCode(t, checkNextEntry(old, signReplacement(old, 1)), protocol.CodeUnsupportedVersion)

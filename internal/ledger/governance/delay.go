@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -27,7 +28,7 @@ func (s *State) setDelayed(taskIndex int, delayed Delayed) {
 func (s *State) delayProposal(applied *State, taskIndex int, proposal *protocol.Proposal) (*State, error) {
 	action := &proposal.Action
 	delayed := Delayed{Delay: protocol.Delay{Rounds: proposal.DelayRounds, RemainingRounds: proposal.DelayRounds}}
-	switch previous := &s.tasks[taskIndex].Delayed.Delay; {
+	switch {
 	case proposal.DelayRounds > protocol.MaxDelayRounds || action.GetInstalledConfig() == nil:
 		return nil, protocol.Errorf(protocol.CodeInvalidValue, "delay_rounds is %d, expected at most %d for a "+
 			"replacement or a new task, and 0 for any other action", proposal.DelayRounds, protocol.MaxDelayRounds)
@@ -37,7 +38,7 @@ func (s *State) delayProposal(applied *State, taskIndex int, proposal *protocol.
 		applied.setNextTasks(specs)
 		applied.setDelayed(len(specs)-1, delayed)
 		return applied, nil
-	case previous.Rounds > 0 && !previous.HasReplacement():
+	case s.tasks[taskIndex].Delayed.Delay.IsStart():
 		return nil, protocol.Errorf(protocol.CodeInvalidValue,
 			"task %s awaits its delayed start, so a replacement of its model cannot have a delay", proposal.Task)
 	}
@@ -69,8 +70,8 @@ func (s *State) checkCancellation(action *protocol.CancelReplacement) error {
 	return nil
 }
 
-// ApplyDelayed returns the state after the delayed change of the task with taskIndex, which must exist.
-func (s *State) ApplyDelayed(taskIndex int) (*State, error) {
+// applyDelayed returns the state after the delayed change of the task with taskIndex, which must exist.
+func (s *State) applyDelayed(taskIndex int) (*State, error) {
 	proposal := &protocol.Proposal{Sequence: s.Record.Sequence}
 	proposal.Task = s.Next.Tasks.Tasks[taskIndex].Name
 	if delayed := &s.tasks[taskIndex].Delayed; delayed.Replacement != nil {
@@ -80,6 +81,29 @@ func (s *State) ApplyDelayed(taskIndex int) (*State, error) {
 		proposal.Action.SetTaskStatus = &protocol.SetTaskStatus{Status: protocol.TaskActive}
 	}
 	return s.applyToTask(Context{}, taskIndex, proposal) // Neither action reads the context.
+}
+
+// FindInvalidDelays returns, by task index, why AdvanceDelays will drop a delayed change unless a proposal intervenes.
+// The changes compete for units in the order in which they are due.
+func (s *State) FindInvalidDelays() map[int]error {
+	var indexes []int
+	for index := range s.tasks {
+		if s.tasks[index].Delayed.Delay.Rounds > 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int {
+		return cmp.Compare(s.tasks[a].Delayed.Delay.RemainingRounds, s.tasks[b].Delayed.Delay.RemainingRounds)
+	})
+	causes := map[int]error{}
+	for _, index := range indexes {
+		if applied, err := s.applyDelayed(index); err != nil {
+			causes[index] = err
+		} else {
+			s = applied
+		}
+	}
+	return causes
 }
 
 // AdvanceDelays returns the state after the last entry of a block that opens a round. It counts that opening for each
@@ -95,7 +119,7 @@ func (s *State) AdvanceDelays(keepsRound func(taskIndex int) bool) *State {
 		case delayed.Replacement != nil && s.tasks[index].Model != nil:
 			continue // A rollback of this round takes effect first.
 		default:
-			if applied, err := s.ApplyDelayed(index); err == nil {
+			if applied, err := s.applyDelayed(index); err == nil {
 				s = applied
 			}
 			delayed = Delayed{}

@@ -255,7 +255,7 @@ func (s *State) setTaskStatus(status protocol.TaskStatus) error {
 	case status != protocol.TaskActive && status != protocol.TaskPaused && status != protocol.TaskRemoved:
 		return protocol.Errorf(protocol.CodeInvalidValue, "task status is %.64q, expected active, paused or removed",
 			status)
-	case status == spec.Status:
+	case status == spec.Status && !s.tasks[s.taskIndex].Delayed.Delay.IsStart(): // A pause cancels that start.
 		return protocol.Errorf(protocol.CodeInvalidValue, "task %s is already %s", spec.Name, status)
 	case status == protocol.TaskRemoved && s.taskIndex == 0:
 		return protocol.Errorf(protocol.CodeInvalidValue, "task %s can be paused, but not removed", spec.Name)

@@ -1,7 +1,6 @@
 package proposalcmd
 
 import (
-	"fmt"
 	"io"
 	"math"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
 	"github.com/ciderlane/fedledger/internal/commands/governed"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
-	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -107,23 +105,21 @@ func buildCancellation(_ *cobra.Command, _ []string, ledger *governed.Ledger) (p
 	return protocol.Action{CancelReplacement: &protocol.CancelReplacement{Replacement: delay.Replacement}}, nil
 }
 
-// printDelayEffects names the delayed changes that proposal supersedes, or makes invalid.
+// printDelayEffects names the delayed changes that proposal supersedes, and those that are invalid after it.
 func printDelayEffects(ledger *governed.Ledger, writer io.Writer, proposal *protocol.Proposal) {
 	next, err := ledger.PreviewProposal(*proposal)
-	for index := 0; err == nil && index < len(ledger.State.Next.Tasks.Tasks); index++ { // CheckProposal reports err.
-		if cause := findDelayConflict(ledger.State, next, index); cause != nil && proposal.Action.CancelReplacement == nil {
-			cmdutil.PrintLine(writer, "warning: this drops the delayed change of task %s: %v",
-				ledger.State.Next.Tasks.Tasks[index].Name, cause)
+	if err != nil { // CheckProposal reports it.
+		return
+	}
+	causes := next.FindInvalidDelays()
+	for index, spec := range ledger.State.Next.Tasks.Tasks {
+		delay := ledger.State.GetTask(index).Delayed.Delay
+		if delay.Rounds > 0 && next.GetTask(index).Delayed.Delay != delay && proposal.Action.CancelReplacement == nil {
+			cmdutil.PrintLine(writer, "warning: this supersedes the delayed change of task %s, which has %s left",
+				spec.Name, cmdutil.FormatCount(int(delay.RemainingRounds), "round"))
+		} else if causes[index] != nil {
+			cmdutil.PrintLine(writer, "warning: the ledger will drop the delayed change of task %s when it is due: %v",
+				spec.Name, causes[index])
 		}
 	}
-}
-
-func findDelayConflict(before, after *governance.State, taskIndex int) error {
-	if delay := before.GetTask(taskIndex).Delayed.Delay; delay.Rounds == 0 {
-		return nil
-	} else if after.GetTask(taskIndex).Delayed.Delay != delay {
-		return fmt.Errorf("it supersedes it %s early", cmdutil.FormatCount(int(delay.RemainingRounds), "round"))
-	}
-	_, err := after.ApplyDelayed(taskIndex)
-	return err
 }

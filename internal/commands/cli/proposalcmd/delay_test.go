@@ -1,9 +1,12 @@
 package proposalcmd
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/commands/cli/cmdutil"
+	"github.com/ciderlane/fedledger/internal/testing/clitest"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -30,4 +33,18 @@ func TestDefaultDelayFollowsTheSlowerOfUnitAndDepotLinks(t *testing.T) {
 			computeDefaultDelay(config, test.baseSize, test.unitCount, protocol.DefaultCommittee, test.period),
 			test.expectedRounds)
 	}
+}
+
+func TestDelayedTasksCompeteForUnitsInTheOrderOfTheirStart(t *testing.T) {
+	clitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := serveFleet(t)
+		const flags = " --from-task default --sample-size 50 --delay " // Two such tasks and "default" need 120 of 100 units.
+		commitCreatedProposal(t, f, "after a delay", "add-task a"+flags+"1h")
+		f.AppendRounds(1)
+		f.RunReader(t, cmdutil.ExitFailure, "invalid after the delayed changes that are due before it",
+			strings.Fields("proposal create add-task b"+flags+"2h --output b.json")...)
+		commitCreatedProposal(t, f, "the ledger will drop the delayed change of task a", "add-task b"+flags+"30m")
+		f.AppendRounds(1)
+		commitCreatedProposal(t, f, "this supersedes the delayed change of task b", "pause-task b")
+	})
 }

@@ -86,7 +86,9 @@ class TaskSet:
 
     def set_status(self, index: int, status: str) -> None:
         allowed = {"active", "paused", *(["removed"] if index else [])}
-        is_valid = status in allowed - {self.next_specs[index].status}
+        delay = self.tasks[index].state.delay
+        awaits_start = delay is not None and delay.replacement == ZERO
+        is_valid = status in allowed and (awaits_start or status != self.next_specs[index].status)
         require(is_valid, f"the task cannot get the status {status!r}")
         self.next_specs[index] = replace(self.next_specs[index], status=status)
         self.is_recorded = True
