@@ -76,7 +76,9 @@ func (d *Daemon) listDueTasks(ctx context.Context) ([]*task, error) {
 		if tag != t.releaseTag || t.downloadRounds == nil {
 			t.releaseTag, t.dueRound, t.downloadRounds = tag, 0, map[protocol.Hash]uint64{}
 		}
-		if t.dueRound <= view.GetRound().Number || isDamaged {
+		// A proposal can shorten or end a delay without changing the tag.
+		isDelayStale := t.delayGovernance != protocol.Hash{} && t.delayGovernance != view.GetState().Governance
+		if t.dueRound <= view.GetRound().Number || isDamaged || isDelayStale {
 			dueTasks, t.dueRound = append(dueTasks, t), math.MaxUint64
 		}
 	}

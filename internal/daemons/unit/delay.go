@@ -15,7 +15,8 @@ func (t *task) waitForDelaySlot(view *client.View) bool {
 	hash := protocol.HashValue([]any{t.GetPublicKey(), t.name, delay.Replacement})
 	startCount := binary.BigEndian.Uint32(hash[:]) % max(1, (delay.Rounds+1)/2)
 	elapsedCount := delay.Rounds - delay.RemainingRounds
-	if elapsedCount < startCount {
+	if t.delayGovernance = (protocol.Hash{}); elapsedCount < startCount {
+		t.delayGovernance = view.GetState().Governance
 		t.scheduleBackgroundWork(t.getCurrentRound() + uint64(startCount-elapsedCount))
 	}
 	return elapsedCount >= startCount

@@ -95,11 +95,14 @@ func TestDelayedReplacementChangesFrozenValuesThatTheCopyDoesNotResolve(t *testi
 }
 
 func TestUnsampledUnitDownloadsTheBaseThatAnotherTaskAnnounces(t *testing.T) {
-	t.Run("new task", func(t *testing.T) { checkAnnouncedBase(t, true) })
-	t.Run("replacement", func(t *testing.T) { checkAnnouncedBase(t, false) })
+	t.Run("new task", func(t *testing.T) { checkAnnouncedBase(t, true, false) })
+	t.Run("replacement", func(t *testing.T) { checkAnnouncedBase(t, false, false) })
+	t.Run("resumed task", func(t *testing.T) { checkAnnouncedBase(t, true, true) })
+	t.Run("replacement with a shortened delay", func(t *testing.T) { checkAnnouncedBase(t, false, true) })
 }
 
-func checkAnnouncedBase(t *testing.T, isNewTask bool) {
+// With isShortened, the first proposal has the longest delay, and a second one changes no release tag.
+func checkAnnouncedBase(t *testing.T, isNewTask, isShortened bool) {
 	base := newTestBase(1, 1)
 	runInVirtualTime(t, taskOptions, func(t *testing.T, u *testUnit) {
 		u.config.Tasks = map[protocol.TaskName]TaskConfig{"second": {Trainer: &countingTrainer{}}}
@@ -118,7 +121,7 @@ func checkAnnouncedBase(t *testing.T, isNewTask bool) {
 			})
 			runRounds(4)
 		}
-		u.network.Modify(func(ledger *testchain.Ledger) {
+		announceModel := func(ledger *testchain.Ledger, delayRounds uint32) {
 			config := *ledger.GetView().Config
 			config.Schema, config.Parameters.SampleSize = *base.options.Schema, 1
 			model := protocol.ModelHashes{}
@@ -127,7 +130,19 @@ func checkAnnouncedBase(t *testing.T, isNewTask bool) {
 			if isNewTask {
 				action = protocol.Action{AddTask: &protocol.AddTask{Config: config, Model: model}}
 			}
-			ledger.AppendNext(ledger.SelectTask("second").SignDelayedProposal(action, 8))
+			ledger.AppendNext(ledger.SelectTask("second").SignDelayedProposal(action, delayRounds))
+		}
+		if isShortened {
+			u.network.Modify(func(ledger *testchain.Ledger) { announceModel(ledger, protocol.MaxDelayRounds) })
+			runRounds(3)
+			testutil.RequireEqual(t, "presence of the base in the longest delay", u.hasBase(base), false)
+		}
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			if isShortened && isNewTask {
+				ledger.AppendNext(ledger.SelectTask("second").SignTaskStatus(protocol.TaskActive))
+			} else {
+				announceModel(ledger, 8)
+			}
 		})
 		runRounds(5)
 		testutil.RequireEqual(t, "presence of the base", u.hasBase(base), true)

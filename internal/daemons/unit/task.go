@@ -65,6 +65,8 @@ type task struct {
 	// releaseTag is that of the last background work, and dueRound the round of the next.
 	releaseTag uint16
 	dueRound   uint64
+	// delayGovernance is State.Governance while the task waits for its round of a delay, and otherwise zero.
+	delayGovernance protocol.Hash
 	// downloadRounds holds the round in which the unit downloads each model of releaseTag. It is nil for "default".
 	downloadRounds map[protocol.Hash]uint64
 	// downloadDuration is that of the base model of the current round.
