@@ -10,18 +10,25 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// checkOriginOnce is checkOrigin, which a replayed proposal does not repeat.
+// originResult is a result of checkOrigin in round.
+type originResult struct {
+	err   error
+	round uint64
+}
+
+// checkOriginOnce is checkOrigin, which a replayed proposal does not repeat. The refusal of a model from a source task
+// lasts for one round, because a store that is behind has the files of a model before its summary.
 func (s *Syncer) checkOriginOnce(snapshot *chain.Snapshot, proposal *protocol.Proposal, isDerived bool) error {
-	hash := protocol.HashValue(proposal)
-	result, isKnown := s.origins.Load(hash)
-	err, _ := result.(error)
-	if !isKnown {
-		err = s.checkOrigin(snapshot, proposal, isDerived)
-		if err == nil || protocol.GetErrorCode(err) == protocol.CodeHashMismatch {
-			s.origins.Store(hash, err)
+	hash, added, round := protocol.HashValue(proposal), proposal.Action.AddTask, snapshot.State.Round.Number
+	stored, _ := s.origins.Load(hash)
+	result, isKnown := stored.(originResult)
+	if !isKnown || result.err != nil && result.round != round && added != nil && added.Source != nil {
+		result = originResult{s.checkOrigin(snapshot, proposal, isDerived), round}
+		if result.err == nil || protocol.GetErrorCode(result.err) == protocol.CodeHashMismatch {
+			s.origins.Store(hash, result)
 		}
 	}
-	return err
+	return result.err
 }
 
 // checkOrigin requires that the hashes of the model that proposal installs are those of one model version: of a

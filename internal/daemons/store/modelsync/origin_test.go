@@ -102,3 +102,30 @@ func TestStoresFetchAndKeepADelayedReplacement(t *testing.T) {
 		cluster.RunRound(cluster.NewBlobs(42, allHolderSets...))
 	})
 }
+
+func TestStoresAttestASourceModelOnceTheirLedgerHasRecordedIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+			config.Parameters.SampleSize, config.Parameters.MinUpdates = 8, 1
+		}})
+		config := *cluster.Task.GetView().Config
+		model := tensor.NewModel(&config.Schema)
+		model.Tensors[0].Floats[7] = 1
+		files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
+		replacement := protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: config, Model: files.Hashes}}
+		entry := cluster.SignDelayedProposal(replacement, 1)
+		testutil.RequireNoError(t, cluster.StageModel(entry.Proposal, files.Model))
+		cluster.CommitEntries(entry)
+		// The stores have the files but no summary of the model, as do those that are one block behind.
+		added := protocol.AddTask{Config: config, Model: files.Hashes, Source: new(protocol.DefaultTask)}
+		addition := cluster.SignAddTask("added", added).Proposal
+		if cluster.StageModel(addition, nil) == nil {
+			t.Fatal("stores attest a source model that no summary has")
+		}
+		for range 3 {
+			cluster.CloseRound()
+		}
+		testutil.WaitUntil(t, "the stores attest the model", func() bool { return cluster.StageModel(addition, nil) == nil })
+	})
+}

@@ -59,7 +59,7 @@ type Syncer struct {
 	storedModelMutex sync.Mutex
 	storedModels     localledger.TaskMap[atomic.Pointer[storedModel]]
 	stagingCount     atomic.Int32
-	// origins maps the hash of a proposal, which f + 1 operators have signed, to the final result of checkOrigin.
+	// origins maps the hash of a proposal, which f + 1 operators have signed, to its originResult.
 	origins sync.Map
 	// baseDownloads admits one download of a frozen base, so that tasks with the same base share it.
 	baseDownloads *semaphore.Weighted
