@@ -93,7 +93,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| A delayed change that has become invalid is dropped without an event in the explorer or `proposal list`, and neither shows the round in which one took effect. | `store/query/events.go` | Known |
+| Only the explorer shows the round in which a delayed change took effect or was dropped. `proposal list` does not, and `status` announces an invalid one until it is due. | `commands/cli/statuscmd/delays.go` | Known |
 | A holder of f + 1 signatures and a public base can evict the operator's upload from two addresses, because only two bodies above 64 MiB fit the limit on signed bodies. | `network/transport/httpserver/buffers.go` | Read |
 | Frozen BatchNorm layers of a PEFT model keep their pretrained statistics, although `model.train()` changes them locally. Statistics beside a frozen weight whose names lack `running_`, `moving_` and `ema_` are frozen without a message. | `python/fedledger_trainer` | Known |
 | Without a frozen base, the file of `model get` has the ledger's hash and so no marks. `genesis create` and `add-task --model` need `--freeze` and `--lookup-table` again, as the manual says. | `cli/readcmd/model.go` | Read |

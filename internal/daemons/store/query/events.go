@@ -25,7 +25,7 @@ const (
 	EventVerdict EventKind = "verdict"
 )
 
-// Event is a committed proposal, or a result of the release rule.
+// Event is a committed proposal, the end of its delay, or a result of the release rule.
 type Event struct {
 	Kind        EventKind          `json:"kind"`
 	Round       uint64             `json:"round"`

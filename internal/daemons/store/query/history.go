@@ -26,6 +26,8 @@ type history struct {
 	manifests []roundManifest
 	// installedModels holds the model of the genesis and of each replacement.
 	installedModels []installedModel
+	// delayHeights holds the heights of the task's delayed proposals whose delay is not known to have ended.
+	delayHeights []uint64
 }
 
 type roundModel struct {
@@ -139,6 +141,9 @@ func (h *history) addBlock(db *ledgerdb.DB, height uint64) error {
 	for _, entry := range committed.Block.Entries {
 		if signed := entry.Proposal; signed != nil && signed.Proposal.Task == h.task && signed.Proposal.Action.GetInstalledConfig() != nil {
 			h.installedModels = append(h.installedModels, installedModel{height, *signed.Proposal.Action.GetInstalledModel()})
+			if signed.Proposal.DelayRounds > 0 {
+				h.delayHeights = append(h.delayHeights, height)
+			}
 		}
 	}
 	records, err := loadProposalRecords(db, &committed.Block)
@@ -186,6 +191,9 @@ func (h *history) addSummaries(db *ledgerdb.DB, count uint64) error {
 			summary := &summaries[index]
 			if summary.Decision.Verdict != "" || summary.Released != (protocol.RoundModel{}) {
 				h.events = append(h.events, newReleaseEvent(summary))
+			}
+			if err := h.addDelayEvent(db, summary); err != nil {
+				return err
 			}
 			if summary.Reason != protocol.ReasonSkipped {
 				h.manifests = append(h.manifests, roundManifest{summary.Round, [8]byte(summary.Manifest[:])})
