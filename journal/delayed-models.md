@@ -51,11 +51,22 @@ The count starts when the test has seen the opening, so it can omit the first mi
   a delayed replacement it would have trained on the old values. It now uses `replaced_round`.
 - The Python auditor read each map key as one byte. Key 24 of the state worked by accident, and key 25 did not.
 
+A model tester then found these:
+
+- `pause-task` refused a task that awaited its start as already paused, and the task started anyway. It now cancels the
+  start.
+- A unit slept until its round of the delay of a task other than `default`. A second proposal of the same model with a
+  shorter delay changes no release tag, so the unit missed it. It now loads that task after each proposal while it waits.
+- Two delayed tasks that each fit alone were accepted without a warning, and the ledger dropped the second. Reserving
+  units in the ledger would let a pending task block a repair, so the commands now apply the delays in order.
+- The promise check reported the prefetch of a delayed copy as a wrong download. No scenario had a delay.
+
 ## Attestations
 
 A store attested a model if it had a file with each hash. A test with four kinds of proposals and six edited fields
 found that it attested 20 of the 24 wrong models, and also a wrong round and a wrong schema. It now derives the files
-from the model file, or finds the model in the summaries, once per proposal.
+from the model file, or finds the model in the summaries, once per proposal. A store that is one block behind has the
+files of a source model without its summary, so that refusal lasts for only one round.
 
 ## Drafts
 

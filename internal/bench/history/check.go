@@ -107,6 +107,7 @@ type checker struct {
 	rosters             map[digest]*roster
 	authorities         authorities
 	announcements       map[string]announcement
+	dueCopies           map[dueCopy]bool
 	unitRegistries      map[digest]*unitRegistry
 	heads               map[digest]*head
 	verifiedCheckpoints map[digest]bool
@@ -124,6 +125,7 @@ func Check(record *Record) Result {
 		validatorSets:       map[digest]*validatorSet{},
 		rosters:             map[digest]*roster{},
 		announcements:       map[string]announcement{},
+		dueCopies:           map[dueCopy]bool{},
 		authorities:         authorities{delegates: map[publicKey]*delegate{}},
 		unitRegistries:      map[digest]*unitRegistry{},
 		heads:               map[digest]*head{},

@@ -156,7 +156,8 @@ func (c *checker) checkDownloads() {
 				getField[[]digest](history.BaseModel.Extension, ditheredHashesKey))
 		}
 		if len(rounds) > 0 {
-			if c.Coverage.DownloadCount++; !slices.Contains(files, event.Hash) {
+			isDueCopy := c.dueCopies[dueCopy{event.Round, event.Hash}]
+			if c.Coverage.DownloadCount++; !slices.Contains(files, event.Hash) && !isDueCopy {
 				c.reportf(RuleDownload, "%s accepted a file with hash %x as the candidate or base model of round %d", event.Client, event.Hash, event.Round)
 			}
 		}

@@ -23,6 +23,12 @@ type announcement struct {
 	replacement cbor.RawMessage
 }
 
+// dueCopy is the 8-bit copy of a delayed replacement, which the next sample prefetches in round.
+type dueCopy struct {
+	round uint64
+	hash  digest
+}
+
 // replayDelay records the delay that p announces or ends. It reports whether the action of p is delayed.
 func (c *checker) replayDelay(p *proposal) (isDelayed bool) {
 	name, roundCount := getField[string](p.Extension, proposalTaskKey), getField[uint32](p.Extension, proposalDelayKey)
@@ -64,6 +70,9 @@ func (c *checker) checkDelay(history *roundHistory, before, after *taskView) {
 		expected = announcement{}
 	}
 	c.announcements[after.spec.Name] = expected
+	if expected.replacement != nil && expected.RemainingRounds == 0 {
+		c.dueCopies[dueCopy{after.Round.Number, getElement[modelHashes](expected.replacement, 1).Quantized}] = true
+	}
 	if actual := getField[delay](after.Extension, keyDelay); actual != expected.delay {
 		c.reportf(RuleModel, "task %q has the delay %+v in round %d, expected %+v", after.spec.Name, actual,
 			after.Round.Number, expected.delay)

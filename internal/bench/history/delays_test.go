@@ -17,9 +17,13 @@ func TestReplacementBeforeTheEndOfItsDelayIsFound(t *testing.T) {
 	result := ledger.AppendNext(ledger.SignDelayedProposal(protocol.Action{ReplaceModel: &replacement}, 1))
 	ledger.AppendRounds(3)
 	run := recordRun(t, ledger, nil, time.Minute)
+	prefetch := run.listEvents(KindDownload)[0]
+	prefetch.Round, prefetch.Hash = 3, replacement.Model.Quantized
 	if violations := Check(run.Record).Violations; len(violations) > 0 {
 		t.Errorf("violations: %q", violations)
 	}
+	prefetch.Round = 2
+	requireViolation(t, run, RuleDownload, "base model of round 2")
 	run.editBlock(result.Block.Header.Height, func(committed *committedBlock) {
 		fields := &committed.Block.Entries[0].Proposal.Proposal.Extension
 		*fields = fields.copyFields(extension(encode(map[int]int{proposalDelayKey: 5})), []int{proposalDelayKey})

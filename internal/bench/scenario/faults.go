@@ -81,6 +81,8 @@ type Fault struct {
 
 	// Task selects an element of Scenario.Tasks for a proposal that concerns one task.
 	Task protocol.TaskName `toml:"task,omitempty"`
+	// DelayRounds is that of the proposal of replace_model or add_task.
+	DelayRounds uint32 `toml:"delay_rounds,omitempty"`
 
 	// Each of these fields belongs to one action.
 	IsOneWay      bool                 `toml:"one_way,omitempty"`
@@ -206,8 +208,8 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 		processNames = append(processNames, fmt.Sprintf("%s-%d", devnet.RoleStore, storeIndex))
 	}
 	errs := []error{
-		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions, taskActions,
-			committeeActions, []Action{ActionJitter})),
+		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, allProposalActions,
+			[]Action{ActionJitter})),
 		checkRange("round", fault.Round, 1-s.Rounds.WarmupCount, s.Rounds.Count),
 		checkRange("offset_seconds", fault.Offset, -s.Rounds.Period, maxSeconds),
 		checkRange("max_recovery_seconds", fault.MaxRecovery, 0, maxSeconds),

@@ -40,6 +40,8 @@ const (
 	ActionRollBack Action = "roll_back"
 	// ActionReplaceModel sets other random weights.
 	ActionReplaceModel Action = "replace_model"
+	// ActionCancelReplacement ends the delay of an earlier ActionReplaceModel, which must outlast it.
+	ActionCancelReplacement Action = "cancel_replacement"
 	// ActionSetRetention keeps blobs for Retention rounds.
 	ActionSetRetention Action = "set_retention"
 	// ActionAbandonRound makes the current round void.
@@ -78,10 +80,11 @@ var (
 		ActionChangeParameters, ActionRollBack, ActionReplaceModel, ActionSetRetention, ActionAbandonRound,
 		ActionHoldRelease, ActionResumeRelease, ActionForceRelease, ActionSetEncoding,
 	})
+	allProposalActions = slices.Concat(proposalActions, taskActions, committeeActions, []Action{ActionCancelReplacement})
 )
 
 func (f *Fault) isProposal() bool {
-	return slices.Contains(slices.Concat(proposalActions, taskActions, committeeActions), f.Action)
+	return slices.Contains(allProposalActions, f.Action)
 }
 
 func hasAction(faults []Fault, action Action) bool {
@@ -115,6 +118,16 @@ func (s *Scenario) validateProposal(index int) error {
 		if fault.isChangingKeys() && other.isByzantine() && len(fault.Depots) == 1 && slices.Contains(other.Depots, fault.Depots[0]) && other.Round > fault.Round {
 			errs = append(errs, errors.New("a depot cannot turn Byzantine after a change of its keys, because its behaviors sign with those of the genesis"))
 		}
+	}
+	if fault.DelayRounds > 0 {
+		errs = append(errs, checkRange("delay_rounds", fault.DelayRounds, 0, protocol.MaxDelayRounds),
+			checkRange("protocol_version of a delay", s.ProtocolVersion, protocol.Version5, protocol.LatestVersion),
+			checkMembers("action with a delay", []Action{fault.Action}, []Action{ActionReplaceModel, ActionAddTask}))
+	}
+	if fault.Action == ActionCancelReplacement && !slices.ContainsFunc(s.Faults[:index], func(other Fault) bool {
+		return other.Action == ActionReplaceModel && other.Task == fault.Task && other.DelayRounds > 0
+	}) {
+		errs = append(errs, fmt.Errorf("%s requires an earlier %s with delay_rounds", fault.Action, ActionReplaceModel))
 	}
 	if fault.isChangingCommittee() {
 		errs = append(errs, s.validateDepotChange(index))
@@ -200,7 +213,7 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 		}
 		proposal := protocol.Proposal{Version: view.GetState().Version, Sequence: sequence, ExpiryRound: math.MaxUint64, Action: buildAction(view, nextConfig)}
 		proposal.SetBase(nextConfig)
-		proposal.Task = p.fault.Task
+		proposal.Task, proposal.DelayRounds = p.fault.Task, p.fault.DelayRounds
 		nextSequence, err := record.GetNextSequence(&proposal.Action)
 		if nextSequence > sequence {
 			return nil
@@ -213,9 +226,10 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 }
 
 func (p *proposer) submitProposal(ctx context.Context, signed *protocol.SignedProposal) error {
-	if config := signed.Proposal.Action.GetInstalledConfig(); config != nil {
+	if replacement := signed.Proposal.Action.ReplaceModel; replacement != nil {
 		// As in `proposal submit`, which alone checks this in version 1.
-		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&config.Schema).Model); depotCount < p.client.GetCommittee().GetQuorum() {
+		file := p.buildReplacementModel(&replacement.Config.Schema).Model
+		if depotCount, err := p.client.StageModel(ctx, signed, file); depotCount < p.client.GetCommittee().GetQuorum() {
 			return errors.Join(fmt.Errorf("%d depots stored the model", depotCount), err)
 		}
 	}
@@ -271,8 +285,11 @@ func (p *proposer) buildAction(view *client.View, nextConfig *protocol.Config) p
 		return protocol.Action{RollBackModel: &protocol.RollBack{Round: last.Round, Model: last.Model, Schema: nextConfig.Schema.HashWithoutEncodings()}}
 	case ActionReplaceModel:
 		return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *nextConfig, Model: p.buildReplacementModel(&nextConfig.Schema).Hashes}}
-	case ActionAddTask:
-		return p.buildTaskAddition(p.fault.Task, p.buildReplacementModel(&p.buildTaskConfig(p.fault.Task).Schema).Hashes)
+	case ActionCancelReplacement:
+		cancellation := protocol.CancelReplacement{Replacement: view.GetState().Delay.Replacement}
+		return protocol.Action{CancelReplacement: &cancellation}
+	case ActionAddTask: // Stores attest only a model that its source has recorded.
+		return p.buildTaskAddition(p.fault.Task, view.GetReleasedModel().Model)
 	case ActionPauseTask, ActionResumeTask, ActionRemoveTask:
 		return protocol.Action{SetTaskStatus: &protocol.SetTaskStatus{Status: statusAfterAction[p.fault.Action]}}
 	case ActionSetRetention:

@@ -111,7 +111,7 @@ func (s *Scenario) checkTaskOrder(earlier []Fault, fault *Fault) error {
 		return nil
 	case !slices.Contains(s.listTaskNames()[1:], fault.Task):
 		return fmt.Errorf("task is %s, expected a name in tasks", fault.Task)
-	case !slices.Contains(perTaskActions, fault.Action):
+	case !slices.Contains(perTaskActions, fault.Action) && fault.Action != ActionCancelReplacement:
 		return fmt.Errorf("%s concerns no single task", fault.Action)
 	case (status == "") != (fault.Action == ActionAddTask) || status == protocol.TaskRemoved ||
 		status == statusAfterAction[fault.Action] && status != "":
@@ -131,7 +131,7 @@ func (s *Scenario) isTaskSampled(name protocol.TaskName, ordinal int) bool {
 	for _, fault := range s.Faults {
 		switch next := statusAfterAction[fault.Action]; {
 		case fault.Task != name || next == "" || ordinal < fault.Round:
-		case next == protocol.TaskActive && ordinal < fault.Round+maxStatusDelay:
+		case next == protocol.TaskActive && ordinal < fault.Round+int(fault.DelayRounds)+maxStatusDelay:
 			status = protocol.TaskPaused
 		default:
 			status = next

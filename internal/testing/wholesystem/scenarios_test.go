@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -79,6 +80,11 @@ func TestExternalMetricsAndWeightsBesideFaults(t *testing.T) {
 	requireNoViolation(t, testutil.RequireValue(os.ReadFile("testdata/metrics.toml")), hostileOptions)
 }
 
+func TestExternalDelaysBesideFaults(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, testutil.RequireValue(os.ReadFile("testdata/delays.toml")), hostileOptions)
+}
+
 // Networks of release 0.4.0 stay in version 4 until they upgrade, and no scenario file names that version.
 func TestExternalOutagesAndPowerLossInVersion4(t *testing.T) {
 	t.Parallel()
@@ -124,6 +130,32 @@ func addFeatures(t *testing.T, text []byte, seed uint32) []byte {
 	return testutil.RequireValue(toml.Marshal(settings))
 }
 
+// addDelays delays the replacements and the new task of a scenario of version 5. Before two of three faults it
+// adds a delayed replacement, which it cancels beside that fault if the delay outlasts the scenario.
+func addDelays(t *testing.T, text []byte, seed uint32) []byte {
+	type table = map[string]any
+	var settings table
+	testutil.RequireNoError(t, toml.Unmarshal(text, &settings))
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	var faults []any
+	for _, element := range settings["faults"].([]any) {
+		fault := element.(table)
+		if fault["action"] == "replace_model" || fault["action"] == "add_task" {
+			fault["delay_rounds"] = 1 + random.IntN(2)
+		} else if _, isOutage := fault["duration_seconds"]; isOutage && random.IntN(3) > 0 {
+			delayRounds := []int{1, 2, 3, protocol.MaxDelayRounds}[random.IntN(4)]
+			round := fault["round"].(int64)
+			faults = append(faults, table{"action": "replace_model", "round": round - 1, "delay_rounds": delayRounds})
+			if delayRounds == protocol.MaxDelayRounds {
+				faults = append(faults, table{"action": "cancel_replacement", "round": round, "offset_seconds": 1})
+			}
+		}
+		faults = append(faults, fault)
+	}
+	settings["faults"] = faults
+	return testutil.RequireValue(toml.Marshal(settings))
+}
+
 // TestRandomSchedulesWithFeatures searches for bugs, so its name keeps it out of CI.
 func TestRandomSchedulesWithFeatures(t *testing.T) {
 	for seed := uint32(*firstSeed); seed < uint32(*firstSeed+*seedCount); seed++ {
@@ -132,6 +164,7 @@ func TestRandomSchedulesWithFeatures(t *testing.T) {
 			text = testutil.RequireValue(scenario.GenerateForVersion(seed, protocol.Version5))
 		}
 		runInParallel(t, fmt.Sprint(seed), addFeatures(t, text, seed), hostileOptions)
+		runInParallel(t, fmt.Sprint(seed, " with delays"), addDelays(t, addFeatures(t, text, seed), seed), hostileOptions)
 	}
 }
 
