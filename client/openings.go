@@ -55,11 +55,15 @@ func (c *Client) waitForRoom(ctx context.Context, store source) error {
 // which the first request sets.
 type sparingReadKey struct{}
 
-// waitForReadRoom lets only the first request of such a read connect without an invitation.
+// waitForReadRoom lets only the first request of such a read connect without an invitation. It fails only with ctx,
+// and ends soon after the deadline, because a hostile store can confirm its queue forever.
 func (c *Client) waitForReadRoom(ctx context.Context, store source) error {
 	hasAsked, isSparing := ctx.Value(sparingReadKey{}).(*atomic.Bool)
 	if isSparing && hasAsked.Swap(true) && c.openingPolls.Load() != nil {
-		return c.waitForRoom(ctx, store)
+		waitContext, cancel := context.WithTimeout(ctx, c.GetTimeLeft()+c.getFailoverTimeout())
+		defer cancel()
+		_ = c.waitForRoom(waitContext, store)
+		return context.Cause(ctx)
 	}
 	return nil
 }
@@ -87,11 +91,11 @@ func (c *Client) waitForUploadRoom(ctx context.Context, store source) error {
 	return context.Cause(ctx)
 }
 
-// renewInvitation fails only with ctx. After any other failure, store is asked directly.
+// renewInvitation fails only with ctx. After any other failure, store is asked directly, as it is without a view.
 func (c *Client) renewInvitation(ctx context.Context, store source) error {
-	if c.routes.areDatagramsPlausible() {
+	if view := c.GetView(); view != nil && c.routes.areDatagramsPlausible() {
 		schedule := &invitationSchedule{connectionDelay: math.MaxInt64, isRenewal: true}
-		_, _ = c.waitForInvitation(ctx, store, c.GetView().GetNetworkRound().Seed, schedule)
+		_, _ = c.waitForInvitation(ctx, store, view.GetNetworkRound().Seed, schedule)
 	}
 	return context.Cause(ctx)
 }
