@@ -18,6 +18,7 @@ func TestRestartedStoreInvitesTheUnitsOfTheOpenRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var datagrams memnet.Network
 		c := newTestCluster(t, teststores.Options{})
+		synctest.Wait() // The validators read the stack at their start.
 		c.Stack.ListenPacket = datagrams.OpenPacketListener
 		node := c.startDepots(testcommittee.AllDepots).getNode(0)
 		node.Stop()
@@ -30,10 +31,11 @@ func TestRestartedStoreInvitesTheUnitsOfTheOpenRound(t *testing.T) {
 		testutil.RequireValue(socket.Write(tokens.NewRequest(notice.KindRenewedInvitation, 1).FormatDatagram()))
 		testutil.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(time.Second)))
 		buffer := make([]byte, notice.MaxDatagramSize)
-		for _, expected := range []notice.InvitationStatus{notice.StatusQueued, notice.StatusOpened} {
+		status := notice.StatusQueued
+		for status == notice.StatusQueued { // The invitation may overtake the confirmation.
 			response := buffer[:testutil.RequireValue(socket.Read(buffer))]
-			invitation := testutil.RequireValue(protocol.Decode[notice.Invitation](response))
-			testutil.RequireEqual(t, "status", invitation.Status, expected)
+			status = testutil.RequireValue(protocol.Decode[notice.Invitation](response)).Status
 		}
+		testutil.RequireEqual(t, "status", status, notice.StatusOpened)
 	})
 }
