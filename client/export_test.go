@@ -20,3 +20,9 @@ func (c *Client) SetRoundPeriod(period time.Duration) {
 	cached.config.Parameters.RoundPeriod = protocol.NewMilliseconds(period)
 	c.config.Store(&cached)
 }
+
+// SetOutdatedConfig caches a config with period whose hash no view has.
+func (c *Client) SetOutdatedConfig(period time.Duration) {
+	c.SetRoundPeriod(period)
+	c.config.Store(&cachedConfig{hash: protocol.Hash{1}, config: c.config.Load().config})
+}

@@ -119,18 +119,23 @@ func (s *pollSet) runPoll(ctx context.Context, poll *longPoll) (*signedHead, err
 	return c.pollSource(ctx, poll.source, s.afterRound)
 }
 
-// checkIn gives a unit that is still queued after delay the notice of its round, as an unsampled one gets it. A missed
+// checkIn gives a unit that is still queued after roundDelay the notice of its round, as an unsampled one gets it. A missed
 // round would cost the overloaded stores a comparison and a connection for the summaries. The polls continue.
 //
 // It repeats at doubling intervals, so it also releases a unit whose long polls wait in the queues for handshakes.
-func (s *pollSet) checkIn(ctx context.Context, stores []source, delay time.Duration) {
+func (s *pollSet) checkIn(ctx context.Context, stores []source, roundDelay time.Duration) {
+	period, state := s.client.getRoundPeriod(), s.client.GetView().GetState()
+	if s.client.config.Load().hash != state.Config { // The overloaded stores have yet to serve the config of the view.
+		period = min(period, max(time.Second, state.Round.GetDuration()))
+	}
+	delay := roundDelay + drawCheckInOffset(protocol.NewMilliseconds(period)).ToDuration()
 	for count := 0; notify.WaitForDuration(ctx, delay) == nil && !s.isDecided(); count++ {
 		poll := &longPoll{source: stores[count%len(stores)]}
 		poll.head, poll.err = s.fetchOpeningNotice(ctx, poll)
 		if poll.err == nil && poll.head.getRound() > s.afterRound {
 			s.reportResult(ctx, poll)
 		}
-		delay = flow.Backoff{Min: s.client.getRoundPeriod() / 4, Max: 24 * time.Hour}.DrawDelay(count)
+		delay = flow.Backoff{Min: period / 4, Max: 24 * time.Hour}.DrawDelay(count)
 	}
 }
 

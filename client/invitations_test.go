@@ -484,3 +484,14 @@ func TestFirstDownloadOfAUnitWaitsForAnInvitation(t *testing.T) {
 		}
 	})
 }
+
+func TestQueuedUnitWithAnOutdatedConfigChecksInDuringItsRound(t *testing.T) {
+	const roundPeriod = 20 * time.Second
+	runInvitedUnitWithPeriod(t, roundPeriod, func(t *testing.T, u *invitedUnit) {
+		setBusy(u.network.Stores[:], true)
+		u.SetOutdatedConfig(time.Hour)
+		if delay := u.waitForOpening(t, u.GetTimeLeft()); delay > roundPeriod {
+			t.Errorf("delay is %v, expected at most the period of %v", delay, roundPeriod)
+		}
+	})
+}

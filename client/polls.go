@@ -108,8 +108,8 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *signedHe
 		}
 		earlyPollTimer = time.After(delay)
 	}
-	if period := protocol.NewMilliseconds(c.getRoundPeriod()); isSampledNext {
-		s.requests.Go(func() { s.checkIn(ctx, sources, roundDelay+drawCheckInOffset(period).ToDuration()) })
+	if isSampledNext {
+		s.requests.Go(func() { s.checkIn(ctx, sources, roundDelay) })
 	}
 	dueTime, overdueTimer := time.Now().Add(roundDelay), time.After(roundDelay+2*timeout)
 	// A further poll would cost the busy stores datagrams, and take the position of the oldest from the unit.
