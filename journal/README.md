@@ -28,6 +28,7 @@ Each file records one design decision: the problem, every option with its number
 - [One admission scheduler](admission-scheduler.md)
 - [One connection per sampled unit](one-connection.md)
 - [Starting only the work that a store has room for](room-for-work.md)
+- [Where an overloaded store wastes admitted work](overload-waste.md)
 - [Prefetch](prefetch.md)
 - [Stragglers](stragglers.md)
 - [Bounded work per unit](bounded-unit-work.md)

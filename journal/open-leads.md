@@ -10,9 +10,9 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 
 | Trigger and effect | File | Evidence |
 | --- | --- | --- |
-| With seven stores on one core, rounds of 5,000 save 20 to 75% of the peak, and no more than before. With much stolen CPU time, the next light round, `outage.toml` and `descriptors.toml` also lose updates. | `client/invitations.go`, `flow/admission.go` | Reproduced; see [room-for-work.md](room-for-work.md#results). |
-| A restarted store has no tokens for the open round. On four cores, the rounds after a restart open 18 to 29 connections per unit, and `scenarios/overload/restart.toml` fails. | Not isolated | One run |
-| The first round of a network has no tokens, so nothing limits its hedged transfers. `scenarios/overload/link.toml` with a first load of 460 saved 118 updates, against 251 in a later round. | `client/invitations.go` | One run |
+| With seven stores on one core, the second round of 5,000 saves 27 to 42% of the peak. With much stolen CPU time, the next light round, `outage.toml` and `descriptors.toml` also lose updates. | `client/invitations.go`, `flow/admission.go` | Reproduced; see [overload-waste.md](overload-waste.md#what-stands-in-the-way). |
+| On four cores, the rounds after a restart open 14 to 27 connections per unit, and `scenarios/overload/restart.toml` fails. | Not isolated | One run, before restarted stores had tokens |
+| On a thin link, the first round invites all units before the pacer has measured the link. It saves 184 to 200 of 460, against 205 to 236 in the next. | `flow/link.go` | Reproduced with `scenarios/overload/link.toml` |
 | On a slow disk, a store admits about 70 uploads at the opening. Those under way at the deadline are lost, and delay the publication by 1.7 s. | `initialCredit` in `flow/limits.go` | The loss is reproduced with `scenarios/overload/disk.toml`; the cause is read. |
 | Depots on thin links beside two throttling depots save 22% of the updates without prefetch and 32% with it, at 14 to 23 connections per unit. The warm-up round without faults took 100 s for about 100 MB. | Not isolated | Reproduced in virtual time, before invitations existed: 6,000 units, 600 sampled, 1M parameters, a period of 60 s, 8 Mbit/s per depot. |
 | In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. They repeat padded datagrams at three depots, and open connections once the recovery outlasts 15 s. | `client/notices.go`, `client/routes.go` | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
@@ -21,7 +21,6 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Storm's first measured round has 37,000 to 45,000 failed prefetch requests and three times the prefetch connections of later rounds. | Not isolated | Two runs at full size |
 | With 10 and 16 depots, the round in which f consecutive depots turn hostile takes 3.9 s, against 2.4 to 2.6 s afterwards. | `validator/engine/lateleaders.go`, not traced | One run each; see [phase-tables.md](phase-tables.md#depot-counts). |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
-| The overload sweeps predate the bounds on the wait for an invitation, which permit more uninvited connections: uploads after a quarter of the time left, and transfers to stores that have never answered a datagram. | `client/openings.go` | Unmeasured |
 
 ## Invitations
 

@@ -46,6 +46,14 @@ func TestScenariosAtTheirStatedLimitsUnderOverload(t *testing.T) {
 	}
 }
 
+// The units, the validators and the stores share four free cores, so the name of the test keeps it out of CI.
+func TestScenariosAtTheirStatedLimitsOfDescriptorsOnFourCores(t *testing.T) {
+	report := runScenarioWith(t, writePinnedExecutable(t, 4), []byte(readScenario("overload/descriptors")))
+	if report.ViolationCount > 0 {
+		t.Fatalf("report has %d violations", report.ViolationCount)
+	}
+}
+
 // writePinnedExecutable returns a script that runs this binary on the first coreCount cores of the process.
 func writePinnedExecutable(t *testing.T, coreCount int) string {
 	allowedCores := testutil.RequireValue(testutil.RequireValue(procfs.Self()).NewStatus()).CpusAllowedList
@@ -92,12 +100,5 @@ func TestOpenBugOverload(t *testing.T) {
 	expectOnlySymptom(t, "overload outlasts its cause", `^round \d+ saved \d+ of|^saved_fraction is|^round \d+ is void`, map[string]int{
 		"overload/cpu-short": 0, "overload/memory": 0, "overload/disk": 0, "overload/descriptors": 2, "overload/restart": 4, "faults/stopped-pairs": 1,
 		"compact/short-period": 11,
-	})
-}
-
-// Only the rounds of 2,000 units may fall short. No round is void, the next ones save 99%, and all audits pass.
-func TestOpenBugHighestLoadSavesLessThanThePeak(t *testing.T) {
-	expectOnlySymptom(t, "the highest load saves under 85% of the peak", `^round \d+ saved \d+ of 2000 updates`, map[string]int{
-		"overload/descriptors": 4,
 	})
 }

@@ -17,5 +17,5 @@ all the units that missed a round are sampled.
 
 Units end their rounds sooner, but no more updates are saved. The systemd unit grants a million descriptors.
 
-**Test.** The case `descriptors` of `TestOpenBugOverload` runs on two cores, and is expected to fail. On four, `TestOpenBugHighestLoadSavesLessThanThePeak` excuses only the highest load.
+**Test.** The case `descriptors` of `TestOpenBugOverload` runs on two cores, and is expected to fail. On four, `TestScenariosAtTheirStatedLimitsOfDescriptorsOnFourCores` requires a pass, since [invitations follow the listener](../overload-waste.md).
 On eight, `TestScenariosAtTheirStatedLimitsUnderOverload` requires a pass. It passed there alone, with 1,130 updates at the highest load; of two runs that shared those cores with other networks, one failed as on four.
