@@ -312,7 +312,8 @@ func TestExplorerAndMetricsDescribeEachTask(t *testing.T) {
 		listed := []protocol.PublicKey{base.UnitKeys[1].GetPublicKey(), base.UnitKeys[2].GetPublicKey(), {1}}
 		var fleet httpapi.Fleet
 		testutil.RequireNoError(t, json.Unmarshal(testutil.RequireValue(node.Send(httpclient.Request{
-			Method: http.MethodPost, Path: httpapi.FormatTaskPath("next", httpapi.PathFleet), Body: bytes.NewReader(protocol.Encode(listed)),
+			Method: http.MethodPost, Path: httpapi.FormatTaskPath("next", httpapi.PathFleet),
+			Body: bytes.NewReader(protocol.Encode(append(listed, listed...))), // A repeated key counts once.
 		})), &fleet))
 		testutil.RequireEqual(t, "counts of a list", fleet, httpapi.Fleet{SeenCount: 2, ReadyCount: 1, Task: "next"})
 		for task, expected := range map[string]uint32{"wide": 1, "default": 0} {

@@ -64,12 +64,12 @@ func (r *Registry) ListUnits() ([]UnitStatus, error) {
 	return statuses, err
 }
 
-// CountListedUnits is GetFleetCounts for the active units with keys. Its time depends only on their number, so it
-// needs no cache.
+// CountListedUnits is GetFleetCounts for the active units with keys, each once. Its time depends only on their
+// number, so it needs no cache.
 func (r *Registry) CountListedUnits(keys []protocol.PublicKey) (*FleetCounts, error) {
 	units, lastUpdateRounds, err := r.loadActivity()
 	var statuses []UnitStatus
-	for _, key := range keys {
+	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), protocol.PublicKey.Compare)) {
 		if index, isActive := slices.BinarySearchFunc(units, key, func(unit protocol.Unit, key protocol.PublicKey) int {
 			return unit.Key.Compare(key)
 		}); isActive {
