@@ -57,6 +57,7 @@ type HealthCollector struct {
 	ledger      *localledger.Ledger
 	fetchStatus StatusFetcher
 	getWallTime func() time.Time
+	finder      summaryFinder
 	// arrivalTime is the monotonic time at which the last block arrived, or the store started.
 	arrivalTime atomic.Pointer[time.Time]
 
@@ -67,7 +68,7 @@ type HealthCollector struct {
 
 // NewHealthCollector returns the collector of the network in source.
 func NewHealthCollector(source *localledger.Ledger, fetchStatus StatusFetcher, getWallTime func() time.Time) *HealthCollector {
-	c := &HealthCollector{ledger: source, fetchStatus: fetchStatus, getWallTime: getWallTime}
+	c := &HealthCollector{ledger: source, fetchStatus: fetchStatus, getWallTime: getWallTime, finder: newSummaryFinder()}
 	c.arrivalTime.Store(new(time.Now()))
 	source.Subscribe(func(*chain.Result) { c.arrivalTime.Store(new(time.Now())) })
 	return c
@@ -108,7 +109,7 @@ func (c *HealthCollector) observeLedger() *diagnosis.Observation {
 			MinUpdates: task.Config.Parameters.MinUpdates,
 		}
 		if observed.IsActive {
-			observed.LastSummary, _ = findLastSampledSummary(db, &task.State)
+			observed.LastSummary, _ = c.finder.findLastSampledSummary(db, &task.State)
 		}
 		observation.Tasks = append(observation.Tasks, observed)
 	}

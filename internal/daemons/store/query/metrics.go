@@ -59,7 +59,7 @@ func (m Metrics) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func (l *Ledger) collectRoundMetrics(sink gaugeSink) {
-	summary, err := findLastSampledSummary(l.db, &l.snapshot.State)
+	summary, err := l.finder.findLastSampledSummary(l.db, &l.snapshot.State)
 	if err != nil || summary == nil {
 		return
 	}

@@ -24,6 +24,7 @@ type Service struct {
 	ledger    *localledger.Ledger
 	reports   UnitReports
 	histories localledger.TaskMap[historyIndex]
+	finder    summaryFinder
 	durations durationLog
 	phases    *lru.Cache[taskRound, *Phases]
 	// core admits one query at a time, so readers cannot starve the rounds of CPU. It guards the
@@ -37,7 +38,7 @@ type Service struct {
 
 // NewService returns the service of the ledger in source.
 func NewService(source *localledger.Ledger, reports UnitReports) *Service {
-	s := &Service{ledger: source, reports: reports}
+	s := &Service{ledger: source, reports: reports, finder: newSummaryFinder()}
 	s.manifests, _ = lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
 	s.faultLists, _ = lru.New[faultListID, []UnitHealth](maxCachedFaultLists)
 	s.durations.rounds, _ = lru.New[taskRound, [3][]protocol.Milliseconds](maxTimedRounds)

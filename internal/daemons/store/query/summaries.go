@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -57,16 +59,34 @@ func (l *Ledger) ListSummaries(position Position) (*Page[ListedSummary], error) 
 	})
 }
 
+// summaryFinder remembers, by the hash of a summary, the last one up to it that is not skipped. Each idle round has a
+// summary, so a search would otherwise read up to round_interval of them.
+type summaryFinder struct {
+	results *lru.Cache[protocol.Hash, *protocol.Summary]
+}
+
+func newSummaryFinder() summaryFinder {
+	results, _ := lru.New[protocol.Hash, *protocol.Summary](2 * protocol.MaxTaskCount) // Fails only for a length below 1.
+	return summaryFinder{results}
+}
+
 // findLastSampledSummary returns the last summary that is not one of skipped rounds, or nil.
-func findLastSampledSummary(db *ledgerdb.DB, state *protocol.State) (*protocol.Summary, error) {
-	for hash := state.LastSummary; hash != (protocol.Hash{}); {
-		summary, err := ledgerdb.LoadObject[protocol.Summary](db, hash)
-		if err != nil || summary.Reason != protocol.ReasonSkipped {
-			return summary, err
+func (f summaryFinder) findLastSampledSummary(db *ledgerdb.DB, state *protocol.State) (*protocol.Summary, error) {
+	var result *protocol.Summary
+	for hash, isFound := state.LastSummary, false; !isFound && hash != (protocol.Hash{}); {
+		if result, isFound = f.results.Peek(hash); isFound {
+			break
 		}
-		hash = summary.Previous
+		summary, err := ledgerdb.LoadObject[protocol.Summary](db, hash)
+		if err != nil {
+			return nil, err
+		}
+		if hash, isFound = summary.Previous, summary.Reason != protocol.ReasonSkipped; isFound {
+			result = summary
+		}
 	}
-	return nil, nil
+	f.results.Add(state.LastSummary, result)
+	return result, nil
 }
 
 // Series is a sample of consecutive summaries. All lists are oldest first.
