@@ -85,8 +85,9 @@ type Engine struct {
 	sync        syncState
 	restart     restartState
 	checkpoints checkpointState
-	// supportTime is the earliest time at which supportDepotChange sends again.
-	supportTime time.Duration
+	// supportTime is the earliest time at which supportDepotChange sends again in supportRound.
+	supportTime  time.Duration
+	supportRound uint64
 	// surplusCount is the number of updates by which the blocks of the round have exceeded full batches.
 	surplusCount int
 	// missedViewCounts holds the number of failed views of each leader since its last block.

@@ -22,14 +22,15 @@ func (e *Engine) supportUpgrade(now consensus.Instant) {
 // a store of its depot follows it. A joining validator proposes no block, so all peers get the entry. Entries wait for
 // no write, hence hasDurableRecord: a power loss must not restart the recovery of a validator that the quorum needs.
 func (e *Engine) supportDepotChange(now consensus.Instant) {
-	change := e.snapshot.Governance.DepotChange
+	change, round := e.snapshot.Governance.DepotChange, e.snapshot.State.Round.Number
 	if change == nil || e.peerIndex < 0 || change.Supporters.Contains(e.peerIndex) || !e.restart.hasDurableRecord ||
-		e.getRestartMode() != ModeVoting || !e.config.HasOwnStore() || !e.hasElapsed(e.supportTime) {
+		e.getRestartMode() != ModeVoting || !e.config.HasOwnStore() ||
+		round == e.supportRound && !e.hasElapsed(e.supportTime) { // A round may be shorter than the retry interval.
 		return
 	}
-	e.supportTime = e.now.Monotonic + e.getRetryInterval()
+	e.supportRound, e.supportTime = round, e.now.Monotonic+e.getRetryInterval()
 	action := protocol.Action{SupportDepotChange: &protocol.SupportUpgrade{DepotIndex: uint8(e.peerIndex)}}
-	entries := e.signSupport(change.Sequence, e.snapshot.State.Round.Number, action) // No later round can replay it.
+	entries := e.signSupport(change.Sequence, round, action) // No later round can replay it.
 	e.Submit(now, e.peerIndex, entries)
 	e.broadcastMessage(&Message{Entries: entries})
 }

@@ -51,3 +51,32 @@ func TestSupportOfADepotChangeWaitsForTheDurableSigningRecord(t *testing.T) {
 		}
 	}
 }
+
+// A round may be shorter than the retry interval, and a change needs the support of a quorum within one round.
+func TestSupportOfADepotChangeIsRenewedAtEachOpening(t *testing.T) {
+	e := newTestEngine(t, SigningRecord{})
+	e.config.HasOwnStore = func() bool { return true }
+	e.ledger.AppendNext(e.ledger.SignDepotRemoval("depot-5"))
+	e.deliverResponses(e.buildResponse(), 0, 1, 2, 3, 4)
+	e.ledger.AppendNext()
+	e.ledger.AppendNext()
+	e.deliverBlocks()
+	e.deliverResponses(e.buildResponse(), 0, 1, 2, 3, 4)
+	listExpiryRounds := func(ready *Ready) (rounds []uint64) {
+		for _, send := range ready.Sends {
+			for _, entry := range send.Message.Entries {
+				rounds = append(rounds, entry.Proposal.Proposal.ExpiryRound)
+			}
+		}
+		return slices.Compact(rounds)
+	}
+	for ready := e.runLedgerWrite(); ; ready = e.deliverBlocks() {
+		round := e.ledger.Chain.GetSnapshot().State.Round.Number
+		testutil.RequireEqual(t, "expiry rounds", listExpiryRounds(ready), []uint64{round})
+		testutil.RequireEqual(t, "repetitions within the retry interval", len(listExpiryRounds(e.runLedgerWrite())), 0)
+		if round >= 3 {
+			return
+		}
+		e.ledger.AppendRound(2)
+	}
+}
