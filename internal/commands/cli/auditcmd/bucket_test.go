@@ -66,6 +66,7 @@ func TestExternalArchiveInABucket(t *testing.T) {
 	t.Run("killed writer", f.testKilledWriter)
 	t.Run("two writers", f.testTwoWriters)
 	t.Run("large file", f.testLargeFile)
+	t.Run("multipart faults", f.testMultipartFaults)
 	t.Run("concurrent updates", f.testConcurrentUpdates)
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 
 	"github.com/ciderlane/fedledger/internal/network/flow"
 	"github.com/ciderlane/fedledger/internal/network/transport/httpclient"
@@ -111,6 +112,15 @@ func (b *Bucket) planRetry(failureCount int, err error) (time.Duration, error) {
 	return retryBackoff.DrawDelay(max(failureCount-1, 0)), nil
 }
 
+// waitForRetry applies planRetry to a failure that the SDK does not repeat.
+func (b *Bucket) waitForRetry(failureCount int, err error) error {
+	delay, err := b.planRetry(failureCount, err)
+	if err != nil {
+		return err
+	}
+	return notify.WaitForDuration(b.ctx, delay)
+}
+
 func (b *Bucket) String() string { return strings.TrimSuffix(Scheme+"://"+b.name+"/"+b.prefix, "/") }
 
 func (b *Bucket) getKey(urlPath string) *string { return new(b.prefix + urlPath[1:]) }
@@ -164,11 +174,7 @@ func (b *Bucket) readVersion(urlPath string, maxSize int) ([]byte, *string, erro
 		if _ = object.Body.Close(); err == nil || aws.ToInt64(object.ContentLength) > int64(maxSize) {
 			return data, object.ETag, b.wrapError("read", urlPath, err)
 		}
-		delay, err := b.planRetry(failureCount, err)
-		if err == nil {
-			err = notify.WaitForDuration(b.ctx, delay)
-		}
-		if err != nil {
+		if err := b.waitForRetry(failureCount, err); err != nil {
 			return nil, nil, b.wrapError("read", urlPath, err)
 		}
 	}
@@ -191,12 +197,30 @@ func (b *Bucket) WriteParts(urlPath string, size int64, writeContent func(io.Wri
 	if err := writeContent(scratch); err != nil {
 		return err
 	}
-	_, err = transfermanager.New(b.service, func(options *transfermanager.Options) {
+	uploader := transfermanager.New(uploadService{b.service}, func(options *transfermanager.Options) {
 		options.RequestChecksumCalculation = b.service.Options().RequestChecksumCalculation
-	}).UploadObject(b.ctx, &transfermanager.UploadObjectInput{
-		Bucket: &b.name, Key: b.getKey(urlPath), Body: io.NewSectionReader(scratch, 0, size),
 	})
-	return b.wrapError("write", urlPath, err)
+	for failureCount := 1; ; failureCount++ {
+		_, err := uploader.UploadObject(b.ctx, &transfermanager.UploadObjectInput{
+			Bucket: &b.name, Key: b.getKey(urlPath), Body: io.NewSectionReader(scratch, 0, size),
+		})
+		if refusal, isRefusal := errors.AsType[smithy.APIError](err); !isRefusal || refusal.ErrorCode() != codeNoSuchUpload {
+			return b.wrapError("write", urlPath, err)
+		}
+		if err := b.waitForRetry(failureCount, err); err != nil {
+			return b.wrapError("write", urlPath, err)
+		}
+	}
+}
+
+// uploadService ignores a failed abort, whose error would replace the cause of the abort.
+type uploadService struct{ *s3.Client }
+
+func (s uploadService) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput,
+	options ...func(*s3.Options),
+) (*s3.AbortMultipartUploadOutput, error) {
+	output, _ := s.Client.AbortMultipartUpload(ctx, input, options...) // A lifecycle rule removes the parts.
+	return output, nil
 }
 
 // UpdateFile implements archive.Storage. If the response to a successful write is lost, its repetition conflicts,

@@ -29,6 +29,8 @@ const (
 	stallTimeout = time.Minute
 	// maxIdleConnectionCount matches the blob workers of an audit.
 	maxIdleConnectionCount = 128
+	// codeNoSuchUpload follows a lost response to the completion of a multipart upload, or the expiry of its parts.
+	codeNoSuchUpload = "NoSuchUpload"
 )
 
 // newService returns a client with the settings of the AWS_* variables and the shared configuration files.
@@ -102,7 +104,7 @@ func classifyError(err error) error {
 		return fs.ErrNotExist
 	case errors.Is(err, context.Canceled):
 		return context.Canceled
-	case errors.Is(err, context.DeadlineExceeded), retry.NewStandard().IsErrorRetryable(err):
+	case errors.Is(err, context.DeadlineExceeded), retry.NewStandard().IsErrorRetryable(err), code == codeNoSuchUpload:
 		return fmt.Errorf("%w: %s", archive.ErrUnreachable, message)
 	case status == http.StatusMovedPermanently, code == "AuthorizationHeaderMalformed":
 		return fmt.Errorf("%w: %s; set AWS_REGION to the region of the bucket", archive.ErrUnusable, message)
