@@ -31,15 +31,15 @@ func TestTwoDepotsCannotDelayAnUpdateWithALongQueueAndAStall(t *testing.T) {
 		for _, isDropping := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s with dropped datagrams %t", stalledPath, isDropping), func(t *testing.T) {
 				runInvitedUnit(t, func(t *testing.T, u *invitedUnit) {
-					u.restartClient(t) // The stores have answered the datagrams of Sync.
+					u.restartClient(t) // A store that has answered a datagram may be silent for three failover timeouts.
+					if isDropping {
+						setDatagramFaults(u.network.Stores[2:], mockstore.DropDatagrams)
+					}
 					testutil.RequireValue(u.Sync(t.Context()))
 					u.network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo(stalledPath))
 					u.network.Stores[1].SetFault(mockstore.NeverRespond())
 					u.reportQueueDelay(u.GetView().GetState().NextSeed, 65*time.Second, 1)
 					setBusy(u.network.Stores[2:], true)
-					if isDropping {
-						setDatagramFaults(u.network.Stores[2:], mockstore.DropDatagrams)
-					}
 					startTime := time.Now().Add(u.GetTimeLeft())
 					time.AfterFunc(u.GetTimeLeft()+time.Second, func() { setBusy(u.network.Stores[2:], false) })
 					u.waitForOpening(t, u.GetTimeLeft())
