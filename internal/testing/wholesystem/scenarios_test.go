@@ -145,7 +145,7 @@ func addDelays(t *testing.T, text []byte, seed uint32) []byte {
 		} else if _, isOutage := fault["duration_seconds"]; isOutage && random.IntN(3) > 0 {
 			delayRounds := []int{1, 2, 3, protocol.MaxDelayRounds}[random.IntN(4)]
 			round := fault["round"].(int64)
-			faults = append(faults, table{"action": "replace_model", "round": round - 1, "delay_rounds": delayRounds})
+			faults = append(faults, table{"action": "replace_model", "round": max(1, round-1), "delay_rounds": delayRounds})
 			if delayRounds == protocol.MaxDelayRounds {
 				faults = append(faults, table{"action": "cancel_replacement", "round": round, "offset_seconds": 1})
 			}
