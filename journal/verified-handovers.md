@@ -37,7 +37,8 @@ after that read is an ordinary fault, which scrubbing finds.
 
 An opening that does not apply a change empties its supporters. A validator signs with the current round as the expiry,
 or a hostile leader could replay the entry. A lifetime of several rounds would need a round per supporter in the state.
-The price is up to n entries per round while a change waits.
+The price is up to n entries per round while a change waits. A validator signs again at each opening, because rounds may be
+shorter than its retry interval. Support that was given before a stall still counts at the opening that ends it.
 
 ## The simulation
 

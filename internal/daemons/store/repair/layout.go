@@ -50,9 +50,11 @@ type layout struct {
 	// awaitsOpenRound is true until this process has found all blobs of an open round in the depot.
 	awaitsOpenRound bool
 	liveStoreCount  int
-	// share changes with the attested blobs that this store owns, and key with anything that voids a comparison.
-	// The lost stores do not, since they only add substitute copies and a hostile depot controls them.
-	share, key protocol.Hash
+	// storeNames holds the sorted names of the stores of the depot, which decide the owner of each blob.
+	storeNames []string
+	// key changes with anything that voids a comparison. The lost stores do not, since they only add substitute copies
+	// and a hostile depot controls them.
+	key protocol.Hash
 }
 
 // getLayout returns nil while the roster lacks this store's key.
@@ -96,7 +98,7 @@ func (l *layout) addSibling(store peers.Peer, isLive, isFull, coversOutages bool
 	l.siblings = append(l.siblings, sibling{store, isLive, isLive && isFull, isLive && isFull || !isLive && coversOutages})
 }
 
-// applyOutages derives isListed, lostStores, share and key.
+// applyOutages derives isListed, lostStores, storeNames and key.
 func (l *layout) applyOutages(suspects []suspect) {
 	depot, lostDepots := &l.roster[l.self.depotIndex], protocol.DepotSet(0).Add(l.self.depotIndex)
 	for _, entry := range suspects {
@@ -113,8 +115,15 @@ func (l *layout) applyOutages(suspects []suspect) {
 		names = append(names, store.Name)
 	}
 	slices.Sort(names)
-	l.isListed, l.share = slices.Contains(names, l.self.name), protocol.HashValue([]any{l.self.depotIndex, names})
+	l.isListed, l.storeNames = slices.Contains(names, l.self.name), names
 	l.key = protocol.HashValue([]any{depot.StoreKey, depot.Endpoints.Stores, l.handover})
+}
+
+// ownsFurtherBlobs reports whether this store may own a blob that it did not own under previous. An added store only
+// takes blobs from the others.
+func (l *layout) ownsFurtherBlobs(previous *layout) bool {
+	return l.self != previous.self || l.isListed != previous.isListed ||
+		slices.ContainsFunc(previous.storeNames, func(name string) bool { return !slices.Contains(l.storeNames, name) })
 }
 
 // listOtherStores returns all stores of the roster except this one.

@@ -122,7 +122,7 @@ func (q *queue) followLedger(l *layout, retention localledger.Retention, first, 
 	}
 	q.needsRecheck = q.needsRecheck || !maps.Equal(l.lostStores, previous.lostStores)
 	if l.key != previous.key {
-		if l.share != previous.share {
+		if l.ownsFurtherBlobs(previous) || q.isStarting && !slices.Equal(l.storeNames, previous.storeNames) {
 			q.trustedBelow = 0
 		} else if !q.isStarting && q.countUncheckedRounds() == 0 {
 			q.trustedBelow = q.end

@@ -194,3 +194,28 @@ func TestStartAwaitsAllRoundsAgainAfterAChangeOfTheCommittee(t *testing.T) {
 	q.followLedger(&layout{isListed: true, key: protocol.Hash{1}, handover: handoverID{ChangeRound: 9}}, nil, 1, 10)
 	testutil.RequireEqual(t, "awaited rounds", q.countUncheckedRounds(), 9)
 }
+
+// An added store only takes blobs from the others, whereas a removal assigns them further ones.
+func TestRunningStoreAwaitsItsOldRoundsOnlyIfItOwnsFurtherBlobs(t *testing.T) {
+	buildLayout := func(names string) *layout {
+		l := &layout{roster: &protocol.Roster{}, self: storeID{0, "a"}}
+		for _, name := range names {
+			l.roster[0].Endpoints.Stores = append(l.roster[0].Endpoints.Stores, protocol.Store{Name: string(name)})
+		}
+		l.applyOutages(nil)
+		return l
+	}
+	for _, test := range []struct {
+		before, after string
+		expectedCount uint64
+	}{{"ab", "ba", 0}, {"ab", "abc", 0}, {"ab", "a", 9}, {"ab", "acd", 9}, {"b", "ab", 9}} {
+		q := newQueue(&progress{})
+		q.followLedger(buildLayout(test.before), nil, 1, 10)
+		runJobs(&q, queueTestTime, 9, shortfall{})
+		q.isStarting = false
+		q.followLedger(buildLayout(test.after), nil, 1, 10)
+		change := test.before + " to " + test.after
+		testutil.RequireEqual(t, "awaited rounds from "+change, q.countUncheckedRounds(), test.expectedCount)
+		testutil.RequireEqual(t, "compared rounds from "+change, len(runJobs(&q, queueTestTime, 99, shortfall{})), 9)
+	}
+}
