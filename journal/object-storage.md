@@ -51,6 +51,8 @@ The times are in [docs/archives.md](../docs/archives.md#object-storage). They co
 
 With real processes and a devnet, seven `SIGKILL`s of the writer, two writers at once and a `SIGKILL` of the server left an archive of 23 rounds that both auditors passed. A server stopped for 135 s delayed a running writer and no more; a new writer gave up after 15 s, and a reader after 60 s.
 
+**Multipart uploads.** If the response to the completion is lost, its repetition may get `NoSuchUpload`. The whole upload is then repeated, since an object of that name may be an earlier, damaged one. The transfer manager replaces the cause of an abort with the text of the abort's own error, so that error is ignored.
+
 **A wrong guess.** A new export has no blobs to reuse, so skipping their lookup seemed to save a request each. But an export downloads its content first and reads it back for the audit, and the test of expiry failed.
 
 **SeaweedFS 4.18** serializes conditional writes of one key with a lock that it retries once a second, and delays some of its first writes until about 15 s after its start.
