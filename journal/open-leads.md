@@ -41,6 +41,9 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A small upload at a throttling entry depot is repeated after 250 to 770 ms, not after a few measured round trips. The delay also covers a slow uplink, which small uploads never measure. | `flow/race.go` | Known |
 | A reader that started during an outage of all depots, beside two hostile ones, finished following the ledger 60 s after the others. | Not isolated | One of 20 restarts on separate machines; see [promise-check-0.5.md](promise-check-0.5.md#finds). |
 | The health query has its own fan-out instead of `hedge.AskAll`. | `store/query/health.go` | Read |
+| While disks limit a store, a compromised unit that sends nothing holds the write time of one blob, once per round at each entry store. It so takes up to n times the disk time of an honest unit. | `flow/replication.go` | Read; `TestLeaseLastsAsLongAsSlowDisksNeedForTheBlob` shows the cost at one store |
+| If honest stores report queues beyond the deadline, a depot that serves the download and stalls the upload costs that unit its update. | `client/openings.go` | `TestUploadSkipsStoresWhoseQueuesOutlastTheDeadline` |
+| A hostile store that keeps confirming its queue holds an urgent download that all honest stores refuse, until its context ends. | `client/download.go` | Read; reproduced and fixed for configs |
 
 ## Changes of depots
 
@@ -151,6 +154,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A store that starts with an estimate of 200 MB/s for a link of 122 needs about five bursts to correct it, and overfills the queue meanwhile. | `flow/controller.go` | Seen at one of seven stores; reproduced in a fluid model |
 | Views 1 and 2 allow a proposal no transfer time, and the timers never learn it. Large governance proposals, and blocks for peers of release 0.4.0, still fail twice on a full link. | `validator/engine/shorttimer.go` | Read |
 | A restarted validator counts the surplus of updates from 0 until the next round. As leader it then waits for a forwarded update. | `validator/engine/` | Read |
+| After a hostile leader, f validators can end the view of an honest one whose proposal takes 1.5 message delays longer than a vote. Its block commits a view later: in 303 instead of 229 ms with delays of 16 ms. | `consensus/tick.go` | Reproduced in the simulation with seven depots |
 
 ## Several stores per depot
 
