@@ -30,11 +30,13 @@ func TestExternalRollingUpgrade(t *testing.T) {
 	u := createReleasedNetwork(t, protocol.Version4)
 	u.runOldRelease()
 	u.runOldCommand("proposal create parameters --replay-window 100 --output old-proposal.json")
+	u.runOldCommand("archive --follow --first-round 1 --last-round 2 --output history")
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.restartUnit(earlyUnit, executable)
 	u.waitForLog(earlyUnit, `msg="update saved"`)
+	u.upgradeAndRevertDepot(0)
 	for depotIndex := range testcommittee.DepotCount {
-		u.replaceDepots(depotIndex)
+		u.replaceDepots(executable, depotIndex)
 		u.runCommand("status --wait 2m")
 		checkAggregation(t, u.finishWholeRound())
 		u.waitForLog(lateUnit, `msg="update saved"`)
@@ -47,10 +49,28 @@ func TestExternalRollingUpgrade(t *testing.T) {
 	u.addTasks()
 	u.exchangeDepot()
 	u.checkOldFiles()
-	u.requireBothAudits(1, u.finishRound())
+	lastRound := u.finishRound()
+	u.requireBothAudits(1, lastRound)
+	u.continueOldArchive(lastRound)
 	if lines := u.searchLogs(`level=ERROR.*role=(store|validator)|misbehaved|panic|damage`); len(lines) > 0 {
 		t.Errorf("honest daemons with intact disks logged %q", lines)
 	}
+}
+
+// upgradeAndRevertDepot lets the old release open the files that this release has written during a round.
+func (u *upgradeTest) upgradeAndRevertDepot(depotIndex int) {
+	u.replaceDepots(executable, depotIndex)
+	u.finishRound()
+	u.replaceDepots(u.oldExecutable, depotIndex)
+	u.runCommand("status --wait 2m")
+}
+
+// continueOldArchive appends the rounds up to lastRound to the continuous archive that the old release has started.
+func (u *upgradeTest) continueOldArchive(lastRound uint64) {
+	u.runCommand("archive --follow --first-round 1 --last-round %d --output history", lastRound)
+	selection := fmt.Sprint("--genesis genesis.json --archive history --first-round 1 --last-round ", lastRound)
+	u.runCommand("audit %s", selection)
+	runProgram(u.t, "python3", strings.Fields("-m fedledger_audit "+selection)...)
 }
 
 // exchangeDepot adds a depot, and removes one whose files the old release has written. No round is void meanwhile.

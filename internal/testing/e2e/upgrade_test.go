@@ -101,7 +101,7 @@ func runUpgradeTest(t *testing.T, oldVersion uint64) {
 	u := createReleasedNetwork(t, oldVersion)
 	u.runOldRelease()
 	u.cluster.FindProcess(lateSimulator).Stop()
-	u.replaceDepots(allDepots...)
+	u.replaceDepots(executable, allDepots...)
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.upgradeUnit(earlyUnit)
 	u.upgradeUnit(lateUnit)
@@ -185,13 +185,13 @@ func (u *upgradeTest) upgradeUnit(name string) {
 	u.waitForLog(name, `msg="update saved"`) // The first may be a pending update of the old release.
 }
 
-func (u *upgradeTest) replaceDepots(depotIndexes ...int) {
+func (u *upgradeTest) replaceDepots(binaryPath string, depotIndexes ...int) {
 	var processes []*devnet.Process
 	for _, node := range u.listNodes(depotIndexes) {
 		processes = append(processes, u.cluster.FindProcess(node.String()))
 	}
 	devnet.StopProcesses(processes)
-	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
+	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, binaryPath).BuildArguments
 	u.startDepots(depotIndexes...)
 }
 
