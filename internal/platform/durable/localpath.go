@@ -5,8 +5,8 @@ import (
 	"regexp"
 )
 
-// urlPattern matches the scheme of RFC 3986 and the slashes that follow it.
-var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+// urlPattern matches the scheme of RFC 3986 and one slash, because cleaning a path removes a URL's second.
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*:/`)
 
 // CheckLocalPath refuses a URL as the value of the parameter name. The operating system would take
 // "s3://bucket/name" for a path in the local directory "s3:".
