@@ -19,6 +19,7 @@ Each file records one design decision: the problem, every option with its number
 - [Earlier figures](earlier-figures.md)
 - [Figures before release 0.3](figures-before-0.3.md)
 - [What the fixes after release 0.3.0 cost](cost-of-bug-fixes.md)
+- [Figures before release 0.5](figures-before-0.5.md)
 
 ## Scheduling a round
 
@@ -28,7 +29,6 @@ Each file records one design decision: the problem, every option with its number
 - [One admission scheduler](admission-scheduler.md)
 - [One connection per sampled unit](one-connection.md)
 - [Starting only the work that a store has room for](room-for-work.md)
-- [Where an overloaded store wastes admitted work](overload-waste.md)
 - [Prefetch](prefetch.md)
 - [Stragglers](stragglers.md)
 - [Bounded work per unit](bounded-unit-work.md)
@@ -36,6 +36,7 @@ Each file records one design decision: the problem, every option with its number
 - [Catch-up beside hostile depots, and dropped connections](catch-up.md)
 - [How a late unit learns that its update is not saved](closing.md)
 - [Naming the resource that limits rounds](saturation.md)
+- [Where an overloaded store wastes admitted work](overload-waste.md)
 
 ## Transfers and links
 
@@ -65,6 +66,7 @@ Each file records one design decision: the problem, every option with its number
 - [From the last byte to the receipt, in a burst](receipt-stages.md)
 - [Signatures and encoding in a burst](signatures.md)
 - [Wrong clocks](time.md)
+- [Tuning after the runs on separate machines](tuning.md)
 
 ## Ledger and protocol
 
@@ -95,7 +97,7 @@ Each file records one design decision: the problem, every option with its number
 - [CPU and memory of the data path](data-path.md)
 - [CPU and memory of a compact round](compact-bottlenecks.md)
 - [Depot CPU per period](depot-cpu.md)
-- [Tuning after the runs on separate machines](tuning.md)
+- [Handovers that are verified](verified-handovers.md)
 
 ## Models and aggregation
 
@@ -164,9 +166,9 @@ Each file records one design decision: the problem, every option with its number
 - [One health verdict](network-health.md)
 - [A complete list of proposals](proposal-list.md)
 - [Explorer queries](explorer.md)
-- [Phases of a round for operators](round-phases.md)
 - [Unit reports and newer versions](unit-reports.md)
 - [A unit repairs its own files](unit-file-repair.md)
+- [Phases of a round for operators](round-phases.md)
 
 ## Tests and code
 

@@ -427,3 +427,72 @@ One run of 6f156362 with trace points and sixteen load machines, stopped after t
 The round before it took 12.2 s. The traces of 626 units also explain the p99 of 9 to 10 s from last byte to receipt. Hostile depots have no queue, so they invite their units within the first seconds, serve the patch and then stall the upload. Such a unit has sent its last byte early, and waits in the honest depots' queues like one that has not started. It is served at about the same time, so the figure moved from the wait for the notice to the wait for the receipt. My guess that this wait caused the long rounds was wrong.
 
 The honest queues are empty after 10 to 11.3 s. The remaining 1 to 2 s belong to units that repeat an upload: the second hostile depot invites them first, and keeps the upload for about 0.6 s. Serving repeated uploads first would shorten that, but would also let an overload displace new units with repeated work.
+
+### Each workload
+
+One run each of b7c40703, at the periods of the scenario files. Later commits fix bugs in delayed models, handovers, archives and the client's wait for a config. Default, Reference and Large had four load machines, National and Tasks ten, and Storm fifteen. Four groups of machines ran at the same time. All runs saved every update, passed their audits and the promise check, and finished the final probe. [performance.md](../docs/performance.md#separate-machines) has every round.
+
+| Worst round | Default, two hostile | Default, healthy | Reference | Large | National | National, 28 stores | Storm, during | Tasks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **Round time = transfer + publication, s** | 2.34 = 1.88 + 0.46 | 1.62 = 1.09 + 0.53 | 26.00 = 25.48 + 0.51 | 15.35 = 13.75 + 1.60 | 15.95 = 14.76 + 1.18 | 6.42 = 5.78 + 0.64 | 11.71 = 11.04 + 0.68 | 22.76 = 19.33 + 3.43 |
+| **Limit of the links / without prefetch, s** | 1.04 / 1.57 | 0.86 / 1.24 | 26.49 / 26.49 | 13.82 / 26.18 | 13.92 / 44.16 | 4.08 / 11.78 | 9.13 / 27.02 | 18.45 / 36.61 |
+| Downloads + replicas, MB | 116 + 238 | 116 + 238 | 4063 + 11248 | 2756 + 4770 | 3001 + 5278 | 3001 + 5335 | 1737 + 3508 | 4001 + 7138 |
+| Honest links × measured MB/s | 5 × 121.5 | 7 × 126.5 | 5 × 117.7 | 5 × 125.2 | 5 × 124.9 | 20 × 122.1 | 5 × 121.0 | 5 × 125.2 |
+| **Whole period: MB / depot CPU s** | 1165 / 46.0 | 1174 / 43.3 | 21810 / 282.7 | 22403 / 300.0 | 34369 / 373.2 | 36483 / 644.4 | 37353 / 897.3 | 33445 / 785.5 |
+| **Units with a prefetched / recent / old copy** | 605 / 1395 / 0 | 672 / 1328 / 0 | 0 / 0 / 2000 | 2000 / 0 / 0 | 12000 / 0 / 0 | 12000 / 0 / 0 | 30000 / 0 / 0 | 13251 / 2749 / 0 |
+| Prefetch finished, s: 50% / 90% / last | -13.80 / -9.22 / -7.87 | -13.22 / -8.67 / -7.84 | 0.00 / 0.00 / 0.00 | -54.62 / -39.42 / -35.52 | -39.83 / -24.19 / -12.80 | -72.76 / -52.63 / -47.78 | -41.65 / -26.83 / -17.39 | -73.60 / -52.59 / -22.83 |
+| MB / connections / failed requests | 240 / 768 / 0 | 283 / 917 / 0 | 0 / 0 / 0 | 14512 / 3846 / 0 | 21416 / 15085 / 84 | 30281 / 23096 / 0 | 12576 / 33495 / 0 | 13117 / 12064 / 0 |
+| **Units that have finished, s: 50% / 90% / last** |  |  |  |  |  |  |  |  |
+| Know of the round | 0.20 / 0.33 / 0.54 | 0.20 / 0.30 / 0.54 | 2.28 / 4.37 / 13.77 | 0.16 / 0.23 / 0.32 | 2.74 / 9.78 / 14.43 | 0.63 / 1.13 / 3.12 | 2.02 / 5.66 / 9.78 | 3.21 / 8.29 / 17.08 |
+| Hold the model | 0.45 / 0.80 / 1.19 | 0.42 / 0.70 / 0.90 | 9.44 / 17.80 / 20.23 | 5.82 / 10.46 / 11.93 | 7.27 / 12.87 / 14.59 | 2.73 / 3.68 / 4.66 | 3.90 / 8.15 / 10.21 | 6.25 / 13.58 / 18.37 |
+| Have sent the last byte | 0.50 / 0.87 / 1.15 | 0.52 / 0.76 / 0.93 | 13.97 / 23.10 / 24.42 | 7.62 / 12.58 / 13.19 | 7.54 / 13.05 / 14.61 | 3.24 / 4.25 / 5.10 | 3.92 / 8.21 / 10.30 | 9.46 / 14.88 / 18.77 |
+| Hold a receipt | 1.14 / 1.22 / 1.88 | 0.92 / 1.02 / 1.09 | 14.92 / 24.14 / 25.48 | 8.37 / 13.68 / 13.75 | 8.00 / 13.60 / 14.76 | 5.17 / 5.45 / 5.78 | 5.91 / 10.09 / 11.04 | 11.22 / 17.85 / 19.33 |
+| **Single requests, s: median / p99** |  |  |  |  |  |  |  |  |
+| Download | 0.21 / 0.79 | 0.21 / 0.54 | 6.49 / 15.31 | 5.68 / 11.38 | 2.36 / 7.49 | 2.02 / 3.69 | 0.49 / 8.03 | 1.63 / 15.40 |
+| Upload to its last byte | 0.06 / 0.20 | 0.07 / 0.29 | 3.18 / 14.94 | 0.70 / 11.76 | 0.21 / 0.38 | 0.46 / 1.36 | 0.05 / 0.13 | 0.30 / 10.40 |
+| Last byte to receipt | 0.54 / 1.04 | 0.35 / 0.64 | 1.01 / 2.26 | 0.68 / 1.58 | 0.53 / 1.18 | 1.68 / 2.75 | 0.65 / 8.60 | 0.64 / 10.20 |
+| **Time of the units up to 90% of the receipts, %** |  |  |  |  |  |  |  |  |
+| Waiting for notice | 18 | 23 | 19 | 2 | 57 | 13 | 48 | 35 |
+| In arrival delay | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 3 |
+| Waiting for download | 16 | 9 | 39 | 60 | 32 | 9 | 23 | 20 |
+| Receiving | 8 | 15 | 7 | 6 | 2 | 33 | 1 | 7 |
+| Waiting for upload | 6 | 10 | 5 | 7 | 1 | 5 | 1 | 1 |
+| Sending | 0 | 0 | 23 | 16 | 2 | 5 | 0 | 18 |
+| Waiting for receipt | 52 | 42 | 7 | 9 | 7 | 35 | 28 | 16 |
+| Their machines: cores busy / stolen | 40-59 / 0-12 | 36-60 / 0-21 | 12-21 / 0-38 | 33-48 / 0-13 | 19-36 / 0-20 | 58-82 / 3-9 | 52-77 / 1-14 | 24-44 / 0-22 |
+| **Time of the honest depots up to the same 90%, %** |  |  |  |  |  |  |  |  |
+| Computing | 11 | 12 | 0 | 1 | 0 | 10 | 5 | 3 |
+| Sending | 68 | 55 | 97 | 89 | 97 | 68 | 91 | 91 |
+| On disk | 0 | 0 | 0 | 1 | 0 | 0 | 0 | 0 |
+| Idle while units are waiting for notice | 4 | 6 | 0 | 1 | 2 | 5 | 2 | 1 |
+| Idle while units are waiting for download | 1 | 1 | 0 | 2 | 1 | 2 | 1 | 1 |
+| Idle while units are receiving | 1 | 2 | 0 | 0 | 0 | 3 | 0 | 0 |
+| Idle while units are waiting for upload | 1 | 2 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Idle while units are sending | 0 | 0 | 1 | 1 | 0 | 0 | 0 | 1 |
+| Idle while units are waiting for receipt | 14 | 21 | 1 | 4 | 0 | 12 | 2 | 2 |
+| Their machines: cores busy / stolen | 40-48 / 1-15 | 32-44 / 0-12 | 29-38 / 0-21 | 27-35 / 1-7 | 38-44 / 1-11 | 32-49 / 0-28 | 61-71 / 0-13 | 49-55 / 1-5 |
+| In fsync | 6-17 | 5-12 | 7-15 | 7-20 | 7-12 | 5-20 | 8-21 | 8-12 |
+| MB/s sent | 93-101 | 81-89 | 117-119 | 113-116 | 123-123 | 82-98 | 110-124 | 119-121 |
+| **Why the last were last: first 90% / last 10% / last unit** |  |  |  |  |  |  |  |  |
+| Waiting for notice, s | 0.19 / 0.26 / 0.52 | 0.19 / 0.36 / 0.52 | 2.30 / 6.73 / 12.73 | 0.16 / 0.15 / 0.23 | 3.88 / 10.64 / 14.38 | 0.60 / 0.79 / 1.08 | 2.66 / 4.20 / 5.96 | 3.90 / 3.20 / 6.88 |
+| In arrival delay, s | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.29 / 0.29 / 0.46 |
+| Waiting for download, s | 0.16 / 0.28 / 0.28 | 0.08 / 0.13 / 0.28 | 5.17 / 10.09 / 6.50 | 5.06 / 4.61 / 10.89 | 2.53 / 2.81 / 0.07 | 0.41 / 0.53 / 0.25 | 1.21 / 2.51 / 3.12 | 2.14 / 2.86 / 3.16 |
+| Receiving, s | 0.09 / 0.11 / 0.02 | 0.13 / 0.20 / 0.10 | 1.13 / 0.64 / 0.34 | 0.53 / 0.51 / 0.19 | 0.16 / 0.14 / 0.09 | 1.51 / 2.28 / 2.53 | 0.04 / 0.05 / 0.03 | 0.63 / 1.72 / 0.14 |
+| Computing, s | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.01 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 |
+| Waiting for upload, s | 0.07 / 0.05 / 0.08 | 0.09 / 0.09 / 0.03 | 0.79 / 0.55 / 0.04 | 0.38 / 2.64 / 0.79 | 0.06 / 0.05 / 0.02 | 0.23 / 0.33 / 0.40 | 0.05 / 0.05 / 0.04 | 0.10 / 0.13 / 0.02 |
+| Sending, s | 0.00 / 0.00 / 0.00 | 0.00 / 0.00 / 0.00 | 3.07 / 5.84 / 4.70 | 0.98 / 4.85 / 0.97 | 0.17 / 0.12 / 0.05 | 0.25 / 0.29 / 0.14 | 0.00 / 0.00 / 0.00 | 1.57 / 5.34 / 5.40 |
+| Waiting for receipt, s | 0.57 / 0.69 / 0.98 | 0.39 / 0.26 / 0.16 | 1.10 / 0.61 / 1.16 | 0.74 / 0.93 / 0.68 | 0.58 / 0.39 / 0.15 | 1.73 / 1.27 / 1.38 | 1.45 / 3.70 / 1.90 | 1.42 / 4.88 / 3.26 |
+| Traffic, MB | 0.34 / 0.39 / 0.76 | 0.36 / 0.33 / 0.33 | 4.14 / 4.38 / 4.63 | 9.63 / 7.84 / 8.49 | 2.22 / 2.33 / 2.18 | 2.98 / 3.03 / 1.71 | 0.56 / 0.59 / 0.52 | 1.34 / 1.46 / 0.85 |
+| Connections | 2.4 / 3.7 / 7.0 | 1.5 / 1.4 / 1.0 | 2.7 / 6.9 / 9.0 | 4.9 / 8.6 / 6.0 | 2.8 / 3.1 / 2.0 | 5.4 / 5.6 / 6.0 | 3.1 / 6.2 / 7.0 | 2.8 / 6.8 / 7.0 |
+| Failed requests | 0.0 / 0.0 / 0.0 | 0.0 / 0.0 / 0.0 | 0.0 / 0.0 / 0.0 | 0.1 / 1.4 / 0.0 | 0.0 / 0.1 / 0.0 | 0.0 / 0.0 / 0.0 | 0.0 / 0.0 / 0.0 | 0.0 / 0.0 / 0.0 |
+| Prefer a faulty depot, % | 61 / 96 / 100 | 0 / 0 / 0 | 63 / 99 / 100 | 63 / 98 / 100 | 65 / 74 / 100 | 66 / 74 / 100 | 62 / 100 / 100 | 64 / 85 / 100 |
+| Receipt from a faulty depot, % | 2 / 6 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 1 / 7 / 0 | 0 / 0 / 0 |
+| Receipt from the most frequent depot, % | 21 / 30 / 100 | 16 / 27 / 100 | 20 / 23 / 100 | 22 / 32 / 100 | 20 / 21 / 100 | 25 / 28 / 100 | 21 / 23 / 100 | 21 / 25 / 100 |
+| On the most frequent machine, % | 30 / 72 / 100 | 28 / 98 / 100 | 28 / 48 / 100 | 28 / 33 / 100 | 11 / 13 / 100 | 11 / 31 / 100 | 7 / 8 / 100 | 10 / 12 / 100 |
+
+- **Six of the eight are within 1.6 times their limit.** Where depots send for 89 to 97% of the time, only more links or fewer bytes can help. Reference is below the limit, which counts only the honest links and adds 0.4 s of message delays.
+- **Default is at 2.25 times its limit, and waits.** With hostile depots, 90% hold a receipt after 1.22 s and the last after 1.88 s. Nearly all of the last tenth prefer a hostile depot, and the last one opened seven connections. Publication adds 0.4 to 0.5 s, of which the model's bytes need 0.07 s. Without faults the tail is 0.07 s, and 98% of the last tenth ran on one load machine.
+- **National on 28 stores now meets its goal,** with 6.4 and 5.0 s against 7.4 and 6.8 s at b9db9baa, and 640 instead of 915 core-seconds. The machines differed, with up to 28% steal here and 40% there, so that does not measure the changes in between.
+- **Storm no longer has a tail.** The storm costs 13 GB and 300 core-seconds of its period, and no round time.
+- **Tasks has a p99 of 10 s from last byte to receipt,** against 1.2 s at e5cb9fc8, at the same round time. That matches the waiting units of Storm above, but was not traced.
+- The report of Tasks needs almost five minutes for its promise check, on one core.

@@ -129,5 +129,5 @@ The rates are the better of the two runs of `BenchmarkRoofline`. It omits the do
 - Training, and a unit's own disk and link. Simulated units send random updates at once, and share signature checks.
 - When each depot served its last download, and which of the two admission conditions, the own disk or the holders' windows, held an upload back.
 - A store's wall time by activity. It computes, sends and syncs at once, so the table gives its CPU time and its writer's time separately.
-- The host, whose cache and other guests affect the disk. An [earlier build](../docs/performance.md#one-machine) needed 23.7 s on such a disk, so the difference is no evidence of a gain.
+- The host, whose cache and other guests affect the disk. An [earlier build](figures-before-0.5.md#one-machine) needed 23.7 s on such a disk, so the difference is no evidence of a gain.
 - Faults, hostile depots and the default encodings, for which [performance.md](../docs/performance.md) has round times only.
