@@ -3,7 +3,7 @@
 These bugs, regressions and untested cases are open. The subjects, and the entries of each, are in order of severity.
 *Reproduced* means seen in a test or a run, *read* means derived from the code and not run, and *known* means a
 limit of the design or a missing feature. Paths that begin with `store/`, `unit/`, `validator/` or
-`evaluator/` are in `internal/daemons/`, `flow/` is in `internal/platform/`, `cli/` in `internal/commands/`, and
+`evaluator/` are in `internal/daemons/`, `flow/` is in `internal/network/`, `cli/` in `internal/commands/`, and
 `bench/` in `internal/`.
 
 ## Overload and thin links
@@ -17,10 +17,13 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Depots on thin links beside two throttling depots save 22% of the updates without prefetch and 32% with it, at 14 to 23 connections per unit. The warm-up round without faults took 100 s for about 100 MB. | Not isolated | Reproduced in virtual time, before invitations existed: 6,000 units, 600 sampled, 1M parameters, a period of 60 s, 8 Mbit/s per depot. |
 | In the round after an outage, unsampled units use 276 to 323 MB (21 to 25 KB each) against 34 MB without one, and the round takes 14 to 22 s against 5. They repeat padded datagrams at three depots, and open connections once the recovery outlasts 15 s. | `client/notices.go`, `client/routes.go` | Reproduced with an outage of 14,500 units, as in `scenarios/overload/outage.toml`. |
 | In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
-| **Regression.** In Storm, the p99 from last byte to receipt is 8.8 to 12.7 s, against 3.2 to 7.3 s at 9d4e64b9. The suspect is that a repeated upload waits for an invitation. | `client/openings.go`, not traced | One run of each build; see [phase-tables.md](phase-tables.md#national-on-28-stores-and-storm). |
-| Storm's first measured round has 37,000 to 45,000 failed prefetch requests and three times the prefetch connections of later rounds. | Not isolated | Two runs at full size |
+| A unit whose first store stalls its upload enters the honest stores' queues at their end, and the second hostile depot invites it first. In Storm and Tasks, the p99 from last byte to receipt is therefore 8 to 10 s, and the round ends 1 to 2 s after the honest queues are empty. | `client/openings.go` | Traced in Storm; see [phase-tables.md](phase-tables.md#the-tail-of-storm-belongs-to-the-load-machines). |
+| Storm's first measured round has 12,000 to 51,000 failed requests, nearly all of prefetches during the warm-up round. | Not isolated | Four runs at full size |
 | With 10 and 16 depots, the round in which f consecutive depots turn hostile takes 3.9 s, against 2.4 to 2.6 s afterwards. | `validator/engine/lateleaders.go`, not traced | One run each; see [phase-tables.md](phase-tables.md#depot-counts). |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
+| Invitations have no feedback at an opening, so the first overloaded round has up to 2,200 expired downloads. | `store/notices/invitations.go` | Reproduced |
+| On a saturated core, the pacer takes the delay for a link's queue, so most downloads count as excess. | `flow/controller.go` | Seen in counters |
+| With 200 concurrent lists of 1 MB on the `POST` routes for the fleet's readiness, none finishes within 60 s, and the store's memory rises from 120 to 342 MB. Rounds are unaffected. | `store/server/unitreports.go` | Reproduced on a devnet |
 
 ## Invitations
 
@@ -57,6 +60,9 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `status` judges key rotation only against the last committee with a lower f, and cannot know whether old keys were destroyed. | `cli/statuscmd/depots.go` | Known |
 | A removed store tries to fetch and recompute each new model, and logs warnings, until it is stopped. | `store/modelsync/` | Reproduced |
 | No test has a handover at full size, in which each store reads all its files once. Floods of compromised units reach only the depots of the genesis, and the exhaustive models have a fixed committee. | | Untested |
+| A waiting change adds up to n entries of support per round to `proposal list`. | `validator/engine/upgrade.go` | Read |
+| The read of all files after a change saves no cursor, so a restart repeats it. A store's new address causes that read too. | `store/repair/handover.go` | Read; unmeasured at full size |
+| A lost current model keeps a handover incomplete until it is found or replaced. | `deferredFiles` in `store/repair/verdicts.go` | Read |
 
 ## Evaluators, optimizers and metrics
 
@@ -101,6 +107,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | Without a frozen base, the file of `model get` has the ledger's hash and so no marks. `genesis create` and `add-task --model` need `--freeze` and `--lookup-table` again, as the manual says. | `cli/readcmd/model.go` | Read |
 | `load_model` refuses PEFT's `adapter_model.safetensors`, whose names lack `.default`; the manual has the conversion. `--model` with a directory of `save_pretrained` says only "is a directory". | `python/fedledger_trainer`, `cli/proposalcmd/model_file.go` | Known |
 | The expiry of a base by its own task's retention shares the check of model files, but has no test. | `GetFrozenPiece` in `client/frozenbase.go` | Untested |
+| On a slow link, the download of a delayed base sometimes stops for up to 0.7 periods. All of 96 runs still finished within the default delay, some in its last round. | `unit/background.go` | Reproduced |
 
 ## Tasks
 
@@ -121,6 +128,8 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | With 16 tasks and metrics in `default`, one notice in 200 needs a second datagram: 1,366 bytes against a limit of 1,364. `adam` adds about 6 bytes, and evaluators up to 26. | `internal/ledger/notice/` | `TestNoticeWithMetricsFitsOneDatagram`; untested with all three, and with the tallies of real scoring |
 | The explorer's fault list and a unit's missed rounds are per task. | `store/query/` | Read |
 | `add-task --model` needs `--l2-bound`, and two arms of an experiment need `--sequence` to start together. | `cli/` | Known |
+| A configured task for which a unit has no trainer is absent from its report, so stores may count the trainer of its source task as ready. | `unit/report.go` | Read |
+| `status` lists 2 × `round_interval` summaries per task, up to 200,000. | `cli/statuscmd/` | Read |
 
 ## Tenure
 
@@ -188,6 +197,17 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | A store that restarts beside a stopped sibling copies that sibling's whole share, and is unready until it has or the sibling returns. | `coversOutages` in `store/repair/verdicts.go` | Known; see [repair-planner.md](repair-planner.md#a-restart-or-a-snapshot). |
 | A change of depots that waits, as for a newcomer that never starts, adds up to n entries of support to `proposal list` in each round. | `validator/engine/upgrade.go` | Known |
 | A throttling source can hold one fetch for 10 s plus 8 s per MiB, also in the open round. | `store/repair/fetch.go` | Read, unmeasured |
+
+## Archives in object storage
+
+| Trigger and effect | File | Evidence |
+| --- | --- | --- |
+| An expired token, a failed renewal of credentials, or an endpoint whose name does not resolve ends a following writer with exit code 1. | `internal/platform/archive/bucket/service.go` | The first two are reproduced. |
+| Archiving the task `second` from `testdata/golden-v5/task-archive` with `--first-round 58` lacks an object of round 57. An export exits with 3, and `--follow` keeps waiting. | `audit/` | Reproduced, not analyzed |
+| A killed writer's late index can end its successor once with "another writer has extended". A restart continues. | `internal/platform/archive/writer.go` | Read |
+| An export sends three requests per blob: a lookup, the write and a read. | `audit/source.go` | Read |
+| A reader waits 60 s for a server that accepts connections and never answers. | `internal/platform/archive/bucket/` | Measured |
+| A truncated model or object is reported as a hash mismatch, in Go with its size. | `client/download.go` | Known |
 
 ## Processor time of stores
 
