@@ -11,6 +11,7 @@ Each file records one design decision: the problem, every option with its number
 - [The independent promise check of release 0.5](promise-check-0.5.md)
 - [The independent promise check of release 0.3](promise-check.md)
 - [Targets of release 0.3](release-0.3-targets.md)
+- [Targets of release 0.5](release-0.5-targets.md)
 - [Targets of release 0.2](release-targets.md)
 - [Baseline](baseline.md)
 - [Where the time goes](where-the-time-goes.md)
