@@ -56,6 +56,16 @@ Healthy depots and a period of 22 s. The [baseline](baseline.md) is 8e14b60, whi
 
 **The worst round is no faster than the baseline's:** its median is 7.16 against 6.80 s, and it is again the first. The later rounds take 5.4 to 5.7 s, against at least 6.2 s. Most of that gain is publication. Both commits move the same bytes with about the same CPU time.
 
+### Submit to commit, against 0.4.0
+
+`BenchmarkSubmitToCommit/live=7` on the virtual disk shows no regression at f8f9b87a. Each cell has the median and the 99th percentile in ms, and semicolons separate runs.
+
+| Load | 0.4.0 | 0.5 |
+| --- | --- | --- |
+| 100 entries a second | 8.0, 13.1; 7.9, 11.8; 7.8, 12.2 | 8.0, 11.9; 8.2, 13.6; 8.1, 12.5 |
+| Burst of 1,400 | 245, 245; 247, 247; 223, 244 | 216, 267; 215, 241; 235, 235 |
+| Burst of 14,000 | 1,110, 1,471; 1,058, 1,448; 1,020, 1,450 | 1,031, 1,300; 1,067, 1,405; 932, 1,297 |
+
 ## Upgrade from 0.4.0
 
 Two networks were set up by the deployment guide with the programs of 4a8cef51, and upgraded in the order of the changelog. Each had a depot with two stores, a continuous archive, an audit state and four unit daemons. Two of those shared a sensor file, and one needed a declaration. Each then entered version 5, and added a task and an eighth depot.
