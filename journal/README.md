@@ -6,12 +6,12 @@ Each file records one design decision: the problem, every option with its number
 
 ## Measurements and releases
 
+- [Targets of release 0.5](release-0.5-targets.md)
 - [Phase tables on separate machines](phase-tables.md)
 - [Open leads](open-leads.md)
 - [The independent promise check of release 0.5](promise-check-0.5.md)
 - [The independent promise check of release 0.3](promise-check.md)
 - [Targets of release 0.3](release-0.3-targets.md)
-- [Targets of release 0.5](release-0.5-targets.md)
 - [Targets of release 0.2](release-targets.md)
 - [Baseline](baseline.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -19,6 +19,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | In a link-bound round with two throttling depots, honest entry stores cancel 650 of 3,640 replica offers, up to 15% of their replica bytes. | `store/replication/` | Reproduced in virtual time with Storm at a thirtieth. |
 | A unit whose first store stalls its upload enters the honest stores' queues at their end, and the second hostile depot invites it first. In Storm and Tasks, the p99 from last byte to receipt is therefore 8 to 10 s, and the round ends 1 to 2 s after the honest queues are empty. | `client/openings.go` | Traced in Storm; see [phase-tables.md](phase-tables.md#the-tail-of-storm-belongs-to-the-load-machines). |
 | Storm's first measured round has 12,000 to 51,000 failed requests, nearly all of prefetches during the warm-up round. | Not isolated | Four runs at full size |
+| **Regression.** On one machine, the first measured round is the slowest: 2.2 to 2.45 s in Default and 7.0 to 7.3 s in `full.toml`, against 1.4 and 5.5 s for the third. The median worst round is therefore longer than that of 0.4.0 and of the baseline. | Not traced | Three alternating runs each; see [release-0.5-targets.md](release-0.5-targets.md#on-one-machine). |
 | With 10 and 16 depots, the round in which f consecutive depots turn hostile takes 3.9 s, against 2.4 to 2.6 s afterwards. | `validator/engine/lateleaders.go`, not traced | One run each; see [phase-tables.md](phase-tables.md#depot-counts). |
 | The final probe's request for a model timed out, which gave two `content` violations. | Not isolated | One run of `national-reduced.toml` at a load average of 150; seven later runs passed. |
 | Invitations have no feedback at an opening, so the first overloaded round has up to 2,200 expired downloads. | `store/notices/invitations.go` | Reproduced |
@@ -60,6 +61,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | `status` judges key rotation only against the last committee with a lower f, and cannot know whether old keys were destroyed. | `cli/statuscmd/depots.go` | Known |
 | A removed store tries to fetch and recompute each new model, and logs warnings, until it is stopped. | `store/modelsync/` | Reproduced |
 | No test has a handover at full size, in which each store reads all its files once. Floods of compromised units reach only the depots of the genesis, and the exhaustive models have a fixed committee. | | Untested |
+| While a depot joins, the stores log warnings that it is unreachable, with "path requires a client certificate". | `store/peers/` | Seen in two networks; no effect on rounds |
 | A waiting change adds up to n entries of support per round to `proposal list`. | `validator/engine/upgrade.go` | Read |
 | The read of all files after a change saves no cursor, so a restart repeats it. A store's new address causes that read too. | `store/repair/handover.go` | Read; unmeasured at full size |
 | A lost current model keeps a handover incomplete until it is found or replaced. | `deferredFiles` in `store/repair/verdicts.go` | Read |

@@ -1,5 +1,30 @@
 # Targets of release 0.5
 
+## Goals
+
+Figures without a remark are from one run each of b7c40703 on separate machines; [phase-tables.md](phase-tables.md#each-workload) shows where their time goes. Those of 0.4.0 are from that file's [first tables](phase-tables.md), on other machines.
+
+| Goal | 0.4.0 | 0.5 | State | What stands in the way |
+| --- | --- | --- | --- | --- |
+| Default, two hostile, 2.0 s | 2.3 to 2.6 | 2.34 | Missed | The last tenth of the units first lose time at a hostile depot, for 0.66 s. A unit [cannot tell](burst-consensus.md#what-stands-in-the-way) that from its own slow link. Three runs of ad84028d had 1.87 to 2.17 s. |
+| Default, healthy, 1.3 s | 2.05 to 2.3 | 1.62 | Missed | With the real patch sizes the links need 1.08 s, and publication takes 0.33 to 0.53 s. |
+| Receipt: median 0.3 s, p99 0.8 s | | 0.54; 1.04 | Missed | An update crosses a busy link [eight times](burst-consensus.md#what-stands-in-the-way). |
+| Reference, 1.1 times the limit | | 0.98 | Met at a period of 90 s; unmeasured at 300 s | |
+| National, 20 s | 49 | 16.0 | Met | |
+| National on 28 stores, 7 s | | 6.4 | Met | |
+| Large, 20 s; publication 2.5 s | 39; 9.4 | 15.4; 1.6 | Met | |
+| Storm, 15 s during and after it | 272, 147 | 11.7, 12.0 | Met | |
+| Storm: notice in 15 s, and `Sync` in 60 s, at p99 | 75% caught up | 1.5; 20 | Met | |
+| Tasks, 30 s | | 22.8 | Met | |
+| Depot CPU on one machine: Default 20, Reference 90, Large 250 core-seconds | 53; 200 | 40; 190; 270 | Missed | No cause has more than a sixth of Default. The [floor](depot-cpu.md#breakdown) of the protocol's checks is 16 for Default, and above 90 for Reference. |
+| Store memory: 1.5 GB at 47.7M parameters, 3 GB at 205M | 4.3 | 0.93; unmeasured | Met at 47.7M | The one run at 205M had 3.6 to 5.0 GB, before the [limits](tuning.md#each-change) in bytes. |
+| 90% of the peak at ten times the capacity | | 27 to 85% for CPU and disk; descriptors 100% on four cores, 0% on two | Missed | Publication takes a seventh of a short period, and unserved units still cost datagrams; see [overload-waste.md](overload-waste.md#what-stands-in-the-way). |
+| A validator with an fsync of 0.5 s, 6 s | 13 to 18 | 7.6 to 8.7, at an earlier build | Missed | The round needs 14 fsyncs, and only signing blocks that are not durable would save enough. |
+| The same ratio to the limit with 4 to 16 depots | | 2.5, 2.9, 3.4, 3.7 at 31c2f241 | Missed at 10 and 16 | Each of f consecutive hostile leaders costs a timeout in their first round. The [shorter timers](tuning.md#consecutive-hostile-leaders) are unmeasured there. |
+| No release above 1.15 times the best loss | 4.4 | 1.11 to 1.35 | Missed | [Validation data](evaluators.md) that lacks the busiest stops |
+| Fewer than 92,000 lines | 85,411 | 103,806 | Missed | The [new features](code-size.md); under 1,000 lines can go without dropping one. |
+| CI in 15 minutes | 30 | About 35 | Missed | The race detector's step takes 13 minutes, and tests with real deadlines cannot share the cores with it. |
+
 ## On one machine
 
 Each pair of commits ran alternately, three times, on 32 AMD EPYC vCPUs with the data in tmpfs and no link limit. Each commit ran its own harness on the same scenario file, with a shorter period than the file's:
