@@ -225,6 +225,7 @@ limit of the design or a missing feature. Paths that begin with `store/`, `unit/
 | --- | --- | --- |
 | The task rules of the Python auditor and of the history checker were not written independently of the ledger's, so their agreement is weaker evidence. | `python/fedledger_audit`, `bench/history/` | Known |
 | `TestRandomSchedules` with seed 971006 has an abandoned round that must aggregate. Hostile stores delay the staging of a replacement by 30 s, and the generator allows later proposals only three periods of 3 s. | `bench/scenario/generate.go` | One run; see [promise-check-0.5.md](promise-check-0.5.md#finds). |
+| No fault scenario stages a file for a new task, and no test has a store that answers and then goes silent beside a false queue. | `bench/scenario/`, `client/queueclaims_test.go` | Untested |
 | No scenario has a frozen base or a delayed replacement, and the final probe requests no frozen base. | `bench/scenario/`, `bench/history/probecontent.go` | Untested under faults |
 | The history checker may refuse a download of an idle task's base model. | `checkDownloads` in `bench/history/clients.go` | Read |
 | The warm-up round of `national-28-stores-reduced.toml` was void, so the scenario has never passed. Both measured rounds saved every update. | `scenarios/targets/` | One run on six cores at a load average of 100 |

@@ -23,7 +23,7 @@ Figures without a remark are from one run each of b7c40703 on separate machines;
 | The same ratio to the limit with 4 to 16 depots | | 2.5, 2.9, 3.4, 3.7 at 31c2f241 | Missed at 10 and 16 | Each of f consecutive hostile leaders costs a timeout in their first round. The [shorter timers](tuning.md#consecutive-hostile-leaders) are unmeasured there. |
 | No release above 1.15 times the best loss | 4.4 | 1.11 to 1.35 | Missed | [Validation data](evaluators.md) that lacks the busiest stops |
 | Fewer than 92,000 lines | 85,411 | 103,806 | Missed | The [new features](code-size.md); under 1,000 lines can go without dropping one. |
-| CI in 15 minutes | 30 | About 35 | Missed | The race detector's step takes 13 minutes, and tests with real deadlines cannot share the cores with it. |
+| CI in 15 minutes | 30 | 33 | Missed | The race detector's step takes 13 minutes, and tests with real deadlines cannot share the cores with it. |
 
 ## On one machine
 
